@@ -151,6 +151,7 @@ The entries also use these terms:
 ### Benchmarks
 - [The freight workload](freight-workload.md). Every system generates the same tables from SQL, and runs 40 job templates that reuse all, some or none of their layouts.
 - [Spark and DuckDB](peers.md). The other systems are tuned, and take turns with Stowage on the same cores and the same jobs.
+- [The scoreboard](scoreboard.md). Seven fixed benchmarks measure any build until its last third copy, and each large change adds its rows.
 - [Measuring whole nights](whole-nights.md). Rounds are checked by checksum and dropped one at a time, so that background jobs are counted and outputs do not inflate the disk budget.
 - [The baseline](baseline.md). The first commit that ran the whole night is tagged, and later versions are measured against it.
 

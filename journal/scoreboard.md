@@ -1,0 +1,83 @@
+# The scoreboard
+
+## The problem
+The next changes rewrite placement, scheduling, the engine and the encoding, and each can gain on one workload what it loses on another. There was no
+fixed set of measurements to compare two builds by, and the main figure was wrong. `jobs_per_hour` stopped its clock at the last job, although a job is
+published at two copies. On capped links it printed about 4,470 jobs an hour where 2,692 was true, so a change that put third copies off would have
+looked like a gain.
+
+`./stowage bench scoreboard` now runs seven fixed lines on any build. [The manual](../docs/benchmarks.md#the-scoreboard) says what each does.
+**Add the rows of each large change below.** A change to a line's command needs new rows for the build that it is compared with.
+
+## The rows
+They are from an otherwise idle machine of 32 cores (AMD EPYC, virtual, on a host with other tenants), with `--seed 1001`. Each cell has three runs, in
+their order. Every answer was right, and no job failed. A build is trained as `./stowage` trains it.
+
+### cbe1aa43
+Measured with `--launcher`, by the `bench` that added the scoreboard. Each line had a fresh machine. All seven take 15.3 minutes.
+
+| Line | Main figure | | Processor ms for a job | MB for a job | Seconds for the line |
+|---|---|---|---|---|---|
+| `night-1` | Jobs an hour | 130,088; 141,680; 155,170 | 595; 598; 577 | 4.68 | 121; 116; 96 |
+| `night-10` | Jobs an hour | 21,966; 25,038; 24,689 | 3,289; 3,303; 3,276 | 36.7 | 207; 168; 157 |
+| `tpcds` | Jobs an hour | 65,589; 62,175; 62,708 | 1,331; 1,490; 1,519 | 10.4 | 133; 124; 120 |
+| `capped-links` | Jobs an hour | 2,761; 2,998; 2,879 | 2,542; 2,648; 2,779 | 21.6; 21.8; 23.1 | 227; 215; 223 |
+| `many-workers` | Processor time, 128 workers over 8 | 10.6; 8.27; 8.41 | 4,209; 3,550; 3,605 | 4.16; 4.15; 4.15 | 136; 121; 120 |
+| `small-beside-large` | p99 beside, over p99 alone | 329; 343; 369 | 110; 118; 111 | 1.00 | 76; 73; 76 |
+| `late-fault` | What remains, over the whole job | 1.42; 1.54; 1.43 | 30,180; 27,190; 32,850 | 669 | 92; 82; 93 |
+
+| Line | Details |
+|---|---|
+| `night-1` | Over DuckDB's rate: 0.48; 0.52; 0.53. DuckDB's processor ms for a job: 337; 340; 309. Compilers took 8 to 9% of ours. |
+| `night-10` | Compilers took 9%. |
+| `tpcds` | Over DuckDB's rate: 0.44; 0.41; 0.40. Exchanges: 1,036 MB. Queries over twice DuckDB's processor time: 53; 40; 43. |
+| `capped-links` | The jobs took 97.1; 94.7; 95.1 s, and their third copies 59.4; 49.4; 55.0 s more. The kernel carried 2,595; 2,611; 2,772 MB. Second layouts moved 245 to 248 MB. |
+| `many-workers` | Packets, 128 workers over 8: 22.2; 21.3; 21.9. Jobs an hour on 128: 23,395; 28,631; 28,718. |
+| `small-beside-large` | p99 alone: 71; 73; 73 ms. Beside: 23.5; 25.0; 26.8 s. The longest long job: 32.5; 33.1; 34.8 s. |
+| `late-fault` | The main figure is the worker's. After the coordinator: 1.02; 1.06; 1.03, with 6.5 to 6.7 s of detection left out. With a slow worker: 2.74; 3.06; 2.82. The healthy job: 8.07; 6.97; 8.53 s. |
+
+TPC-DS, each query alone, in the second run:
+
+| Queries | Processor ms | DuckDB's | Exchanges, MB |
+|---|---|---|---|
+| 4 | 23,690 | 2,740 | 421 |
+| 11 | 14,610 | 1,140 | 288 |
+| 67 | 6,780 | 2,920 | 66 |
+| All for tuning | 94,800 | 39,830 | 950 |
+| All held out | 38,230 | 25,860 | 85 |
+
+## How far to trust them
+- **Rates follow the host.** The machine's cores waited for the host's for 500 to 1,400 processor seconds in each run of `night-10`, and for over 200 in
+  the first two of `night-1`. Those rates are too low: the third run of `night-1`, which hardly waited, was 19% faster than the first. The nights' processor time
+  and bytes stayed within 4%. So time two builds alternately on one machine, and do not compare a new rate with this table alone.
+- **The 128 workers are not warm.** Each sees a sixteenth of the rows that one of 8 sees, and even the 8 used 1.7 to 1.9 times their cores, probably on compiling.
+  `cpu_ratio_without_compilers` was added for that after these runs, and is not yet recorded.
+- **The count of queries over twice DuckDB's time is noisy,** since each query runs once and processor time comes in steps of 10 ms for each of twelve nodes.
+- **`late-fault` has one healthy run,** and it varied by a fifth. Its ratios varied by about a tenth. 85% of the bytes have been sent at about 70% of the time.
+- **The night at scale 1 is no faster on 32 cores than it was on 16** (docs/performance.md had 141,000 to 172,000 on four workers), while DuckDB is. The cause was not traced.
+
+## The decisions
+**A line is ordinary `bench` commands, each in a process of its own.** It prints them, so anyone can repeat or vary one. Running them in one JVM would have
+let DuckDB's memory and the compilers' state pass from line to line, and a network namespace needs a new process anyway.
+
+**Processor time is read from the kernel, for all nodes.** cbe1aa43 does not report a job's processor time, and a build's own count would leave out
+planning, collectors and the catalog. So a query's own time needs a round in which it runs alone, which costs `tpcds` about 30 s.
+
+**Workers are pinned in the two lines on scheduling.** Four workers of one core leave 28 cores idle. A scheduler that only started more threads would
+pass unpinned, and would fail on a full machine.
+
+**Detection is the time in which every surviving worker is idle.** There were three candidates.
+
+| Detection is | Result |
+|---|---|
+| The time until `system.nodes` shows the death | Not built. Survivors go on working meanwhile, and a slower detector would improve the ratio. |
+| That time, less the survivors' mean busy time | A wrong guess. At a tenth of the size it excused 0.5 of the 0.86 s after a worker's kill, although the recovery had begun at once. One worker that repeats everything while the others wait is the very fault to be measured. |
+| The part of that time in which all survivors are idle | Chosen. It is 6.5 s for a coordinator, and 0 for a killed worker. |
+
+**TPC-DS's queries are unpacked from Spark's test jar at build time.** That is a download of 58 MB for 103 small files. Trino's `trino-benchmark-queries` could not be had from
+Maven Central, and Spark 2.1.3's jar of 14 MB has a broken query 32. The generator is slow, so its rows are written once, on all cores, and then loaded into
+both systems and the reference. At scale 2 that and the cluster's start take 17 s.
+
+**`bench arrivals` drops an output only when it has its third copy.** Otherwise a cluster that put copies off would never make them. Every set of tables has its own seed,
+although one seed for each size would need a tenth of DuckDB's runs: with equal rows, a job that read the wrong schema would still be right. The mix has been
+tried only at a ten-thousandth of its size, on three workers, where a planted wrong checksum was reported. DuckDB's time for scale 100 is not known.

@@ -81,6 +81,16 @@ It compares NUMERICs as text. SQL leaves open which of 1.5 and 1.50 a group, a D
 trailing zeros, under a verdict of its own. A second generator has no such step and no such excuse. It nests every function, and also compares tables after CREATE TABLE AS
 and UPDATE.
 
+`scripts/fuzz-sql 1000 100000 6` judged 99,263 queries, and compared 29,798 computations and 11,926 states of tables from the second generator. 74 answers differed by a permitted choice.
+The run failed, for these reasons. The eleven seeds of the first three passed after the changes; the whole run was not repeated.
+
+| Found | Cause |
+|---|---|
+| One wrong answer | `JOIN ... USING` of a NUMERIC(9,2) and a plain NUMERIC showed the left side's scale, where PostgreSQL shows the side that needs no cast. Fixed. |
+| One table that differed | PostgreSQL folds a constant CASE before it types a new column, and so rounds later writes. The manual states the difference, and the generator avoids it. |
+| Nine doubles that differed | The fuzzer's own fault: it compared Java's text of PostgreSQL's double, and not PostgreSQL's. |
+| Three plans of just over 3 s | They were made while about 90 threads waited for 32 cores, and were not examined further. |
+
 ## What went wrong
 - The manual's rule, "16 significant digits", is not enough to predict any scale. `power(100, 0.5)` has 15 places only because an estimate of its logarithm to eight digits comes out a little high.
 - -2^127 divided by -1 overflowed without notice in the 128-bit loop, which no value of 38 digits could reach before.

@@ -732,9 +732,9 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - **A wrong answer is not ruled out** in [the run on 1,000 machines](#many-machines), whose verdicts were not recorded.
 - Still to be measured: a third round against Spark at scale 10; the second, the changing and the daily-loaded night, and TPC-H, at full length and with stored joins;
   the processor time of a night without repeats; and the test command on 2 cores since bb4ff64.
-- To be tidied: `JobCommandProcessor` (775 lines) and `ExpressionAstBuilder` (536) should be split, and `Draft`, `Namespace` and `Workspace` need fuller names.
+- To be tidied: `JobCommandProcessor` (950 lines), `CatalogState` and `ExpressionAstBuilder` should be split, `DecimalRegister` and `UnscaledRegister` should be one class, and `Draft`, `Namespace` and `Workspace` need fuller names.
 - The SQL fuzzer's longest run ended as failed, because of the five timeouts below. Four of them remain. [Its last run](long-runs.md) failed too, for twelve slow plans on an overloaded machine.
-- [The promise check](promise-check.md) reports P30 for joins that move a partition during a fault, as the design allows. Three did so up to 4 s after one, for a reason that was not found.
+- [The promise check](promise-check.md) reports P30 for joins that move a partition during a fault, as the design allows. They also do so for up to a minute after one, since a coordinator avoids a worker that it could not reach until time clears the suspicion. A successful fetch should clear it.
 - `SlowNetworkTest` [twice came near its limit](bugs/test-slow-network-near-its-limit.md), and we could not make it do so again.
 
 ### Many machines
@@ -796,9 +796,14 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - Planning is bounded by counting work, and the bounds are calibrated, not proved. Where they fail, [a clock](bugs/limits-planning-has-no-bound.md) ends it. Very large plans get a greedy first pass that costs 23 to 32% more.
 - `x IN (...)::int` and `USING (...) AS j` are syntax errors.
 
+### Numbers, types and keys
+- A bare division of NUMERICs takes [36 ns, where it took 21](numeric-arithmetic.md), and `GROUP BY` of a difference of timestamps [2.5 times as long](real-types.md).
+- Joins and groups on INTERVAL, jsonb and CHAR without a length do not reuse layouts. Run-time filters ignore NUMERIC keys.
+- A repeat gets a query's rows [only up to 1 MB](key-claims.md). A key cannot cover a batch whose driver writes the values into each statement's text.
+
 ### Clients
 - Each query of `pg_catalog` about relations lists all tables, [which takes over a second for 10,000](pg-catalog.md#speed) on a busy machine. psql's `\d t` makes several.
-- Binary COPY, scrollable cursors and parameters of the types INTERVAL and TIME are refused. `pg_stat_activity` knows one coordinator's sessions. [The rest](../docs/clients.md#what-does-not-work).
+- Binary COPY and scrollable cursors are refused. `pg_stat_activity` knows one coordinator's sessions. [The rest](../docs/clients.md#what-does-not-work).
 - One version of each client is tested.
 
 ### Transactions and views

@@ -15,6 +15,7 @@ import io.stowage.model.external.ValueConvention;
 import io.stowage.model.limit.ListingLimit;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.NumericType;
 import io.stowage.storage.external.CsvColumnTally;
 import io.stowage.storage.external.ExternalFileSummary;
 import io.stowage.storage.external.ExternalFileSummary.FoundColumn;
@@ -275,9 +276,11 @@ final class ExternalSchemaInference {
     if (to.kind() == DataType.Kind.DECIMAL && (from.isInteger() || from.kind() == to.kind())) {
       int scale = Math.max(from.scale(), to.scale());
       int precision = scale + Math.max(wholeDigits(from), wholeDigits(to));
-      return precision <= DataType.MAX_PRECISION
-          ? Optional.of(DataType.decimal(precision, scale))
-          : Optional.empty();
+      boolean isPlain =
+          precision > DataType.MAX_PRECISION
+              || from.equals(NumericType.PLAIN)
+              || to.equals(NumericType.PLAIN);
+      return Optional.of(isPlain ? NumericType.PLAIN : DataType.decimal(precision, scale));
     }
     boolean fits =
         from.equals(to)

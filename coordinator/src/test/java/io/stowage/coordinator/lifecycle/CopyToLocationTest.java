@@ -65,6 +65,17 @@ class CopyToLocationTest extends ExternalFilesTestBase {
   }
 
   @Test
+  void filesOfPlainNumericsWithOtherPlacesAreReadTogether() {
+    run("COPY (SELECT 1.25 * 1 AS x) TO '@/nights/1.parquet'");
+    run("COPY (SELECT 1 / 3.0 AS x) TO '@/nights/2.parquet'");
+    run("COPY (SELECT 7 AS x) TO '@/nights/3.parquet'");
+    run("COPY (SELECT 1e30 AS x) TO '@/nights/4.parquet'");
+    assertThat(run("SELECT string_agg(x::text, ' ' ORDER BY x) FROM read_parquet('@/nights')"))
+        .isEqualTo("0.33333333333333333333 1.25 7 1" + "0".repeat(30));
+    assertThat(run("SELECT x FROM read_parquet('@/nights') WHERE x = 1.250")).isEqualTo("1.25");
+  }
+
+  @Test
   void instantsRealsUuidsAndBytesKeepTheirTypes() {
     String query =
         """

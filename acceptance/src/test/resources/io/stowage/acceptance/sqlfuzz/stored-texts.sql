@@ -37,3 +37,5 @@ CREATE TABLE parts AS SELECT id, doc -> 'a' AS a, raw -> 'b' AS b FROM docs;
 INSERT INTO parts VALUES (0, '{"z":1,"y":2}', '{"z":1,"y":2}');
 SELECT * FROM parts ORDER BY id;
 SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 'parts'::regclass AND attnum > 0 ORDER BY attnum;
+CREATE TABLE padded AS SELECT coalesce(c, 'none') AS b, c, w FROM codes;
+SELECT format_type(atttypid, atttypmod), format_type(atttypid, NULL) FROM pg_attribute WHERE attrelid = 'padded'::regclass AND attnum > 0 ORDER BY attnum;

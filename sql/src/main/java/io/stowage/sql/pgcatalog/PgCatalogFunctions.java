@@ -245,8 +245,11 @@ final class PgCatalogFunctions {
         call.arguments().getLast() instanceof Value.Whole(long given)
             ? (int) given
             : PgType.NO_MODIFIER;
+    boolean hasNoLength = call.arguments().getLast().equals(new Value.Whole(PgType.NO_MODIFIER));
     return PgType.withOid(call.whole(0))
         .map(type -> type.withModifier(modifier).toString())
+        // In a column's definition, a bare "character" would mean CHAR(1).
+        .map(name -> hasNoLength ? name.replaceFirst("^character(?! )", "bpchar") : name)
         .orElse(call.whole(0) == 0 ? "-" : "???");
   }
 

@@ -399,10 +399,16 @@ public final class AccessControl {
   public void requireOwnsNothing(String name, Predicate<String> keys) {
     Optional<String> owned = ownedBy(name).filter(keys).findFirst();
     if (owned.isPresent()) {
+      String object = nameOf(owned.get());
+      boolean isOwnSchema =
+          object.equals(ObjectNames.ofSchema(name))
+              && find(name).filter(CatalogUser::hasOwnSchema).isPresent();
       throw new StowageException(
           SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-          "user \"%s\" still owns table \"%s\"; drop it, or give it away with ALTER TABLE ... OWNER TO"
-              .formatted(name, nameOf(owned.get())));
+          isOwnSchema
+              ? "the schema of user \"%s\" is not empty; drop or move what is in it".formatted(name)
+              : "user \"%s\" still owns table \"%s\"; drop it, or give it away with ALTER TABLE ... OWNER TO"
+                  .formatted(name, object));
     }
   }
 

@@ -110,7 +110,7 @@ class ClosedByDefaultTest {
   @Test
   void aUsersSchemaGoesWithHerOnceItIsEmpty() {
     ann.run("CREATE TABLE t (k int)");
-    assertThat(admin.error("DROP USER ann")).startsWith("2BP01");
+    assertThat(admin.error("DROP USER ann")).startsWith("2BP01").contains("is not empty");
     assertThat(ann.run("SELECT count(*) FROM t")).isEqualTo("0");
 
     admin.message("DROP TABLE ann.t; DROP USER ann");

@@ -117,6 +117,23 @@ final class ResentBatchTest {
     assertThat(cluster.column(COUNTS)).containsExactly("3 1");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLongBatchEndsWithAWriteOfTheOtherKind(boolean isPrepared) throws SQLException {
+    for (int sending = 0; sending < 2; sending++) {
+      try (Connection connection = connect(port);
+          PreparedStatement later =
+              connection.prepareStatement(isPrepared ? INSERT.replace('?', '0') : INSERT)) {
+        assertThat(sendBatch(connection, isPrepared, 100, 0)).isEqualTo("100 rows");
+        if (!isPrepared) {
+          later.setInt(1, 0);
+        }
+        later.execute();
+      }
+    }
+    assertThat(cluster.column(COUNTS)).containsExactly("102 101");
+  }
+
   @Test
   void eachPartKeepsItsOutcomeThoughOneFailsAndTheTableIsGone() throws SQLException {
     for (String afterwards : List.of("DROP TABLE t", "SELECT 1")) {
@@ -140,11 +157,16 @@ final class ResentBatchTest {
   }
 
   private static String sendBatch(Connection connection, boolean isPrepared, int addedToLast) {
+    return sendBatch(connection, isPrepared, ROWS, addedToLast);
+  }
+
+  private static String sendBatch(
+      Connection connection, boolean isPrepared, int rows, int addedToLast) {
     try (Statement statement = connection.createStatement();
         PreparedStatement insert = connection.prepareStatement(INSERT)) {
       statement.execute(KEY);
-      for (int row = 1; row <= ROWS; row++) {
-        int value = row == ROWS ? row + addedToLast : row;
+      for (int row = 1; row <= rows; row++) {
+        int value = row == rows ? row + addedToLast : row;
         insert.setInt(1, value);
         insert.addBatch();
         statement.addBatch(INSERT.replace("?", Integer.toString(value)));

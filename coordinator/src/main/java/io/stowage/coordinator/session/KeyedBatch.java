@@ -20,7 +20,8 @@ import java.util.Optional;
  *
  * <p>The protocol does not say where a batch ends. It goes on with a write that has parameters and
  * the text of the write before it, which is how psqlODBC sends each row, and with any write after a
- * long part, since pgJDBC cuts at 255 statements.
+ * long part, since pgJDBC cuts at 255 statements. Either all statements of a batch have parameters,
+ * or none.
  */
 final class KeyedBatch {
   private static final int LONG_PART_STATEMENTS = 100;
@@ -36,8 +37,10 @@ final class KeyedBatch {
     }
 
     boolean isFollowedBy(SqlStatement write) {
+      Optional<String> text = textOf(write);
       return statements >= LONG_PART_STATEMENTS
-          || (lastText.isPresent() && lastText.equals(textOf(write)));
+          ? lastText.isPresent() == text.isPresent()
+          : lastText.isPresent() && lastText.equals(text);
     }
   }
 

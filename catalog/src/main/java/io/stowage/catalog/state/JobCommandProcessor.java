@@ -206,7 +206,6 @@ final class JobCommandProcessor {
     SubmitReply reply = admitAndStart(newJob, now);
     if (reply instanceof SubmitReply.Recorded own && own.job().state() == JobState.DONE) {
       run.submission().transaction().ifPresent(jobStore.privateWrites()::notePublished);
-      keepResults(own.job(), submission.fingerprint().replies().results(), now);
     }
     // In an old log, an overtaken sending has another COMMIT to come, for its temporary tables.
     if (!(reply instanceof SubmitReply.Repeated
@@ -877,6 +876,7 @@ final class JobCommandProcessor {
         jobStore.end(job.endedWith(new JobOutcome(state, now.millis(), failure, metrics)), now);
     if (state == JobState.DONE) {
       oldKeys.noteDone(job.submission());
+      keepResults(job, job.submission().fingerprint().replies().results(), now);
     } else {
       job.attempt()
           .flatMap(JobAttempt::target)

@@ -265,7 +265,7 @@ final class JobRecordStore implements VersionFiveKeys.Jobs {
   JobRecord end(JobRecord job, CatalogTime now) {
     unfinished.remove(job.id());
     unfinishedByToken.remove(job.submission().token());
-    unfinishedChars -= job.submission().chars();
+    unfinishedChars -= sizeOf(job.submission());
     Optional<ByteString> key = IdempotencyKeyStore.digest(job.submission());
     key.ifPresent(unfinishedByKey::remove);
     unfinishedKeysByUser.remove(job.submission().userSince(), key.isPresent() ? 1 : 0);
@@ -277,10 +277,15 @@ final class JobRecordStore implements VersionFiveKeys.Jobs {
     return ended;
   }
 
+  private static long sizeOf(JobSubmission submission) {
+    return submission.chars()
+        + submission.fingerprint().replies().results().stream().mapToLong(KeptResult::bytes).sum();
+  }
+
   private void open(JobRecord job) {
     unfinished.put(job.id(), job);
     unfinishedByToken.put(job.submission().token(), job.id());
-    unfinishedChars += job.submission().chars();
+    unfinishedChars += sizeOf(job.submission());
     Optional<ByteString> key = IdempotencyKeyStore.digest(job.submission());
     key.ifPresent(digest -> unfinishedByKey.put(digest, job.id()));
     unfinishedKeysByUser.add(job.submission().userSince(), key.isPresent() ? 1 : 0);

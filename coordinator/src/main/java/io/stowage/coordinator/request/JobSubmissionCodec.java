@@ -6,6 +6,7 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.io.BaseEncoding;
 import io.stowage.catalog.job.JobSubmission;
+import io.stowage.catalog.job.KeptReplies;
 import io.stowage.catalog.job.SubmissionFingerprint;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.model.expr.Literal;
@@ -106,19 +107,20 @@ public final class JobSubmissionCodec {
     Optional<KeyContext> context = request.context();
     DeclaredTypes declared = DeclaredTypes.NONE.followedBy(request.parameters());
     return SubmissionFingerprint.of(
-        statement,
-        context
-            .flatMap(KeyContext::arguments)
-            .map(words -> digestOfWords(words, input))
-            .or(
-                () ->
-                    dataDigest(
-                        request.parameters().stream().map(JobSubmissionCodec::encode).toList(),
-                        input)),
-        context.map(KeyContext::digest),
-        declared.positions(),
-        declared.types(),
-        context.map(own -> own.typesToKeep(statement)).orElse(Map.of()));
+            statement,
+            context
+                .flatMap(KeyContext::arguments)
+                .map(words -> digestOfWords(words, input))
+                .or(
+                    () ->
+                        dataDigest(
+                            request.parameters().stream().map(JobSubmissionCodec::encode).toList(),
+                            input)),
+            context.map(KeyContext::digest),
+            declared.positions(),
+            declared.types(),
+            context.map(own -> own.typesToKeep(statement)).orElse(Map.of()))
+        .with(context.map(KeyContext::earlierReplies).orElse(KeptReplies.NONE));
   }
 
   /** The data of a fingerprint, where words stand for it. */

@@ -3,6 +3,7 @@ package io.stowage.coordinator.request;
 import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
+import io.stowage.catalog.job.KeptReplies;
 import io.stowage.catalog.job.KeyHolder;
 import io.stowage.catalog.job.SubmissionFingerprint;
 import io.stowage.model.type.SqlTimeZone;
@@ -20,8 +21,13 @@ import java.util.Optional;
  * @param digest of its time zone and search path, or empty for UTC and public
  * @param arguments what stands for the values of the arguments of an EXECUTE
  * @param describedTypes those that the client was told for parameters whose types it left open
+ * @param earlierReplies those of the queries before it, if it takes over their transaction's key
  */
-public record KeyContext(String digest, Optional<String> arguments, List<PgType> describedTypes) {
+public record KeyContext(
+    String digest,
+    Optional<String> arguments,
+    List<PgType> describedTypes,
+    KeptReplies earlierReplies) {
   /** The catalog keeps a day of keys in memory, so this is all that one gets for types. */
   private static final int MOST_CHARS = 1000;
 
@@ -54,6 +60,10 @@ public record KeyContext(String digest, Optional<String> arguments, List<PgType>
             kept.putIfAbsent(statement, oids);
           }
         });
+  }
+
+  KeyContext after(KeptReplies replies) {
+    return new KeyContext(digest, arguments, describedTypes, replies);
   }
 
   Map<String, String> typesToKeep(String statement) {

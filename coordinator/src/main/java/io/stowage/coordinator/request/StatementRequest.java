@@ -1,5 +1,6 @@
 package io.stowage.coordinator.request;
 
+import io.stowage.catalog.job.KeptReplies;
 import io.stowage.catalog.job.SubmissionFingerprint;
 import io.stowage.sql.bind.ParameterValue;
 import io.stowage.sql.pgcatalog.PgCatalogDatabase;
@@ -101,6 +102,19 @@ public record StatementRequest(
         transactionStart,
         statementStart,
         context,
+        transaction);
+  }
+
+  /** The same request, whose key is also to keep these replies to earlier statements. */
+  public StatementRequest after(KeptReplies replies) {
+    return new StatementRequest(
+        jobSettings,
+        statement,
+        parameters,
+        parsing,
+        transactionStart,
+        statementStart,
+        context.map(own -> own.after(replies)),
         transaction);
   }
 

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.session;
 
+import io.stowage.catalog.job.KeptReplies;
 import io.stowage.coordinator.reply.CommandTag;
 import io.stowage.coordinator.reply.CopyInSink;
 import io.stowage.coordinator.reply.ResultRowStream;
@@ -501,7 +502,11 @@ public final class ClientSession implements AutoCloseable {
       Optional<KeyContext> context =
           transaction.hasKey() || transaction.isOpen()
               ? Optional.of(
-                  new KeyContext(contextOf(resolved), origin.arguments(), origin.describedTypes()))
+                  new KeyContext(
+                      contextOf(resolved),
+                      origin.arguments(),
+                      origin.describedTypes(),
+                      KeptReplies.NONE))
               : Optional.empty();
       return new StatementRequest(
           resolved.settings().withKey(isJob(statement) ? settings.takeKey() : Optional.empty()),

@@ -116,14 +116,16 @@ final class TransactionRun implements TransactionSending {
 
   @Override
   public void commit(JobSettings settings, SubmissionFingerprint fingerprint) {
-    var replies =
-        new KeptReplies(
-            rowCounts,
-            temporaryWrites,
-            errors.entrySet().stream()
-                .map(error -> new KeptReplies.RecoveredError(error.getKey(), error.getValue()))
-                .toList(),
-            results);
-    workspace.commit(settings, Optional.of(fingerprint.with(replies)));
+    workspace.commit(settings, Optional.of(fingerprint.with(replies())));
+  }
+
+  KeptReplies replies() {
+    return new KeptReplies(
+        rowCounts,
+        temporaryWrites,
+        errors.entrySet().stream()
+            .map(error -> new KeptReplies.RecoveredError(error.getKey(), error.getValue()))
+            .toList(),
+        results);
   }
 }

@@ -7,6 +7,7 @@ import io.stowage.coordinator.request.JobSettings;
 import io.stowage.coordinator.request.KeyMismatchException;
 import io.stowage.coordinator.request.RepeatCheck;
 import io.stowage.coordinator.request.StatementRequest;
+import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.sql.statement.SqlStatement;
 import java.time.Duration;
@@ -249,6 +250,9 @@ final class TransactionWrites {
     Optional<String> own = givenKey.map(whole -> KeyedBatch.partOf(whole, "part " + parts));
     if (fingerprint.writes() == 0 && key.isPresent()) {
       // It takes over the transaction's key, and the rest starts anew under the next.
+      if (sending.isPresent() && sending.get() instanceof TransactionRun run) {
+        request = request.after(run.replies());
+      }
       Optional<String> next = own;
       own = key;
       key = next;
@@ -256,6 +260,11 @@ final class TransactionWrites {
       sending = Optional.empty();
       recoverableError = Optional.empty();
       fingerprint = new TransactionFingerprint();
+    } else if (isReplay() && own.flatMap(outcomes::holderOf).isEmpty()) {
+      // The writes before it were skipped, so it would publish a part of other work, or run twice.
+      throw new StowageException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "this statement cannot be rolled back, and no earlier sending of it is known, so it has not run");
     }
     StatementRequest part = request.with(workspace.within(request.jobSettings(), own));
     return changes().runPublished(request.statement(), () -> workspace.job().apply(part));

@@ -106,6 +106,18 @@ class KeptRepliesTest extends InMemoryClusterTestBase {
   }
 
   @Test
+  void theQueriesBeforeAStatementThatCannotBeRolledBackKeepTheirRows() {
+    for (int sending = 0; sending < 2; sending++) {
+      SessionTestClient admin = cluster.first().connect("bob");
+      assertThat(admin.run(KEY + "BEGIN; SELECT count(*) FROM t")).isEqualTo("1000");
+      admin.run("CREATE USER eve");
+      assertThat(admin.run("SELECT count(*) FROM t")).isEqualTo("1000");
+      admin.run("DELETE FROM t WHERE v = 1; COMMIT");
+    }
+    assertThat(client.run("SELECT count(*) FROM t")).isEqualTo("900");
+  }
+
+  @Test
   void aQueryWhoseClientLeavesBeforeItsRowsKeepsThem() {
     var unread = (StatementReply.Rows) keyedReply("SELECT count(*) FROM t");
     client.session().close();

@@ -140,6 +140,16 @@ class KeyClaimsTest extends InMemoryClusterTestBase {
   }
 
   @Test
+  void aReplayRunsNoStatementThatCannotBeRolledBack() {
+    SessionTestClient admin = cluster.first().connect("bob");
+    admin.run(KEY + "BEGIN; INSERT INTO t VALUES (1); COMMIT");
+    assertThat(admin.error(KEY + "BEGIN; INSERT INTO t VALUES (2); CREATE USER eve"))
+        .startsWith("40003")
+        .contains("has not run");
+    assertThat(admin.run("ROLLBACK; SELECT name FROM system.users WHERE name = 'eve'")).isEmpty();
+  }
+
+  @Test
   void theLaterPartsOfABatchAreInDoubtUnderAKeyOfAnEarlierRelease() {
     String insert = "INSERT INTO t VALUES ($1)";
     ParameterValue one = new ParameterValue.Untyped(Optional.of("1"));

@@ -705,6 +705,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`final-last-fixes-review`](bugs/final-last-fixes-review.md). Attempts to break the last five fixes.
 - [`functions-hunt`](bugs/functions-hunt.md). What a new hunt in functions tried and found.
 - [`held-last-fixes-review`](bugs/held-last-fixes-review.md). An attempt to break five late fixes.
+- [`keys-ids-upgrade-review`](bugs/keys-ids-upgrade-review.md). An attempt to break key claims, ids, erasure, the closed cluster and the upgrade.
 - [`keys-last-fixes-review`](bugs/keys-last-fixes-review.md). An attempt to break the fixes of keys, COMMIT and system tables.
 - [`more-last-fixes-review`](bugs/more-last-fixes-review.md). An attempt to break eleven late fixes.
 - [`operator-last-hunt`](bugs/operator-last-hunt.md). What a test of the operator's procedures tried and found.

@@ -1,0 +1,29 @@
+# Open: rank 2.
+"""Wrong answer: under autocommit, a repeat of psycopg2's execute_values stores all but its first 100 rows twice.
+
+Promise: docs/job-keys.md, "The work is published once".
+Cause: each page is one INSERT with its values in its text, which KeyedBatch cannot tell from two unrelated statements.
+See journal/bugs/keys-ids-upgrade-review.md.
+"""
+from contextlib import closing
+
+import psycopg2
+from psycopg2.extras import execute_values
+
+from harness import cluster, expect_equal, main
+
+
+def reproduce() -> None:
+    with cluster(workers=2) as c:
+        s = c.session()
+        s.run('CREATE TABLE t (k int)')
+        for _ in range(2):
+            with closing(psycopg2.connect(c.url())) as client:
+                client.autocommit = True
+                cursor = client.cursor()
+                cursor.execute("SET job_key = 'k'")
+                execute_values(cursor, 'INSERT INTO t VALUES %s', [(k,) for k in range(250)])
+        expect_equal('each row is stored once', s.rows('SELECT count(*) FROM t'), [(250,)])
+
+
+main(reproduce)

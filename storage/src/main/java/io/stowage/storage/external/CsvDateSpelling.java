@@ -33,6 +33,9 @@ final class CsvDateSpelling {
           """,
           Pattern.COMMENTS | Pattern.CASE_INSENSITIVE);
 
+  private static final String PADDED = "31.01.2024";
+  private static final Pattern SPACE = Pattern.compile("\\h");
+
   /** As in PostgreSQL, a year of two digits lies from 1970 to 2069. */
   private static final int FIRST_SHORT_YEAR = 70;
 
@@ -50,7 +53,7 @@ final class CsvDateSpelling {
     }
     String time = parts.group("time");
     String zone = parts.group("zone") != null ? parts.group("zone") : parts.group("abbreviation");
-    String rest = time == null ? "" : " " + time.replace(',', '.').replaceAll("\\h", " ");
+    String rest = time == null ? "" : " " + SPACE.matcher(time.replace(',', '.')).replaceAll(" ");
     CsvDateSpelling date = new CsvDateSpelling(zone == null ? rest : rest + " " + zone);
     Kind kind =
         time == null
@@ -73,6 +76,29 @@ final class CsvDateSpelling {
                 || CsvSpelling.parses(
                     DataType.TIMESTAMPTZ, date.readings.values().iterator().next()));
     return isValid ? Optional.of(new CsvSpelling(kind, date.readings)) : Optional.empty();
+  }
+
+  /**
+   * Gives what {@link #of} would for a date such as 04.03.2026 or 04/03/2026, without a pattern.
+   * Empty for any other text.
+   */
+  static Optional<CsvSpelling> ofPaddedDate(String text) {
+    if (text.length() != PADDED.length() || "-/.".indexOf(text.charAt(2)) < 0) {
+      return Optional.empty();
+    }
+    for (int at = 0; at < PADDED.length(); at++) {
+      char own = text.charAt(at);
+      if (PADDED.charAt(at) == '.' ? own != text.charAt(2) : own < '0' || own > '9') {
+        return Optional.empty();
+      }
+    }
+    CsvDateSpelling date = new CsvDateSpelling("");
+    var _ =
+        date.addNumeric(
+            text.substring(0, 2), text.substring(2, 3), text.substring(3, 5), text.substring(6));
+    return date.readings.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new CsvSpelling(Kind.DATE, date.readings));
   }
 
   /** Returns whether the year has all its digits. Nobody writes the month first between dots. */

@@ -86,6 +86,27 @@ final class CsvNumberSpelling {
         readings.size() == 1 ? new CsvSpelling(kind, readings) : CsvSpelling.plain(kind, plain));
   }
 
+  /**
+   * Gives what {@link #of} would for a short number such as 12,5, without a pattern. Empty for any
+   * other text.
+   */
+  static Optional<CsvSpelling> ofCommaFraction(String text) {
+    if (text.indexOf(',') < 0 || text.length() > SAFE_DIGITS) {
+      return Optional.empty();
+    }
+    String plain = text.replace(',', '.');
+    byte[] bytes = plain.getBytes(StandardCharsets.UTF_8);
+    Kind kind = plainKindOf(bytes, 0, bytes.length);
+    if (kind == Kind.TWO_NUMBERS) {
+      return Optional.of(
+          new CsvSpelling(
+              kind, Map.of(DECIMAL_COMMA, plain, DECIMAL_POINT, text.replace(",", ""))));
+    }
+    return kind == Kind.FRACTION
+        ? Optional.of(new CsvSpelling(kind, Map.of(DECIMAL_COMMA, plain)))
+        : Optional.empty();
+  }
+
   private static Optional<String> read(Pattern numbers, String text) {
     Matcher parts = numbers.matcher(text);
     if (!parts.matches()) {

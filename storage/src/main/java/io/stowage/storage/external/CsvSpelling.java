@@ -105,7 +105,12 @@ record CsvSpelling(Kind kind, Map<ValueConvention, String> readings) {
       if (usual == Kind.WHOLE || Kind.MOMENTS.contains(usual)) {
         return plain(Objects.requireNonNull(usual), text);
       }
-      // 04.03.2026 has a leading zero too.
+      Optional<CsvSpelling> common =
+          CsvNumberSpelling.ofCommaFraction(text).or(() -> CsvDateSpelling.ofPaddedDate(text));
+      if (common.isPresent()) {
+        return common.get();
+      }
+      // 04.03.26 has a leading zero too.
       Optional<CsvSpelling> number = CsvNumberSpelling.of(text);
       Optional<CsvSpelling> value =
           number

@@ -135,6 +135,57 @@ class CsvIntakeTest {
   }
 
   @Test
+  void totalsAreNoticedAmongTheRowsAndBelowManyOfThem() throws IOException {
+    String groups =
+        "city,item,kg\nLeeds,a,1\nLeeds,b,2\nLeeds Total,,3\nPorto,a,4\nPorto Total,,4\n";
+    assertThat(read(groups)).contains("a.csv, line 4", "skip_footer => 0");
+    assertThat(read(groups + "Grand Total,,7\n", "skip_footer", "1")).contains("a.csv, line 4");
+    assertThat(read(groups, "skip_footer", "0").lines()).hasSize(6);
+    String average = CLEAN + "Total,,1265.75,\nAverage,,421.92,\n";
+    assertThat(read(average)).contains("a.csv, line 5", "skip_footer");
+    assertThat(read(average, "skip_footer", "2")).isEqualTo(TABLE);
+    assertThat(read("1,a,5\n2,b,6\n,Total,11\n")).contains("a.csv, line 3", "skip_footer => 1");
+    for (int rows : List.of(Batch.TARGET_ROWS, 3 * Batch.TARGET_ROWS)) {
+      String many = "id,kg\n" + "1,2\n".repeat(rows);
+      assertThat(read(many + "," + 2 * rows)).contains("line " + (rows + 2), "skip_footer => 1");
+      assertThat(read(many + ",900")).endsWith("NULL|900");
+    }
+  }
+
+  @Test
+  void rowsThatOnlyResembleTotalsAreKept() throws IOException {
+    assertThat(read("firm,kg\nAlder,1\nTotal Oil,1\nBirch,2\n").lines()).hasSize(4);
+    assertThat(read("firm,kg\nAlder,1\nBirch,2\nTotal,9\nCedar,2\n").lines()).hasSize(5);
+    assertThat(read("sex,year,n\nM,2020,5\nF,2020,6\nTotal,2020,11\nM,2021,5\n").lines())
+        .hasSize(5);
+    write("part-aaaaaaaaaaaa-00000-0000.csv", "city,kg\na,1\nb,2\nc,3\n,6\n");
+    assertThat(readAt(folder.resolve("part-aaaaaaaaaaaa-00000-0000.csv"))).endsWith("NULL|6");
+  }
+
+  @Test
+  void filesThatWereJoinedLoseTheirOtherHeaders() throws IOException {
+    for (String start : List.of("name", "\uFEFFname", "\uFEFF\"name\"")) {
+      assertThat(read("%1$s,city\nAnn,Leeds\n%1$s,city\nBo,Porto\n".formatted(start)))
+          .isEqualTo("name TEXT|city TEXT\nAnn|Leeds\nBo|Porto");
+      assertThat(read("%1$s,kg\nAnn,1\n%1$s,kg\nBo,2\n".formatted(start)))
+          .isEqualTo("name TEXT|kg BIGINT\nAnn|1\nBo|2");
+    }
+    assertThat(read("a,b\nc,d\na,b\n")).endsWith("c|d\na|b");
+  }
+
+  @Test
+  void aFileWithAnotherDelimiterDoesNotSettleADecimalMark() throws IOException {
+    for (List<String> values : List.of(List.of("1,234", "1.5"), List.of("1.234", "1.5"))) {
+      write("a.csv", "id;n\n1;" + values.getFirst());
+      write("b.csv", "id,n\n2," + values.getLast());
+      assertThat(readFolder()).contains("a.csv, line 2, column n", "decimal => ','");
+    }
+    write("a.csv", "id;n\n1;1,5");
+    write("b.csv", "id,n\n2,\"1,234\"");
+    assertThat(readFolder()).contains("b.csv, line 2, column n", "decimal => '.'");
+  }
+
+  @Test
   void itSaysWhatItDecided() throws IOException {
     write("a.csv", "id;zip;kg\n1;01067;12,5\n");
     assertThat(open(folder).notes())

@@ -14,6 +14,7 @@ import io.stowage.storage.external.CsvSpelling.Kind;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -44,6 +45,9 @@ public final class CsvColumnTally {
   /** Whether a number such as 1.249 is in a file whose delimiter suggests decimal commas. */
   private boolean doubtsPoint;
 
+  /** Those of the column's files. Files that differ in it may differ in their decimal marks too. */
+  private final Set<Character> delimiters = new HashSet<>();
+
   private boolean isPlain = true;
   private Optional<String> firstText = Optional.empty();
   private Optional<String> firstSpaced = Optional.empty();
@@ -53,6 +57,7 @@ public final class CsvColumnTally {
     // A column that has had only words is merely glanced at.
     int words = count(Kind.WORD) > 0 && count(Kind.WORD) == filled() ? WORDS_OF_A_TEXT - 4 : 0;
     boolean sawPoint = false;
+    delimiters.add(delimiter);
     for (int cell = column; cell < cells.rows() * width; cell += width) {
       if (cells.isNull(cell)) {
         continue;
@@ -116,6 +121,7 @@ public final class CsvColumnTally {
     Arrays.setAll(counts, kind -> counts[kind] + other.counts[kind]);
     evidence.addAll(other.evidence);
     fractionsUnder.addAll(other.fractionsUnder);
+    delimiters.addAll(other.delimiters);
     doubtsPoint |= other.doubtsPoint;
     isPlain &= other.isPlain;
     firstText = firstText.or(() -> other.firstText);
@@ -159,6 +165,7 @@ public final class CsvColumnTally {
     if (isNumber(type)) {
       return options
           .decimal()
+          .or(() -> Optional.of(UNDECIDED).filter(_ -> doubtsPoint && delimiters.size() > 1))
           .or(() -> shown(evidence, DECIMAL_POINT, DECIMAL_COMMA))
           .or(() -> shown(others, DECIMAL_POINT, DECIMAL_COMMA))
           .orElse(doubtsPoint ? UNDECIDED : DECIMAL_POINT);

@@ -42,7 +42,8 @@ record CsvHeadRows(CsvSyntax syntax, List<Row> rows, Optional<StowageException> 
    *
    * @param end the offset of what follows it, which starts in {@code nextLine}
    */
-  record Row(List<String> cells, long line, long start, long end, long nextLine) {
+  record Row(List<String> cells, long line, long start, long end, long nextLine)
+      implements CsvTotalsRow.Cells {
     int width() {
       return cells.size();
     }
@@ -52,8 +53,17 @@ record CsvHeadRows(CsvSyntax syntax, List<Row> rows, Optional<StowageException> 
     }
 
     /** Without spaces around it, and empty beyond the row's end. */
-    String cell(int column) {
+    @Override
+    public String cell(int column) {
       return column < width() ? cells.get(column).strip() : "";
+    }
+
+    /** The first cell may differ by the byte order mark of a file that was appended. */
+    boolean repeats(Row other) {
+      return cells.equals(other.cells)
+          || (width() == other.width()
+              && cell(0).startsWith("\uFEFF")
+              && cells.subList(1, width()).equals(other.cells.subList(1, width())));
     }
 
     int filled() {

@@ -31,7 +31,7 @@ record CsvHeaderEvidence(
   static CsvHeaderEvidence of(Row line, List<Row> all, CsvSyntax syntax) {
     List<Row> below =
         all.stream()
-            .filter(row -> row.width() >= line.usedWidth() && !row.cells().equals(line.cells()))
+            .filter(row -> row.width() >= line.usedWidth() && !row.repeats(line))
             .limit(COMPARED_ROWS)
             .toList();
     int names = 0;

@@ -10,6 +10,7 @@ import java.util.List;
  * @param rowsOffset the bytes of UTF-8 before the first row
  * @param rowsLine the number of the line that starts there
  * @param header the header's cells as they are written, if a row with these can only repeat it
+ * @param doubtsTotals whether a row that looks like totals is an error
  * @param notes what was decided without being told, for the user
  */
 record CsvLayout(
@@ -21,6 +22,7 @@ record CsvLayout(
     long rowsLine,
     List<String> header,
     EmptyRows emptyRows,
+    boolean doubtsTotals,
     List<String> notes) {
   /** What a line of nothing but delimiters is. */
   enum EmptyRows {

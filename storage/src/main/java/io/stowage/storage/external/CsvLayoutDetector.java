@@ -164,9 +164,19 @@ final class CsvLayoutDetector {
   }
 
   private CsvLayout withoutHeader(int count) {
+    requireNoSubtotals(rows, count);
     List<String> names = IntStream.rangeClosed(1, count).mapToObj(c -> "column" + c).toList();
     return new CsvLayout(
-        syntax, names, false, count, head.offset(), head.line(), List.of(), emptyRows(), notes);
+        syntax,
+        names,
+        false,
+        count,
+        head.offset(),
+        head.line(),
+        List.of(),
+        emptyRows(),
+        doubtsTotals(),
+        notes);
   }
 
   private CsvLayout withHeader(int position, CsvHeaderEvidence evidence) {
@@ -176,7 +186,7 @@ final class CsvLayoutDetector {
         && width > 1
         && position + 1 < rows.size()
         && evidenceOf(position + 1).isSecondHeader()
-        && !rows.get(position + 1).cells().equals(header.cells())) {
+        && !rows.get(position + 1).repeats(header)) {
       throw error(
           rows.get(position + 1),
           "it has words above the numbers or dates, like a row of units or a second header; leave it out with skip_after_header => 1, make it the header with skip => %d, or keep it with skip_after_header => 0"
@@ -212,6 +222,7 @@ final class CsvLayoutDetector {
               "it names a column twice; if it is a row, use header => false, and if it is not, skip => %d as well"
                   .formatted(header.nextLine() - 1)));
     }
+    requireNoSubtotals(below, columns);
     return new CsvLayout(
         syntax,
         names,
@@ -219,9 +230,39 @@ final class CsvLayoutDetector {
         cells,
         last.end(),
         last.nextLine(),
-        evidence.isHeader() && columns > 1 ? header.cells().subList(0, columns) : List.of(),
+        isUnlikeRows(names, evidence) ? header.cells().subList(0, columns) : List.of(),
         emptyRows(),
+        doubtsTotals(),
         notes);
+  }
+
+  /** Above text, {@code name,city} is hardly a row as well, but {@code a,b} may be. */
+  private boolean isUnlikeRows(List<String> names, CsvHeaderEvidence evidence) {
+    boolean areWords = !evidence.hasValues() && names.stream().allMatch(name -> name.length() > 1);
+    return names.size() > 1 && (evidence.isHeader() || (areWords && !isOwnFile));
+  }
+
+  /** Totals that COPY wrote are rows of a query's result. */
+  private boolean mayHaveTotals() {
+    return !options.deniesHeader() && !isOwnFile;
+  }
+
+  private boolean doubtsTotals() {
+    return mayHaveTotals() && options.skipFooter().isEmpty();
+  }
+
+  /** Leaving out a grand total does not settle the subtotals above it. */
+  private void requireNoSubtotals(List<Row> table, int columns) {
+    if (!mayHaveTotals() || options.skipFooter().equals(Optional.of(0))) {
+      return;
+    }
+    for (int count = 2; count <= table.size() - options.skipFooter().orElse(1); count++) {
+      if (new CsvTotalsRow(table.subList(0, count), columns).endsFirstGroup()) {
+        throw error(
+            table.get(count - 1),
+            "it looks like the totals of the rows above it, and more lines follow; if the table ends there, leave out the last lines, as with skip_footer => 2, and otherwise delete the subtotals, or keep all rows with skip_footer => 0");
+      }
+    }
   }
 
   /** COPY writes a row of NULLs so. It never ends a line with a carriage return. */

@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * rule looks at one line, or at the file's end, so it holds wherever a range begins.
  */
 final class CsvRowReader implements AutoCloseable {
+  private static final String BYTE_ORDER_MARK = "\uFEFF";
+
   private final String url;
   private final InputStream input;
   private final CsvLayout layout;
@@ -27,9 +30,18 @@ final class CsvRowReader implements AutoCloseable {
   private final boolean endsFile;
   private final long linesBefore;
   private final byte[] firstName;
+
+  /** A file that was appended to another brings its byte order mark along. */
+  private final byte[] markedName;
+
+  private final byte[] markedQuotedName;
   private final LineCountingInput bytes;
   private final CsvFileTokenizer tokenizer;
   private UnparsedCells previous = new UnparsedCells();
+
+  /** The last batch may be too short to show that its last row has totals. */
+  private UnparsedCells beforePrevious = previous;
+
   private long batches;
   private boolean ended;
   private boolean hasSeenBreakInRow;
@@ -55,8 +67,12 @@ final class CsvRowReader implements AutoCloseable {
     this.startsFile = startsFile;
     this.endsFile = endsFile;
     this.linesBefore = layout.rowsLine() - 1;
-    this.firstName =
-        layout.header().stream().findFirst().orElse("").getBytes(StandardCharsets.UTF_8);
+    String name = layout.header().stream().findFirst().orElse("");
+    char quote = layout.syntax().quote();
+    this.firstName = name.getBytes(StandardCharsets.UTF_8);
+    this.markedName = (BYTE_ORDER_MARK + name).getBytes(StandardCharsets.UTF_8);
+    this.markedQuotedName =
+        (BYTE_ORDER_MARK + quote + name + quote).getBytes(StandardCharsets.UTF_8);
     this.bytes = new LineCountingInput(input);
     this.tokenizer = new CsvFileTokenizer(bytes, layout.syntax(), layout.width() != 1);
     if (!startsFile) {
@@ -84,6 +100,7 @@ final class CsvRowReader implements AutoCloseable {
       }
     }
     if (cells.rows() > 0) {
+      beforePrevious = previous;
       previous = cells;
       batches++;
     }
@@ -144,12 +161,17 @@ final class CsvRowReader implements AutoCloseable {
     List<String> header = layout.header();
     int first = cells.openRow();
     return !header.isEmpty()
-        && cells.end(first) - cells.start(first) == firstName.length
-        && Arrays.equals(
-            cells.bytes(), cells.start(first), cells.end(first), firstName, 0, firstName.length)
+        && (cellIs(cells, first, firstName)
+            || cellIs(cells, first, markedName)
+            || cellIs(cells, first, markedQuotedName))
         && cells.openWidth() >= header.size()
         && IntStream.range(1, header.size())
             .allMatch(c -> cells.string(first + c).equals(header.get(c)));
+  }
+
+  private static boolean cellIs(UnparsedCells cells, int cell, byte[] text) {
+    return cells.end(cell) - cells.start(cell) == text.length
+        && Arrays.equals(cells.bytes(), cells.start(cell), cells.end(cell), text, 0, text.length);
   }
 
   private StowageException wrongWidth(UnparsedCells cells) {
@@ -180,7 +202,7 @@ final class CsvRowReader implements AutoCloseable {
     if (emptyRows > 0 && (emptyRows == 1 || !endsFile)) {
       throw doubtfulEmptyRow();
     }
-    if (endsFile && layout.hasHeader() && options.skipFooter().isEmpty() && endsWithTotals()) {
+    if (endsFile && layout.doubtsTotals() && endsWithTotals()) {
       throw CsvErrors.format(
           url,
           previous.line(previous.rows() - 1),
@@ -189,8 +211,18 @@ final class CsvRowReader implements AutoCloseable {
   }
 
   private boolean endsWithTotals() {
-    return previous.rows() > 0
-        && new CsvTotalsRow(previous, columns).isLast(startsFile && batches == 1);
+    List<CsvTotalsRow.Cells> rows =
+        Stream.of(beforePrevious, previous)
+            .flatMap(cells -> IntStream.range(0, cells.rows()).mapToObj(row -> textsOf(cells, row)))
+            .toList();
+    return !rows.isEmpty() && new CsvTotalsRow(rows, columns).endsFile(startsFile && batches <= 2);
+  }
+
+  private CsvTotalsRow.Cells textsOf(UnparsedCells cells, int row) {
+    return column -> {
+      int cell = row * columns + column;
+      return cells.isNull(cell) ? "" : cells.string(cell).strip();
+    };
   }
 
   private long line() {

@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -25,6 +26,12 @@ import java.util.stream.Stream;
 final class CoreAllocator {
   /** A task that hangs on a failed disk never stops, and keeps its thread and its memory. */
   private static final int MOST_STOPPING = 256;
+
+  /**
+   * A task that was evicted from a place for long jobs may be endless, and each of its turns then
+   * ends in another eviction. So it claims none for this long, and only takes one that is spare.
+   */
+  private static final long NO_CLAIM_NANOS = 300_000_000_000L;
 
   /** Carries the decisions out. */
   interface Actions {
@@ -45,6 +52,9 @@ final class CoreAllocator {
 
   /** Since when a task has wanted a place of each kind, without any being given out. */
   private final Map<TaskPlaces.Kind, Long> fullSince = new EnumMap<>(TaskPlaces.Kind.class);
+
+  /** Whether a long job's place was freed by an eviction, and so is for those who caused that. */
+  private boolean madeLongRoom;
 
   private int stopping;
   private long now;
@@ -141,7 +151,7 @@ final class CoreAllocator {
 
   private void allocate(boolean isTick) {
     while (places.hasRoom(TaskPlaces.Kind.LONG)) {
-      Optional<ScheduledTask> promoted = best(overstaying());
+      Optional<ScheduledTask> promoted = best(withPlaceFree(overstaying()));
       if (promoted.isEmpty()) {
         break;
       }
@@ -153,7 +163,8 @@ final class CoreAllocator {
         askToYield(next, isTick);
         return;
       }
-      run(next.get());
+      // A claimant starts at once, since the tasks that have started would always go before it.
+      run(claimantOfLastPlace().filter(task -> task.state == QUEUED).orElse(next.get()));
     }
   }
 
@@ -162,7 +173,34 @@ final class CoreAllocator {
     return best(
         Stream.concat(
             places.holders().stream().filter(task -> task.state == SUSPENDED),
-            queueHeads().filter(task -> places.hasRoom(TaskPlaces.Kind.neededBy(task)))));
+            withPlaceFree(queueHeads())));
+  }
+
+  private Stream<ScheduledTask> withPlaceFree(Stream<ScheduledTask> tasks) {
+    Optional<ScheduledTask> claimant = claimantOfLastPlace();
+    return tasks.filter(
+        task -> {
+          TaskPlaces.Kind kind = TaskPlaces.Kind.neededBy(task);
+          return places.hasRoom(kind)
+              && (kind == TaskPlaces.Kind.SHORT || claimant.orElse(task).equals(task));
+        });
+  }
+
+  /**
+   * The last free place for long jobs is kept for whoever has gone without one most. Otherwise a
+   * steady stream of new jobs would pass the places on among themselves, and a job that had lost
+   * its place, or was between two tasks, would never get one.
+   */
+  private Optional<ScheduledTask> claimantOfLastPlace() {
+    TaskPlaces.Kind kind = TaskPlaces.Kind.LONG;
+    if (madeLongRoom || !places.hasRoom(kind) || places.hasRoomBeside(1, kind)) {
+      return Optional.empty();
+    }
+    Stream<ScheduledTask> placeless =
+        queueHeads()
+            .filter(it -> TaskPlaces.Kind.neededBy(it) == kind && !places.hasLongPlaceLike(it.job))
+            .filter(it -> it.lostLongPlaceAt.stream().allMatch(at -> now - at >= NO_CLAIM_NANOS));
+    return Stream.concat(overstaying(), placeless).min(order.neediestFirst);
   }
 
   /** No job starts more tasks than there are cores, since they would only share its memory. */
@@ -198,6 +236,7 @@ final class CoreAllocator {
   private void place(ScheduledTask task) {
     places.take(task);
     fullSince.remove(task.place);
+    madeLongRoom &= task.place != TaskPlaces.Kind.LONG;
   }
 
   /**
@@ -235,6 +274,10 @@ final class CoreAllocator {
         .ifPresent(
             victim -> {
               fullSince.remove(kind);
+              if (kind == TaskPlaces.Kind.LONG) {
+                madeLongRoom = true;
+                victim.lostLongPlaceAt = OptionalLong.of(now);
+              }
               stop(victim);
             });
   }

@@ -2,8 +2,6 @@ package io.stowage.worker.scheduler;
 
 import io.stowage.model.access.BuiltInUsers;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.Map;
 
 /**
  * Decides whose turn it is. The user with the least recent service goes first. Each user's jobs are
@@ -23,23 +21,20 @@ final class FairShareOrder {
   private static final long SHORT_NANOS = 250_000_000;
 
   private static final int LEVEL_FACTOR = 8;
-  private static final int LEVELS = 8;
+  static final int LEVELS = 8;
 
   /** Service counts for half as much after this time. */
   private static final double HALF_LIFE_NANOS = 1.5e9;
 
+  /** The same for places, which are held for far longer than cores. */
+  private static final double PLACE_HALF_LIFE_NANOS = 20e9;
+
   /** The system's own jobs get this many times less than a user's, and so never starve. */
   private static final int SYSTEM_HANDICAP = 16;
 
-  private final Map<String, RecentService> users = new HashMap<>();
-  private final RecentService none = new RecentService();
+  private final DecayingService recent = new DecayingService(HALF_LIFE_NANOS);
+  private final DecayingService lasting = new DecayingService(PLACE_HALF_LIFE_NANOS);
   private final int cores;
-  private long undecayedNanos;
-
-  private static final class RecentService {
-    private double total;
-    private final double[] byLevel = new double[LEVELS];
-  }
 
   /**
    * Small differences of service do not count, so that a started task is not left for a new one.
@@ -53,15 +48,21 @@ final class FairShareOrder {
           .thenComparing(task -> !task.job.isAwaited)
           .thenComparingLong(task -> task.job.attempt);
 
+  /** For places. A job that goes without one moves up, since its service fades. */
+  final Comparator<ScheduledTask> neediestFirst =
+      Comparator.<ScheduledTask>comparingDouble(task -> lasting.ofUser(task.job))
+          .thenComparingDouble(task -> lasting.ofLevel(task.job))
+          .thenComparingLong(task -> task.job.attempt);
+
   FairShareOrder(int cores) {
     this.cores = cores;
   }
 
   void charge(ScheduledTask task, long nanos) {
     JobShare job = task.job;
-    RecentService recent = users.computeIfAbsent(job.user, _ -> new RecentService());
-    recent.total += (double) nanos * (isSystem(job) ? SYSTEM_HANDICAP : 1);
-    recent.byLevel[job.level] += (double) nanos;
+    int weight = isSystem(job) ? SYSTEM_HANDICAP : 1;
+    recent.add(job, nanos, weight);
+    lasting.add(job, nanos, weight);
     task.ranNanos += nanos;
     job.serviceNanos += nanos;
     job.level = 0;
@@ -73,18 +74,8 @@ final class FairShareOrder {
   }
 
   void timePassed(long nanos) {
-    undecayedNanos += nanos;
-    if (undecayedNanos >= MARGIN_NANOS) {
-      double kept = Math.pow(0.5, undecayedNanos / HALF_LIFE_NANOS);
-      undecayedNanos = 0;
-      for (RecentService recent : users.values()) {
-        recent.total *= kept;
-        for (int level = 0; level < LEVELS; level++) {
-          recent.byLevel[level] *= kept;
-        }
-      }
-      users.values().removeIf(recent -> recent.total < MARGIN_NANOS / 100.0);
-    }
+    recent.timePassed(nanos);
+    lasting.timePassed(nanos);
   }
 
   /** Whether a running task should give its core to a waiting one. */
@@ -99,11 +90,11 @@ final class FairShareOrder {
 
   /** The system's jobs start behind, so they do not take a core from a user who has just come. */
   private double ofUser(ScheduledTask task) {
-    return users.getOrDefault(task.job.user, none).total + (isSystem(task.job) ? SHORT_NANOS : 0);
+    return recent.ofUser(task.job) + (isSystem(task.job) ? SHORT_NANOS : 0);
   }
 
   private double ofLevel(ScheduledTask task) {
-    return users.getOrDefault(task.job.user, none).byLevel[task.job.level];
+    return recent.ofLevel(task.job);
   }
 
   private static boolean isSystem(JobShare job) {

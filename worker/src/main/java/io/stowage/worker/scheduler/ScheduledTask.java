@@ -1,6 +1,7 @@
 package io.stowage.worker.scheduler;
 
 import io.stowage.execution.operator.CancellationToken;
+import java.util.OptionalLong;
 
 /**
  * What the scheduler knows of one task. All but the volatile field are used under the scheduler's
@@ -27,6 +28,8 @@ class ScheduledTask {
 
   /** The service since it last started, which an eviction would waste. */
   long ranNanos;
+
+  OptionalLong lostLongPlaceAt = OptionalLong.empty();
 
   /** Makes its next checkpoint ask the scheduler what to do. */
   volatile boolean mustYield;

@@ -54,10 +54,26 @@ final class TaskPlaces {
   }
 
   boolean hasRoom(Kind kind) {
+    return hasRoomBeside(0, kind);
+  }
+
+  /** Whether a place is free besides so many that are kept for others. */
+  boolean hasRoomBeside(int kept, Kind kind) {
     int always = kind == Kind.SHORT ? 1 : cores;
     int most = kind == Kind.SHORT ? cores + 2 : 2 * cores + 2;
-    int count = taken.getOrDefault(kind, 0);
+    int count = taken.getOrDefault(kind, 0) + kept;
     return count < always || (count < most && !memoryIsShort.getAsBoolean());
+  }
+
+  /** Whether this job, or an older one of the same user and level, has a place for long jobs. */
+  boolean hasLongPlaceLike(JobShare job) {
+    return holders.stream()
+        .anyMatch(
+            holder ->
+                holder.place == Kind.LONG
+                    && holder.job.level == job.level
+                    && holder.job.attempt <= job.attempt
+                    && holder.job.user.equals(job.user));
   }
 
   void take(ScheduledTask task) {

@@ -198,6 +198,28 @@ class CoreAllocatorTest {
     assertThat(large.endedAt).isPositive();
   }
 
+  /** Each of twelve clients sends its next job when its last has ended. */
+  @ParameterizedTest
+  @ValueSource(strings = {"ann", "user%d"})
+  void noJobStarvesBehindAStreamOfJobsOfSomeSeconds(String sender) {
+    SimulatedWorker worker = new SimulatedWorker(1);
+    List<SimulatedTask> large = worker.job("ann", 200, 1000);
+    worker.pass(5000);
+    SimulatedTask[] latest = new SimulatedTask[12];
+    long[] sentAt = new long[latest.length];
+    while (worker.now < 300_000) {
+      for (int client = 0; client < latest.length; client++) {
+        if (latest[client] == null || latest[client].endedAt >= 0) {
+          latest[client] = worker.task(sender.formatted(client), 2000);
+          sentAt[client] = worker.now;
+        }
+        assertThat(worker.now - sentAt[client]).isLessThan(120_000);
+      }
+      worker.pass(10);
+    }
+    assertThat(computed(large)).isGreaterThan(15_000);
+  }
+
   @Test
   void theSystemYieldsToUsersAndStillGetsOn() {
     SimulatedWorker worker = new SimulatedWorker(1);

@@ -710,6 +710,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`more-last-fixes-review`](bugs/more-last-fixes-review.md). An attempt to break eleven late fixes.
 - [`operator-last-hunt`](bugs/operator-last-hunt.md). What a test of the operator's procedures tried and found.
 - [`promise-last-hunt`](bugs/promise-last-hunt.md). The promise check, seeds 901 to 912, and requests that it does not send.
+- [`scheduler-and-csv-review`](bugs/scheduler-and-csv-review.md). A model's attempt to break the task scheduler and the reading of CSV.
 - [`second-review`](bugs/second-review.md). What a second review of the later fixes tried and found.
 - [`storage-hunt`](bugs/storage-hunt.md). What a new hunt in storage tried and found.
 - [`storage-last-review`](bugs/storage-last-review.md). What an independent review of the last fixes tried and found.

@@ -31,7 +31,8 @@ A suspended task keeps its memory, some of which no reservation counts. So the t
 | A budget for waste, as a share of the worker's time | An endless task's loss grows faster than the budget, so the hang would be back. |
 | **Places for short jobs, in which a task that turns out long runs only on idle cores** | Its loss is frozen at about a quarter of a second, so evicting it is cheap. A long job evicts only after 20 s without a free place, and never the task that has run longest. |
 
-`CoreAllocatorTest` simulates 16 jobs at a time, with tasks from 20 ms to 20 s. Evictions waste 4.2% of one core, and 0.1% of four.
+`CoreAllocatorTest` simulates 16 jobs at a time, with tasks from 20 ms to 20 s. Evictions waste 4.3% of one core, and 0.5% of four.
+At first a free place always went to a task that overstayed, which [starved other jobs](bugs/scheduler-and-csv-review.md).
 **A weakness that a review found.** Every new job counts as short, so one that comes right behind 44 endless jobs of its own user waits 45 s while each is tried. Evicting without a new second of patience cut that only to 30 s,
 and raised the waste to 6.2%, so it was not kept. Queries of system tables go ahead of such jobs. The cure is admission by predicted work.
 

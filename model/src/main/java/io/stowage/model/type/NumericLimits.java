@@ -53,7 +53,7 @@ public final class NumericLimits {
     Value coerced = coerce(number, type);
     if (number instanceof Value.Exact(BigDecimal exact) && Value.compare(number, coerced) != 0) {
       throw outOfRange(
-          "%s has more than the %d places that this NUMERIC can keep; round it, or change the column's type with ALTER TABLE ... ALTER COLUMN ... TYPE NUMERIC"
+          "%s has more than the %d places that this NUMERIC can keep; round it, or if the table is stored in the cluster, change the column's type with ALTER TABLE ... ALTER COLUMN ... TYPE NUMERIC"
               .formatted(exact, type.scale()));
     }
     return coerced;

@@ -76,7 +76,11 @@ The protocol does not say. psqlODBC's batch is byte for byte a program that exec
 | Hold the parts in one transaction | The client has been told that each is committed, and nothing marks the last. |
 | End the batch after a pause | A stalled client would silently lose its key. |
 | Go on for any statement that differs only in its constants | It would cover the table's last row and psycopg2's `executemany`. But two ordinary INSERTs after a key look the same, and the second has always run without one. |
-| **Go on for the same statement with parameters, or after a part of 100 statements** | Chosen. It covers both drivers with their defaults. |
+| Go on for the same statement with parameters, or after a part of at least 100 statements | Built first. [A review](bugs/keys-ids-upgrade-review.md) showed that it skipped a pool's next write in any driver, and missed psycopg2's `execute_values`. |
+| **Go on only where a driver cuts by default** | Chosen. Single writes count as a batch only on psqlODBC's connections, known by its first query, and until DEALLOCATE. Long parts must have just a driver's length, and an INSERT just a page's rows. |
+
+That leaves a batch that ends exactly at such a cut, and one that is cut anywhere else. No rule on the server can settle either, since the bytes are the same. Both are known issues.
+Only a word from the client, such as a setting that says "this key is for a batch", would remove the guess, and programs would have to change for it.
 
 ## Checks
 Seed 1101 of the promise check (`--only resent,sessions`, 90 s, 16 faults) held, with 8 batches through JDBC, 73 through ODBC and 236 keyed queries. Writing its

@@ -26,6 +26,8 @@ Both come from [where a batch ends](../key-claims.md#where-a-batch-ends), and pu
 | Go on after an INSERT of 100 rows | It closes the second bug at the default page size, and widens the first. |
 | Let the client say that a key is for a batch, and refuse a doubtful write otherwise | It guesses nothing, but programs have to change. Not tried. |
 
+The second and third options were then [built, in narrower forms](../key-claims.md#where-a-batch-ends). `ResentBatchTest` has both cases as they stand above, and the two scripts now show what is left.
+
 ## What held
 - **Keys.** Four clients sent 25 keyed transactions with temporary tables at once, and 25 rows were stored. Also: values that cannot be bound, savepoints around errors and CREATE USER, a temporary table
   that hides a published one in either sending, cursors, one query with other parameters, and 15 kinds of kept values in text and binary. A key that came after 400 large statements of

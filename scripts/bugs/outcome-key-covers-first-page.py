@@ -1,14 +1,13 @@
 # Open: rank 2.
-"""Wrong answer: under autocommit, a repeat of psycopg2's execute_values stores all but its first 100 rows twice.
+"""Wrong answer: under autocommit, a key covers only the first statement of psycopg2's executemany, or of a batch with a page size other than the default, so a repeat stores the other rows twice.
 
 Promise: docs/job-keys.md, "The work is published once".
-Cause: each page is one INSERT with its values in its text, which KeyedBatch cannot tell from two unrelated statements.
+Cause: each row is one INSERT with its values in its text, which KeyedBatch cannot tell from two unrelated statements.
 See journal/bugs/keys-ids-upgrade-review.md.
 """
 from contextlib import closing
 
 import psycopg2
-from psycopg2.extras import execute_values
 
 from harness import cluster, expect_equal, main
 
@@ -22,8 +21,8 @@ def reproduce() -> None:
                 client.autocommit = True
                 cursor = client.cursor()
                 cursor.execute("SET job_key = 'k'")
-                execute_values(cursor, 'INSERT INTO t VALUES %s', [(k,) for k in range(250)])
-        expect_equal('each row is stored once', s.rows('SELECT count(*) FROM t'), [(250,)])
+                cursor.executemany('INSERT INTO t VALUES (%s)', [(k,) for k in range(10)])
+        expect_equal('each row is stored once', s.rows('SELECT count(*) FROM t'), [(10,)])
 
 
 main(reproduce)

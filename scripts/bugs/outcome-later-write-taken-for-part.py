@@ -1,8 +1,8 @@
 # Open: rank 2.
-"""Lost data: a write without a key is acknowledged and skipped, if it follows the repeat of a keyed write that has the same text.
+"""Lost data: under autocommit, if a keyed batch ends just where its driver would cut one, as after 100 or 255 statements, the next write is taken for a part of it. After a repeat that write is skipped if it equals the one that followed the first sending, and otherwise refused with 22023.
 
 Promise: docs/job-keys.md, "A key names the next transaction", and "The session forgets it once it has been used".
-Cause: KeyedBatch takes it for the next part of a batch, since psqlODBC sends a batch's rows in just that way.
+Cause: KeyedBatch takes it for the next part of a batch, since a driver would send that in just this way.
 See journal/bugs/keys-ids-upgrade-review.md.
 """
 import psycopg
@@ -19,10 +19,10 @@ def reproduce() -> None:
         for _ in range(2):
             with psycopg.connect(c.url(), autocommit=True) as pooled:
                 pooled.execute("SET job_key = 'k'")
-                pooled.execute(ADD, (1,))
+                pooled.cursor().executemany(ADD, [(1,)] * 100)
                 # The connection's next borrower knows nothing of the key.
                 pooled.execute(ADD, (1,))
-        expect_equal('the keyed write counts once, and both others count', s.rows('SELECT n FROM counters'), [(3,)])
+        expect_equal('the keyed batch counts once, and both other writes count', s.rows('SELECT n FROM counters'), [(102,)])
 
 
 main(reproduce)

@@ -13,6 +13,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -90,7 +91,7 @@ final class ResentBatchTest {
       strings = {"RESET job_key", "SET job_key = ''", "SELECT 1", "BEGIN; COMMIT", "DISCARD ALL"})
   void aBatchEndsWithOtherWork(String other) throws SQLException {
     for (int sending = 0; sending < 2; sending++) {
-      try (Connection connection = connect(port);
+      try (Connection connection = connectAsOdbc();
           Statement statement = connection.createStatement();
           PreparedStatement insert = connection.prepareStatement(INSERT)) {
         insert.setInt(1, 1);
@@ -102,6 +103,52 @@ final class ResentBatchTest {
       }
     }
     assertThat(cluster.column(COUNTS)).containsExactly("4 1");
+  }
+
+  @Test
+  void aPreparedWriteAfterAKeyedOneRunsEveryTime() throws SQLException {
+    for (int sending = 0; sending < 2; sending++) {
+      try (Connection connection = connect(port);
+          Statement statement = connection.createStatement();
+          PreparedStatement insert = connection.prepareStatement(INSERT)) {
+        insert.setInt(1, 1);
+        statement.execute(KEY);
+        insert.execute();
+        insert.execute();
+      }
+    }
+    assertThat(cluster.column(COUNTS)).containsExactly("3 1");
+  }
+
+  @Test
+  void anOdbcBatchEndsWithItsCursor() throws Exception {
+    ExternalProcessRun.run(
+            PYTHON, "-c", "import pyodbc; assert 'PostgreSQL Unicode' in pyodbc.drivers()")
+        .require("python3-pyodbc and odbc-postgresql");
+    for (int sending = 0; sending < 2; sending++) {
+      ExternalProcessRun.run(PYTHON, "-B", ODBC_SCRIPT, port, CommandTestbed.PASSWORD, "pooled")
+          .succeeded();
+    }
+    assertThat(cluster.column(COUNTS)).containsExactly("12 10");
+  }
+
+  /** The statements are those of psycopg2's execute_values. The last is no page of the batch. */
+  @Test
+  void pagesOfValuesAreStoredOnce() throws SQLException {
+    for (int sending = 0; sending < 2; sending++) {
+      try (Connection connection = connect(port);
+          Statement statement = connection.createStatement()) {
+        statement.execute(KEY);
+        for (int first = 0; first < 250; first += 100) {
+          statement.execute(
+              IntStream.range(first, Math.min(first + 100, 250))
+                  .mapToObj("(%d,'a,(b')"::formatted)
+                  .collect(Collectors.joining(",", "INSERT INTO t VALUES ", "")));
+        }
+        statement.execute("INSERT INTO t VALUES (0, 'a')");
+      }
+    }
+    assertThat(cluster.column(COUNTS)).containsExactly("252 250");
   }
 
   @Test
@@ -138,7 +185,7 @@ final class ResentBatchTest {
   void eachPartKeepsItsOutcomeThoughOneFailsAndTheTableIsGone() throws SQLException {
     for (String afterwards : List.of("DROP TABLE t", "SELECT 1")) {
       List<String> told = new ArrayList<>();
-      try (Connection connection = connect(port);
+      try (Connection connection = connectAsOdbc();
           Statement statement = connection.createStatement();
           PreparedStatement insert = connection.prepareStatement("INSERT INTO t VALUES (6 / ?)")) {
         statement.execute("SET job_key = '%s'".formatted("k".repeat(JobSubmission.MAX_KEY_CHARS)));
@@ -175,6 +222,20 @@ final class ResentBatchTest {
     } catch (SQLException e) {
       return e.getSQLState();
     }
+  }
+
+  /** Sends psqlODBC's first query as that does, after which single writes count as a batch. */
+  private Connection connectAsOdbc() throws SQLException {
+    Connection connection =
+        DriverManager.getConnection(
+            "jdbc:postgresql://127.0.0.1:%d/stowage?preferQueryMode=extendedForPrepared"
+                .formatted(port),
+            "admin",
+            CommandTestbed.PASSWORD);
+    try (Statement statement = connection.createStatement()) {
+      statement.execute("select oid, typbasetype from pg_type where typname = 'lo'");
+    }
+    return connection;
   }
 
   private static Connection connect(int port) throws SQLException {

@@ -254,6 +254,7 @@ public final class ClientSession implements AutoCloseable {
   public <E extends Exception> void runMessage(
       List<SqlStatement> statements, MessageResponder<E> responder) throws E {
     batch.endPart();
+    batch.noteMessage(statements.getFirst());
     if (ImplicitTransactionRule.firstKeyOf(statements).isEmpty()) {
       expect(statements.getFirst());
     }
@@ -401,6 +402,8 @@ public final class ClientSession implements AutoCloseable {
         }
         names.dropTemporaryTables();
       }
+      case SqlStatement.OnConnection(String _, ConnectionCommand.Deallocate _) ->
+          batch.endRowByRow();
       case SqlStatement.OnConnection(String _, ConnectionCommand.Fetch _) ->
           executor.requireUser(user);
       // Prepared statements and cursors are kept by the gateway, which works on them itself.

@@ -1,10 +1,16 @@
 package io.stowage.coordinator.session;
 
+import com.google.common.collect.Range;
 import io.stowage.catalog.job.JobSubmission;
 import io.stowage.coordinator.request.JobSubmissionCodec;
 import io.stowage.coordinator.request.RepeatCheck;
+import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.statement.SqlStatement;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntPredicate;
 
 /**
  * Carries a key over the parts into which a driver cuts one batch under autocommit. Each part is a
@@ -18,29 +24,56 @@ import java.util.Optional;
  * SELECT ...                                no key, and the batch is over
  * </pre>
  *
- * <p>The protocol does not say where a batch ends. It goes on with a write that has parameters and
- * the text of the write before it, which is how psqlODBC sends each row, and with any write after a
- * long part, since pgJDBC cuts at 255 statements. Either all statements of a batch have parameters,
- * or none.
+ * <p>The protocol does not say where a batch ends, so it goes on only where a driver is known to
+ * cut one:
+ *
+ * <ul>
+ *   <li>After a part of just the length at which pgJDBC, psycopg2 or psqlODBC cuts. Either all
+ *       statements of such a batch have parameters, or none.
+ *   <li>After an INSERT of just 100 rows, with one that starts alike, which is how psycopg2's
+ *       execute_values sends pages.
+ *   <li>On a connection of psqlODBC, which sends each row by itself, with the same prepared write
+ *       until that is deallocated.
+ * </ul>
  */
 final class KeyedBatch {
-  private static final int LONG_PART_STATEMENTS = 100;
+  /** pgJDBC cuts at 255 statements, of which a few may be settings. */
+  private static final Range<Integer> JDBC_PART_STATEMENTS = Range.closed(250, 256);
+
+  /** The default of psycopg2 and psqlODBC, in rows or in statements. */
+  private static final int PAGE_ROWS = 100;
+
+  /** psqlODBC asks this when it connects, and no other driver does. */
+  private static final String ODBC_GREETING =
+      "select oid, typbasetype from pg_type where typname = 'lo'";
 
   /**
-   * The statements before one Sync, or those of one message.
+   * What is kept of a write to recognize the next.
    *
-   * @param lastText a digest of the last one's, if that has parameters
+   * @param text a digest of its text, if it has parameters
+   * @param pageStart a digest of its words before VALUES, if it inserts a whole page of rows
    */
-  private record Part(String batch, int number, int statements, Optional<String> lastText) {
+  private record Shape(Optional<String> text, Optional<String> pageStart) {
+    static Shape of(SqlStatement write) {
+      return new Shape(textOf(write), insertStart(write, rows -> rows == PAGE_ROWS));
+    }
+  }
+
+  /** The statements before one Sync, or those of one message. */
+  private record Part(String batch, int number, int statements, Shape last) {
     String key() {
       return number == 1 ? batch : partOf(batch, "batch part " + number);
     }
 
-    boolean isFollowedBy(SqlStatement write) {
+    boolean isFollowedBy(SqlStatement write, boolean sendsRowByRow) {
       Optional<String> text = textOf(write);
-      return statements >= LONG_PART_STATEMENTS
-          ? lastText.isPresent() == text.isPresent()
-          : lastText.isPresent() && lastText.equals(text);
+      if (statements == PAGE_ROWS || JDBC_PART_STATEMENTS.contains(statements)) {
+        return last.text().isPresent() == text.isPresent();
+      }
+      return last.text().isPresent()
+          ? sendsRowByRow && last.text().equals(text)
+          : last.pageStart().isPresent()
+              && last.pageStart().equals(insertStart(write, rows -> rows <= PAGE_ROWS));
     }
   }
 
@@ -48,6 +81,7 @@ final class KeyedBatch {
   private final KeyOutcomes outcomes;
   private Optional<Part> previous = Optional.empty();
   private Optional<Part> current = Optional.empty();
+  private boolean sendsRowByRow;
 
   KeyedBatch(SessionSettings settings, KeyOutcomes outcomes) {
     this.settings = settings;
@@ -71,25 +105,33 @@ final class KeyedBatch {
       return;
     }
     if (settings.hasKey()) {
-      current = settings.key().map(key -> new Part(key, 1, 0, textOf(write)));
-    } else if (previous.filter(part -> part.isFollowedBy(write)).isPresent()) {
+      current = settings.key().map(key -> new Part(key, 1, 0, Shape.of(write)));
+    } else if (previous.filter(part -> part.isFollowedBy(write, sendsRowByRow)).isPresent()) {
       Part before = previous.get();
       if (before.number() == 1) {
         requireKeyedParts(before.batch());
       }
-      var next = new Part(before.batch(), before.number() + 1, 0, textOf(write));
+      var next = new Part(before.batch(), before.number() + 1, 0, Shape.of(write));
       settings.set(SettingDefinition.JOB_KEY.name(), next.key(), false);
       current = Optional.of(next);
     }
   }
 
+  /** For the first statement of each message, which may show what the client's driver is. */
+  void noteMessage(SqlStatement first) {
+    sendsRowByRow |= first.text().startsWith(ODBC_GREETING);
+  }
+
   /** For each job outside BEGIN and COMMIT, with the key that names it. */
   void noteJob(SqlStatement statement, String key) {
-    Part part =
-        current.filter(own -> own.key().equals(key)).orElse(new Part(key, 1, 0, Optional.empty()));
+    Optional<Part> part = current.filter(own -> own.key().equals(key));
     current =
         Optional.of(
-            new Part(part.batch(), part.number(), part.statements() + 1, textOf(statement)));
+            new Part(
+                part.map(Part::batch).orElse(key),
+                part.map(Part::number).orElse(1),
+                part.map(Part::statements).orElse(0) + 1,
+                Shape.of(statement)));
   }
 
   /** A part that has only been prepared does not count, and leaves no key of its own behind. */
@@ -103,6 +145,11 @@ final class KeyedBatch {
           }
         });
     current = Optional.empty();
+  }
+
+  /** For DEALLOCATE, by which psqlODBC closes a statement. */
+  void endRowByRow() {
+    previous = previous.filter(part -> part.statements() > 1 || part.last().text().isEmpty());
   }
 
   void end() {
@@ -122,10 +169,30 @@ final class KeyedBatch {
     }
   }
 
+  /** Empty unless the statement is an INSERT of VALUES whose number of rows passes the test. */
+  private static Optional<String> insertStart(SqlStatement statement, IntPredicate rowCount) {
+    if (!(plain(statement) instanceof SqlStatement.Insert)) {
+      return Optional.empty();
+    }
+    TokenCursor tokens = TokenCursor.of(statement.text());
+    List<SqlToken> start = tokens.takeUntil(token -> token.is("values") || token.is("select"));
+    int rows = 0;
+    for (boolean more = tokens.accept("values"); more && rows <= PAGE_ROWS; rows++) {
+      var _ = tokens.takeBalancedUntil(Set.of(","));
+      more = tokens.accept(",");
+    }
+    return rows > 0 && rowCount.test(rows)
+        ? Optional.of(
+            JobSubmissionCodec.digestOf(start.stream().map(SqlToken::value).toList().toString()))
+        : Optional.empty();
+  }
+
+  private static SqlStatement plain(SqlStatement statement) {
+    return statement instanceof SqlStatement.WriteToIceberg iceberg ? iceberg.write() : statement;
+  }
+
   private static Optional<String> textOf(SqlStatement statement) {
-    SqlStatement write =
-        statement instanceof SqlStatement.WriteToIceberg iceberg ? iceberg.write() : statement;
-    return write instanceof SqlStatement.Planned planned && planned.parameters() > 0
+    return plain(statement) instanceof SqlStatement.Planned planned && planned.parameters() > 0
         ? Optional.of(JobSubmissionCodec.digestOf(statement.text()))
         : Optional.empty();
   }

@@ -153,6 +153,8 @@ class KeyClaimsTest extends InMemoryClusterTestBase {
   void theLaterPartsOfABatchAreInDoubtUnderAKeyOfAnEarlierRelease() {
     String insert = "INSERT INTO t VALUES ($1)";
     ParameterValue one = new ParameterValue.Untyped(Optional.of("1"));
+    // By this the session knows psqlODBC, which sends a batch row by row.
+    client.message("select oid, typbasetype from pg_type where typname = 'lo'");
     client.run(KEY + insert, one);
     client.session().endMessage();
     cluster.first().interceptor =

@@ -142,6 +142,7 @@ The entries also use these terms:
 - [What the fixes cost](cost-of-fixes.md). The night before and after the fixes of bugs, and an upgrade between the two builds.
 - [Where the documents promised less](weaker-promises.md). Each weaker promise is kept, shown to be impossible, or listed as an open bug.
 - [The final audit](final-audit.md). The promises and the changed tests were compared with those from before the fixes, and the documents with the code.
+- [The fault tests that changed for version 6](changed-fault-tests.md). A model that wrote none of them says whether each is as strict as before.
 - [The outside check](outside-check.md). Models that had not written the code checked the promises with clients of their own, and reviewed every changed fault test.
 - [The test command's time](test-time.md). Modules and test classes run in parallel JVMs, one for every 4 cores and 12 GB.
 
@@ -737,6 +738,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - To be tidied: `JobCommandProcessor` (950 lines), `CatalogState` and `ExpressionAstBuilder` should be split, `DecimalRegister` and `UnscaledRegister` should be one class, and `Draft`, `Namespace` and `Workspace` need fuller names.
 - The SQL fuzzer's longest run ended as failed, because of the five timeouts below. Four of them remain. [Its last run](long-runs.md) failed too, for twelve slow plans on an overloaded machine.
 - [The promise check](promise-check.md) reports P30 for joins that move a partition during a fault, as the design allows. They also do so for up to a minute after one, since a coordinator avoids a worker that it could not reach until time clears the suspicion. A successful fetch should clear it.
+- [The promise check](promise-check.md) reports P30 for joins that move a partition during a fault, as the design allows. They also do so after one, [while coordinators still leave out workers](promise-check.md#the-exchanges-in-seed-928) that jobs had failed to reach.
 - `SlowNetworkTest` [twice came near its limit](bugs/test-slow-network-near-its-limit.md), and we could not make it do so again.
 
 ### Many machines

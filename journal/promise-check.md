@@ -225,6 +225,66 @@ The records of seeds 801 to 808 were lost with their machine, and with them thei
 Seeds from 351 ran beside those from 301, mostly to try new parts of the check. Up to seed 213, only 203 and 211 drew a drain, and 203, 206 and 211 a restore. In seed 202 three queries failed cleanly with 58030 while their rows were being fetched.
 One's coordinator was cut off. The other two lost a worker, and at least one of those had sent rows already. P9 allows that.
 
+## The runs for cluster version 6
+These ran once each, two at a time, with nodes that started cold, on 32 cores that others were using too. Load is the median and the highest of the machine's load average.
+Batches are those of `resent` that were confirmed after more than one sending.
+
+| Commit | Seed | Load | Faults | Requests | Batches of JDBC, ODBC | Result |
+|---|---|---|---|---|---|---|
+| 6c070b0c | 1001 | 94, 108 | 13 | 4,926 | 2, 23 | Held |
+| 9cd742a0 | 1002 | 102, 138 | 22 | 16,377 | 5, 49 | **Broken**: P21 and P22, and so P60, once, by [a cancelled query](#the-cancelled-query-in-seeds-1002-and-1006) |
+| 54fee1f6 | 1003 | 113, 145 | 16 | 8,549 | 3, 35 | Held |
+| 54fee1f6 | 1006 | 119, 145 | 13 | 9,266 | 3, 27 | **Broken**: P21 and P22, as in 1002, once. One job took 3.8 s of the clock to plan, which is not judged. |
+| 5720158a | 1004 | 80, 92 | 15 | 2,227 | 3, 19 | Held |
+| 5720158a | 1005 | 78, 92 | 12 | 13,361 | 6, 36 | **Reported as broken**: P48 and P50, once, by [a false alarm](#the-full-queue-in-seed-1005) |
+| 6c070b0c | 1012 | 85, 92 | 4 | 1,446 | | Held. No task was evicted. |
+| 6c070b0c | 1014 | 80, 92 | 11 | 546 | | Held, with 3 evictions |
+| 6c070b0c | 1016 | 108, 138 | 8 | 795 | | Held, with 37 evictions |
+
+The last three tried new workloads, on workers that had been given a log line for each eviction. Seeds 1011, 1013 and 1017 are [below](#the-exchanges-in-seed-928).
+The developers ran seeds 961 and 962 for [upgrades](one-release-at-a-time.md), and 1101 and 1102 for [keys](key-claims.md).
+
+| Seed | `--seconds` | `--only` | `--faults` |
+|---|---|---|---|
+| 1001 | 120 | | |
+| 1002 | 120 | orders, columns, days, swap, values, names, sessions, resent | the default, after `--upgrade-from` cbe1aa43 with `--once-finalized 'resent writer,sessions'`, since that release stores batches twice and accepts late keys |
+| 1003 | 120 | heavy, stops, names, values, types, intruder, revoked, erased, closed, resent | |
+| 1006 | 120 | folder, file.parquet, s3-folder, s3-file.parquet, iceberg, founded, imports, moments, lent, resent | bad store (2), aimed (2), pause, kill, isolate, all coordinators |
+| 1004 | 120 | crowded, stops, types, erased, resent | |
+| 1005 | 120 | sessions, ledger, swap, churn, names, values, revoked, closed, moments, resent | aimed (3), pause, kill, lost replies, all coordinators, damage, with `--each-fault` |
+| 1012 | 40 | types, erased, closed, heavy, stops | none |
+| 1014 | 50 | crowded, with ten writers and half the work for each | kill, pause |
+| 1016 | 60 | crowded | kill, pause |
+
+### What version 6 promises, and what reaches it
+| Promise | Reached by | Not reached |
+|---|---|---|
+| A task that yields or is evicted changes no answer, and leaves no rows | `crowded`, which is new. `heavy` beside `stops` evicted nothing. | |
+| Users get equal shares, and small jobs pass large ones | The fault `rivals`, for shares | How long a small job waits: `bench small-beside-large` |
+| A key is claimed first. A repeat gets the first row counts and rows, and a late key is refused. | Every keyed write, `sessions` and `resent` | Results of more than 1 MB |
+| A key covers the parts of a driver's batch | `resent`. A JDBC batch is slow, so a run has only a few. | The row counts of ODBC, which pyodbc does not tell. psycopg2's batches, and a write without a key after a batch. |
+| Views, grants and jobs follow an object that is renamed or moved | `names`, `swap`, `lent`, `heirs` | Lasting OIDs, and moves within a search path |
+| COMPACT erases deleted rows and dropped columns from every copy | `erased`, which is new | Second layouts, stored joins, and a transaction that is open meanwhile |
+| A new cluster is closed, and a user's own schema hides no shared table | `closed`, which is new. All other runs open `public`. | |
+| An upgrade is a stop and a start, and kills during it lose nothing | `--upgrade-from` | Its kills are not aimed at the migration, as those of `UpgradeTest` are. Going back. |
+| NUMERIC has PostgreSQL's digits, and equal values of any scale meet | `types`, which is new | Files and Iceberg |
+| INTERVAL, TIME, json, jsonb and CHAR(n) are stored, and can be keys | `types` | Files and Iceberg |
+| ALTER COLUMN ... TYPE converts all rows or none, beside other writers | `types`, and the upkeep of `ledger` | |
+
+### The cancelled query in seeds 1002 and 1006
+A keyed `SELECT count(*), now()` was cancelled by its client, and got 57014. Its job was `done`, and its repeat got the rows, so one key had two outcomes. **It was a bug of the system,** and needed no fault.
+A keyed query's rows are read ahead and kept, and its key ends before the first of them is sent. A cancel in between closed `KeptRowStream`, which then gave a definite error.
+Since 4dfa5197 the client gets 40003. The test is `KeptRepliesTest.aCancelAfterAQuerysKeyIsDoneGivesNoDefiniteError`, which failed before. Neither seed was run again.
+
+### The full queue in seed 1005
+Before the first fault, a transaction that had been confirmed was sent again. Its repeat had to fill a temporary table, and the queue of six was full. It got 40003, with "has been committed" and the text of the 53000.
+**The system was right, and the check is at fault.** [The manual](../docs/job-keys.md#what-a-repeat-gets) gives that answer for whatever goes wrong in the repeat of work that has succeeded, and cbe1aa43 has the same message.
+A plain 53000 would say that nothing was published. The check accepts a full queue as the cause of a 53000, but demands a fault for a 40003.
+
+The verdict was not eased, and the seed was not run again, so an odd seed can report this again. A rule as strict would accept that 40003 only if it quotes a full queue with a time to try again, and its write is confirmed. It needs a second reader.
+
+One query of this run took 25.6 s to plan. A coordinator was paused for 25.5 s.
+
 ## The worker that froze in seed 306
 The cluster had been upgraded from 9b87dbd5, and was being rolled back. One second after a worker had started again **with the old build**, and 0.2 s after the next worker was killed,
 it fell silent for the remaining two minutes. Its process lived, but sent no heartbeat, did not report itself healthy and logged nothing. No answer was wrong.
@@ -281,8 +341,29 @@ Every breaching request was sent before the upgrade was finalized. All but two w
 Twelve of 77 jobs over fitting layouts had an exchange, and moved between 89 and 297 KB, where the naive plan moves over 2 MB. Their answers were right.
 Nine began while blocks were being garbled or workers killed, as in seed 908.
 
-**Three began with every worker up, 1.8 to 3.7 s after the garbling had ended.** The next, 9 s after it, had no exchange. Their plans were not kept, so the cause is not proved.
-Rows that were inserted during the fault may have lain on other workers until repair moved them. Or the coordinators still left out workers that jobs had failed to reach, as they do for a minute.
+**Three began with every worker up, 1.8 to 3.7 s after the garbling had ended.** The next, 9 s after it, had no exchange. Their plans were not kept. There were two guesses: rows that were inserted during the fault lay on other workers until repair moved them,
+or the coordinators still left out workers that jobs had failed to reach.
+
+**The second is the cause, and it also brings about the first.** Three runs of `--only reuse --faults 'garbled blocks' --tls` showed that. Their coordinators were a scratch build of 6c070b0c that logged,
+for each partition without a common holder, the holders of its files and the workers that the attempt left out. The check now keeps such jobs' plans, and that of job 1102 in seed 1011 has an `Align` below the join.
+
+| Seed | Faults | Load | Jobs over fitting layouts | With an exchange | Of those, after the fault |
+|---|---|---|---|---|---|
+| 1011 | As drawn, for 120 s | 93 | 173 | 24 | 2, within a second |
+| 1013 | For 150 s, with a fifth of the large packets garbled and 45 s of calm after each round | 82 | 213 | 20 | 9, up to 41 s later |
+| 1017 | As 1013, but no attempt left out a listed worker | 88 | 188 | **0** | 0 |
+
+So 1011 and 1013 broke P30, and 1017 held. Its jobs reported more workers as unreachable than those of 1013, 408 times against 254. No answer was wrong, and no exchange moved more than a tenth of the naive plan's bytes.
+
+1. Under TLS a garbled packet breaks its connection, so jobs give up all workers in turn. Each coordinator lists them in its own `UnreachableWorkerList`, for a minute or more. Only time or a restart clears that list.
+2. An attempt leaves out a quarter of the workers at most, which is one of six. Which one differs between coordinators, and from moment to moment.
+3. So **writes go on missing a member of their partition's home after the fault,** and not always the same one. Readers leave out yet another.
+
+For example, 41 s after the fault a partition's home was workers 2, 3 and 4. Two new files of `ra` were on 2 and 4, and `rb` could be read on 2 and 3. The attempt left out worker 2, although it was well.
+In seven of the nine, a file from the time of the fault also still lay partly on substitutes, up to 16 s after it.
+
+**It costs bytes and no answer, so nothing was changed.** Not leaving workers out is no fix: with one link cut for good, every job would wait six seconds.
+The fix would be to end a suspicion as soon as the workers that failed to reach its worker can fetch from it again. That would also give the cluster back a sixth of its cores sooner.
 
 ## Requests that the check does not send
 Three runs with other clients and another verdict used the check's cluster and faults: seeds 951 and 952 at 3cd12ced, and 953 at 5287bc1e, with 36 faults and 8,917 requests.
@@ -332,3 +413,5 @@ Three runs with other clients and another verdict used the check's cluster and f
   and a last reading of `lent` or `founded` that fails is a breach. `--each-fault` and `--once-finalized` are new.
   The check's next keeper, who did not write this, **found it stricter**: it removes no judgement, runs without the new options make the same choices, and its five new forged records were caught, in the records of seeds 902 and 903.
   `--once-finalized` sends less during an upgrade, so a run with it does not replace one without.
+- **For version 6,** `resent`, the new upgrade and the verdict on repeats came from the developers of keys and upgrades. [A second reader](changed-fault-tests.md) tightened two of their rules.
+  `types`, `erased`, `closed` and `crowded` run only when named, and each has a forged record that is caught. The new types are not in `values`, which must still run on the earlier release.

@@ -1,0 +1,46 @@
+# The fault tests that changed for version 6
+
+A fault test may be replaced only by one that is as strict, and somebody who did not write the change must check that. This is a model's review of the changes from cbe1aa43 to 5720158a.
+It rests on reading the differences. The tests that it restored were run, and the planted bugs were not.
+
+These rules changed on purpose: releases no longer run side by side, a later sending of a key rolls back an earlier one, a late key is refused, tasks can be evicted, and nothing is guessed about a publication.
+
+## Weaker, and restored
+| Test | What was lost | Now |
+|---|---|---|
+| The layout fuzzer's `EvictingObservers` | The first run of every eighth task was hidden from the check of order and routing. If it had few batches and no output it was not evicted, so nobody ever checked it. | Every run is checked, and only the last is compared with other tasks. |
+| `UnknownClusterVersionTest`, deleted | A member still must stop at a later version and keep its log, and nothing tested that. | That case is back. Its other case was about rolling upgrades. |
+| `AdmissionQueueTest` | Two cases bounded the spare places. Their successors showed only that jobs start. | `theJobsBeyondTheCapacityAreBounded` |
+| `TaskSlotPoolTest`, deleted | Its four cases have successors in `CoreAllocatorTest` and `TaskSchedulerTest`, except that a query of system tables passes 44 others that have just come and never end. **The system had become worse there:** in simulation it waited 45 to 52 s, where the test allowed 30. | Since 7d0bfb60 such a query goes first. `CoreAllocatorTest` shows that, and the same for another user's job. |
+| The promise check's verdict on repeats, new | It judged nothing before an upgrade was finalized, although all nodes run the new release from its start. | It begins at that start, and so does the check of rolled-back writes. |
+| The promise check's excuse for "a later sending took its key", new | Any other sending excused that 40003, even one that had been answered long before. | The other must overlap it, or have been left by its client. |
+
+An ordinary job of the same user still waits about a second for each endless job that came just before it, as the scheduler must first find out that those are long.
+
+## Weaker, and not restored
+- **`RollingUpgradeTest`** ran clients during the upgrade, and started a real node of each role with the wrong release. `UpgradeTest` is stricter about the migration: it opens what real releases stored, and aims its kills.
+  But it has no load, and the build now shows the refusal of another release only in `RpcTransportTest` and `ClusterVersionTest`. `bench faults --upgrade-from` has both, and needs an earlier build, so somebody must run it before a release.
+- **`UpgradeDriver` and the promise check's upgrade** kill at random times, and do not say whether any kill fell into the migration.
+- **Scripts that became stated limits** have no successor, so nothing notices if such a limit grows: `access-writer-probes-bounds`, `external-folder-appears-file-by-file` and `external-taken-file-in-doubt`.
+  The last is still bounded by `scripts/publishing-faults`. `access-loopback-password-asked-for` has a test of the Unix socket, and the TCP port is as it was.
+
+## As strict, under the new rules
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `FilePublicationTest` | Three cases expect a doubt where they expected another try. | That is the new rule, and it costs users a definite outcome. The case with a late request is stricter: it excuses no step in S3, and demands the exact outcome. |
+| `IcebergWriteTest` | The cases in which a catalog refuses to register are gone from three tests. | Such a CREATE is now refused, and a new case demands that no commit is sent and no file stays. A lasting status 500 has no case any more, since it is no refusal. |
+| `FullHeapWatchdogTest` | One round with room no longer starts the count again. | The watchdog changed on purpose. The limit of twelve rounds is the same, and a new case guards a node that has room in every other round. |
+| `KeyOutcomesTest`, `TransactionsTest`, `KeyedBatchTest`, `JobIdempotencyKeyTest` | Cases of overtaken sendings, late keys and queries without rows are gone. | Those states no longer exist. `KeyClaimsTest` and `KeptRepliesTest` strike at the same moments, and count the rows. Other cases use a result that is too large to keep, so they still reach their errors. |
+| `ViewRacesTest` | Some conflicts now succeed. | Views hold ids, and each case still checks the view's answer. |
+| `RepairAroundFaultsTest`, `DamageBeforeUpgradeTest`, `KeysAcrossUpgradeTest`, `RenamesAcrossUpgradeTest`, `RollingUpgradeDriverTest` | Ported or deleted | They were about a running cluster of version 4. Two cases of repair now run at version 6, and `RecordedClustersTest` repeats keys that real releases stored. |
+| `LowPriorityAttemptExecutionTest`, `WorkerTest.theOldestAttemptGoesFirst` | Moved to `CoreAllocatorTest` | It checks the system's share and the order of attempts. |
+| `bench faults` | Branches on the version are gone, and repeats must have the same row counts. | Stricter |
+| The simulation | New steps, and repeats must be equal. `SecondLayoutObserver` allows for a renamed table. | Stricter. The observer only counts. Old seeds now draw other runs. |
+| The layout fuzzer's oracle and `TableManifestVerifier` | Subpartitions are compared by value, and wide NUMERICs count more bytes. | Equal NUMERICs may now differ in scale. |
+| The promise check's `late key` | It must be refused. | Stricter: the excuse for an error before the key is gone. |
+| `job-long-tasks-starve-other-users`, `command-run-misses-iceberg-alias` | They must now pass. | Their code is unchanged. |
+| `sql-old-and-iceberg-columns-round` | It converts the columns first. | It now shows the remedy, on a real old cluster. That unconverted columns round is a stated limit. |
+| The other deleted scripts of `scripts/bugs` | | Their successors are `ErasureTest`, `MovedTablesTest`, `ClosedByDefaultTest`, the tests of keys and publishing above, `RecordedClustersTest` and the scripts that are compared with PostgreSQL. Two needed a running version 4. Those of `sql-*` were not compared line by line. |
+| Two patches of `scripts/planted` | They follow the code. | Each plants the same bug, and expects the same failure. |
+
+`scripts/outside-check` has not changed.

@@ -709,6 +709,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`keys-ids-upgrade-review`](bugs/keys-ids-upgrade-review.md). An attempt to break key claims, ids, erasure, the closed cluster and the upgrade.
 - [`keys-last-fixes-review`](bugs/keys-last-fixes-review.md). An attempt to break the fixes of keys, COMMIT and system tables.
 - [`more-last-fixes-review`](bugs/more-last-fixes-review.md). An attempt to break eleven late fixes.
+- [`numeric-and-types-review`](bugs/numeric-and-types-review.md). An attempt to break NUMERIC, the new types and ALTER COLUMN TYPE.
 - [`operator-last-hunt`](bugs/operator-last-hunt.md). What a test of the operator's procedures tried and found.
 - [`promise-last-hunt`](bugs/promise-last-hunt.md). The promise check, seeds 901 to 912, and requests that it does not send.
 - [`scheduler-and-csv-review`](bugs/scheduler-and-csv-review.md). A model's attempt to break the task scheduler and the reading of CSV.

@@ -23,7 +23,7 @@ Now inference only counts. A column that is nearly all numbers gets their type, 
 |---|---|---|
 | `1,234`, `04/03/2026` | The column decides, over all files | Deciding for each file would refuse 12 of a month's 31 daily files. A later value that contradicts the column is an error, since earlier ones may have been misread. |
 | `"12,5"` between commas | Needs `decimal` | A list of two ids looks the same. |
-| `,,,` | Skipped on a spreadsheet's signs, kept on COPY's, and otherwise an error | Skipping all loses a row of NULLs that our own COPY wrote. Keeping all miscounts every sheet with empty rows. |
+| `,,,` | Kept on COPY's signs, and otherwise an error | Skipping all loses a row of NULLs that our own COPY wrote. Skipping them at a file's end, or with Windows line ends, was built first, and lost those of Python's `csv` module. Keeping all miscounts every sheet with empty rows. |
 | ` Leeds ` | Kept, and `import` says so | COPY writes such text without quotes. |
 | A header `Kg` | Stays `"Kg"`; the error for `kg` names it | Folding would break every query that quotes it today. |
 | `12 kg` | An error | Dropping units would add pounds to kilograms. |

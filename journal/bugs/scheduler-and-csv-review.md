@@ -45,7 +45,7 @@ About 115 small files and folders were read by cbe1aa43 and by this build, and 1
 | The last row of a ROLLUP would have been refused in a folder that COPY wrote. | Read |
 | A repeated header was a row if all columns were text, or if it had a byte order mark, as when a spreadsheet's files are joined. | Passed over. Above text, a header such as `a,b` may also be a row, and is kept. |
 | Each decimal comma and dotted date went through up to five patterns. The first `read_csv` of 900,000 rows took 9.2 s. | 3.1 s, and 0.4 s when repeated. `CsvSpellingTest` holds the shortcuts to the patterns. |
-| Rows of only NULLs are passed over at a file's end and with Windows line ends, where cbe1aa43 kept them. | [Open](../../docs/known-issues.md). They cannot be told from a spreadsheet's empty rows. |
+| Rows of only NULLs are passed over at a file's end and with Windows line ends, where cbe1aa43 kept them. | They cannot be told from a spreadsheet's empty rows, so both are now an error that names `empty_rows` (`CsvIntakeTest`). |
 
 Late codes, `n/a`, times, fractions, long numbers, empty rows and open quotes all gave the right line and option. Ids with leading zeros, addresses and folders that mix date orders were read rightly.
 

@@ -63,8 +63,6 @@ class CsvIntakeTest {
             CLEAN.replaceFirst("\n", ",\n"),
             CLEAN.replace("\n", ",\n").replaceFirst(",\n", "\n"),
             "\n" + CLEAN.replace("\n2", "\n\n  \n2") + "\n\n",
-            CLEAN + ",,,\n,,,\n",
-            CLEAN.replace("\n2", "\n,,,\n2").replace("\n", "\r\n"),
             CLEAN.replace("\n3", "\nid,city,kg,sent\n3"),
             "Weights in March,,,\n,,,\n" + CLEAN,
             "Weights, as of March\n" + CLEAN.replace(',', ';'),
@@ -112,6 +110,10 @@ class CsvIntakeTest {
     assertSettled(CLEAN + "3 rows\n\n", 5, "skip_footer", "1");
     assertSettled(CLEAN.replaceFirst("\n", "\n,,kg,\n"), 2, "skip_after_header", "1");
     assertSettled(CLEAN.replace("\n2", "\n,,,\n2"), 3, "empty_rows", "false");
+    assertSettled(CLEAN + ",,,\n,,,\n", 5, "empty_rows", "false");
+    assertSettled(CLEAN.replace("\n2", "\n,,,\n2").replace("\n", "\r\n"), 3, "empty_rows", "false");
+    assertThat(read(CLEAN + ",,,\n,,,\n", "empty_rows", "true"))
+        .endsWith("NULL|NULL|NULL|NULL\nNULL|NULL|NULL|NULL");
     assertSettled(CLEAN.replaceAll("20(26)-(..)-(..)", "$3/$2/$1"), 2, "date_order", "'dmy'");
     assertSettled(CLEAN.replaceAll("(\\d+)\\.(\\d+)", "\"$1,$2\""), 2, "decimal", "','");
     assertSettled("from,to,by,at\n" + CLEAN, 2, "skip", "1");
@@ -412,7 +414,7 @@ class CsvIntakeTest {
         text.append(odd.get(random.nextInt(odd.size())));
       }
       write("a.csv", text.toString());
-      ExternalTable table = open(folder);
+      ExternalTable table = open(folder, "empty_rows", "false");
       ExternalFile file = filesOf(table).getFirst();
       List<String> whole = rowsOf(table, ExternalSplit.whole(file));
       assertThat(whole).hasSize(12);

@@ -126,7 +126,9 @@ class ReadCsvTest extends ExternalFilesTestBase {
     String late = "400000,12\" pipe\r\n\r\n,\r\nid,note\r\n\"\",27\" screen\r\n";
     write("large.csv", ("Notes\r\n" + largeText(ReadCsvTest::plainNote) + late).replace(',', ';'));
     List<Task> tasks = recordTasks();
-    assertThat(run("SELECT count(*), max(id), min(note) FROM read_csv('@/large.csv')"))
+    assertThat(
+            run(
+                "SELECT count(*), max(id), min(note) FROM read_csv('@/large.csv', empty_rows => false)"))
         .isEqualTo("400002|400000|12\" pipe");
     assertThat(splitsOf(tasks)).hasSize(4);
   }

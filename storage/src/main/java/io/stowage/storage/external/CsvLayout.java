@@ -28,7 +28,7 @@ record CsvLayout(
   enum EmptyRows {
     KEPT,
     SKIPPED,
-    /** Two or more at the end of a file are a spreadsheet's. Any other may be a row of NULLs. */
+    /** It may be a spreadsheet's empty row, or a row of NULLs, and so is an error. */
     DOUBTFUL
   }
 }

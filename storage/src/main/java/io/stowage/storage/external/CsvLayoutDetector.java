@@ -265,17 +265,12 @@ final class CsvLayoutDetector {
     }
   }
 
-  /** COPY writes a row of NULLs so. It never ends a line with a carriage return. */
+  /** A spreadsheet writes an empty row just as COPY and other programs write a row of NULLs. */
   private EmptyRows emptyRows() {
     if (options.emptyRows().orElse(options.deniesHeader() || isOwnFile)) {
       return EmptyRows.KEPT;
     }
-    boolean hasReturns =
-        !rows.isEmpty()
-            && head.latin()
-                .substring(0, (int) (rows.getFirst().end() - head.offset()))
-                .contains("\r");
-    return options.emptyRows().isPresent() || hasReturns ? EmptyRows.SKIPPED : EmptyRows.DOUBTFUL;
+    return options.emptyRows().isPresent() ? EmptyRows.SKIPPED : EmptyRows.DOUBTFUL;
   }
 
   private StowageException error(Row row, String problem) {

@@ -46,11 +46,6 @@ final class CsvRowReader implements AutoCloseable {
   private boolean ended;
   private boolean hasSeenBreakInRow;
 
-  /** The doubtful empty rows since the last other row, and the line of the first. */
-  private int emptyRows;
-
-  private long firstEmptyLine;
-
   /** Creates a reader of text that starts with a row, and that it closes. */
   CsvRowReader(
       String url,
@@ -139,12 +134,8 @@ final class CsvRowReader implements AutoCloseable {
         return false;
       }
       if (layout.emptyRows() == EmptyRows.DOUBTFUL) {
-        firstEmptyLine = emptyRows++ == 0 ? line() : firstEmptyLine;
-        return false;
+        throw doubtfulEmptyRow();
       }
-    }
-    if (emptyRows > 0) {
-      throw doubtfulEmptyRow();
     }
     if (repeatsHeader(cells)) {
       return false;
@@ -194,14 +185,11 @@ final class CsvRowReader implements AutoCloseable {
   private StowageException doubtfulEmptyRow() {
     return CsvErrors.format(
         url,
-        firstEmptyLine,
+        line(),
         "it has only delimiters; pass over such empty rows with empty_rows => false, or read them as NULLs with empty_rows => true");
   }
 
   private void requireCleanEnd() {
-    if (emptyRows > 0 && (emptyRows == 1 || !endsFile)) {
-      throw doubtfulEmptyRow();
-    }
     if (endsFile && layout.doubtsTotals() && endsWithTotals()) {
       throw CsvErrors.format(
           url,

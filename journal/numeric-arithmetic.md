@@ -91,6 +91,14 @@ The run failed, for these reasons. The eleven seeds of the first three passed af
 | Nine doubles that differed | The fuzzer's own fault: it compared Java's text of PostgreSQL's double, and not PostgreSQL's. |
 | Three plans of just over 3 s | They were made while about 90 threads waited for 32 cores, and were not examined further. |
 
+A second run, `scripts/fuzz-sql 200000 100000 12` at 9ae51657, judged 99,311 queries, 30,000 computations and 12,000 tables, and found **no wrong answer**. It still ended as failed, for three queries that have nothing to do with digits:
+
+| Seed | Found |
+|---|---|
+| 200106 | A plan of 3.6 s, on an overloaded machine. Run again with less load, it took 2.2 s. Seed 44003, from another run, still took 4.3 s then, and is a case for [cheaper planning](untuned-plans.md). |
+| 200355 | A plan that is too large, refused with 54001. |
+| 200995 | A scalar subquery has two rows, since two VARCHARs equal one CHAR. PostgreSQL never runs it, because it is compared with ALL of no rows. We do, and fail with 21000. |
+
 ## What went wrong
 - The manual's rule, "16 significant digits", is not enough to predict any scale. `power(100, 0.5)` has 15 places only because an estimate of its logarithm to eight digits comes out a little high.
 - -2^127 divided by -1 overflowed without notice in the 128-bit loop, which no value of 38 digits could reach before.

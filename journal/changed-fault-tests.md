@@ -1,6 +1,6 @@
 # The fault tests that changed for version 6
 
-A fault test may be replaced only by one that is as strict, and somebody who did not write the change must check that. This is a model's review of the changes from cbe1aa43 to 5720158a.
+A fault test may be replaced only by one that is as strict, and somebody who did not write the change must check that. This is a model's review of the changes from cbe1aa43 to ff93362d.
 It rests on reading the differences. The tests that it restored were run, and the planted bugs were not.
 
 These rules changed on purpose: releases no longer run side by side, a later sending of a key rolls back an earlier one, a late key is refused, tasks can be evicted, and nothing is guessed about a publication.
@@ -31,6 +31,8 @@ An ordinary job of the same user still waits about a second for each endless job
 | `IcebergWriteTest` | The cases in which a catalog refuses to register are gone from three tests. | Such a CREATE is now refused, and a new case demands that no commit is sent and no file stays. A lasting status 500 has no case any more, since it is no refusal. |
 | `FullHeapWatchdogTest` | One round with room no longer starts the count again. | The watchdog changed on purpose. The limit of twelve rounds is the same, and a new case guards a node that has room in every other round. |
 | `KeyOutcomesTest`, `TransactionsTest`, `KeyedBatchTest`, `JobIdempotencyKeyTest` | Cases of overtaken sendings, late keys and queries without rows are gone. | Those states no longer exist. `KeyClaimsTest` and `KeptRepliesTest` strike at the same moments, and count the rows. Other cases use a result that is too large to keep, so they still reach their errors. |
+| `ResentBatchTest`, `KeyClaimsTest` | Three cases now pose as psqlODBC. | Only its single writes still count as a batch, so they reach the same code with the same assertions. |
+| `outcome-key-covers-first-page`, `outcome-later-write-taken-for-part` | They show narrower cases, and are still open. | Their former cases are now in `ResentBatchTest`, through JDBC. |
 | `ViewRacesTest` | Some conflicts now succeed. | Views hold ids, and each case still checks the view's answer. |
 | `RepairAroundFaultsTest`, `DamageBeforeUpgradeTest`, `KeysAcrossUpgradeTest`, `RenamesAcrossUpgradeTest`, `RollingUpgradeDriverTest` | Ported or deleted | They were about a running cluster of version 4. Two cases of repair now run at version 6, and `RecordedClustersTest` repeats keys that real releases stored. |
 | `LowPriorityAttemptExecutionTest`, `WorkerTest.theOldestAttemptGoesFirst` | Moved to `CoreAllocatorTest` | It checks the system's share and the order of attempts. |

@@ -237,6 +237,7 @@ Batches are those of `resent` that were confirmed after more than one sending.
 | 54fee1f6 | 1006 | 119, 145 | 13 | 9,266 | 3, 27 | **Broken**: P21 and P22, as in 1002, once. One job took 3.8 s of the clock to plan, which is not judged. |
 | 5720158a | 1004 | 80, 92 | 15 | 2,227 | 3, 19 | Held |
 | 5720158a | 1005 | 78, 92 | 12 | 13,361 | 6, 36 | **Reported as broken**: P48 and P50, once, by [a false alarm](#the-full-queue-in-seed-1005) |
+| ff93362d | 1007 | 38, 53 | 21 | 6,239 | 3, 19 | Held. It is the only run after the fix of starving jobs, and after keys were carried on only where a driver cuts a batch. |
 | 6c070b0c | 1012 | 85, 92 | 4 | 1,446 | | Held. No task was evicted. |
 | 6c070b0c | 1014 | 80, 92 | 11 | 546 | | Held, with 3 evictions |
 | 6c070b0c | 1016 | 108, 138 | 8 | 795 | | Held, with 37 evictions |
@@ -252,6 +253,7 @@ The developers ran seeds 961 and 962 for [upgrades](one-release-at-a-time.md), a
 | 1006 | 120 | folder, file.parquet, s3-folder, s3-file.parquet, iceberg, founded, imports, moments, lent, resent | bad store (2), aimed (2), pause, kill, isolate, all coordinators |
 | 1004 | 120 | crowded, stops, types, erased, resent | |
 | 1005 | 120 | sessions, ledger, swap, churn, names, values, revoked, closed, moments, resent | aimed (3), pause, kill, lost replies, all coordinators, damage, with `--each-fault` |
+| 1007 | 120 | crowded, stops, heavy, sessions, resent | |
 | 1012 | 40 | types, erased, closed, heavy, stops | none |
 | 1014 | 50 | crowded, with ten writers and half the work for each | kill, pause |
 | 1016 | 60 | crowded | kill, pause |

@@ -46,6 +46,19 @@ TPC-DS, each query alone, in the second run:
 | All for tuning | 94,800 | 39,830 | 950 |
 | All held out | 38,230 | 25,860 | 85 |
 
+### PostgreSQL's NUMERIC, ids, claimed keys and the task scheduler
+Each line alternated with cbe1aa43 on one machine, and that ran first. `night-1` is of 5b5bbc3f, and `small-beside-large` of fabe1883.
+
+| Line | Build | Main figure | Processor ms for a job | MB for a job | The cores' wait for the host, s |
+|---|---|---|---|---|---|
+| `night-1` | cbe1aa43 | 105,069; 148,572; 154,403 | 680; 594; 562 | 4.69 | 164; 55; 13 |
+| | New | 146,095; 115,158; 148,947 | 588; 687; 634 | 4.46 | 140; 148; 1 |
+| `small-beside-large` | cbe1aa43 | 340; 275; 230 | 149; 160; 138 | 1.00 | 17; 126; 82 |
+| | New | 0.86; 1.16; 0.76 | 136; 165; 165 | 1.00 | 34; 45; 119 |
+
+The ratio of the small jobs is the scheduler's gain alone, and the 5% of the bytes are NUMERIC's. The night's median rate is 1.7% lower, far inside the noise. But in the one quiet pair the rate was 3.5% lower and the
+processor time 13% higher, and the medians of processor time differ by 7%. So a cost of that size is not ruled out, and it was not traced to any one change.
+
 ## How far to trust them
 - **Rates follow the host.** The machine's cores waited for the host's for 500 to 1,400 processor seconds in each run of `night-10`, and for over 200 in
   the first two of `night-1`. Those rates are too low: the third run of `night-1`, which hardly waited, was 19% faster than the first. The nights' processor time

@@ -9,6 +9,7 @@ import io.stowage.coordinator.reply.ResultRowStream;
 import io.stowage.coordinator.reply.RowPageCodec;
 import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.coordinator.session.ClientSession;
+import io.stowage.coordinator.session.MessageResponder;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -80,7 +81,7 @@ final class SimulatedSqlClient {
    * Sometimes it sends the write to a second coordinator without waiting for the first, or sends it
    * again after it has the outcome, and must then get the same row counts and rows.
    *
-   * <p>A statement with a parameter is sent as a driver sends a batch under autocommit: once for
+   * <p>A statement with a parameter is sent as psqlODBC sends a batch under autocommit: once for
    * each number up to {@link #BATCH_PARTS}.
    */
   boolean write(String sql) throws InterruptedException {
@@ -188,6 +189,9 @@ final class SimulatedSqlClient {
     UserIdentity principal =
         cluster.catalog.peek(new CatalogQuery.ReadUser(user)).orElseThrow().principal();
     try (ClientSession session = coordinator.session(principal)) {
+      if (isBatch(sql)) {
+        greetAsOdbc(session);
+      }
       key.ifPresent(value -> session.set("job_key", value));
       session.set("planner", simulation.anyOf(planners).name().toLowerCase(Locale.ROOT));
       if (!simulation.faultsHaveEnded() && simulation.chance(0.1)) {
@@ -203,11 +207,28 @@ final class SimulatedSqlClient {
     }
   }
 
+  private static boolean isBatch(String sql) {
+    return sql.contains("$1");
+  }
+
+  /** The session knows psqlODBC by its first message. That query's rows are not needed here. */
+  private static void greetAsOdbc(ClientSession session) {
+    session.runMessage(
+        session.parse("select oid, typbasetype from pg_type where typname = 'lo'"),
+        new MessageResponder<RuntimeException>() {
+          @Override
+          public void runAndReply(SqlStatement statement) {}
+
+          @Override
+          public void acknowledge(CommandTag tag) {}
+        });
+  }
+
   private SimulatedClientAnswer run(ClientSession session, String sql, boolean isKeyed)
       throws InterruptedException {
     try {
       List<SqlStatement> statements = session.parse(sql);
-      boolean isBatch = sql.contains("$1");
+      boolean isBatch = isBatch(sql);
       if (isBatch) {
         statements = Collections.nCopies(BATCH_PARTS, statements.getFirst());
       }

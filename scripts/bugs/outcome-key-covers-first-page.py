@@ -1,5 +1,5 @@
 # Open: rank 2.
-"""Wrong answer: under autocommit, a key covers only the first statement of psycopg2's executemany, or of a batch with a page size other than the default, so a repeat stores the other rows twice.
+"""Wrong answer: under autocommit, a key covers only the first statement of psycopg2's executemany, of a program's own loop, or of a batch with a page size other than the default, so a repeat stores the other rows twice.
 
 Promise: docs/job-keys.md, "The work is published once".
 Cause: each row is one INSERT with its values in its text, which KeyedBatch cannot tell from two unrelated statements.

@@ -1,5 +1,5 @@
 # Open: rank 2.
-"""Lost data: under autocommit, if a keyed batch ends just where its driver would cut one, as after 100 or 255 statements, the next write is taken for a part of it. After a repeat that write is skipped if it equals the one that followed the first sending, and otherwise refused with 22023.
+"""Lost data: under autocommit, if a keyed batch ends just where some driver would cut one, as after 100 or 255 statements, the next write is taken for a part of it. So is a further run of a keyed write on an open cursor of psqlODBC. After a repeat that write is skipped if it equals the one that followed the first sending, and otherwise refused with 22023.
 
 Promise: docs/job-keys.md, "A key names the next transaction", and "The session forgets it once it has been used".
 Cause: KeyedBatch takes it for the next part of a batch, since a driver would send that in just this way.

@@ -79,7 +79,8 @@ The protocol does not say. psqlODBC's batch is byte for byte a program that exec
 | Go on for the same statement with parameters, or after a part of at least 100 statements | Built first. [A review](bugs/keys-ids-upgrade-review.md) showed that it skipped a pool's next write in any driver, and missed psycopg2's `execute_values`. |
 | **Go on only where a driver cuts by default** | Chosen. Single writes count as a batch only on psqlODBC's connections, known by its first query, and until DEALLOCATE. Long parts must have just a driver's length, and an INSERT just a page's rows. |
 
-That leaves a batch that ends exactly at such a cut, and one that is cut anywhere else. No rule on the server can settle either, since the bytes are the same. Both are known issues.
+That leaves a batch that ends exactly at such a cut, and one that is cut anywhere else. No rule on the server can settle either, since the bytes are the same. Both are stated as limits in [the manual](../docs/job-keys.md#batches-under-autocommit).
+At first the lengths counted for every driver, so a write after a batch of 100 through psycopg 3, which never cuts, was skipped. They now count only for the driver that cuts there.
 Only a word from the client, such as a setting that says "this key is for a batch", would remove the guess, and programs would have to change for it.
 
 ## Checks

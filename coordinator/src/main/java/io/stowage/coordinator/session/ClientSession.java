@@ -93,6 +93,7 @@ public final class ClientSession implements AutoCloseable {
 
   /** As SET does, for the settings that a client sends when it connects. */
   public void set(String name, String value) {
+    batch.noteSetting(name);
     settings.setAtLogin(name, value);
   }
 
@@ -646,6 +647,7 @@ public final class ClientSession implements AutoCloseable {
     if (setting.name().equalsIgnoreCase(SettingDefinition.JOB_KEY.name())) {
       batch.end();
     }
+    batch.noteSetting(setting.name());
     transaction.set(setting);
   }
 }

@@ -28,8 +28,8 @@ import java.util.function.IntPredicate;
  * cut one:
  *
  * <ul>
- *   <li>After a part of just the length at which pgJDBC, psycopg2 or psqlODBC cuts. Either all
- *       statements of such a batch have parameters, or none.
+ *   <li>After a part of just the length at which its own driver cuts: pgJDBC, psycopg2 or psqlODBC.
+ *       Either all statements of such a batch have parameters, or none.
  *   <li>After an INSERT of just 100 rows, with one that starts alike, which is how psycopg2's
  *       execute_values sends pages.
  *   <li>On a connection of psqlODBC, which sends each row by itself, with the same prepared write
@@ -64,17 +64,6 @@ final class KeyedBatch {
     String key() {
       return number == 1 ? batch : partOf(batch, "batch part " + number);
     }
-
-    boolean isFollowedBy(SqlStatement write, boolean sendsRowByRow) {
-      Optional<String> text = textOf(write);
-      if (statements == PAGE_ROWS || JDBC_PART_STATEMENTS.contains(statements)) {
-        return last.text().isPresent() == text.isPresent();
-      }
-      return last.text().isPresent()
-          ? sendsRowByRow && last.text().equals(text)
-          : last.pageStart().isPresent()
-              && last.pageStart().equals(insertStart(write, rows -> rows <= PAGE_ROWS));
-    }
   }
 
   private final SessionSettings settings;
@@ -82,6 +71,7 @@ final class KeyedBatch {
   private Optional<Part> previous = Optional.empty();
   private Optional<Part> current = Optional.empty();
   private boolean sendsRowByRow;
+  private boolean mayBeJdbc;
 
   KeyedBatch(SessionSettings settings, KeyOutcomes outcomes) {
     this.settings = settings;
@@ -106,7 +96,7 @@ final class KeyedBatch {
     }
     if (settings.hasKey()) {
       current = settings.key().map(key -> new Part(key, 1, 0, Shape.of(write)));
-    } else if (previous.filter(part -> part.isFollowedBy(write, sendsRowByRow)).isPresent()) {
+    } else if (previous.filter(part -> continues(part, write)).isPresent()) {
       Part before = previous.get();
       if (before.number() == 1) {
         requireKeyedParts(before.batch());
@@ -115,6 +105,25 @@ final class KeyedBatch {
       settings.set(SettingDefinition.JOB_KEY.name(), next.key(), false);
       current = Optional.of(next);
     }
+  }
+
+  private boolean continues(Part part, SqlStatement write) {
+    Shape last = part.last();
+    Optional<String> text = textOf(write);
+    // psycopg2 puts the values into the text.
+    boolean isPage = part.statements() == PAGE_ROWS && (sendsRowByRow || last.text().isEmpty());
+    if (isPage || (mayBeJdbc && JDBC_PART_STATEMENTS.contains(part.statements()))) {
+      return last.text().isPresent() == text.isPresent();
+    }
+    return last.text().isPresent()
+        ? sendsRowByRow && last.text().equals(text)
+        : last.pageStart().isPresent()
+            && last.pageStart().equals(insertStart(write, rows -> rows <= PAGE_ROWS));
+  }
+
+  /** pgJDBC always sets DateStyle when it logs in, and a connection pooler passes that on. */
+  void noteSetting(String name) {
+    mayBeJdbc |= name.equalsIgnoreCase("DateStyle");
   }
 
   /** For the first statement of each message, which may show what the client's driver is. */

@@ -67,6 +67,11 @@ public final class BlockCodec {
 
   /** Encodes a batch of at most {@link #MAX_ROWS} rows as one block. */
   public byte[] encode(Batch batch) {
+    return encode(batch, CodingLevel.FAST);
+  }
+
+  /** As {@link #encode(Batch)}, with at most the effort of this level. */
+  public byte[] encode(Batch batch, CodingLevel level) {
     if (batch.rows() > MAX_ROWS || batch.width() != types.size()) {
       throw new IllegalArgumentException(
           "cannot encode %d rows of %d columns as one block of %s"

@@ -1,0 +1,23 @@
+package io.stowage.columns.codec;
+
+/**
+ * How much processor time an encoder spends on saving bytes. Each level includes those before it. A
+ * page says how it was encoded, so a decoder needs no level.
+ */
+public enum CodingLevel {
+  /** Frames of reference, differences, runs and divisors: for spills, and for idle links. */
+  FAST,
+
+  /** Adds exceptions, dictionaries of numbers, and DOUBLEs as decimals: for tables. */
+  STANDARD,
+
+  /** Adds entropy coding: for when a link or a disk is the limit, and cores are idle. */
+  ENTROPY,
+
+  /** Adds the prediction of one column from another. */
+  PREDICTED;
+
+  public boolean includes(CodingLevel other) {
+    return compareTo(other) >= 0;
+  }
+}

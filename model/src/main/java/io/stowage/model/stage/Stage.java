@@ -1,5 +1,6 @@
 package io.stowage.model.stage;
 
+import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.expr.Column;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.Scheme;
@@ -60,6 +61,15 @@ public record Stage(
   /** The fields and layout that a scan expects a table's files to have. */
   public record FieldsAndLayout(List<Field> fields, Layout layout) {}
 
-  /** Asks each task for the keys of up to {@code rows} rows, evenly spaced over its output. */
-  public record Sampling(List<Column> keys, int rows) {}
+  /**
+   * Asks each task for the keys of up to {@code rows} rows, evenly spaced over its output.
+   *
+   * @param exchange the exchange that the keys are for. Tasks arrange their outputs for it, though a
+   *     later plan may still read them in any other way.
+   */
+  public record Sampling(List<Column> keys, int rows, Optional<ExchangeKind.Repartition> exchange) {
+    public Sampling(List<Column> keys, int rows) {
+      this(keys, rows, Optional.empty());
+    }
+  }
 }

@@ -1,5 +1,7 @@
 package io.stowage.protocol.wire;
 
+import io.stowage.model.plan.ExchangeKind;
+import io.stowage.protocol.wire.StageProto;
 import static io.stowage.protocol.wire.ExpressionDecoder.given;
 import static io.stowage.protocol.wire.ValueMessageCodec.each;
 import static io.stowage.protocol.wire.ValueMessageCodec.missing;
@@ -49,6 +51,7 @@ public final class StageMessageCodec {
                     .getSamplingBuilder()
                     .addAllKeys(terms.columns(sampling.keys()))
                     .setRows(sampling.rows()));
+    stage.sampling().flatMap(Stage.Sampling::exchange).ifPresent(it -> message.getSamplingBuilder().setExchange(terms.routed(it.scheme(), it.keys())));
     if (!stage.tempQuota().equals(TempQuota.UNLIMITED)) {
       message
           .getTempQuotaBuilder()
@@ -59,6 +62,11 @@ public final class StageMessageCodec {
         .setGlossary(terms.glossary())
         .addAllPeers(each(workers.values(), worker -> encode(worker, directory)))
         .build();
+  }
+
+  private static Stage.Sampling decode(StageProto.Stage.Sampling message, ExpressionDecoder terms) {
+    return new Stage.Sampling(terms.columns(message.getKeysList()), message.getRows(),
+        given(message.hasExchange(), message.getExchange()).map(it -> new ExchangeKind.Repartition(terms.scheme(it.getScheme()), terms.keys(it))));
   }
 
   public static Stage decode(StageProto.Stage message) {
@@ -72,7 +80,7 @@ public final class StageMessageCodec {
         eachValue(message.getTablesMap(), shape -> decode(shape, terms)),
         eachValue(message.getSendersMap(), outputs -> decode(outputs, workers)),
         given(message.hasSampling(), message.getSampling())
-            .map(it -> new Stage.Sampling(terms.columns(it.getKeysList()), it.getRows())),
+            .map(it -> decode(it, terms)),
         given(message.hasTempQuota(), message.getTempQuota())
             .map(it -> new TempQuota(it.getUser(), it.getBytes()))
             .orElse(TempQuota.UNLIMITED));

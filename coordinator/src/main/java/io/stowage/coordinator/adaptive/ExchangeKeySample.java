@@ -49,7 +49,8 @@ record ExchangeKeySample(List<Column> keys, List<WeightedRow> rows, long total) 
     return keys.isEmpty()
         ? Optional.empty()
         : Optional.of(
-            new Stage.Sampling(keys, Math.max(FEWEST_PER_TASK, rows / Math.max(1, tasks)), Optional.of(movement)));
+            new Stage.Sampling(
+                keys, Math.max(FEWEST_PER_TASK, rows / Math.max(1, tasks)), Optional.of(movement)));
   }
 
   /** The sample that a stage took, if it has all these keys. */

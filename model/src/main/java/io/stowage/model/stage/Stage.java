@@ -1,10 +1,10 @@
 package io.stowage.model.stage;
 
-import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.expr.Column;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.limit.TempQuota;
+import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.table.Field;
@@ -64,8 +64,8 @@ public record Stage(
   /**
    * Asks each task for the keys of up to {@code rows} rows, evenly spaced over its output.
    *
-   * @param exchange the exchange that the keys are for. Tasks arrange their outputs for it, though a
-   *     later plan may still read them in any other way.
+   * @param exchange the exchange that the keys are for. Tasks arrange their outputs for it, though
+   *     a later plan may still read them in any other way.
    */
   public record Sampling(List<Column> keys, int rows, Optional<ExchangeKind.Repartition> exchange) {
     public Sampling(List<Column> keys, int rows) {

@@ -1,13 +1,12 @@
 package io.stowage.protocol.wire;
 
-import io.stowage.model.plan.ExchangeKind;
-import io.stowage.protocol.wire.StageProto;
 import static io.stowage.protocol.wire.ExpressionDecoder.given;
 import static io.stowage.protocol.wire.ValueMessageCodec.each;
 import static io.stowage.protocol.wire.ValueMessageCodec.missing;
 
 import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.limit.TempQuota;
+import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.Task;
 import io.stowage.model.stage.TaskInput;
@@ -51,7 +50,11 @@ public final class StageMessageCodec {
                     .getSamplingBuilder()
                     .addAllKeys(terms.columns(sampling.keys()))
                     .setRows(sampling.rows()));
-    stage.sampling().flatMap(Stage.Sampling::exchange).ifPresent(it -> message.getSamplingBuilder().setExchange(terms.routed(it.scheme(), it.keys())));
+    stage
+        .sampling()
+        .flatMap(Stage.Sampling::exchange)
+        .ifPresent(
+            it -> message.getSamplingBuilder().setExchange(terms.routed(it.scheme(), it.keys())));
     if (!stage.tempQuota().equals(TempQuota.UNLIMITED)) {
       message
           .getTempQuotaBuilder()
@@ -65,8 +68,11 @@ public final class StageMessageCodec {
   }
 
   private static Stage.Sampling decode(StageProto.Stage.Sampling message, ExpressionDecoder terms) {
-    return new Stage.Sampling(terms.columns(message.getKeysList()), message.getRows(),
-        given(message.hasExchange(), message.getExchange()).map(it -> new ExchangeKind.Repartition(terms.scheme(it.getScheme()), terms.keys(it))));
+    return new Stage.Sampling(
+        terms.columns(message.getKeysList()),
+        message.getRows(),
+        given(message.hasExchange(), message.getExchange())
+            .map(it -> new ExchangeKind.Repartition(terms.scheme(it.getScheme()), terms.keys(it))));
   }
 
   public static Stage decode(StageProto.Stage message) {
@@ -79,8 +85,7 @@ public final class StageMessageCodec {
         given(message.hasCuts(), message.getCuts()).map(terms::scheme),
         eachValue(message.getTablesMap(), shape -> decode(shape, terms)),
         eachValue(message.getSendersMap(), outputs -> decode(outputs, workers)),
-        given(message.hasSampling(), message.getSampling())
-            .map(it -> decode(it, terms)),
+        given(message.hasSampling(), message.getSampling()).map(it -> decode(it, terms)),
         given(message.hasTempQuota(), message.getTempQuota())
             .map(it -> new TempQuota(it.getUser(), it.getBytes()))
             .orElse(TempQuota.UNLIMITED));

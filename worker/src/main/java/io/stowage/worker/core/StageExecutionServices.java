@@ -14,6 +14,7 @@ import io.stowage.storage.store.DamagedFileException;
 import io.stowage.worker.output.TaskOutputMemoryBudget;
 import io.stowage.worker.replica.OutputFileReplicator;
 import io.stowage.worker.scheduler.TaskScheduler;
+import io.stowage.worker.transfer.LinkPressure;
 import io.stowage.worker.transfer.TransferScheduler;
 
 /**
@@ -28,6 +29,7 @@ record StageExecutionServices(
     TaskOutputMemoryBudget space,
     TempSpaceTracker tempSpace,
     TransferScheduler transfers,
+    LinkPressure pressure,
     TaskScheduler scheduler,
     OutputFileReplicator replicator,
     PendingFutures awaitedTransfers,
@@ -43,6 +45,7 @@ record StageExecutionServices(
         space.chargedTo(allowance),
         tempSpace,
         transfers,
+        pressure,
         scheduler,
         replicator,
         awaitedTransfers,

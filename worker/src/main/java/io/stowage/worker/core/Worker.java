@@ -43,6 +43,7 @@ import io.stowage.worker.text.CopyChunkLoader;
 import io.stowage.worker.text.QueuedCopyChunk;
 import io.stowage.worker.text.ResultRowFormatter;
 import io.stowage.worker.transfer.LinkCompression;
+import io.stowage.worker.transfer.LinkPressure;
 import io.stowage.worker.transfer.TransferScheduler;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -145,6 +146,7 @@ public final class Worker implements WorkerApi, AutoCloseable {
             space,
             new TempSpaceTracker(DiskCapacity.bytesOf(spec.folder())),
             transfers,
+            new LinkPressure(transfers, scheduler::busyShare),
             scheduler,
             new OutputFileReplicator(self, store, sender, clock),
             new PendingFutures(),

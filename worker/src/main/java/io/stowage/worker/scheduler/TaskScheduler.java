@@ -6,6 +6,7 @@ import io.stowage.execution.operator.IdleCoreLender;
 import io.stowage.execution.operator.TaskCheckpoint;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -53,6 +54,8 @@ public final class TaskScheduler implements IdleCoreLender, AutoCloseable {
   private boolean closed;
   private volatile int runningTasks;
   private volatile boolean hasBacklog;
+  private final DecayingAverage busyShare =
+      new DecayingAverage(Duration.ofSeconds(3), System.nanoTime());
 
   public TaskScheduler(String name, int cores, MemoryPool memory) {
     this.cores = cores;
@@ -88,6 +91,11 @@ public final class TaskScheduler implements IdleCoreLender, AutoCloseable {
   /** Whether a task is waiting for a core. */
   public boolean hasBacklog() {
     return hasBacklog;
+  }
+
+  /** The share of the cores that tasks have computed on in about the last three seconds. */
+  public synchronized double busyShare() {
+    return busyShare.advance(System.nanoTime(), Math.min(1, (double) runningTasks / cores));
   }
 
   /** The tasks that compute or wait for their disks, up to the number of cores. */
@@ -174,6 +182,7 @@ public final class TaskScheduler implements IdleCoreLender, AutoCloseable {
           .uncaughtException(Thread.currentThread(), e);
       throw e;
     }
+    var _ = busyShare();
     runningTasks = allocator.runningTasks();
     hasBacklog = allocator.hasBacklog();
     if (!ticking && allocator.needsTicks()) {

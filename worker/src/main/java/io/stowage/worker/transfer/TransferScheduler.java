@@ -5,6 +5,7 @@ import io.stowage.protocol.link.FutureCombinators;
 import io.stowage.protocol.link.NetworkLinkLoad;
 import io.stowage.protocol.link.TransferPriority;
 import io.stowage.protocol.link.WorkerApi;
+import io.stowage.worker.scheduler.DecayingAverage;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -43,15 +44,14 @@ public final class TransferScheduler {
   private static final long NOMINAL_NANOS_PER_BYTE = 100;
 
   private static final int SMALLEST_REQUEST_BYTES = 32 << 10;
-  private static final double PRESSURE_MEMORY_NANOS = 10e9;
+  private static final Duration PRESSURE_MEMORY = Duration.ofSeconds(10);
 
   private final LongSupplier nanoClock;
   private final int largestRequest;
   private final TransferRequestQueue downloads;
   private final TransferRequestQueue uploads;
   private long unscheduledBytes;
-  private double pressure;
-  private long pressureAt;
+  private final DecayingAverage pressure;
 
   /** A transfer's place in the order. Transfers that are useful only together share one. */
   public record Rank(TransferPriority priority, long dueNanos) {}
@@ -74,7 +74,7 @@ public final class TransferScheduler {
     this.nanoClock = nanoClock;
     this.downloads = new TransferRequestQueue(new CongestionWindow(largestWindow));
     this.uploads = new TransferRequestQueue(new CongestionWindow(largestWindow));
-    this.pressureAt = nanoClock.getAsLong();
+    this.pressure = new DecayingAverage(PRESSURE_MEMORY, nanoClock.getAsLong());
   }
 
   /** The rank of a transfer of about so many bytes that starts now. */
@@ -110,8 +110,11 @@ public final class TransferScheduler {
   }
 
   public synchronized NetworkLinkLoad load() {
-    updatePressure();
-    return new NetworkLinkLoad(pressure);
+    return new NetworkLinkLoad(updatePressure());
+  }
+
+  synchronized double uploadBytesPerSecond() {
+    return uploads.window().bytes() * 1e9 / CongestionWindow.TARGET_DELAY.toNanos();
   }
 
   /** Whether the link is slow and busy enough that compressing costs less time than it saves. */
@@ -199,10 +202,7 @@ public final class TransferScheduler {
     return downloads.spareBytes() < 0 || uploads.spareBytes() < 0;
   }
 
-  private void updatePressure() {
-    long now = nanoClock.getAsLong();
-    double weight = 1 - Math.exp((pressureAt - now) / PRESSURE_MEMORY_NANOS);
-    pressure += weight * ((isBacklogged() ? 1 : 0) - pressure);
-    pressureAt = now;
+  private double updatePressure() {
+    return pressure.advance(nanoClock.getAsLong(), isBacklogged() ? 1 : 0);
   }
 }

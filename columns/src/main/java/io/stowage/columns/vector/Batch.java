@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 
 /**
  * A set of rows, stored as one vector for each column. It may have no columns. Immutable, and safe
- * to share between threads.
+ * to share between threads unless it is lent by a {@link VectorArena}.
  *
  * <p>Selecting rows is lazy: a column is gathered when first read, so one that nobody reads costs
  * nothing. Such a batch keeps its source alive: {@link #compact} it before keeping it.
@@ -32,7 +32,10 @@ public final class Batch {
   private final int rows;
   private final LazyColumn[] columns;
 
-  private Batch(int rows, LazyColumn[] columns) {
+  private final VectorArena arena;
+
+  private Batch(int rows, LazyColumn[] columns, VectorArena arena) {
+    this.arena = arena;
     this.rows = rows;
     this.columns = columns;
   }
@@ -43,6 +46,7 @@ public final class Batch {
 
   public static Batch of(int rows, List<? extends Vector> vectors) {
     LazyColumn[] columns = new LazyColumn[vectors.size()];
+    VectorArena arena = VectorArena.HEAP;
     for (int c = 0; c < columns.length; c++) {
       Vector vector = vectors.get(c);
       if (vector.size() != rows) {
@@ -50,8 +54,9 @@ public final class Batch {
             "column %d has %d rows in a batch of %d".formatted(c, vector.size(), rows));
       }
       columns[c] = new LazyColumn(vector);
+      arena = arena.or(vector.arena());
     }
-    return new Batch(rows, columns);
+    return new Batch(rows, columns, arena);
   }
 
   /** For tests and for small inputs only, because boxed values are slow. */
@@ -87,6 +92,16 @@ public final class Batch {
     return rows;
   }
 
+  /** Where the arrays of whatever is selected or computed from this batch come from. */
+  public VectorArena arena() {
+    return arena;
+  }
+
+  /** The same rows, with another {@link #arena()} for what is made from them. */
+  public Batch drawingFrom(VectorArena other) {
+    return new Batch(rows, columns, other);
+  }
+
   /** The number of columns. */
   public int width() {
     return columns.length;
@@ -107,7 +122,7 @@ public final class Batch {
     for (int c = 0; c < projected.length; c++) {
       projected[c] = columns[positions[c]];
     }
-    return new Batch(rows, projected);
+    return new Batch(rows, projected, arena);
   }
 
   /** Returns this batch's columns followed by the other's, still lazy. */
@@ -118,7 +133,7 @@ public final class Batch {
     }
     LazyColumn[] both = Arrays.copyOf(columns, width() + other.width());
     System.arraycopy(other.columns, 0, both, width(), other.width());
-    return new Batch(rows, both);
+    return new Batch(rows, both, arena.or(other.arena));
   }
 
   /**
@@ -126,12 +141,12 @@ public final class Batch {
    * order. The caller may reuse the array.
    */
   public Batch select(int[] chosen, int count) {
-    return selectOwned(Arrays.copyOf(chosen, count), false);
+    return selectOwned(arena.copyOf(chosen, 0, count), count, false);
   }
 
   /** As {@link #select}, with a row of NULLs for each negative number. */
   public Batch selectOrNull(int[] chosen, int count) {
-    return selectOwned(Arrays.copyOf(chosen, count), true);
+    return selectOwned(arena.copyOf(chosen, 0, count), count, true);
   }
 
   /**
@@ -144,7 +159,7 @@ public final class Batch {
     for (int c = 0; c < selected.length; c++) {
       selected[c] = columns[c].selectWith(other.column(c), chosen, composed);
     }
-    return new Batch(chosen.length, selected);
+    return new Batch(chosen.length, selected, arena);
   }
 
   /** The rows from {@code from} up to {@code to}, still lazy. The first rows are not copied. */
@@ -158,7 +173,7 @@ public final class Batch {
     for (int c = 0; c < sliced.length; c++) {
       sliced[c] = columns[c].slice(from, to, cut);
     }
-    return new Batch(to - from, sliced);
+    return new Batch(to - from, sliced, arena);
   }
 
   /**
@@ -177,13 +192,13 @@ public final class Batch {
     return changes;
   }
 
-  /** The same rows, all gathered, and holding on to little more memory than they need. */
+  /** The same rows, gathered into arrays that last and take little more memory than they need. */
   public Batch compact() {
     LazyColumn[] compact = new LazyColumn[columns.length];
     for (int c = 0; c < compact.length; c++) {
       compact[c] = new LazyColumn(column(c).compact());
     }
-    return new Batch(rows, compact);
+    return new Batch(rows, compact, VectorArena.HEAP);
   }
 
   /** The heap that this batch keeps alive, whether or not others share it. */
@@ -245,12 +260,12 @@ public final class Batch {
     return IntStream.range(0, rows).mapToObj(row -> row(row, types)).toList();
   }
 
-  private Batch selectOwned(int[] chosen, boolean pads) {
+  private Batch selectOwned(int[] chosen, int count, boolean pads) {
     IdentityHashMap<int[], int[]> composed = new IdentityHashMap<>(2);
     LazyColumn[] selected = new LazyColumn[columns.length];
     for (int c = 0; c < selected.length; c++) {
-      selected[c] = columns[c].select(chosen, pads, composed);
+      selected[c] = columns[c].select(chosen, count, pads, arena, composed);
     }
-    return new Batch(chosen.length, selected);
+    return new Batch(count, selected, arena);
   }
 }

@@ -12,7 +12,11 @@ public final class DoubleVector extends Vector {
   private final double[] values;
 
   public DoubleVector(double[] values, boolean @Nullable [] nulls, int size) {
-    super(size, nulls);
+    this(values, nulls, size, VectorArena.HEAP);
+  }
+
+  public DoubleVector(double[] values, boolean @Nullable [] nulls, int size, VectorArena arena) {
+    super(size, nulls, arena);
     Objects.checkFromToIndex(0, size, values.length);
     this.values = values;
   }
@@ -37,27 +41,36 @@ public final class DoubleVector extends Vector {
 
   @Override
   public DoubleVector withNulls(boolean @Nullable [] replacement) {
-    return new DoubleVector(values, replacement, size());
+    return new DoubleVector(values, replacement, size(), arena());
   }
 
   @Override
   public DoubleVector gather(int[] rows, int count) {
-    double[] gathered = new double[count];
-    for (int i = 0; i < count; i++) {
-      gathered[i] = values[rows[i]];
-    }
-    return new DoubleVector(gathered, NullMasks.gather(nulls(), rows, count), count);
+    return gather(rows, count, arena());
+  }
+
+  @Override
+  public DoubleVector gather(int[] rows, int count, VectorArena into) {
+    return new DoubleVector(
+        ArrayGathers.gather(values, rows, count, into),
+        NullMasks.gather(nulls(), rows, count, into),
+        count,
+        into);
   }
 
   @Override
   public DoubleVector slice(int from, int to) {
+    return slice(from, to, arena());
+  }
+
+  private DoubleVector slice(int from, int to, VectorArena into) {
     return new DoubleVector(
-        Arrays.copyOfRange(values, from, to), NullMasks.slice(nulls(), from, to), to - from);
+        into.copyOf(values, from, to), NullMasks.slice(nulls(), from, to), to - from, into);
   }
 
   @Override
   public DoubleVector head(int count) {
-    return new DoubleVector(values, nulls(), count);
+    return new DoubleVector(values, nulls(), count, arena());
   }
 
   @Override
@@ -69,7 +82,7 @@ public final class DoubleVector extends Vector {
 
   @Override
   public DoubleVector compact() {
-    return wastesSpace(values.length) ? slice(0, size()) : this;
+    return needsCopyToKeep(values.length) ? slice(0, size(), VectorArena.HEAP) : this;
   }
 
   @Override

@@ -18,7 +18,7 @@ public final class Int128Vector extends Vector {
   private final long[] low;
 
   public Int128Vector(long[] high, long[] low, boolean @Nullable [] nulls, int size) {
-    super(size, nulls);
+    super(size, nulls, VectorArena.HEAP);
     Objects.checkFromToIndex(0, size, Math.min(high.length, low.length));
     this.high = high;
     this.low = low;
@@ -72,10 +72,15 @@ public final class Int128Vector extends Vector {
 
   @Override
   public Int128Vector gather(int[] rows, int count) {
+    return gather(rows, count, arena());
+  }
+
+  @Override
+  public Int128Vector gather(int[] rows, int count, VectorArena into) {
     return new Int128Vector(
-        LongVector.gather(high, rows, count),
-        LongVector.gather(low, rows, count),
-        NullMasks.gather(nulls(), rows, count),
+        ArrayGathers.gather(high, rows, count, into),
+        ArrayGathers.gather(low, rows, count, into),
+        NullMasks.gather(nulls(), rows, count, into),
         count);
   }
 
@@ -96,15 +101,16 @@ public final class Int128Vector extends Vector {
   @Override
   public Int128Vector repeat(int row, int count) {
     return new Int128Vector(
-        LongVector.filled(high[row], count),
-        LongVector.filled(low[row], count),
+        filled(high[row], count),
+        filled(low[row], count),
         NullMasks.repeat(isNull(row), count),
         count);
   }
 
   @Override
   public Vector compact() {
-    return (wastesSpace(low.length) ? slice(0, size()) : this).narrow();
+    return (needsCopyToKeep(low.length) || needsCopyToKeep(high.length) ? slice(0, size()) : this)
+        .narrow();
   }
 
   @Override
@@ -120,5 +126,11 @@ public final class Int128Vector extends Vector {
   @Override
   Vector blank(int count) {
     return LongVector.of(new long[count]);
+  }
+
+  private static long[] filled(long value, int count) {
+    long[] filled = new long[count];
+    Arrays.fill(filled, value);
+    return filled;
   }
 }

@@ -11,17 +11,22 @@ import org.jspecify.annotations.Nullable;
 final class LazyColumn {
   private final Vector source;
   private final int @Nullable [] rows;
+  private final int size;
   private final boolean padded;
+  private final VectorArena arena;
 
   // Racing readers may each gather. That is harmless, since a vector's fields are final.
   private @Nullable Vector gathered;
 
   LazyColumn(Vector vector) {
-    this(vector, null, false);
+    this(vector, null, vector.size(), false, vector.arena());
     gathered = vector;
   }
 
-  private LazyColumn(Vector source, int @Nullable [] rows, boolean padded) {
+  private LazyColumn(
+      Vector source, int @Nullable [] rows, int size, boolean padded, VectorArena arena) {
+    this.size = size;
+    this.arena = arena;
     this.source = source;
     this.rows = rows;
     this.padded = padded;
@@ -32,9 +37,7 @@ final class LazyColumn {
     if (vector == null) {
       int[] chosen = Objects.requireNonNull(rows);
       vector =
-          padded
-              ? source.gatherOrNull(chosen, chosen.length)
-              : source.gather(chosen, chosen.length);
+          padded ? source.gatherOrNull(chosen, size, arena) : source.gather(chosen, size, arena);
       gathered = vector;
     }
     return vector;
@@ -46,28 +49,42 @@ final class LazyColumn {
    * @param composed the selections already composed with {@code chosen}, shared by a batch's
    *     columns
    */
-  LazyColumn select(int[] chosen, boolean pads, IdentityHashMap<int[], int[]> composed) {
+  LazyColumn select(
+      int[] chosen,
+      int count,
+      boolean pads,
+      VectorArena into,
+      IdentityHashMap<int[], int[]> composed) {
     if (gathered != null || rows == null) {
-      return new LazyColumn(vector(), chosen, pads);
+      return new LazyColumn(vector(), chosen, count, pads, into);
     }
-    int[] fromSource = composed.computeIfAbsent(rows, earlier -> compose(earlier, chosen));
-    return new LazyColumn(source, fromSource, padded || pads);
+    int[] fromSource =
+        composed.computeIfAbsent(
+            rows,
+            earlier ->
+                pads
+                    ? compose(earlier, chosen, count, into)
+                    : ArrayGathers.gather(earlier, chosen, count, into));
+    return new LazyColumn(source, fromSource, count, padded || pads, into);
   }
 
   /** As {@link #select}, from this column's rows followed by {@code more}. */
   LazyColumn selectWith(Vector more, int[] chosen, IdentityHashMap<int[], int[]> composed) {
-    if (gathered != null || rows == null || padded || source.size() > 2 * rows.length) {
-      return new LazyColumn(Vector.concat(List.of(vector(), more)), chosen, false);
+    if (gathered != null || rows == null || padded || source.size() > 2 * size) {
+      return new LazyColumn(
+          Vector.concat(List.of(vector(), more)), chosen, chosen.length, false, arena);
     }
     // The new rows go first, so that the columns share one selection whatever their sources' sizes.
-    int[] fromBoth = composed.computeIfAbsent(rows, own -> composeAfter(more.size(), own, chosen));
-    return new LazyColumn(Vector.concat(List.of(more, source)), fromBoth, false);
+    int[] fromBoth =
+        composed.computeIfAbsent(rows, own -> composeAfter(more.size(), own, size, chosen));
+    return new LazyColumn(
+        Vector.concat(List.of(more, source)), fromBoth, chosen.length, false, arena);
   }
 
-  private static int[] composeAfter(int added, int[] own, int[] chosen) {
+  private static int[] composeAfter(int added, int[] own, int size, int[] chosen) {
     int[] result = new int[chosen.length];
     for (int i = 0; i < result.length; i++) {
-      result[i] = chosen[i] < own.length ? added + own[chosen[i]] : chosen[i] - own.length;
+      result[i] = chosen[i] < size ? added + own[chosen[i]] : chosen[i] - size;
     }
     return result;
   }
@@ -77,8 +94,8 @@ final class LazyColumn {
     if (rows == null) {
       return new LazyColumn(slice(source, from, to));
     }
-    int[] range = cut.computeIfAbsent(rows, all -> Arrays.copyOfRange(all, from, to));
-    LazyColumn sliced = new LazyColumn(source, range, padded);
+    int[] range = from == 0 ? rows : cut.computeIfAbsent(rows, all -> arena.copyOf(all, from, to));
+    LazyColumn sliced = new LazyColumn(source, range, to - from, padded, arena);
     Vector vector = gathered;
     sliced.gathered = vector == null ? null : slice(vector, from, to);
     return sliced;
@@ -89,7 +106,7 @@ final class LazyColumn {
   }
 
   boolean sharesSelectionWith(LazyColumn other) {
-    return rows != null && Arrays.equals(rows, other.rows);
+    return rows != null && other.rows != null && Arrays.equals(rows, 0, size, other.rows, 0, size);
   }
 
   /** See {@link Batch#mayChange}. */
@@ -118,7 +135,7 @@ final class LazyColumn {
         || (source instanceof NumericVector numbers && !numbers.weighsWidth(type))) {
       return vector().weight(type);
     }
-    return (long) (rows.length - NullMasks.count(source.nulls(), rows)) * type.width();
+    return (long) (size - NullMasks.count(source.nulls(), rows, size)) * type.width();
   }
 
   /** What each row takes apart from its text: a value, or the offset of one. */
@@ -134,14 +151,14 @@ final class LazyColumn {
   /** An upper bound on the total length of its text, found without gathering it. */
   long textBound() {
     if (source instanceof NumericVector numbers && numbers.mayHaveExceptions()) {
-      long[] lengths = new long[rows == null ? source.size() : rows.length];
+      long[] lengths = new long[size];
       addTextLengths(lengths);
       return Arrays.stream(lengths).sum();
     }
     if (!(source instanceof TextVector text)) {
       return 0;
     }
-    return rows == null ? text.lengthBound() : (long) rows.length * text.longestBound();
+    return rows == null ? text.lengthBound() : (long) size * text.longestBound();
   }
 
   /** Adds the length of each row's text or very long NUMERIC to its total, without gathering it. */
@@ -168,9 +185,9 @@ final class LazyColumn {
             + (vector == null ? 0 : vector.retainedBytes());
   }
 
-  private static int[] compose(int[] earlier, int[] later) {
-    int[] composed = new int[later.length];
-    for (int i = 0; i < later.length; i++) {
+  private static int[] compose(int[] earlier, int[] later, int count, VectorArena into) {
+    int[] composed = into.ints(count);
+    for (int i = 0; i < count; i++) {
       composed[i] = later[i] < 0 ? -1 : earlier[later[i]];
     }
     return composed;

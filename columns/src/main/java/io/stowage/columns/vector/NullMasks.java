@@ -1,6 +1,7 @@
 package io.stowage.columns.vector;
 
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Operations on a vector's NULL flags. A missing array means that there are no NULLs. */
@@ -78,28 +79,39 @@ public final class NullMasks {
     return count;
   }
 
-  static int count(boolean @Nullable [] nulls, int[] rows) {
+  static int count(boolean @Nullable [] nulls, int[] rows, int size) {
     int count = 0;
     if (nulls != null) {
-      for (int row : rows) {
-        count += nulls[row] ? 1 : 0;
+      for (int i = 0; i < size; i++) {
+        count += nulls[rows[i]] ? 1 : 0;
       }
     }
     return count;
   }
 
-  static boolean @Nullable [] gather(boolean @Nullable [] nulls, int[] rows, int count) {
+  static boolean @Nullable [] gather(
+      boolean @Nullable [] nulls, int[] rows, int count, VectorArena arena) {
     if (nulls == null) {
       return null;
     }
-    if (areShared(nulls)) {
-      return all(count);
+    return areShared(nulls)
+        ? all(count)
+        : ifAny(ArrayGathers.gather(nulls, rows, count, arena), count);
+  }
+
+  /** The flags of some vectors' rows, in order. */
+  static boolean @Nullable [] concat(List<? extends Vector> parts, int size) {
+    boolean[] nulls = null;
+    int at = 0;
+    for (Vector part : parts) {
+      boolean[] own = part.nulls();
+      if (own != null) {
+        nulls = nulls == null ? new boolean[size] : nulls;
+        System.arraycopy(own, 0, nulls, at, part.size());
+      }
+      at += part.size();
     }
-    boolean[] gathered = new boolean[count];
-    for (int i = 0; i < count; i++) {
-      gathered[i] = nulls[rows[i]];
-    }
-    return ifAny(gathered, count);
+    return nulls;
   }
 
   static boolean @Nullable [] slice(boolean @Nullable [] nulls, int from, int to) {

@@ -48,7 +48,7 @@ public final class NumericVector extends Vector {
       int scale,
       byte @Nullable [] scales,
       @Nullable Value @Nullable [] exceptions) {
-    super(unscaled.size(), unscaled.nulls());
+    super(unscaled.size(), unscaled.nulls(), unscaled.arena());
     if (!(unscaled instanceof LongVector || unscaled instanceof Int128Vector)) {
       throw new IllegalArgumentException("unscaled values must be whole numbers");
     }
@@ -167,7 +167,14 @@ public final class NumericVector extends Vector {
 
   /** The high 64 bits of a row's unscaled value. */
   public long high(int row) {
-    return unscaled instanceof Int128Vector wide ? wide.high()[row] : low()[row] >> 63;
+    return unscaled instanceof Int128Vector wide ? wide.high()[row] : low(row) >> 63;
+  }
+
+  /** The low 64 bits of a row's unscaled value. */
+  public long low(int row) {
+    return unscaled instanceof Int128Vector wide
+        ? wide.low()[row]
+        : ((LongVector) unscaled).get(row);
   }
 
   /** Whether a row is neither NaN nor an infinity. */
@@ -182,7 +189,7 @@ public final class NumericVector extends Vector {
     }
     return unscaled instanceof Int128Vector wide && wide.high()[row] != wide.low()[row] >> 63
         ? new BigDecimal(wide.unscaled(row), scale(row))
-        : BigDecimal.valueOf(low()[row], scale(row));
+        : BigDecimal.valueOf(low(row), scale(row));
   }
 
   /**
@@ -341,7 +348,12 @@ public final class NumericVector extends Vector {
 
   @Override
   public NumericVector gather(int[] rows, int count) {
-    Vector gathered = unscaled.gather(rows, count);
+    return gather(rows, count, arena());
+  }
+
+  @Override
+  public NumericVector gather(int[] rows, int count, VectorArena into) {
+    Vector gathered = unscaled.gather(rows, count, into);
     if (scales == null) {
       return of(gathered, scale);
     }
@@ -406,7 +418,7 @@ public final class NumericVector extends Vector {
 
   @Override
   Vector blank(int count) {
-    return of(LongVector.of(new long[count]), scale);
+    return of(LongVector.constant(0, count), scale);
   }
 
   /** The heap of an exceptional row's objects. */

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Byte strings that are stored contiguously: entry {@code e} runs from {@code offsets[e]} to {@code
  * offsets[e + 1]}. Entries may repeat. Vectors that share a dictionary share the same instance, so
- * results computed per entry can be cached by its identity.
+ * results computed per entry can be cached by its identity. Its arrays are never lent.
  */
 public final class TextEntryBuffer {
   static final TextEntryBuffer ONE_EMPTY = new TextEntryBuffer(new byte[0], new int[2], 1);
@@ -15,13 +15,24 @@ public final class TextEntryBuffer {
   private final byte[] bytes;
   private final int[] offsets;
   private final int count;
+  private final boolean distinct;
   private volatile long @Nullable [] words;
 
   // Negative until it is known. Racing readers may each compute it, which is harmless.
   private int longest = -1;
 
   public TextEntryBuffer(byte[] bytes, int[] offsets, int count) {
+    this(bytes, offsets, count, false);
+  }
+
+  /** Entries of which no two are equal. */
+  public static TextEntryBuffer dictionary(byte[] bytes, int[] offsets, int count) {
+    return new TextEntryBuffer(bytes, offsets, count, true);
+  }
+
+  private TextEntryBuffer(byte[] bytes, int[] offsets, int count, boolean distinct) {
     Objects.checkIndex(count, offsets.length);
+    this.distinct = distinct || count <= 1;
     this.bytes = bytes;
     this.offsets = offsets;
     this.count = count;
@@ -37,6 +48,11 @@ public final class TextEntryBuffer {
 
   public int count() {
     return count;
+  }
+
+  /** Whether it is known that no two entries are equal, so that codes can stand for values. */
+  public boolean isDistinct() {
+    return distinct;
   }
 
   /** Each entry's {@link KeyHash} word, computed on first use. */

@@ -18,7 +18,17 @@ public final class TextVector extends Vector {
 
   public TextVector(
       TextEntryBuffer entries, int @Nullable [] codes, boolean @Nullable [] nulls, int size) {
-    super(size, nulls);
+    this(entries, codes, nulls, size, VectorArena.HEAP);
+  }
+
+  /** The codes and the NULL flags may be lent, but never the entries. */
+  public TextVector(
+      TextEntryBuffer entries,
+      int @Nullable [] codes,
+      boolean @Nullable [] nulls,
+      int size,
+      VectorArena arena) {
+    super(size, nulls, arena);
     Objects.checkFromToIndex(0, size, codes == null ? entries.count() : codes.length);
     this.entries = entries;
     this.codes = codes;
@@ -105,33 +115,39 @@ public final class TextVector extends Vector {
 
   @Override
   public TextVector withNulls(boolean @Nullable [] replacement) {
-    return new TextVector(entries, codes, replacement, size());
+    return new TextVector(entries, codes, replacement, size(), arena());
   }
 
   @Override
   public TextVector gather(int[] rows, int count) {
-    int[] gathered = Arrays.copyOf(rows, count);
-    if (codes != null) {
-      for (int i = 0; i < count; i++) {
-        gathered[i] = codes[gathered[i]];
-      }
-    }
-    return new TextVector(entries, gathered, NullMasks.gather(nulls(), rows, count), count);
+    return gather(rows, count, arena());
+  }
+
+  @Override
+  public TextVector gather(int[] rows, int count, VectorArena into) {
+    int[] gathered =
+        codes == null ? into.copyOf(rows, 0, count) : ArrayGathers.gather(codes, rows, count, into);
+    return new TextVector(
+        entries, gathered, NullMasks.gather(nulls(), rows, count, into), count, into);
   }
 
   @Override
   public TextVector slice(int from, int to) {
+    return slice(from, to, arena());
+  }
+
+  private TextVector slice(int from, int to, VectorArena into) {
     boolean[] nulls = NullMasks.slice(nulls(), from, to);
     return codes == null
         ? flat(bytes(), Arrays.copyOfRange(entries.offsets(), from, to + 1), nulls, to - from)
-        : new TextVector(entries, Arrays.copyOfRange(codes, from, to), nulls, to - from);
+        : new TextVector(entries, into.copyOf(codes, from, to), nulls, to - from, into);
   }
 
   @Override
   public TextVector head(int count) {
     return codes == null
         ? flat(bytes(), entries.offsets(), nulls(), count)
-        : new TextVector(entries, codes, nulls(), count);
+        : new TextVector(entries, codes, nulls(), count, arena());
   }
 
   @Override
@@ -144,11 +160,13 @@ public final class TextVector extends Vector {
   /** Copies the rows' bytes out, unless the entries are hardly larger than that copy would be. */
   @Override
   public TextVector compact() {
-    long flatBytes = totalLength() + (long) Integer.BYTES * size();
-    if (entries.retainedBytes() > flatBytes + flatBytes / 8 + 128) {
+    long excess = entries.retainedBytes() - 128 - (long) Integer.BYTES * size();
+    if (excess > 0 && excess > (totalLength() * 9 + (long) Integer.BYTES * size()) / 8) {
       return flatten();
     }
-    return codes != null && wastesSpace(codes.length) ? slice(0, size()) : this;
+    return needsCopyToKeep(codes == null ? size() : codes.length)
+        ? slice(0, size(), VectorArena.HEAP)
+        : this;
   }
 
   /** A copy with one entry for each row, and empty entries for NULLs. */

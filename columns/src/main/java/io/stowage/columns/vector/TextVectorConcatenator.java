@@ -14,7 +14,7 @@ final class TextVectorConcatenator {
 
   private TextVectorConcatenator() {}
 
-  static Vector of(List<TextVector> parts, int size) {
+  static Vector of(List<TextVector> parts, int size, VectorArena into) {
     IdentityHashMap<TextEntryBuffer, Integer> firstCodes = new IdentityHashMap<>(4);
     List<TextVector> dictionaries = new ArrayList<>();
     long entries = 0;
@@ -34,19 +34,13 @@ final class TextVectorConcatenator {
             ? parts.getFirst().entries()
             : ((TextVector) Vector.copy(dictionaries, new TextVectorBuilder((int) entries, length)))
                 .entries();
-    int[] codes = new int[size];
-    boolean[] nulls = null;
+    int[] codes = into.ints(size);
     int at = 0;
     for (TextVector part : parts) {
       recode(part, Objects.requireNonNull(firstCodes.get(part.entries())), codes, at);
-      boolean[] own = part.nulls();
-      if (own != null) {
-        nulls = nulls == null ? new boolean[size] : nulls;
-        System.arraycopy(own, 0, nulls, at, part.size());
-      }
       at += part.size();
     }
-    return new TextVector(all, codes, nulls, size);
+    return new TextVector(all, codes, NullMasks.concat(parts, size), size, into);
   }
 
   private static void recode(TextVector part, int firstCode, int[] codes, int at) {

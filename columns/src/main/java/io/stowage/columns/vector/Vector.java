@@ -2,6 +2,7 @@ package io.stowage.columns.vector;
 
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,13 +13,19 @@ import org.jspecify.annotations.Nullable;
  * <p>Vectors are immutable by convention: they take and expose their arrays without copying, and
  * nobody may write to those. An array may be longer than the vector. Its content at a NULL row is
  * arbitrary, but safe to read.
+ *
+ * <p>A vector's arrays may be lent by a {@link VectorArena}, and then so may those of any vector
+ * that is made from it. Only {@link #compact} and the builders return one that is sure to last.
  */
 public abstract sealed class Vector
     permits LongVector, DoubleVector, Int128Vector, NumericVector, TextVector {
   private final int size;
   private final boolean @Nullable [] nulls;
 
-  Vector(int size, boolean @Nullable [] nulls) {
+  private final VectorArena arena;
+
+  Vector(int size, boolean @Nullable [] nulls, VectorArena arena) {
+    this.arena = arena;
     this.size = size;
     this.nulls = nulls;
   }
@@ -40,18 +47,61 @@ public abstract sealed class Vector
 
   /** The rows of one or more vectors of one type, in order. */
   public static Vector concat(List<Vector> parts) {
+    return concat(parts, VectorArena.HEAP);
+  }
+
+  /** As {@link #concat(List)}, into the arrays of an arena. */
+  public static Vector concat(List<Vector> parts, VectorArena into) {
     if (parts.size() == 1) {
       return parts.getFirst();
     }
     int size = parts.stream().map(Vector::size).reduce(0, Math::addExact);
     return switch (parts.getFirst()) {
-      case LongVector _ -> copy(parts, new LongVectorBuilder(size));
+      case LongVector _ ->
+          concatLongs(parts.stream().map(LongVector.class::cast).toList(), size, into);
       case Int128Vector _ -> throw new IllegalArgumentException("unscaled values are no column");
-      case NumericVector _ -> copy(parts, new NumericVectorBuilder(size));
+      case NumericVector _ ->
+          concatNumbers(parts.stream().map(NumericVector.class::cast).toList(), size, into);
       case DoubleVector _ -> copy(parts, new DoubleVectorBuilder(size));
       case TextVector _ ->
-          TextVectorConcatenator.of(parts.stream().map(TextVector.class::cast).toList(), size);
+          TextVectorConcatenator.of(
+              parts.stream().map(TextVector.class::cast).toList(), size, into);
     };
+  }
+
+  private static Vector concatLongs(List<LongVector> parts, int size, VectorArena into) {
+    boolean[] nulls = NullMasks.concat(parts, size);
+    CodeFrame frame = CodeFrame.covering(parts);
+    int at = 0;
+    if (frame != null) {
+      int[] codes = into.ints(size);
+      for (LongVector part : parts) {
+        frame.recode(part, codes, at);
+        at += part.size();
+      }
+      return frame.vector(codes, nulls, size, into);
+    }
+    long[] values = into.longs(size);
+    long min = Long.MAX_VALUE;
+    long max = Long.MIN_VALUE;
+    for (LongVector part : parts) {
+      part.copyTo(0, values, at, part.size());
+      at += part.size();
+      min = Math.min(min, part.min());
+      max = Math.max(max, part.max());
+    }
+    return LongVector.bounded(values, min, max, nulls, size, into);
+  }
+
+  private static Vector concatNumbers(List<NumericVector> parts, int size, VectorArena into) {
+    List<LongVector> unscaled = new ArrayList<>();
+    for (NumericVector part : parts) {
+      if (!part.isNarrow() || part.scale() != parts.getFirst().scale()) {
+        return copy(parts, new NumericVectorBuilder(size));
+      }
+      unscaled.add((LongVector) part.unscaled());
+    }
+    return NumericVector.of(concatLongs(unscaled, size, into), parts.getFirst().scale());
   }
 
   static Vector copy(List<? extends Vector> parts, VectorBuilder builder) {
@@ -63,6 +113,11 @@ public abstract sealed class Vector
 
   public final int size() {
     return size;
+  }
+
+  /** Where the arrays of vectors that are made from this one come from. */
+  public final VectorArena arena() {
+    return arena;
   }
 
   /** True at each NULL row. Absent if there are none; if present, there may still be none. */
@@ -92,17 +147,30 @@ public abstract sealed class Vector
   /** The first {@code count} of {@code rows}, which may repeat and come in any order. */
   public abstract Vector gather(int[] rows, int count);
 
+  /** As {@link #gather(int[], int)}, into the arrays of another arena. */
+  public abstract Vector gather(int[] rows, int count, VectorArena into);
+
   /** As {@link #gather}, with a NULL for each negative row: the padding of an outer join. */
   public final Vector gatherOrNull(int[] rows, int count) {
-    int[] present = new int[count];
-    boolean[] padded = new boolean[count];
+    return gatherOrNull(rows, count, arena);
+  }
+
+  final Vector gatherOrNull(int[] rows, int count, VectorArena into) {
+    int signs = 0;
+    for (int i = 0; i < count; i++) {
+      signs |= rows[i];
+    }
+    if (signs >= 0) {
+      return gather(rows, count, into);
+    }
+    int[] present = into.ints(count);
+    boolean[] padded = into.flags(count);
     for (int i = 0; i < count; i++) {
       present[i] = Math.max(rows[i], 0);
       padded[i] = rows[i] < 0;
     }
-    Vector gathered = size == 0 ? blank(count) : gather(present, count);
-    return gathered.withNulls(
-        NullMasks.either(gathered.nulls, NullMasks.ifAny(padded, count), count));
+    Vector gathered = size == 0 ? blank(count) : gather(present, count, into);
+    return gathered.withNulls(NullMasks.either(gathered.nulls, padded, count));
   }
 
   /** The rows from {@code from} up to {@code to}. */
@@ -114,7 +182,7 @@ public abstract sealed class Vector
   /** One row, {@code count} times. */
   public abstract Vector repeat(int row, int count);
 
-  /** The same rows, holding on to little more memory than they need. */
+  /** The same rows in arrays that last, and that take little more memory than the rows need. */
   public abstract Vector compact();
 
   /** The heap that this vector keeps alive, whether or not others share it. */
@@ -140,8 +208,11 @@ public abstract sealed class Vector
     return 64L + (nulls == null || isAllNull() ? 0 : nulls.length);
   }
 
-  /** Whether an array of this length wastes enough to be worth copying. */
-  final boolean wastesSpace(int capacity) {
-    return capacity > size + size / 8;
+  /** Whether its arrays, of this length, may be lent, or waste enough to be worth copying. */
+  final boolean needsCopyToKeep(int capacity) {
+    return capacity > size + size / 8
+        || arena.lends()
+        || VectorArena.mayBeLent(capacity)
+        || (nulls != null && VectorArena.mayBeLent(nulls.length));
   }
 }

@@ -18,6 +18,17 @@ public interface BatchOperator extends CloseableResource {
   /** The next batch, which is never empty; or null at the end, and on every call after that. */
   @Nullable Batch next();
 
+  /**
+   * Lets this operator lend its batches, and reuse their arrays. The consumer calls this before the
+   * first {@link #next}, and so promises to read a batch, and whatever is gathered or computed from
+   * it, only on its own thread and only until its next call. It copies the rows that it keeps, for
+   * example with {@link Batch#compact}. Without this call, batches last.
+   *
+   * <p>An operator whose output shares arrays with its input may pass the call on. One that copies
+   * what it needs of each input batch may allow reuse whatever its own consumer does.
+   */
+  default void allowReuse() {}
+
   default List<DataType> types() {
     return ColumnPositions.types(columns());
   }

@@ -30,6 +30,11 @@ public final class BatchSizeLimiter extends SingleInputOperator {
   }
 
   @Override
+  public void allowReuse() {
+    input.allowReuse();
+  }
+
+  @Override
   public @Nullable Batch next() {
     if (!slices.hasNext()) {
       // Lets go of the last batch before the next one is made.

@@ -17,6 +17,11 @@ public final class CoalesceBatchesOperator extends SingleInputOperator {
   }
 
   @Override
+  public void allowReuse() {
+    input.allowReuse();
+  }
+
+  @Override
   public @Nullable Batch next() {
     Batch first = waiting != null ? waiting : input.next();
     waiting = null;

@@ -14,6 +14,7 @@ public final class LazyOperator implements BatchOperator {
   private final List<Column> columns;
   private final Supplier<BatchOperator> maker;
   private @Nullable BatchOperator made;
+  private boolean reuseAllowed;
 
   public LazyOperator(List<Column> columns, Supplier<BatchOperator> maker) {
     this.columns = columns;
@@ -26,9 +27,17 @@ public final class LazyOperator implements BatchOperator {
   }
 
   @Override
+  public void allowReuse() {
+    reuseAllowed = true;
+  }
+
+  @Override
   public @Nullable Batch next() {
     if (made == null) {
       made = maker.get();
+      if (reuseAllowed) {
+        made.allowReuse();
+      }
     }
     return made.next();
   }

@@ -25,6 +25,11 @@ public final class ConcatOperator implements BatchOperator {
   }
 
   @Override
+  public void allowReuse() {
+    inputs.forEach(BatchOperator::allowReuse);
+  }
+
+  @Override
   public @Nullable Batch next() {
     for (; !inputs.isEmpty(); inputs.removeFirst().close()) {
       Batch batch = inputs.getFirst().next();

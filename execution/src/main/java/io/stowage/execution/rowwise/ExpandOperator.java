@@ -34,6 +34,11 @@ public final class ExpandOperator extends SingleInputOperator {
   }
 
   @Override
+  public void allowReuse() {
+    input.allowReuse();
+  }
+
+  @Override
   public @Nullable Batch next() {
     if (variant == 0 && !variants.isEmpty()) {
       batch = input.next();

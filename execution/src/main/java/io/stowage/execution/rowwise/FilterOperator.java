@@ -23,6 +23,11 @@ public final class FilterOperator extends SingleInputOperator {
   }
 
   @Override
+  public void allowReuse() {
+    input.allowReuse();
+  }
+
+  @Override
   public @Nullable Batch next() {
     for (Batch batch = input.next(); batch != null; batch = input.next()) {
       Batch kept = filter.apply(batch);

@@ -17,6 +17,11 @@ public final class LimitOperator extends SingleInputOperator {
   }
 
   @Override
+  public void allowReuse() {
+    input.allowReuse();
+  }
+
+  @Override
   public @Nullable Batch next() {
     while (toReturn > 0) {
       Batch batch = input.next();

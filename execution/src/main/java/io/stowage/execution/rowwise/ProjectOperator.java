@@ -51,6 +51,11 @@ public final class ProjectOperator extends SingleInputOperator {
   }
 
   @Override
+  public void allowReuse() {
+    input.allowReuse();
+  }
+
+  @Override
   public @Nullable Batch next() {
     if (position == batch.rows()) {
       Batch next = input.next();

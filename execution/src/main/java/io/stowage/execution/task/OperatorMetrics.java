@@ -42,6 +42,11 @@ final class OperatorMetrics {
     List<DataType> types = operator.types();
     return new SingleInputOperator(new BatchSizeLimiter(operator)) {
       @Override
+      public void allowReuse() {
+        input.allowReuse();
+      }
+
+      @Override
       public @Nullable Batch next() {
         links.checkpoint().check();
         int caller = timer.switchTo(node.number());

@@ -1,0 +1,81 @@
+package io.stowage.columns.vector;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The values that the codes of a {@link LongVector} can stand for: {@code base + step * code}, for
+ * codes from 0 to {@code maxCode}.
+ */
+public record CodeFrame(long base, long step, int maxCode) {
+  /**
+   * The smallest frame that has the values of all these vectors' frames. For 10, 20, 30 and for 15,
+   * 45 it is 10, 15, ..., 45. Null if a vector is wide, or if the codes would not fit.
+   */
+  public static @Nullable CodeFrame covering(List<LongVector> parts) {
+    long least = Long.MAX_VALUE;
+    long most = Long.MIN_VALUE;
+    for (LongVector part : parts) {
+      if (!part.isAllNull()) {
+        if (part.codes() == null) {
+          return null;
+        }
+        least = Math.min(least, part.base());
+        most = Math.max(most, part.base() + part.step() * part.maxCode());
+      }
+    }
+    if (least > most) {
+      return new CodeFrame(0, 1, 0);
+    }
+    if (most - least < 0) {
+      return null;
+    }
+    long step = 0;
+    for (LongVector part : parts) {
+      if (!part.isAllNull()) {
+        step = gcd(gcd(step, part.base() - least), part.maxCode() == 0 ? 0 : part.step());
+      }
+    }
+    return spanning(least, most, Math.max(step, 1));
+  }
+
+  /** The frame from one value to another that is no smaller, or null if its codes would not fit. */
+  public static @Nullable CodeFrame spanning(long least, long most, long step) {
+    long span = most - least;
+    return span < 0 || span / step > Integer.MAX_VALUE
+        ? null
+        : new CodeFrame(least, step, (int) (span / step));
+  }
+
+  /** The greatest common divisor of two numbers that are not negative. */
+  public static long gcd(long a, long b) {
+    return b == 0 ? a : gcd(b, a % b);
+  }
+
+  public LongVector vector(int[] codes, boolean @Nullable [] nulls, int size, VectorArena arena) {
+    return LongVector.coded(codes, base, step, maxCode, nulls, size, arena);
+  }
+
+  /**
+   * Writes the codes that a vector's rows have in this frame, which must be {@link #covering} it.
+   */
+  public void recode(LongVector part, int[] into, int at) {
+    int size = part.size();
+    if (part.isAllNull()) {
+      Arrays.fill(into, at, at + size, 0);
+      return;
+    }
+    int[] codes = Objects.requireNonNull(part.codes());
+    int first = (int) ((part.base() - base) / step);
+    int factor = (int) (part.step() / step);
+    if (first == 0 && factor == 1) {
+      System.arraycopy(codes, 0, into, at, size);
+      return;
+    }
+    for (int i = 0; i < size; i++) {
+      into[at + i] = first + factor * codes[i];
+    }
+  }
+}

@@ -5,6 +5,7 @@ import io.stowage.model.expr.Column;
 import io.stowage.model.type.DataType;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,15 @@ public interface BatchOperator extends CloseableResource {
 
   default List<DataType> types() {
     return ColumnPositions.types(columns());
+  }
+
+  /**
+   * Asks for the rows bucket by bucket: all rows with equal values of these keys are in one bucket,
+   * and no batch spans two. It is called at most once, before the first {@link #next}. The result
+   * is empty if the rows do not lie that way already.
+   */
+  default Optional<BucketCursor> inBuckets(List<Column> keys) {
+    return Optional.empty();
   }
 
   /** Where these columns are in this operator's batches. */

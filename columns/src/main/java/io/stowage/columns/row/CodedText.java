@@ -1,0 +1,90 @@
+package io.stowage.columns.row;
+
+import io.stowage.columns.vector.TextEntryBuffer;
+import io.stowage.columns.vector.TextVector;
+import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.VectorArena;
+import io.stowage.model.type.DataType;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+
+/** Text of few different values, as codes into a small dictionary that goes with the page. */
+record CodedText(PackedWholes codes, TextEntryBuffer dictionary) implements PackedColumn {
+  private static final int MOST_ENTRIES = 256;
+
+  /** Each slice of the page that is sent carries the whole dictionary, so it must stay small. */
+  private static final int MOST_BYTES = 4096;
+
+  private static final int FEWEST_ROWS_PER_ENTRY = 64;
+
+  static Optional<PackedColumn> plan(List<TextVector> parts, BitFieldAllocator fields) {
+    int rows = parts.stream().mapToInt(Vector::size).sum();
+    int mostEntries = Math.clamp(rows / FEWEST_ROWS_PER_ENTRY, 1, MOST_ENTRIES);
+    TextDictionaryMerger merger = new TextDictionaryMerger();
+
+    for (TextVector part : parts) {
+      if (part.codes() == null || !isSmall(part.entries(), mostEntries)) {
+        return Optional.empty();
+      }
+      merger.add(part.entries());
+    }
+    if (!isSmall(merger.dictionary(), mostEntries)) {
+      return Optional.empty();
+    }
+    ValueGrid grid = new ValueGrid();
+    grid.include(0, merger.entries() - 1L, 1);
+    return Optional.of(new CodedText(PackedWholes.plan(grid, parts, fields), merger.dictionary()));
+  }
+
+  private static boolean isSmall(TextEntryBuffer entries, int mostEntries) {
+    return entries.count() <= mostEntries
+        && entries.offsets()[entries.count()] - entries.offsets()[0] <= MOST_BYTES;
+  }
+
+  @Override
+  public void pack(Vector part, long[][] words) {
+    TextVector text = (TextVector) part;
+    int rows = part.size();
+    int[] own = Objects.requireNonNull(text.codes());
+    TextDictionaryMerger merger = new TextDictionaryMerger();
+    merger.add(dictionary);
+    int[] recoded = merger.add(text.entries());
+    long[] into = words[codes.codes().word()];
+    int shift = codes.codes().shift();
+    for (int i = 0; i < rows; i++) {
+      into[i] |= (long) recoded[own[i]] << shift;
+    }
+    if (part.nulls() != null && codes.nulls().bits() > 0) {
+      codes.nulls().packFlags(part.nulls(), rows, words);
+      codes.clearWhereNull(codes.codes(), rows, words);
+    }
+  }
+
+  @Override
+  public long weight(RowRange rows, DataType type) {
+    int[] offsets = dictionary.offsets();
+    int present = codes.countPresent(rows);
+    long length = -(long) (rows.count() - present) * (offsets[1] - offsets[0]);
+    for (int row = 0; row < rows.count(); row++) {
+      int code = (int) codes.codes().get(rows, row);
+      length += offsets[code + 1] - offsets[code];
+    }
+    return (long) present * type.width() + length;
+  }
+
+  static TextVector unpack(
+      ColumnParts<CodedText> parts, TextDictionaryMerger merger, VectorArena arena) {
+    int[] codes = arena.ints(parts.rows());
+    parts.forEach(
+        (part, rows, at) -> {
+          int[] recoded = merger.add(part.dictionary);
+          part.codes.codes().unpack(rows, 0, 1, codes, at);
+          for (int i = at; i < at + rows.count(); i++) {
+            codes[i] = recoded[codes[i]];
+          }
+        });
+    boolean[] nulls = PackedWholes.unpackNulls(parts.map(CodedText::codes), arena);
+    return new TextVector(merger.dictionary(), codes, nulls, parts.rows(), arena);
+  }
+}

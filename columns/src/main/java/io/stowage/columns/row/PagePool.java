@@ -1,0 +1,80 @@
+package io.stowage.columns.row;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the arrays of closed pages for later ones. Pages outlive the collector's young generation,
+ * so each fresh one would be zeroed, copied, and freed only by a full collection. An array that is
+ * never given back is simply collected.
+ */
+public final class PagePool {
+  private static final int FEWEST_WORDS = 1 << 10;
+  private static final int MOST_WORDS = 1 << 22;
+
+  /** There are 2^3 sizes for each doubling, so that at most an eighth of an array is wasted. */
+  private static final int SIZE_BITS = 3;
+
+  private static final long MOST_IDLE_BYTES = Runtime.getRuntime().maxMemory() / 32;
+  private static final boolean POISONS = PagePool.class.desiredAssertionStatus();
+
+  private static final AtomicLong IDLE_BYTES = new AtomicLong();
+  private static final List<ConcurrentLinkedDeque<long[]>> IDLE =
+      Stream.generate(ConcurrentLinkedDeque<long[]>::new)
+          .limit(sizeClass(MOST_WORDS) + 1L)
+          .toList();
+  private static final AtomicInteger NEXT_EVICTED = new AtomicInteger();
+
+  private PagePool() {}
+
+  /** An array of at least this length, with arbitrary contents. */
+  public static long[] take(int words) {
+    if (words < FEWEST_WORDS || words > MOST_WORDS) {
+      return new long[words];
+    }
+    int length = roundedUp(words);
+    long[] idle = removed(IDLE.get(sizeClass(length)).pollFirst());
+    return idle == null ? new long[length] : idle;
+  }
+
+  /** Takes an array that nobody will read again. */
+  public static void giveBack(long[] array) {
+    int length = array.length;
+    if (length < FEWEST_WORDS || length > MOST_WORDS || length != roundedUp(length)) {
+      return;
+    }
+    if (POISONS) {
+      Arrays.fill(array, 0x5A5A5A5A5A5A5A5AL);
+    }
+    IDLE_BYTES.addAndGet((long) Long.BYTES * length);
+    IDLE.get(sizeClass(length)).addFirst(array);
+    // All sizes take turns to give way, so that those which are no longer asked for disappear.
+    for (int tries = 0; IDLE_BYTES.get() > MOST_IDLE_BYTES && tries < IDLE.size(); tries++) {
+      removed(IDLE.get(Math.floorMod(NEXT_EVICTED.getAndIncrement(), IDLE.size())).pollLast());
+    }
+  }
+
+  private static long @Nullable [] removed(long @Nullable [] array) {
+    if (array != null) {
+      IDLE_BYTES.addAndGet(-(long) Long.BYTES * array.length);
+    }
+    return array;
+  }
+
+  private static int roundedUp(int words) {
+    int unit = Integer.highestOneBit(words) >> SIZE_BITS;
+    return (words + unit - 1) & -unit;
+  }
+
+  private static int sizeClass(int length) {
+    int doublings =
+        Integer.numberOfLeadingZeros(FEWEST_WORDS) - Integer.numberOfLeadingZeros(length);
+    int units = length / (Integer.highestOneBit(length) >> SIZE_BITS);
+    return ((doublings - 1) << SIZE_BITS) + units;
+  }
+}

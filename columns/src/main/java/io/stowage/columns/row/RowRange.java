@@ -1,0 +1,17 @@
+package io.stowage.columns.row;
+
+import java.util.Objects;
+
+/** Consecutive packed rows, of {@code width} words each, beginning with row {@code first}. */
+@SuppressWarnings("ArrayRecordComponent")
+record RowRange(long[] words, int width, PackedColumn[] columns, int first, int count) {
+  /** Where the first row begins among the words. */
+  int offset() {
+    return first * width;
+  }
+
+  RowRange slice(int from, int to) {
+    Objects.checkFromToIndex(from, to, count);
+    return new RowRange(words, width, columns, first + from, to - from);
+  }
+}

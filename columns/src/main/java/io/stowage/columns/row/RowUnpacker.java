@@ -1,0 +1,102 @@
+package io.stowage.columns.row;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.VectorArena;
+import io.stowage.model.type.DataType;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns ranges of packed rows into batches. The ranges of one batch may come from any pages, as
+ * those of one bucket do. Not thread-safe.
+ */
+public final class RowUnpacker {
+  /** A merged dictionary is begun again beyond this many entries and sources. */
+  private static final int LARGEST_MERGE = 2048;
+
+  private final List<DataType> types;
+  private final @Nullable TextDictionaryMerger[] dictionaries;
+  private final List<RowRange> ranges = new ArrayList<>();
+  private int rows;
+
+  public RowUnpacker(List<DataType> types) {
+    this.types = List.copyOf(types);
+    this.dictionaries = new TextDictionaryMerger[types.size()];
+  }
+
+  /** Adds rows to the next batch. The page must stay open until that has been taken. */
+  public void add(RowPage page, int from, int to) {
+    if (from != to) {
+      ranges.add(page.range().slice(from, to));
+      rows += to - from;
+    }
+  }
+
+  /** The rows that the next batch has so far. */
+  public int rows() {
+    return rows;
+  }
+
+  /** The rows that were added, in that order. The batch outlasts their pages. */
+  public Batch take(VectorArena arena) {
+    if (rows == 0) {
+      return Batch.allNull(types, 0);
+    }
+    Vector[] vectors = new Vector[types.size()];
+    Arrays.setAll(vectors, c -> column(c, arena));
+    Batch batch = Batch.of(rows, vectors);
+    ranges.clear();
+    rows = 0;
+    return batch;
+  }
+
+  /** Adds these rows, and takes a batch with arrays of its own. */
+  public Batch unpack(RowPage page, int from, int to) {
+    add(page, from, to);
+    return take(VectorArena.HEAP);
+  }
+
+  /** Unpacks each stretch of ranges in which the column has one form. Usually there is one. */
+  private Vector column(int position, VectorArena arena) {
+    List<Vector> stretches = new ArrayList<>(1);
+    for (int from = 0, to = 0; from < ranges.size(); from = to) {
+      List<PackedColumn> alike = new ArrayList<>();
+      Class<?> form = ranges.get(from).columns()[position].getClass();
+      int count = 0;
+      for (; to < ranges.size() && form.isInstance(ranges.get(to).columns()[position]); to++) {
+        alike.add(ranges.get(to).columns()[position]);
+        count += ranges.get(to).count();
+      }
+      stretches.add(
+          stretch(
+              position,
+              new ColumnParts<>(alike, ranges.subList(from, to), count),
+              count == rows ? arena : VectorArena.HEAP));
+    }
+    return Vector.concat(stretches);
+  }
+
+  private Vector stretch(int position, ColumnParts<PackedColumn> parts, VectorArena arena) {
+    return switch (parts.columns().getFirst()) {
+      case PackedWholes _ -> PackedWholes.unpack(parts.map(PackedWholes.class::cast), arena);
+      case PackedDoubles _ -> PackedDoubles.unpack(parts.map(PackedDoubles.class::cast), arena);
+      case PackedNumerics _ -> PackedNumerics.unpack(parts.map(PackedNumerics.class::cast), arena);
+      case CodedText _ ->
+          CodedText.unpack(parts.map(CodedText.class::cast), dictionary(position), arena);
+      case InlineText _ -> InlineText.unpack(parts.map(InlineText.class::cast));
+      case HeapColumn _ -> HeapColumn.unpack(parts.map(HeapColumn.class::cast));
+    };
+  }
+
+  private TextDictionaryMerger dictionary(int position) {
+    TextDictionaryMerger merger = dictionaries[position];
+    if (merger == null || merger.entries() + merger.sources() > LARGEST_MERGE) {
+      merger = new TextDictionaryMerger();
+      dictionaries[position] = merger;
+    }
+    return merger;
+  }
+}

@@ -1,0 +1,7 @@
+package io.stowage.execution.operator;
+
+/** Tells where the buckets of an operator end: see {@link BatchOperator#inBuckets}. */
+public interface BucketCursor {
+  /** The bucket of the batch that was returned last. A bucket that has been left never returns. */
+  long bucket();
+}

@@ -76,7 +76,7 @@ final class StubWorkerPool implements AutoCloseable {
         new WorkerMembershipService(
             config,
             transport,
-            JoinedCatalogIdentityFile.in(config.data(), secrets.clusterId()),
+            JoinedCatalogIdentityFile.in(config.data().getFirst(), secrets.clusterId()),
             worker,
             () -> WorkerLoad.IDLE,
             new PeerAddressCache(),

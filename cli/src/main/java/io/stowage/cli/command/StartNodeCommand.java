@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -74,9 +75,9 @@ public final class StartNodeCommand extends CliSubcommand {
   @Option(
       names = "--data",
       required = true,
-      paramLabel = "FOLDER",
-      description = "This node's own folder.")
-  Path data;
+      paramLabel = "FOLDER[,...]",
+      description = "This node's own folder. A worker may have several, one for each disk.")
+  String data;
 
   @Option(
       names = "--secrets",
@@ -202,7 +203,7 @@ public final class StartNodeCommand extends CliSubcommand {
             machine == null ? InetAddress.getLocalHost().getHostName() : machine,
             machine == null ? MachineResources.kernelId() : "",
             rack,
-            Files.createDirectories(data).toRealPath(),
+            dataFolders(),
             secrets.toAbsolutePath(),
             Objects.requireNonNullElse(cores, hardware.cores()),
             Objects.requireNonNullElse(
@@ -214,5 +215,22 @@ public final class StartNodeCommand extends CliSubcommand {
         Path.of(System.getProperty("stowage.handover")),
         NodeJvmCommandLine.current().command(node));
     return OK;
+  }
+
+  /** A folder that exists is taken as it is, whatever commas its name has. */
+  private List<Path> dataFolders() throws IOException {
+    if (!data.contains(",") || Files.isDirectory(Path.of(data))) {
+      return List.of(Files.createDirectories(Path.of(data)).toRealPath());
+    }
+    require(role == NodeRole.WORKER, "Only a worker takes several folders in --data.");
+    List<String> names = Stream.of(data.split(",", -1)).map(String::strip).toList();
+    List<Path> folders =
+        names.stream().map(it -> Path.of(it).toAbsolutePath().normalize()).toList();
+    require(
+        !names.contains("")
+            && folders.stream()
+                .allMatch(one -> folders.stream().filter(one::startsWith).count() == 1),
+        "Give --data different folders, none of them inside another.");
+    return folders;
   }
 }

@@ -194,7 +194,7 @@ public final class LocalClusterFolder {
                     entry.machine(),
                     "",
                     "",
-                    root.resolve(entry.name()),
+                    List.of(root.resolve(entry.name())),
                     secrets(),
                     config.cores(entry.role(), machine),
                     config.memory(entry.role(), machine),

@@ -23,6 +23,7 @@ import java.util.stream.Stream;
  * @param guardedPorts for a node of a local cluster, the list of its {@link PortGuard}
  * @param sqlSocket for a coordinator of a local cluster, the Unix socket that it also listens on
  * @param kernel identifies the running kernel, or is empty if an operator has named the machine
+ * @param folders one for each disk. Only a worker may have several.
  * @param memory the memory that the whole process may use
  */
 public record NodeLaunchSpec(
@@ -39,7 +40,7 @@ public record NodeLaunchSpec(
     String machine,
     String kernel,
     String rack,
-    Path data,
+    List<Path> folders,
     Path secrets,
     int cores,
     MemorySize memory,
@@ -58,11 +59,17 @@ public record NodeLaunchSpec(
 
   public NodeLaunchSpec {
     seeds = List.copyOf(seeds);
+    folders = List.copyOf(folders);
+  }
+
+  /** The first of its folders. */
+  public Path data() {
+    return folders.getFirst();
   }
 
   /** The argument that tells this node's process from every other on the machine. */
   public String identifyingArgument() {
-    return "data=" + data;
+    return "data=" + data();
   }
 
   /** The addresses at which it takes logins. */
@@ -78,6 +85,7 @@ public record NodeLaunchSpec(
         VERSION_ARGUMENT,
         "name=" + name,
         identifyingArgument(),
+        "moreData=" + folders.stream().skip(1).map(Path::toString).collect(Collectors.joining(",")),
         "listen=" + listen,
         "advertise=" + advertise,
         "seeds=" + seeds.stream().map(NodeAddress::toString).collect(Collectors.joining(",")),
@@ -122,7 +130,10 @@ public record NodeLaunchSpec(
         value.apply("machine"),
         value.apply("kernel"),
         value.apply("rack"),
-        Path.of(value.apply("data")),
+        Stream.concat(Stream.of(value.apply("data")), Stream.of(value.apply("moreData").split(",")))
+            .filter(not(String::isEmpty))
+            .map(Path::of)
+            .toList(),
         Path.of(value.apply("secrets")),
         Integer.parseInt(value.apply("cores")),
         MemorySize.parse(value.apply("memory")),

@@ -8,6 +8,7 @@ import io.stowage.protocol.rpc.ClusterSecrets;
 import io.stowage.protocol.version.SoftwareRelease;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.logging.LogManager;
@@ -31,7 +32,7 @@ public final class NodeMain {
     CarrierThreadWatchdog.start();
     FullHeapWatchdog.start();
     NodeLaunchSpec node = NodeLaunchSpec.fromArguments(List.of(args));
-    var _ = OwnerOnlyFiles.folder(node.data());
+    closeToOthers(node.folders());
     try {
       RunningNode service = start(node, ClusterSecrets.watch(node.secrets()));
       PortGuard guard = PortGuard.start(node);
@@ -46,7 +47,7 @@ public final class NodeMain {
           .ifPresent(
               address ->
                   service.serveHttp(
-                      address, health, () -> PrometheusMetrics.of(service, node.data())));
+                      address, health, () -> PrometheusMetrics.of(service, node.folders())));
       Runtime.getRuntime().addShutdownHook(new Thread(service::close));
       System.getLogger(NodeMain.class.getName())
           .log(
@@ -57,6 +58,16 @@ public final class NodeMain {
     } catch (StowageException e) {
       System.err.println("stowage node: " + e.getMessage());
       System.exit(1);
+    }
+  }
+
+  private static void closeToOthers(List<Path> folders) {
+    for (Path folder : folders) {
+      try {
+        var _ = OwnerOnlyFiles.folder(folder);
+      } catch (IOException _) {
+        // The node cannot lock that folder either, and then says so.
+      }
     }
   }
 

@@ -24,7 +24,7 @@ final class PrometheusMetrics {
   private PrometheusMetrics() {}
 
   /** Metrics that the operating system does not provide are left out. */
-  static String of(RunningNode node, Path data) {
+  static String of(RunningNode node, List<Path> data) {
     PrometheusMetrics metrics = new PrometheusMetrics();
     metrics.gauge("stowage_up", "Whether the node serves.", node.isUp() ? 1 : 0);
     metrics.addProcess(data);
@@ -59,7 +59,7 @@ final class PrometheusMetrics {
         .append('\n');
   }
 
-  private void addProcess(Path data) {
+  private void addProcess(List<Path> data) {
     Runtime runtime = Runtime.getRuntime();
     gauge(
         "stowage_heap_used_bytes",
@@ -68,8 +68,8 @@ final class PrometheusMetrics {
     gauge("stowage_heap_limit_bytes", "The largest size of the heap.", runtime.maxMemory());
     gauge(
         "stowage_disk_free_bytes",
-        "Free space on the disk of the node's folder.",
-        data.toFile().getUsableSpace());
+        "Free space on the disks of the node's folders.",
+        data.stream().mapToLong(folder -> folder.toFile().getUsableSpace()).sum());
     counter("stowage_sent_bytes_total", "Bytes sent to other nodes.", SentBytesCounter.total());
     ProcessHandle.current()
         .info()

@@ -30,7 +30,7 @@ record WorkerNodeRunner(WorkerNode worker) implements RunningNode {
                 node.rack(),
                 node.cores(),
                 new NodeMemoryBudget(node.memory()).operators().bytes(),
-                node.data(),
+                node.folders(),
                 secrets,
                 node.kernel())));
   }
@@ -50,6 +50,7 @@ record WorkerNodeRunner(WorkerNode worker) implements RunningNode {
         "stowage_link_pressure",
         "The share of time in which transfers wait for the link.",
         load.link().pressure());
+    metrics.gauge("stowage_failed_disks", "Disks that are out of use.", worker.failedDisks());
   }
 
   @Override

@@ -231,7 +231,8 @@ final class TaskRecoveryTest {
             return send.get();
           }
           hung.add(tasks.getFirst().worker());
-          var progress = new WorkerActivity.StageProgress(stage.attempt(), stage.id(), 0, 0, true);
+          var progress =
+              new WorkerActivity.StageProgress(stage.attempt(), stage.id(), 0, 0, true, 0);
           var activity = new WorkerActivity(1, 0, List.of(progress), 0);
           fixture.load.report(
               tasks.getFirst().worker(),

@@ -12,4 +12,9 @@ public interface TaskCheckpoint {
   default long suspendedNanos() {
     return 0;
   }
+
+  /** For how long the task has waited for its disks. Any thread may ask. */
+  default long diskWaitNanos() {
+    return 0;
+  }
 }

@@ -5,6 +5,7 @@ import io.stowage.execution.memory.MemoryReservation;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.limit.TempSpaceTracker;
 import io.stowage.model.stage.TaskCounters;
+import io.stowage.storage.disk.TempFolders;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,7 +21,7 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 public final class TaskContext implements CloseableResource {
   private final MemoryPool pool;
-  private final Path spillFolder;
+  private final TempFolders tempFolders;
   private final TempSpaceTracker.UserAllowance tempAccount;
   private final TaskCheckpoint checkpoint;
   private final IdleCoreLender idleCores;
@@ -33,13 +34,13 @@ public final class TaskContext implements CloseableResource {
 
   public TaskContext(
       MemoryPool pool,
-      Path spillFolder,
+      TempFolders tempFolders,
       TempSpaceTracker.UserAllowance tempAccount,
       TaskCheckpoint checkpoint,
       IdleCoreLender idleCores) {
     this.tempAccount = tempAccount;
     this.pool = pool;
-    this.spillFolder = spillFolder;
+    this.tempFolders = tempFolders;
     this.checkpoint = checkpoint;
     this.idleCores = idleCores;
   }
@@ -48,7 +49,7 @@ public final class TaskContext implements CloseableResource {
   public TaskContext(MemoryPool pool, Path spillFolder) {
     this(
         pool,
-        spillFolder,
+        TempFolders.in(spillFolder),
         TempSpaceTracker.UserAllowance.UNLIMITED,
         new CancellationToken(),
         IdleCoreLender.NONE);
@@ -69,8 +70,8 @@ public final class TaskContext implements CloseableResource {
     return idleCores;
   }
 
-  public Path spillFolder() {
-    return spillFolder;
+  public TempFolders tempFolders() {
+    return tempFolders;
   }
 
   public TempSpaceTracker.UserAllowance tempAccount() {

@@ -9,17 +9,13 @@ import io.stowage.execution.operator.TaskContext;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
-import io.stowage.storage.store.DiskErrors;
-import java.io.EOFException;
+import io.stowage.storage.disk.DiskErrors;
+import io.stowage.storage.disk.TempFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +27,7 @@ public final class SpillFile implements CloseableResource {
   private final TaskContext context;
   private final List<Column> columns;
   private final BlockCodec codec;
-  private @Nullable FileChannel channel;
+  private @Nullable TempFile channel;
   private long[] starts = new long[8];
   private int batches;
   private long rows;
@@ -53,12 +49,10 @@ public final class SpillFile implements CloseableResource {
     context.checkCancelled();
     ByteBuffer block = ByteBuffer.wrap(codec.encode(batch));
     try {
-      FileChannel file = channel == null ? create() : channel;
+      TempFile file = channel == null ? create() : channel;
       context.tempAccount().charge(block.limit());
       charged += block.limit();
-      while (block.hasRemaining()) {
-        file.write(block, bytes() + block.position());
-      }
+      file.append(block);
     } catch (IOException e) {
       throw failure("write", e);
     }
@@ -90,12 +84,7 @@ public final class SpillFile implements CloseableResource {
     context.checkCancelled();
     ByteBuffer block = ByteBuffer.allocate((int) (starts[index + 1] - starts[index]));
     try {
-      FileChannel file = Objects.requireNonNull(channel);
-      while (block.hasRemaining()) {
-        if (file.read(block, starts[index] + block.position()) < 0) {
-          throw new EOFException("it is shorter than what was written");
-        }
-      }
+      Objects.requireNonNull(channel).read(starts[index], block);
     } catch (IOException e) {
       throw failure("read", e);
     }
@@ -114,7 +103,7 @@ public final class SpillFile implements CloseableResource {
 
   @Override
   public void close() {
-    FileChannel file = channel;
+    TempFile file = channel;
     if (file == null) {
       return;
     }
@@ -131,15 +120,8 @@ public final class SpillFile implements CloseableResource {
     }
   }
 
-  private FileChannel create() throws IOException {
-    Files.createDirectories(context.spillFolder());
-    FileChannel file =
-        FileChannel.open(
-            context.spillFolder().resolve(UUID.randomUUID() + ".spill"),
-            StandardOpenOption.CREATE_NEW,
-            StandardOpenOption.READ,
-            StandardOpenOption.WRITE,
-            StandardOpenOption.DELETE_ON_CLOSE);
+  private TempFile create() throws IOException {
+    TempFile file = context.tempFolders().create(".spill");
     channel = file;
     context.own(this);
     return file;
@@ -151,7 +133,7 @@ public final class SpillFile implements CloseableResource {
     return new StowageException(
         full ? SqlState.DISK_FULL : SqlState.IO_ERROR,
         "could not %s a spill file in %s (%s); check that disk, or give the worker more memory"
-            .formatted(verb, context.spillFolder(), cause),
+            .formatted(verb, context.tempFolders(), cause),
         cause);
   }
 }

@@ -6,9 +6,9 @@ import io.stowage.execution.operator.TaskCheckpoint;
 import io.stowage.execution.operator.TaskContext;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.limit.TempSpaceTracker;
+import io.stowage.storage.disk.TempFolders;
 import io.stowage.storage.read.DataFileScanFactory;
 import io.stowage.storage.store.LocalDataFileStore;
-import java.nio.file.Path;
 
 /**
  * The resources that all tasks on one worker share.
@@ -17,7 +17,7 @@ import java.nio.file.Path;
  */
 public record SharedWorkerResources(
     MemoryPool memory,
-    Path spillFolder,
+    TempFolders tempFolders,
     LocalDataFileStore store,
     DataFileScanFactory reader,
     int rowBytes,
@@ -33,10 +33,10 @@ public record SharedWorkerResources(
 
   /** For a worker that runs so many tasks at once. */
   public SharedWorkerResources(
-      MemoryPool memory, Path spillFolder, LocalDataFileStore store, int cores) {
+      MemoryPool memory, TempFolders tempFolders, LocalDataFileStore store, int cores) {
     this(
         memory,
-        spillFolder,
+        tempFolders,
         store,
         new DataFileScanFactory(store),
         rowBytes(memory, cores),
@@ -46,12 +46,12 @@ public record SharedWorkerResources(
 
   public SharedWorkerResources withIdleCores(IdleCoreLender cores) {
     return new SharedWorkerResources(
-        memory, spillFolder, store, reader, rowBytes, tempAccount, cores);
+        memory, tempFolders, store, reader, rowBytes, tempAccount, cores);
   }
 
   public SharedWorkerResources chargedTo(TempSpaceTracker.UserAllowance allowance) {
     return new SharedWorkerResources(
-        memory, spillFolder, store, reader, rowBytes, allowance, idleCores);
+        memory, tempFolders, store, reader, rowBytes, allowance, idleCores);
   }
 
   private static int rowBytes(MemoryPool memory, int cores) {
@@ -66,6 +66,6 @@ public record SharedWorkerResources(
   }
 
   TaskContext newContext(TaskCheckpoint checkpoint) {
-    return new TaskContext(memory, spillFolder, tempAccount, checkpoint, idleCores);
+    return new TaskContext(memory, tempFolders, tempAccount, checkpoint, idleCores);
   }
 }

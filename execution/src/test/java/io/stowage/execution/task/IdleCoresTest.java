@@ -23,6 +23,7 @@ import io.stowage.model.limit.TempSpaceTracker;
 import io.stowage.model.plan.Sort;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.SortDirection;
+import io.stowage.storage.disk.TempFolders;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -159,7 +160,7 @@ class IdleCoresTest {
     try (TaskContext context =
         new TaskContext(
             new MemoryPool(1L << 32),
-            folder,
+            TempFolders.in(folder),
             TempSpaceTracker.UserAllowance.UNLIMITED,
             new CancellationToken(),
             cores)) {

@@ -65,6 +65,7 @@ import io.stowage.model.type.DataSize;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.SortDirection;
 import io.stowage.model.type.Value;
+import io.stowage.storage.disk.TempFolders;
 import io.stowage.storage.store.LocalDataFileStore;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -96,7 +97,7 @@ class StageTaskRunnerTest {
     resources =
         new SharedWorkerResources(
             new MemoryPool(1 << 20),
-            folder.resolve("spill"),
+            TempFolders.in(folder.resolve("spill")),
             LocalDataFileStore.in(folder.resolve("store")),
             1);
   }
@@ -104,7 +105,7 @@ class StageTaskRunnerTest {
   @AfterEach
   void nothingIsLeft() {
     assertThat(resources.memory().used()).isZero();
-    assertThat(TestTaskContext.openFiles(resources.spillFolder())).isZero();
+    assertThat(TestTaskContext.openFiles(folder.resolve("spill"))).isZero();
   }
 
   @Test
@@ -281,7 +282,7 @@ class StageTaskRunnerTest {
         .isInstanceOfSatisfying(
             StowageException.class,
             e -> assertThat(e.state()).isEqualTo(SqlState.DIVISION_BY_ZERO));
-    assertThat(resources.spillFolder()).isEmptyDirectory();
+    assertThat(folder.resolve("spill")).isEmptyDirectory();
   }
 
   private static PhysicalPlan series(Column column, long count) {

@@ -23,7 +23,13 @@ public record WorkerActivity(
    *
    * @param stalled whether those that hold a core have not used it since the last heartbeat, or
    *     whether such tasks hold all the worker's cores
+   * @param diskWaitMillis the sum of their waits for the disks, each counted once it has ended
    */
   public record StageProgress(
-      long attempt, int stage, int computedTasks, long scannedRows, boolean stalled) {}
+      long attempt,
+      int stage,
+      int computedTasks,
+      long scannedRows,
+      boolean stalled,
+      long diskWaitMillis) {}
 }

@@ -21,6 +21,8 @@ public final class JoinedCatalogIdentityFile {
   private volatile Optional<CatalogOrigin> origin = Optional.empty();
   private volatile Optional<HighWaterMarkFile> witnessed = Optional.empty();
 
+  private List<JoinedCatalogIdentityFile> otherDisks = List.of();
+
   private JoinedCatalogIdentityFile(Path folder, UUID cluster) {
     this.folder = folder;
     this.cluster = cluster;
@@ -40,6 +42,22 @@ public final class JoinedCatalogIdentityFile {
     return opened;
   }
 
+  /** Makes one of the files on a node's disks, each of which then keeps the same origin. */
+  public static JoinedCatalogIdentityFile mirrored(List<JoinedCatalogIdentityFile> files) {
+    JoinedCatalogIdentityFile first =
+        files.stream().filter(file -> file.origin.isPresent()).findFirst().orElse(files.getFirst());
+    for (JoinedCatalogIdentityFile file : files) {
+      if (file.origin.isPresent() && !file.origin.equals(first.origin)) {
+        throw new StowageException(
+            SqlState.INVALID_PARAMETER_VALUE,
+            "%s and %s have joined different catalogs; leave one of them out"
+                .formatted(first.folder, file.folder));
+      }
+    }
+    first.otherDisks = files.stream().filter(file -> !file.equals(first)).toList();
+    return first;
+  }
+
   /** Empty until the node has joined a catalog. */
   public Optional<CatalogOrigin> origin() {
     return origin;
@@ -47,6 +65,7 @@ public final class JoinedCatalogIdentityFile {
 
   /** Returns once the origin is synced. Only the first one counts. */
   public void remember(CatalogOrigin joined) {
+    otherDisks.forEach(file -> file.remember(joined));
     if (origin.isPresent()) {
       return;
     }

@@ -24,7 +24,8 @@ public final class ActivityMessageCodec {
           .setStage(stage.stage())
           .setComputedTasks(stage.computedTasks())
           .setScannedRows(stage.scannedRows())
-          .setStalled(stage.stalled());
+          .setStalled(stage.stalled())
+          .setDiskWaitMillis(stage.diskWaitMillis());
     }
     return message.build();
   }
@@ -41,7 +42,8 @@ public final class ActivityMessageCodec {
                         it.getStage(),
                         it.getComputedTasks(),
                         it.getScannedRows(),
-                        it.getStalled()))
+                        it.getStalled(),
+                        it.getDiskWaitMillis()))
             .toList(),
         message.getProcess());
   }

@@ -2,7 +2,7 @@ package io.stowage.storage.external;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.storage.store.DiskErrors;
+import io.stowage.storage.disk.DiskErrors;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;

@@ -3,18 +3,24 @@ package io.stowage.storage.store;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
+import io.stowage.storage.disk.Disk;
+import io.stowage.storage.disk.DiskErrors;
+import io.stowage.storage.disk.DiskSet;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -24,17 +30,19 @@ import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Stores a worker's immutable data files in one folder. Safe for many threads.
+ * Stores a worker's immutable data files, each on one of its disks. Safe for many threads.
  *
  * <p>A file can be read as soon as it is complete, so that it can be replicated while it is being
  * synced. Only {@link #sync} gives it its final name and makes it survive a restart.
  */
-public final class LocalDataFileStore {
+public final class LocalDataFileStore implements DataFileSink {
   private static final String SUFFIX = ".parquet";
   private static final Pattern NAME = Pattern.compile("(-?\\d+)-(-?\\d+)-(\\d+)\\" + SUFFIX);
   private static final int VERIFY_BYTES = 1 << 18;
@@ -42,10 +50,15 @@ public final class LocalDataFileStore {
   /** Files are synced in parallel, so that they share the file system's journal commits. */
   private static final int SYNC_THREADS = 8;
 
-  private final Path folder;
+  private final DiskSet disks;
+  private final String folderName;
+
+  /** The disk of each synced file. It stays empty on a worker that has only one. */
+  private final Map<FileId, Disk> locations = new ConcurrentHashMap<>();
+
   private final Map<FileId, UnsyncedFile> unsynced = new ConcurrentHashMap<>();
   private final AtomicLong draftNumbers = new AtomicLong();
-  private final FsyncBatcher folderSync;
+  private final Map<Disk, FsyncBatcher> folderSyncs;
   private final Executor syncThreads =
       new ThreadPoolExecutor(
           0,
@@ -56,28 +69,62 @@ public final class LocalDataFileStore {
           Thread.ofPlatform().name("file-sync-", 0).daemon().factory(),
           new ThreadPoolExecutor.CallerRunsPolicy());
 
-  private LocalDataFileStore(Path folder) {
-    this.folder = folder;
-    this.folderSync = new FsyncBatcher(() -> syncFolder(folder));
+  private LocalDataFileStore(DiskSet disks, String folderName) {
+    this.disks = disks;
+    this.folderName = folderName;
+    this.folderSyncs =
+        disks.working().stream()
+            .collect(
+                Collectors.toMap(disk -> disk, disk -> new FsyncBatcher(() -> syncNames(disk))));
   }
 
   /** Opens or creates the store in a folder of its own, and deletes whatever was never synced. */
   public static LocalDataFileStore in(Path folder) {
-    Path absolute = folder.toAbsolutePath();
+    return on(DiskSet.of(List.of(folder)), "");
+  }
+
+  /** As {@link #in}, with a folder of this name on each disk. */
+  public static LocalDataFileStore on(DiskSet disks, String folderName) {
+    LocalDataFileStore store = new LocalDataFileStore(disks, folderName);
     try {
-      createDurably(absolute);
-      try (DirectoryStream<Path> drafts =
-          Files.newDirectoryStream(absolute, "*" + UnsyncedFile.SUFFIX)) {
-        for (Path draft : drafts) {
-          deleteLeftover(draft);
-        }
-      }
+      var _ = disks.onEach(store::recover);
     } catch (IOException e) {
-      throw DiskErrors.of("open the file store in " + folder, e);
+      throw DiskErrors.of("open the file store in " + store.folderOn(store.firstDisk()), e);
     }
+    return store;
+  }
+
+  private Path recover(Disk disk) throws IOException {
+    Path folder = folderOn(disk);
+    createDurably(folder);
     // The last process may have died between a rename and the folder's sync.
-    syncFolder(absolute);
-    return new LocalDataFileStore(absolute);
+    syncFolder(folder);
+    for (Path path : list(folder)) {
+      if (path.toString().endsWith(UnsyncedFile.SUFFIX)) {
+        deleteLeftover(path);
+      } else if (hasSeveralDisks()) {
+        idOf(path).ifPresent(id -> locations.merge(id, disk, (a, b) -> keepNewer(id, a, b)));
+      }
+    }
+    return folder;
+  }
+
+  /**
+   * A file is on two disks if it was restored while one of them was out of use, or damaged. The
+   * newer replica is then the one that the catalog counts.
+   */
+  private Disk keepNewer(FileId id, Disk one, Disk other) {
+    boolean otherIsNewer = writtenAt(pathOn(other, id)).isAfter(writtenAt(pathOn(one, id)));
+    deleteLeftover(pathOn(otherIsNewer ? one : other, id));
+    return otherIsNewer ? other : one;
+  }
+
+  private static Instant writtenAt(Path file) {
+    try {
+      return Files.getLastModifiedTime(file).toInstant();
+    } catch (IOException _) {
+      return Instant.MIN;
+    }
   }
 
   private static void deleteLeftover(Path draft) {
@@ -89,14 +136,23 @@ public final class LocalDataFileStore {
     }
   }
 
+  @Override
   public LocalFileWriter create(FileId id) {
-    UnsyncedFile draft =
-        new UnsyncedFile(
-            id, folder.resolve(id + "." + draftNumbers.incrementAndGet() + UnsyncedFile.SUFFIX));
+    return create(id, _ -> {}, this::add);
+  }
+
+  LocalFileWriter create(
+      FileId id, Consumer<ByteBuffer> onWritten, Consumer<UnsyncedFile> onComplete) {
+    String name = id + "." + draftNumbers.incrementAndGet() + UnsyncedFile.SUFFIX;
     try {
-      FileChannel channel =
-          FileChannel.open(draft.path(), StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
-      return new LocalFileWriter(draft, channel, this::add);
+      return disks.createOnAny(
+          disk -> {
+            UnsyncedFile draft = new UnsyncedFile(id, disk, folderOn(disk).resolve(name));
+            FileChannel channel =
+                FileChannel.open(
+                    draft.path(), StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+            return new LocalFileWriter(draft, channel, onWritten, onComplete);
+          });
     } catch (IOException e) {
       throw DiskErrors.of("create file " + id, e);
     }
@@ -108,7 +164,8 @@ public final class LocalDataFileStore {
   }
 
   /** Two unsynced replicas of one file have the same bytes, so the first is kept. */
-  private void add(UnsyncedFile draft) {
+  void add(UnsyncedFile draft) {
+    unsynced.computeIfPresent(draft.id(), (_, first) -> works(first.disk()) ? first : null);
     if (unsynced.putIfAbsent(draft.id(), draft) != null) {
       draft.discard();
     }
@@ -121,14 +178,37 @@ public final class LocalDataFileStore {
       UnsyncedFile draft = unsynced.get(id);
       if (draft != null) {
         drafts.add(draft);
-      } else if (!Files.exists(pathOf(id))) {
+      } else if (!hasSynced(id)) {
         throw DamagedFileException.missing(id);
       }
     }
     if (!drafts.isEmpty()) {
       syncAndRenameAll(drafts);
-      folderSync.await();
-      drafts.forEach(draft -> unsynced.remove(draft.id(), draft));
+      drafts.stream()
+          .map(UnsyncedFile::disk)
+          .distinct()
+          .forEach(disk -> Objects.requireNonNull(folderSyncs.get(disk)).await());
+      drafts.forEach(this::noteSynced);
+    }
+  }
+
+  /** A replica on another disk is replaced, as the rename replaces one on the same disk. */
+  private void noteSynced(UnsyncedFile draft) {
+    unsynced.computeIfPresent(
+        draft.id(),
+        (id, current) -> {
+          if (!current.equals(draft)) {
+            return current;
+          }
+          Disk before =
+              hasSeveralDisks() && works(draft.disk()) ? locations.put(id, draft.disk()) : null;
+          if (before != null && !before.equals(draft.disk()) && works(before)) {
+            deleteLeftover(pathOn(before, id));
+          }
+          return null;
+        });
+    if (!works(draft.disk())) {
+      throw DamagedFileException.missing(draft.id());
     }
   }
 
@@ -148,7 +228,7 @@ public final class LocalDataFileStore {
 
   private void syncAndRename(UnsyncedFile draft) {
     try {
-      draft.forceAndRename(pathOf(draft.id()));
+      draft.forceAndRename(pathOn(draft.disk(), draft.id()));
     } catch (StowageException e) {
       unsynced.remove(draft.id(), draft);
       throw e;
@@ -159,7 +239,7 @@ public final class LocalDataFileStore {
    * Opens a file for reading; a {@link DamagedFileException} if it is absent or of another size.
    */
   public LocalFileReader open(DataFile file) {
-    LocalFileReader opened = new LocalFileReader(file, channelOf(file.id()));
+    LocalFileReader opened = readerOf(file);
     try {
       opened.checkSize();
       return opened;
@@ -170,23 +250,27 @@ public final class LocalDataFileStore {
   }
 
   /** Tries the temporary name first, since a sync may rename the file at any moment. */
-  private FileChannel channelOf(FileId id) {
-    UnsyncedFile draft = unsynced.get(id);
-    return Stream.concat(Stream.ofNullable(draft).map(UnsyncedFile::path), Stream.of(pathOf(id)))
-        .flatMap(path -> openIfPresent(id, path).stream())
-        .findFirst()
+  private LocalFileReader readerOf(DataFile file) {
+    FileId id = file.id();
+    return Optional.ofNullable(unsynced.get(id))
+        .flatMap(
+            draft ->
+                openIfPresent(file, draft.disk(), draft.path())
+                    .or(() -> openIfPresent(file, draft.disk(), pathOn(draft.disk(), id))))
+        .or(() -> diskOf(id).flatMap(disk -> openIfPresent(file, disk, pathOn(disk, id))))
         .orElseThrow(() -> DamagedFileException.missing(id));
   }
 
-  private static Optional<FileChannel> openIfPresent(FileId id, Path path) {
+  private static Optional<LocalFileReader> openIfPresent(DataFile file, Disk disk, Path path) {
     try {
-      return Optional.of(FileChannel.open(path));
+      return Optional.of(new LocalFileReader(file, FileChannel.open(path), disk));
     } catch (NoSuchFileException _) {
       return Optional.empty();
     } catch (IOException e) {
+      disk.suspect();
       throw DiskErrors.isLackOfResources(e)
           ? DiskErrors.of("open " + path, e)
-          : DamagedFileException.unreadable(id, e);
+          : DamagedFileException.unreadable(file.id(), e);
     }
   }
 
@@ -196,9 +280,13 @@ public final class LocalDataFileStore {
 
   /** Reads a whole file; a {@link DamagedFileException} unless its size and checksum are right. */
   public void verify(DataFile file) {
+    readWhole(file, _ -> {});
+  }
+
+  void readWhole(DataFile file, Consumer<ByteBuffer> onChunk) {
     try (ReplicaFileReader copy = send(file)) {
       while (copy.hasNext()) {
-        copy.next(VERIFY_BYTES);
+        onChunk.accept(copy.next(VERIFY_BYTES));
       }
     }
   }
@@ -207,25 +295,51 @@ public final class LocalDataFileStore {
   public List<FileInventoryEntry> inventory() {
     Map<FileId, FileInventoryEntry> found = new HashMap<>();
     unsynced.keySet().forEach(id -> found.put(id, new FileInventoryEntry(id, false)));
-    try (DirectoryStream<Path> paths = Files.newDirectoryStream(folder)) {
-      for (Path path : paths) {
-        idOf(path)
-            .ifPresent(id -> found.put(id, new FileInventoryEntry(id, !unsynced.containsKey(id))));
+    try {
+      for (List<Path> paths : disks.onEach(disk -> list(folderOn(disk)))) {
+        paths.stream()
+            .flatMap(path -> idOf(path).stream())
+            .forEach(id -> found.put(id, new FileInventoryEntry(id, !unsynced.containsKey(id))));
       }
     } catch (IOException e) {
-      throw DiskErrors.of("list the files in " + folder, e);
+      throw DiskErrors.of("list the files in " + folderOn(firstDisk()), e);
     }
     return List.copyOf(found.values());
   }
 
+  private static List<Path> list(Path folder) throws IOException {
+    try (Stream<Path> paths = Files.list(folder)) {
+      return paths.toList();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  /** Whether a file is here under its final name. */
+  public boolean hasSynced(FileId id) {
+    return diskOf(id).filter(disk -> Files.exists(pathOn(disk, id))).isPresent();
+  }
+
+  public DiskSet disks() {
+    return disks;
+  }
+
   /** Deletes a file if it is there. A power cut may bring it back, whole. */
+  @Override
   public void delete(FileId id) {
     UnsyncedFile draft = unsynced.get(id);
     if (draft != null) {
       draft.discard();
     }
     try {
-      Files.deleteIfExists(pathOf(id));
+      Optional<Disk> disk = diskOf(id);
+      if (disk.isPresent()) {
+        Files.deleteIfExists(pathOn(disk.get(), id));
+        locations.remove(id, disk.get());
+      }
+      if (draft != null && hasSeveralDisks()) {
+        Files.deleteIfExists(pathOn(draft.disk(), id));
+      }
     } catch (IOException e) {
       throw DiskErrors.of("delete file " + id, e);
     }
@@ -236,7 +350,33 @@ public final class LocalDataFileStore {
 
   /** Where a synced file lies, for tools that read Parquet themselves. */
   public Path pathOf(FileId id) {
-    return folder.resolve(id + SUFFIX);
+    return pathOn(diskOf(id).orElseGet(this::firstDisk), id);
+  }
+
+  private Optional<Disk> diskOf(FileId id) {
+    return hasSeveralDisks()
+        ? Optional.ofNullable(locations.get(id)).filter(this::works)
+        : Optional.of(firstDisk());
+  }
+
+  private boolean hasSeveralDisks() {
+    return folderSyncs.size() > 1;
+  }
+
+  private boolean works(Disk disk) {
+    return disks.working().contains(disk);
+  }
+
+  private Disk firstDisk() {
+    return disks.working().getFirst();
+  }
+
+  private Path folderOn(Disk disk) {
+    return disk.folder().resolve(folderName);
+  }
+
+  private Path pathOn(Disk disk, FileId id) {
+    return folderOn(disk).resolve(id + SUFFIX);
   }
 
   private static Optional<FileId> idOf(Path path) {
@@ -259,11 +399,18 @@ public final class LocalDataFileStore {
     }
   }
 
-  private static void syncFolder(Path folder) {
+  private void syncNames(Disk disk) {
+    try {
+      syncFolder(folderOn(disk));
+    } catch (IOException e) {
+      disk.suspect();
+      throw DiskErrors.of("sync the folder " + folderOn(disk), e);
+    }
+  }
+
+  private static void syncFolder(Path folder) throws IOException {
     try (FileChannel channel = FileChannel.open(folder)) {
       channel.force(true);
-    } catch (IOException e) {
-      throw DiskErrors.of("sync the folder " + folder, e);
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.stowage.storage.store;
 
+import io.stowage.storage.disk.DiskErrors;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
@@ -10,12 +11,18 @@ import java.util.zip.CRC32C;
 public final class LocalFileWriter implements AutoCloseable {
   private final UnsyncedFile draft;
   private final WritableByteChannel channel;
+  private final Consumer<ByteBuffer> onWritten;
   private final Consumer<UnsyncedFile> store;
   private final CRC32C checksum = new CRC32C();
   private long size;
   private boolean completed;
 
-  LocalFileWriter(UnsyncedFile draft, WritableByteChannel channel, Consumer<UnsyncedFile> store) {
+  LocalFileWriter(
+      UnsyncedFile draft,
+      WritableByteChannel channel,
+      Consumer<ByteBuffer> onWritten,
+      Consumer<UnsyncedFile> store) {
+    this.onWritten = onWritten;
     this.draft = draft;
     this.channel = channel;
     this.store = store;
@@ -25,14 +32,17 @@ public final class LocalFileWriter implements AutoCloseable {
   public void write(ByteBuffer bytes) {
     size += bytes.remaining();
     checksum.update(bytes.duplicate());
+    ByteBuffer written = bytes.duplicate();
     try {
       while (bytes.hasRemaining()) {
         channel.write(bytes);
       }
     } catch (IOException e) {
+      draft.disk().suspect();
       close();
       throw DiskErrors.of("write file " + draft.id(), e);
     }
+    onWritten.accept(written);
   }
 
   public long size() {

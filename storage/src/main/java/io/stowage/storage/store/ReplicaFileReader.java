@@ -1,6 +1,8 @@
 package io.stowage.storage.store;
 
+import io.stowage.storage.disk.ByteRange;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
@@ -14,6 +16,7 @@ public final class ReplicaFileReader implements AutoCloseable {
 
   ReplicaFileReader(LocalFileReader source) {
     this.source = source;
+    source.willRead(List.of(new ByteRange(0, source.file().size())));
   }
 
   public boolean hasNext() {

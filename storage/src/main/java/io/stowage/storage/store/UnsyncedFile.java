@@ -1,6 +1,8 @@
 package io.stowage.storage.store;
 
 import io.stowage.model.table.FileId;
+import io.stowage.storage.disk.Disk;
+import io.stowage.storage.disk.DiskErrors;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -16,6 +18,7 @@ final class UnsyncedFile {
   static final String SUFFIX = ".draft";
 
   private final FileId id;
+  private final Disk disk;
   private final Path path;
   private State state = State.DRAFT;
 
@@ -25,13 +28,18 @@ final class UnsyncedFile {
     DISCARDED
   }
 
-  UnsyncedFile(FileId id, Path path) {
+  UnsyncedFile(FileId id, Disk disk, Path path) {
+    this.disk = disk;
     this.id = id;
     this.path = path;
   }
 
   FileId id() {
     return id;
+  }
+
+  Disk disk() {
+    return disk;
   }
 
   Path path() {
@@ -50,6 +58,7 @@ final class UnsyncedFile {
         state = State.NAMED;
       } catch (IOException e) {
         // A failed sync may drop the unwritten pages, and a second one would then report success.
+        disk.suspect();
         discard();
         throw DiskErrors.of("sync file " + id, e);
       }

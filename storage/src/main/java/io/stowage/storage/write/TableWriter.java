@@ -11,7 +11,7 @@ import io.stowage.model.type.Value;
 import io.stowage.storage.format.ColumnStorageType;
 import io.stowage.storage.format.VerifiedFileLayout;
 import io.stowage.storage.statistics.ColumnStatisticsCollector;
-import io.stowage.storage.store.LocalDataFileStore;
+import io.stowage.storage.store.DataFileSink;
 import io.stowage.storage.store.LocalFileWriter;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -41,7 +41,7 @@ public final class TableWriter implements AutoCloseable {
    */
   public static final int MOST_OPEN_SUBPARTITIONS = 32;
 
-  private final LocalDataFileStore store;
+  private final DataFileSink store;
   private final Stage.FieldsAndLayout shape;
   private final List<WriteDestination> destinations;
   private final long attempt;
@@ -78,7 +78,7 @@ public final class TableWriter implements AutoCloseable {
 
   /** Creates a writer whose columns keep their full width. */
   public TableWriter(
-      LocalDataFileStore store,
+      DataFileSink store,
       Stage.FieldsAndLayout shape,
       List<WriteDestination> destinations,
       long attempt,
@@ -88,7 +88,7 @@ public final class TableWriter implements AutoCloseable {
 
   /** Creates a writer that may store columns in narrower types than they have. */
   public TableWriter(
-      LocalDataFileStore store,
+      DataFileSink store,
       Stage.FieldsAndLayout shape,
       List<WriteDestination> destinations,
       long attempt,

@@ -8,6 +8,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
+import io.stowage.storage.disk.DiskSet;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -135,11 +136,15 @@ class LocalDataFileStoreTest {
   void aFullDiskSaysSoAndLeavesNothing() throws IOException {
     Path full = Path.of("/dev/full");
     assumeTrue(Files.isWritable(full));
-    UnsyncedFile draft = new UnsyncedFile(ID, Files.createFile(folder.resolve("draft")));
+    UnsyncedFile draft =
+        new UnsyncedFile(
+            ID,
+            DiskSet.of(List.of(folder)).working().getFirst(),
+            Files.createFile(folder.resolve("draft")));
     List<UnsyncedFile> completed = new ArrayList<>();
     try (LocalFileWriter file =
         new LocalFileWriter(
-            draft, FileChannel.open(full, StandardOpenOption.WRITE), completed::add)) {
+            draft, FileChannel.open(full, StandardOpenOption.WRITE), _ -> {}, completed::add)) {
       assertThatThrownBy(() -> file.write(ByteBuffer.allocate(10)))
           .hasFieldOrPropertyWithValue("state", SqlState.DISK_FULL);
       assertThatThrownBy(file::complete).isInstanceOf(IllegalStateException.class);

@@ -32,6 +32,8 @@ import io.stowage.protocol.link.WorkerApiProvider;
 import io.stowage.protocol.link.WorkerLoad;
 import io.stowage.protocol.rpc.FailureUnwrapper;
 import io.stowage.protocol.rpc.SentBytesCounter;
+import io.stowage.storage.disk.DiskSet;
+import io.stowage.storage.disk.TempFolders;
 import io.stowage.storage.store.LocalDataFileStore;
 import io.stowage.worker.output.TaskOutputMemoryBudget;
 import io.stowage.worker.replica.HungReadGuard;
@@ -46,7 +48,6 @@ import io.stowage.worker.transfer.LinkCompression;
 import io.stowage.worker.transfer.LinkPressure;
 import io.stowage.worker.transfer.TransferScheduler;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Comparator;
@@ -106,12 +107,14 @@ public final class Worker implements WorkerApi, AutoCloseable {
       InstantSource clock,
       OperatorObserverFactory observers) {
     WorkerId self = spec.id();
-    Path scratch = spec.folder().resolve("scratch");
+    DiskSet disks = DiskSet.of(spec.folders());
+    TempFolders scratch = new TempFolders(disks, "scratch");
     MemoryPool memory = new MemoryPool(spec.memory());
     TaskOutputMemoryBudget space = new TaskOutputMemoryBudget(memory, scratch);
     this.clock = clock;
     cores = spec.cores();
-    store = LocalDataFileStore.in(spec.folder().resolve("files"));
+    store = LocalDataFileStore.on(disks, "files");
+    var _ = disks.check();
     verifier =
         new ThreadPoolExecutor(
             1,
@@ -144,7 +147,7 @@ public final class Worker implements WorkerApi, AutoCloseable {
             new SharedWorkerResources(memory, scratch, store, spec.cores())
                 .withIdleCores(scheduler),
             space,
-            new TempSpaceTracker(DiskCapacity.bytesOf(spec.folder())),
+            new TempSpaceTracker(DiskCapacity.bytesOf(spec.folders())),
             transfers,
             new LinkPressure(transfers, scheduler::busyShare),
             scheduler,
@@ -333,6 +336,7 @@ public final class Worker implements WorkerApi, AutoCloseable {
     Instant cutoff = clock.instant().minus(LEASE);
     attempts.expire(cutoff);
     replicaReceiver.expire(cutoff);
+    var _ = store.disks().check();
     services.replicator().expire(cutoff);
   }
 

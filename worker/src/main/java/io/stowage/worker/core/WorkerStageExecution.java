@@ -24,7 +24,9 @@ import io.stowage.worker.scheduler.TaskScheduler;
 import io.stowage.worker.text.ResultRowFormatter;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +45,7 @@ final class WorkerStageExecution {
   private final StageTaskRunner runner;
   private final ReplicationBatcher replicationBatcher;
   private final AtomicInteger computedTasks = new AtomicInteger();
+  private final Set<TaskCheckpoint> started = ConcurrentHashMap.newKeySet();
   private volatile @Nullable TaskFault jobError;
 
   /** A task that has finished computing, and whose files are being replicated. */
@@ -121,10 +124,12 @@ final class WorkerStageExecution {
         stage.id(),
         computedTasks.get(),
         runner.scannedRows(),
-        stalls.affect(cancellation));
+        stalls.affect(cancellation),
+        started.stream().mapToLong(TaskCheckpoint::diskWaitNanos).sum() / 1_000_000);
   }
 
   private TaskResult compute(Task task, TaskCheckpoint checkpoint) {
+    started.add(checkpoint);
     TaskOutputBuffer output =
         new TaskOutputBuffer(ColumnPositions.types(stage.plan().columns()), services.space());
     boolean held = false;

@@ -3,7 +3,6 @@ package io.stowage.worker.membership;
 import io.stowage.model.table.FileId;
 import io.stowage.storage.store.FileInventoryEntry;
 import io.stowage.storage.store.LocalDataFileStore;
-import java.nio.file.Files;
 import java.util.List;
 
 /**
@@ -17,6 +16,11 @@ public interface WorkerFileInventory {
 
   void delete(FileId file);
 
+  /** How many disks have been lost. Each takes files out of the list that nobody deleted. */
+  default int lostDisks() {
+    return 0;
+  }
+
   static WorkerFileInventory of(LocalDataFileStore store) {
     return new WorkerFileInventory() {
       @Override
@@ -29,12 +33,17 @@ public interface WorkerFileInventory {
 
       @Override
       public boolean has(FileId file) {
-        return Files.exists(store.pathOf(file));
+        return store.hasSynced(file);
       }
 
       @Override
       public void delete(FileId file) {
         store.delete(file);
+      }
+
+      @Override
+      public int lostDisks() {
+        return store.disks().failures();
       }
     };
   }

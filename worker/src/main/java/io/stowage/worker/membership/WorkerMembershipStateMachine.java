@@ -25,6 +25,7 @@ public final class WorkerMembershipStateMachine {
   private final JoinedCatalogIdentityFile joined;
   private final CoordinatorDirectory coordinators;
   private final Supplier<WorkerRegistration> registrations;
+  private int lostDisksWhenListed;
   private volatile Phase phase;
   private volatile long deadIncarnation = -1;
   private volatile CompletableFuture<Void> admitted = new CompletableFuture<>();
@@ -85,12 +86,16 @@ public final class WorkerMembershipStateMachine {
         joined.remember(member.origin());
         phase = new Listing(member);
       }
-      case Listing(WorkerIncarnation member) ->
-          phase = new Reporting(member, inventory.list().stream().sorted().toList(), 0);
+      case Listing(WorkerIncarnation member) -> {
+        lostDisksWhenListed = inventory.lostDisks();
+        phase = new Reporting(member, inventory.list().stream().sorted().toList(), 0);
+      }
       case Reporting(WorkerIncarnation member, List<FileId> files, int reported) ->
           report(member, files, reported);
       case Serving(WorkerIncarnation member, FileGarbageCollector collector) -> {
-        if (member.incarnation() != deadIncarnation) {
+        // Only the inventory of a new incarnation tells the catalog which files are gone.
+        if (member.incarnation() != deadIncarnation
+            && inventory.lostDisks() == lostDisksWhenListed) {
           return collector.step();
         }
         admitted = new CompletableFuture<>();

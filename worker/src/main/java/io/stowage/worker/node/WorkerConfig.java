@@ -14,6 +14,7 @@ import java.util.List;
  * @param catalog the members that it asks for coordinators when none that it knows answers
  * @param rack empty if racks are not named
  * @param memory the bytes that its operators and task outputs may use; the heap must be larger
+ * @param data its folders, one for each disk
  * @param kernel identifies the running kernel, or is empty if an operator has named the machine
  */
 public record WorkerConfig(
@@ -26,10 +27,10 @@ public record WorkerConfig(
     String rack,
     int cores,
     long memory,
-    Path data,
+    List<Path> data,
     ClusterSecrets secrets,
     String kernel) {
-  /** A worker whose machine an operator has named. */
+  /** A worker with one disk, whose machine an operator has named. */
   public WorkerConfig(
       String name,
       NodeAddress listen,
@@ -52,7 +53,7 @@ public record WorkerConfig(
         rack,
         cores,
         memory,
-        data,
+        List.of(data),
         secrets,
         "");
   }
@@ -60,5 +61,6 @@ public record WorkerConfig(
   public WorkerConfig {
     coordinators = List.copyOf(coordinators);
     catalog = List.copyOf(catalog);
+    data = List.copyOf(data);
   }
 }

@@ -1,9 +1,7 @@
 package io.stowage.worker.node;
 
 import io.stowage.model.table.WorkerId;
-import io.stowage.protocol.disk.FolderLock;
 import io.stowage.protocol.link.WorkerLoad;
-import io.stowage.protocol.origin.JoinedCatalogIdentityFile;
 import io.stowage.protocol.remote.PeerAddressCache;
 import io.stowage.protocol.remote.WorkerRpcClientPool;
 import io.stowage.protocol.remote.WorkerRpcService;
@@ -32,25 +30,25 @@ public final class WorkerNode implements AutoCloseable {
    */
   private static final long ADMISSION_MILLIS = 1000;
 
-  private final FolderLock lock;
+  private final WorkerDataFolders folders;
+  private final int disks;
   private final RpcTransport transport;
   private final WorkerRpcClientPool peers;
   private final Worker worker;
   private final WorkerMembershipService membershipService;
   private final NodeAddress address;
 
-  private WorkerNode(WorkerConfig config, FolderLock lock, RpcTransport transport) {
-    this.lock = lock;
+  private WorkerNode(WorkerConfig config, WorkerDataFolders folders, RpcTransport transport) {
+    this.folders = folders;
     WorkerId id = new WorkerId(config.name());
     PeerAddressCache book = new PeerAddressCache();
     this.transport = transport;
-    JoinedCatalogIdentityFile joined =
-        JoinedCatalogIdentityFile.in(config.data(), config.secrets().clusterId());
+    this.disks = config.data().size();
 
     peers = new WorkerRpcClientPool(transport, book);
     worker =
         new Worker(
-            new WorkerResourceSpec(id, config.data(), config.cores(), config.memory()),
+            new WorkerResourceSpec(id, folders.paths(), config.cores(), config.memory()),
             peers,
             MONOTONIC_CLOCK,
             OperatorObserverFactory.NONE);
@@ -58,7 +56,7 @@ public final class WorkerNode implements AutoCloseable {
         new WorkerMembershipService(
             config,
             transport,
-            joined,
+            folders.joined(),
             WorkerFileInventory.of(worker.store()),
             worker::currentLoad,
             book,
@@ -73,16 +71,15 @@ public final class WorkerNode implements AutoCloseable {
 
   /** Returns once the worker listens. It joins the cluster as soon as a coordinator answers. */
   public static WorkerNode start(WorkerConfig config) {
-    // Two workers on one folder would count one file as two replicas, and delete it as surplus.
-    FolderLock lock = FolderLock.take(config.data(), "worker");
+    WorkerDataFolders folders = WorkerDataFolders.lock(config.data(), config.secrets().clusterId());
     RpcTransport transport = new RpcTransport(config.secrets());
     try {
-      WorkerNode node = new WorkerNode(config, lock, transport);
+      WorkerNode node = new WorkerNode(config, folders, transport);
       node.membershipService.start(node.address);
       return node;
     } catch (RuntimeException e) {
       transport.close();
-      lock.close();
+      folders.close();
       throw e;
     }
   }
@@ -101,6 +98,11 @@ public final class WorkerNode implements AutoCloseable {
     return worker.currentLoad();
   }
 
+  /** How many of its disks are out of use. */
+  public int failedDisks() {
+    return disks - worker.store().disks().working().size();
+  }
+
   private boolean awaitAdmission() {
     return isUp()
         || membershipService
@@ -116,6 +118,6 @@ public final class WorkerNode implements AutoCloseable {
     transport.close();
     peers.close();
     worker.close();
-    lock.close();
+    folders.close();
   }
 }

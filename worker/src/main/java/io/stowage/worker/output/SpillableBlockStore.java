@@ -3,18 +3,14 @@ package io.stowage.worker.output;
 import io.stowage.execution.operator.CloseableResource;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.storage.store.DiskErrors;
-import java.io.EOFException;
+import io.stowage.storage.disk.DiskErrors;
+import io.stowage.storage.disk.TempFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +24,7 @@ public final class SpillableBlockStore implements CloseableResource {
   private long[] starts = new long[8];
   private int count;
   private long charged;
-  private @Nullable FileChannel file;
+  private @Nullable TempFile file;
   private boolean closed;
 
   public SpillableBlockStore(TaskOutputMemoryBudget space) {
@@ -43,7 +39,7 @@ public final class SpillableBlockStore implements CloseableResource {
     } else {
       space.account().charge(block.length);
       charged += block.length;
-      write(ByteBuffer.wrap(block), starts[count] - residentBytes());
+      write(ByteBuffer.wrap(block));
     }
     if (count + 1 == starts.length) {
       starts = Arrays.copyOf(starts, 2 * starts.length);
@@ -62,25 +58,21 @@ public final class SpillableBlockStore implements CloseableResource {
 
   /** A block, which nobody may change. */
   public byte[] read(int number) {
-    FileChannel channel;
+    TempFile source;
     long position;
     synchronized (this) {
       requireOpen();
       if (number < resident.size()) {
         return resident.get(number);
       }
-      channel = Objects.requireNonNull(file);
+      source = Objects.requireNonNull(file);
       position = starts[number] - residentBytes();
     }
     ByteBuffer block = ByteBuffer.allocate(size(number));
     try {
-      while (block.hasRemaining()) {
-        if (channel.read(block, position + block.position()) < 0) {
-          throw new EOFException("the file is shorter than what was written");
-        }
-      }
+      source.read(position, block);
     } catch (IOException e) {
-      throw DiskErrors.of("read a task's output in " + space.folder(), e);
+      throw DiskErrors.of("read a task's output in " + space.folders(), e);
     }
     return block.array();
   }
@@ -97,7 +89,7 @@ public final class SpillableBlockStore implements CloseableResource {
         file.close();
       }
     } catch (IOException e) {
-      throw DiskErrors.of("delete a task's output in " + space.folder(), e);
+      throw DiskErrors.of("delete a task's output in " + space.folders(), e);
     }
   }
 
@@ -105,23 +97,14 @@ public final class SpillableBlockStore implements CloseableResource {
     return starts[resident.size()];
   }
 
-  private void write(ByteBuffer block, long position) {
+  private void write(ByteBuffer block) {
     try {
       if (file == null) {
-        Files.createDirectories(space.folder());
-        file =
-            FileChannel.open(
-                space.folder().resolve(UUID.randomUUID() + ".held"),
-                StandardOpenOption.CREATE_NEW,
-                StandardOpenOption.READ,
-                StandardOpenOption.WRITE,
-                StandardOpenOption.DELETE_ON_CLOSE);
+        file = space.folders().create(".held");
       }
-      while (block.hasRemaining()) {
-        file.write(block, position + block.position());
-      }
+      file.append(block);
     } catch (IOException e) {
-      throw DiskErrors.of("store a task's output in " + space.folder(), e);
+      throw DiskErrors.of("store a task's output in " + space.folders(), e);
     }
   }
 

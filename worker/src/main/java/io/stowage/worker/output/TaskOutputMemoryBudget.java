@@ -3,6 +3,7 @@ package io.stowage.worker.output;
 import io.stowage.execution.memory.MemoryPool;
 import io.stowage.execution.memory.MemoryReservation;
 import io.stowage.model.limit.TempSpaceTracker;
+import io.stowage.storage.disk.TempFolders;
 import java.nio.file.Path;
 
 /**
@@ -16,28 +17,35 @@ public final class TaskOutputMemoryBudget {
 
   private final MemoryReservation memory;
   private final long limit;
-  private final Path folder;
+  private final TempFolders folders;
   private final TempSpaceTracker.UserAllowance allowance;
 
   public TaskOutputMemoryBudget(MemoryPool pool, Path folder) {
+    this(pool, TempFolders.in(folder));
+  }
+
+  public TaskOutputMemoryBudget(MemoryPool pool, TempFolders folders) {
     this(
         new MemoryReservation(pool),
         pool.capacity() / SHARES_PER_POOL,
-        folder,
+        folders,
         TempSpaceTracker.UserAllowance.UNLIMITED);
   }
 
   private TaskOutputMemoryBudget(
-      MemoryReservation memory, long limit, Path folder, TempSpaceTracker.UserAllowance allowance) {
+      MemoryReservation memory,
+      long limit,
+      TempFolders folders,
+      TempSpaceTracker.UserAllowance allowance) {
     this.memory = memory;
     this.limit = limit;
-    this.folder = folder;
+    this.folders = folders;
     this.allowance = allowance;
   }
 
   /** The same memory and folder, for one user's rows. */
   public TaskOutputMemoryBudget chargedTo(TempSpaceTracker.UserAllowance user) {
-    return new TaskOutputMemoryBudget(memory, limit, folder, user);
+    return new TaskOutputMemoryBudget(memory, limit, folders, user);
   }
 
   /** The most that one task's output, or one task's input, should keep in memory. */
@@ -71,7 +79,7 @@ public final class TaskOutputMemoryBudget {
     return allowance;
   }
 
-  Path folder() {
-    return folder;
+  TempFolders folders() {
+    return folders;
   }
 }

@@ -93,6 +93,14 @@ final class CoreAllocator {
     }
   }
 
+  /** A task begins or ends a wait that it knows of, and need not be found by a tick. */
+  void setBlocked(ScheduledTask task, boolean blocked) {
+    if (task.state != STOPPING) {
+      task.state = blocked ? BLOCKED : RUNNING;
+      allocate(false);
+    }
+  }
+
   /** A task's work has returned or thrown. An evicted one goes back to the head of its queue. */
   void ended(ScheduledTask task, boolean runAgain) {
     if (task.state == STOPPING) {

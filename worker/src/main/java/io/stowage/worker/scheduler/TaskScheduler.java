@@ -6,6 +6,7 @@ import io.stowage.execution.operator.IdleCoreLender;
 import io.stowage.execution.operator.TaskCheckpoint;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.storage.disk.DiskWaitObserver;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -19,6 +20,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -246,6 +248,32 @@ public final class TaskScheduler implements IdleCoreLender, AutoCloseable {
     private Optional<ThreadActivity> activity = Optional.empty();
     private boolean evicted;
     private long suspendedNanos;
+    private final DiskWaits diskWaits = new DiskWaits();
+
+    private final class DiskWaits extends DiskWaitObserver {
+      final AtomicLong nanos = new AtomicLong();
+      volatile boolean waiting;
+
+      @Override
+      protected void await(Runnable wait) {
+        setWaiting(true);
+        try {
+          wait.run();
+        } finally {
+          setWaiting(false);
+        }
+      }
+
+      private void setWaiting(boolean now) {
+        waiting = now;
+        startAll(decide(() -> allocator.setBlocked(Task.this, now)));
+      }
+
+      @Override
+      protected void waited(long more) {
+        nanos.addAndGet(more);
+      }
+    }
 
     Task(JobShare job, CancellationToken cancellation, Function<TaskCheckpoint, T> work) {
       super(job, cancellation);
@@ -258,7 +286,7 @@ public final class TaskScheduler implements IdleCoreLender, AutoCloseable {
       try {
         attach();
         cancellation.check();
-        result.complete(work.apply(this));
+        result.complete(diskWaits.observe(() -> work.apply(this)));
       } catch (RuntimeException | Error e) {
         evicted |= e instanceof TaskEvictedException;
         // A task that could not clean up must not run again.
@@ -328,8 +356,13 @@ public final class TaskScheduler implements IdleCoreLender, AutoCloseable {
       return suspendedNanos;
     }
 
+    @Override
+    public long diskWaitNanos() {
+      return diskWaits.nanos.get();
+    }
+
     boolean isBlocked(long now) {
-      return activity.filter(it -> it.isBlocked(now)).isPresent();
+      return diskWaits.waiting || activity.filter(it -> it.isBlocked(now)).isPresent();
     }
 
     boolean hasStalled() {

@@ -1,4 +1,4 @@
-package io.stowage.storage.store;
+package io.stowage.storage.disk;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -22,7 +22,7 @@ public final class DiskErrors {
   }
 
   /** Whether the process or the machine has run out of something, which says nothing of a file. */
-  static boolean isLackOfResources(IOException cause) {
+  public static boolean isLackOfResources(IOException cause) {
     return EXHAUSTED.matcher(String.valueOf(cause.getMessage())).find();
   }
 

@@ -1,0 +1,55 @@
+package io.stowage.storage.disk;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** One of a worker's data folders, which stands for the disk that it is on. */
+public final class Disk {
+  private final Path folder;
+  private final DiskScheduler scheduler = new DiskScheduler();
+  private final AtomicBoolean suspected = new AtomicBoolean();
+  private volatile long freeBytes;
+
+  Disk(Path folder) {
+    this.folder = folder;
+  }
+
+  public Path folder() {
+    return folder;
+  }
+
+  /** Notes an error that may be the whole disk's, so that its next check is thorough. */
+  public void suspect() {
+    suspected.set(true);
+  }
+
+  DiskScheduler scheduler() {
+    return scheduler;
+  }
+
+  /** As of the last check. */
+  long freeBytes() {
+    return freeBytes;
+  }
+
+  /** Throws if the folder is gone or, once suspected, takes no synced write. It may also hang. */
+  void check() throws IOException {
+    freeBytes = Files.getFileStore(folder).getUsableSpace();
+    if (suspected.getAndSet(false)) {
+      try (FileChannel probe =
+          FileChannel.open(
+              folder.resolve("probe"),
+              StandardOpenOption.CREATE,
+              StandardOpenOption.WRITE,
+              StandardOpenOption.DELETE_ON_CLOSE)) {
+        probe.write(ByteBuffer.allocate(1));
+        probe.force(false);
+      }
+    }
+  }
+}

@@ -71,6 +71,7 @@ public final class AccessCommandExecutor {
       case AccessCommand.RevokePrivileges(AccessCommand.Privileges privileges) ->
           revoke(actor, privileges);
       case AccessCommand.LocationCommand change -> changeLocation(actor, change);
+      case AccessCommand.PoolCommand change -> changePool(actor, change);
       case AccessCommand.CancelJob(long id) -> cancel(actor, jobs.apply(id));
     }
   }
@@ -239,6 +240,14 @@ public final class AccessCommandExecutor {
                                         kind == Privilege.CREATE
                                             || !Privilege.isOpenByDefault(table))
                                 .map(kind -> new TableGrant(table, grantee, kind))));
+  }
+
+  private void changePool(CatalogUser actor, AccessCommand.PoolCommand command) {
+    requireSuperuser(actor, "change pools, or put a user in one");
+    if (command instanceof AccessCommand.AssignPool assign) {
+      var _ = existing(assign.user());
+    }
+    accessControl.pools().execute(command);
   }
 
   private void changeLocation(CatalogUser actor, AccessCommand.LocationCommand command) {

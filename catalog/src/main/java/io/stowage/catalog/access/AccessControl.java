@@ -49,6 +49,7 @@ public final class AccessControl {
   private static final int MAX_EXPECTED_NAMES = 10_000;
 
   private final LocationRegistry locations = new LocationRegistry();
+  private final PoolRegistry pools = new PoolRegistry();
   final NavigableMap<String, CatalogUser> users = new TreeMap<>();
   private final Map<String, TableOwnership> owners = new TreeMap<>();
   final NavigableSet<TableGrant> grants = new TreeSet<>();
@@ -109,6 +110,10 @@ public final class AccessControl {
 
   public int countGrantsOn(String key) {
     return grantsOn(key).size();
+  }
+
+  public PoolRegistry pools() {
+    return pools;
   }
 
   public LocationRegistry locations() {
@@ -431,6 +436,7 @@ public final class AccessControl {
   void forgetUser(String name) {
     users.remove(name);
     locations.forgetUser(name);
+    pools.forgetUser(name);
     grants.removeIf(grant -> grant.grantee().equals(name));
     owners.replaceAll(
         (key, old) ->

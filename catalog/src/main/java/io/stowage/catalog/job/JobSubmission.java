@@ -2,6 +2,7 @@ package io.stowage.catalog.job;
 
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.model.access.UserIdentity;
+import io.stowage.model.scheduling.ResourcePool;
 import io.stowage.model.schema.SessionScope;
 import java.util.Collections;
 import java.util.List;
@@ -49,6 +50,8 @@ public record JobSubmission(
   /** Likewise for those for which {@link #isListed} is false. */
   public static final String UNLISTED = "unlisted";
 
+  private static final String POOL = "pool";
+
   public JobSubmission {
     parameters = List.copyOf(parameters);
     settings = Collections.unmodifiableMap(new TreeMap<>(settings));
@@ -69,6 +72,32 @@ public record JobSubmission(
         Map.of(),
         Optional.empty(),
         Optional.empty());
+  }
+
+  /** The pool that its user was in when the catalog recorded it. */
+  public String pool() {
+    return settings.getOrDefault(POOL, ResourcePool.DEFAULT.name());
+  }
+
+  public JobSubmission inPool(String pool) {
+    if (pool.equals(pool())) {
+      return this;
+    }
+    Map<String, String> all = new TreeMap<>(settings);
+    all.put(POOL, pool);
+    return new JobSubmission(
+        token,
+        coordinator,
+        key,
+        fingerprint,
+        user,
+        userSince,
+        text,
+        parameters,
+        abridged,
+        all,
+        target,
+        scope);
   }
 
   /** The number of the transaction that the job is part of, if it is part of one. */

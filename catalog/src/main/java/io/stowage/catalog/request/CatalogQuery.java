@@ -17,6 +17,7 @@ import io.stowage.catalog.reply.ManifestPage;
 import io.stowage.catalog.reply.ManifestPosition;
 import io.stowage.catalog.reply.OvergrownTable;
 import io.stowage.catalog.reply.PartitionSummary;
+import io.stowage.catalog.reply.PoolUsage;
 import io.stowage.catalog.reply.ReadTablesReply;
 import io.stowage.catalog.reply.ReplicaRepairList;
 import io.stowage.catalog.reply.SchemaObject;
@@ -149,6 +150,8 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
   record ReadUser(String name) implements CatalogQuery<Optional<CatalogUser>> {}
 
   record ListUsers() implements CatalogQuery<List<CatalogUser>> {}
+
+  record ListPools() implements CatalogQuery<List<PoolUsage>> {}
 
   record ListGrants() implements CatalogQuery<List<TableGrant>> {}
 

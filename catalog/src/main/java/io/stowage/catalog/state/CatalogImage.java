@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.CatalogUser;
 import io.stowage.catalog.access.GrantedLocation;
+import io.stowage.catalog.access.PoolMembership;
 import io.stowage.catalog.access.TableGrant;
 import io.stowage.catalog.history.JobHistoryImage;
 import io.stowage.catalog.job.JobFailure;
@@ -50,6 +51,7 @@ public final class CatalogImage {
               List.of(),
               List.of(),
               List.of(),
+              List.of(),
               List.of()),
           List.of(),
           List.of(),
@@ -78,7 +80,8 @@ public final class CatalogImage {
       List<GrantedLocation> locations,
       List<AccessControl.TableOwnership> owners,
       List<TableGrant> grants,
-      List<String> expectedNames) {
+      List<String> expectedNames,
+      List<PoolMembership> pools) {
     ImageHeader withGrants(List<TableGrant> others) {
       return new ImageHeader(
           originState,
@@ -94,7 +97,8 @@ public final class CatalogImage {
           locations,
           owners,
           others,
-          expectedNames);
+          expectedNames,
+          pools);
     }
   }
 
@@ -198,7 +202,8 @@ public final class CatalogImage {
             head.locations(),
             head.owners(),
             head.grants(),
-            head.expectedNames()),
+            head.expectedNames(),
+            head.pools()),
         unfinished,
         List.of(),
         history,

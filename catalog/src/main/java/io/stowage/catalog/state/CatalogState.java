@@ -146,6 +146,7 @@ public final class CatalogState {
             image.head.expectedNames(),
             directory,
             key -> tables.table(key).isPresent() || definitions.has(key));
+    accessControl.pools().restore(image.head.pools());
     objects =
         new CatalogObjects(
             directory,
@@ -194,7 +195,8 @@ public final class CatalogState {
             accessControl.locations().all(),
             accessControl.owners(),
             accessControl.grants(),
-            accessControl.expectedNames());
+            accessControl.expectedNames(),
+            accessControl.pools().all());
     return new CatalogImage(
         head,
         List.copyOf(jobStore.unfinished()),
@@ -496,6 +498,7 @@ public final class CatalogState {
       case CatalogQuery.ReadUser(String name) -> ready(accessControl.find(name));
       case CatalogQuery.ListLocations(UserIdentity user) ->
           ready(accessControl.locations().usableBy(accessControl.requireUser(user)));
+      case CatalogQuery.ListPools() -> ready(jobs.usageOfPools());
       case CatalogQuery.ListUsers() -> ready(accessControl.users());
       case CatalogQuery.ListGrants() -> ready(reader.grants());
       case CatalogQuery.ListGrantsAfter(Optional<TableGrant> after) ->

@@ -31,6 +31,7 @@ import io.stowage.catalog.reply.BeginReply;
 import io.stowage.catalog.reply.CommitReply;
 import io.stowage.catalog.reply.ManifestPage;
 import io.stowage.catalog.reply.ManifestPosition;
+import io.stowage.catalog.reply.PoolUsage;
 import io.stowage.catalog.reply.SubmitReply;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.schema.Namespace;
@@ -70,6 +71,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -132,6 +134,21 @@ final class JobCommandProcessor {
       }
     }
     return counts;
+  }
+
+  List<PoolUsage> usageOfPools() {
+    Map<String, List<JobRecord>> byPool =
+        jobStore.unfinished().stream()
+            .filter(
+                job ->
+                    job.submission().isListed()
+                        && !job.submission().principal().equals(UserIdentity.SYSTEM))
+            .collect(
+                Collectors.groupingBy(
+                    job -> accessControl.pools().poolOf(job.submission().user())));
+    return accessControl.pools().all().stream()
+        .map(each -> PoolUsage.of(each, byPool.getOrDefault(each.pool().name(), List.of())))
+        .toList();
   }
 
   Object apply(JobCatalogCommand<?> command, CatalogTime now) {
@@ -410,7 +427,7 @@ final class JobCommandProcessor {
    * refused.
    */
   private JobRecord record(JobSubmission submission, CatalogUser user, CatalogTime now) {
-    JobRecord job = jobStore.add(submission, now);
+    JobRecord job = jobStore.add(submission.inPool(accessControl.pools().poolOf(user.name())), now);
     Optional<JobFailure> refusal =
         submission
             .key()

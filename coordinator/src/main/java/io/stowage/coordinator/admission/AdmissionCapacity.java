@@ -25,7 +25,10 @@ public record AdmissionCapacity(int jobs, long memory) {
   private static final int OVERSUBSCRIPTION = 8;
 
   /** Each running job keeps its plan and its manifests in the coordinator's heap. */
-  static final int MOST_JOBS = 128;
+  private static final long HEAP_PER_JOB = 4 << 20;
+
+  static final int MOST_JOBS =
+      Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_PER_JOB, 128, 4096);
 
   /** An equal share, among the live coordinators, of what the workers' cores and memory allow. */
   public static AdmissionCapacity of(ClusterTopology topology) {

@@ -2,27 +2,36 @@ package io.stowage.coordinator.admission;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import java.util.ArrayDeque;
+import io.stowage.model.scheduling.JobUrgency;
+import io.stowage.model.scheduling.ResourcePool;
+import java.time.Instant;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /**
  * A fair queue that bounds how many jobs run at once and how many wait. The next job to run belongs
- * to the user with the fewest running jobs. When the queue is full, the user with the most waiting
- * jobs loses the newest of them, so a flood from one user never displaces another's jobs. A user
- * who has jobs at n coordinators gets a turn here in every n-th round.
+ * to the pool that runs the fewest for its share. Within that pool it is one that might miss its
+ * deadline, or else belongs to the user with the fewest running jobs. A user's own jobs go by
+ * priority. When the queue is full, the user with the most waiting jobs loses the newest of them,
+ * so a flood from one user never displaces another's jobs. A user who has jobs at n coordinators
+ * gets a turn here in every n-th round.
  *
- * <p>Long jobs may hold every place for hours. So in a queue {@linkplain #ofJobs of jobs}, a user
- * who has no running job starts beyond the capacity while few of the running jobs are short. The
- * workers then let that job pass the long ones. If it is long too, the next must wait a little
- * longer, so the surplus grows ever more slowly.
+ * <p>Long jobs may hold every place for hours. So in a queue {@linkplain #ofJobs of jobs}, a job
+ * whose user runs none that is as urgent starts beyond the capacity while few of the running jobs
+ * are short. The workers then let that job pass the long ones. If it is long too, the next must
+ * wait a little longer, so the surplus grows ever more slowly.
  */
 public final class AdmissionQueue {
   /** The weight of the latest job in the moving average of job durations. */
@@ -35,7 +44,24 @@ public final class AdmissionQueue {
 
   private static final int PLACES_PER_SHORT_JOB = 8;
   private static final int FEWEST_SHORT_JOBS = 2;
+  private static final int MOST_BEYOND_CAPACITY = 128;
 
+  /** So many jobs in a row may go first for their deadlines, so that the others never starve. */
+  private static final int MOST_OVERTAKINGS = 15;
+
+  private static final Comparator<Ticket> BY_DEADLINE =
+      Comparator.comparing((Ticket ticket) -> ticket.urgency.deadline().orElse(Instant.MAX))
+          .thenComparingLong(ticket -> ticket.number);
+
+  private static final Comparator<Ticket> BY_PRIORITY =
+      Comparator.comparing((Ticket ticket) -> ticket.urgency.priority())
+          .thenComparingLong(ticket -> ticket.number);
+
+  /** The waiting jobs that have deadlines. */
+  private final NavigableSet<Ticket> withDeadlines = new TreeSet<>(BY_DEADLINE);
+
+  private PoolDirectory pools = new PoolDirectory(List.of(), "", false);
+  private int overtakings;
   private final int maxQueued;
   private final PlaceRule placeRule;
   private final LongSupplier nanoClock;
@@ -88,8 +114,8 @@ public final class AdmissionQueue {
   /** One user's jobs. */
   private static final class UserQueue {
     private final String user;
-    private final Deque<Ticket> waiting = new ArrayDeque<>();
-    private int running;
+    private final NavigableSet<Ticket> waiting = new TreeSet<>(BY_PRIORITY);
+    private final Set<Ticket> started = new HashSet<>();
     private long lastTurn;
     private long nextRound;
 
@@ -113,11 +139,36 @@ public final class AdmissionQueue {
   public final class Ticket implements AutoCloseable {
     private final UserQueue userQueue;
     private final CountDownLatch decided = new CountDownLatch(1);
+    private final JobUrgency urgency;
+    private final Instant arrival;
+    private final long enteredAt = nanoClock.getAsLong();
+    private final long number = turns++;
     private TicketState state = TicketState.WAITING;
     private long startedAt;
 
-    private Ticket(UserQueue userQueue) {
+    private Ticket(UserQueue userQueue, JobUrgency urgency, Instant arrival) {
       this.userQueue = userQueue;
+      this.urgency = urgency;
+      this.arrival = arrival;
+    }
+
+    public ResourcePool pool() {
+      synchronized (AdmissionQueue.this) {
+        return pools.poolOf(userQueue.user);
+      }
+    }
+
+    private boolean isAtRisk() {
+      return urgency.isAtRisk(arrival, arrival.plusNanos(nanoClock.getAsLong() - enteredAt));
+    }
+
+    /** Whether it may start beyond the capacity, if there is room for short jobs. */
+    private boolean outranksOwnJobs() {
+      return userQueue.started.stream()
+          .allMatch(
+              other ->
+                  urgency.priority().compareTo(other.urgency.priority()) < 0
+                      || (isAtRisk() && !other.isAtRisk()));
     }
 
     public boolean mayRun() {
@@ -136,9 +187,18 @@ public final class AdmissionQueue {
     /** Says why the job has not started, as the end of "it is waiting for". */
     public String describeWait() {
       synchronized (AdmissionQueue.this) {
+        ResourcePool pool = pool();
+        if (runningByPool().getOrDefault(pool, 0) >= pools.placesOf(pool)) {
+          return "a place in pool %s, which runs %d jobs at a time"
+              .formatted(pool.name(), pool.maxJobs());
+        }
         return "its turn: the coordinator runs %d jobs at a time, and %s has %d running and %d of the %d in the queue"
             .formatted(
-                capacity, userQueue.user, userQueue.running, userQueue.waiting.size(), queued);
+                capacity,
+                userQueue.user,
+                userQueue.started.size(),
+                userQueue.waiting.size(),
+                queued);
       }
     }
 
@@ -162,7 +222,7 @@ public final class AdmissionQueue {
   /**
    * Queues a job. Throws SQLSTATE 53000 if the queue is full and this user has a fair share of it.
    */
-  public synchronized Ticket enter(String user) {
+  public synchronized Ticket enter(String user, JobUrgency urgency, Instant now) {
     if (isFull() || (queued >= maxQueued && !mayTakePlace(user))) {
       UserQueue own = userQueues.get(user);
       int share = own == null ? 1 : own.waiting.size() + 1;
@@ -173,11 +233,19 @@ public final class AdmissionQueue {
               .orElseThrow(() -> refusal(user));
       leave(longest.waiting.getLast());
     }
-    Ticket ticket = new Ticket(queueOf(user));
+    Ticket ticket = new Ticket(queueOf(user), urgency, now);
     ticket.userQueue.waiting.add(ticket);
+    if (urgency.deadline().isPresent()) {
+      withDeadlines.add(ticket);
+    }
     queued++;
     admit();
     return ticket;
+  }
+
+  /** Likewise, for a job of normal priority without a deadline. */
+  public Ticket enter(String user) {
+    return enter(user, JobUrgency.NORMAL, Instant.EPOCH);
   }
 
   /** Whether a job that came now would probably wait long, or be refused. */
@@ -199,7 +267,8 @@ public final class AdmissionQueue {
 
   private boolean mayTakePlace(String user) {
     UserQueue own = userQueues.get(user);
-    return placeRule.mayTake(own == null ? 0 : own.running, running);
+    return placeRule.mayTake(own == null ? 0 : own.started.size(), running)
+        && runningByPool().getOrDefault(pools.poolOf(user), 0) < pools.placesOf(pools.poolOf(user));
   }
 
   private boolean isFull() {
@@ -212,7 +281,7 @@ public final class AdmissionQueue {
 
   /** Starts a job that was already admitted by an earlier coordinator, even beyond the capacity. */
   public synchronized Ticket readmit(String user) {
-    Ticket ticket = new Ticket(queueOf(user));
+    Ticket ticket = new Ticket(queueOf(user), JobUrgency.NORMAL, Instant.EPOCH);
     start(ticket);
     return ticket;
   }
@@ -227,9 +296,14 @@ public final class AdmissionQueue {
     admit();
   }
 
+  public synchronized void setPools(PoolDirectory latest) {
+    pools = latest;
+    admit();
+  }
+
   private boolean hasRoomForShortJob() {
     int surplus = running - capacity;
-    if (!makesRoomForShortJobs || surplus >= AdmissionCapacity.MOST_JOBS) {
+    if (!makesRoomForShortJobs || surplus >= MOST_BEYOND_CAPACITY) {
       return false;
     }
     long now = nanoClock.getAsLong();
@@ -245,29 +319,68 @@ public final class AdmissionQueue {
 
   private void admit() {
     while (queued > 0 && (running < capacity || hasRoomForShortJob())) {
-      Optional<UserQueue> next =
-          userQueues.values().stream()
-              .filter(
-                  userQueue ->
-                      !userQueue.waiting.isEmpty() && placeRule.mayTake(userQueue.running, running))
-              .filter(userQueue -> running < capacity || userQueue.running == 0)
-              .min(
-                  Comparator.<UserQueue>comparingInt(
-                          userQueue ->
-                              userQueue.running * demand.coordinatorsUsedBy(userQueue.user))
-                      .thenComparingLong(userQueue -> userQueue.nextRound)
-                      .thenComparingLong(userQueue -> userQueue.lastTurn));
+      Optional<Ticket> next = next();
       if (next.isEmpty()) {
         return;
       }
-      queued--;
-      start(next.get().waiting.remove());
+      stopWaiting(next.get());
+      start(next.get());
     }
+  }
+
+  private Optional<Ticket> next() {
+    Map<ResourcePool, Integer> busy = runningByPool();
+    Predicate<Ticket> mayStart =
+        ticket ->
+            busy.getOrDefault(ticket.pool(), 0) < pools.placesOf(ticket.pool())
+                && placeRule.mayTake(ticket.userQueue.started.size(), running)
+                && (running < capacity || ticket.outranksOwnJobs());
+    Comparator<Ticket> byPool =
+        Comparator.comparingDouble(
+            ticket -> (double) busy.getOrDefault(ticket.pool(), 0) / ticket.pool().share());
+    Comparator<UserQueue> byUser =
+        Comparator.<UserQueue>comparingInt(
+                own -> own.started.size() * demand.coordinatorsUsedBy(own.user))
+            .thenComparingLong(own -> own.nextRound)
+            .thenComparingLong(own -> own.lastTurn);
+    Optional<Ticket> inTurn =
+        userQueues.values().stream()
+            .filter(own -> !own.waiting.isEmpty())
+            .map(own -> own.waiting.getFirst())
+            .filter(mayStart)
+            .min(byPool.thenComparing(ticket -> ticket.userQueue, byUser));
+    Optional<Ticket> atRisk =
+        withDeadlines.stream()
+            .filter(Ticket::isAtRisk)
+            .filter(mayStart)
+            .min(byPool.thenComparing(BY_DEADLINE))
+            .filter(
+                ticket ->
+                    inTurn.isEmpty()
+                        || (overtakings < MOST_OVERTAKINGS
+                            && byPool.compare(ticket, inTurn.get()) <= 0));
+    if (inTurn.isPresent()) {
+      overtakings = atRisk.isPresent() ? overtakings + 1 : 0;
+    }
+    return atRisk.or(() -> inTurn);
+  }
+
+  private Map<ResourcePool, Integer> runningByPool() {
+    Map<ResourcePool, Integer> busy = new HashMap<>();
+    userQueues.forEach(
+        (user, own) -> busy.merge(pools.poolOf(user), own.started.size(), Integer::sum));
+    return busy;
+  }
+
+  private void stopWaiting(Ticket ticket) {
+    ticket.userQueue.waiting.remove(ticket);
+    withDeadlines.remove(ticket);
+    queued--;
   }
 
   private void start(Ticket ticket) {
     running++;
-    ticket.userQueue.running++;
+    ticket.userQueue.started.add(ticket);
     ticket.userQueue.lastTurn = turns++;
     round = Math.max(round, ticket.userQueue.nextRound);
     ticket.userQueue.nextRound = round + demand.coordinatorsUsedBy(ticket.userQueue.user);
@@ -280,13 +393,11 @@ public final class AdmissionQueue {
   private synchronized void leave(Ticket ticket) {
     UserQueue userQueue = ticket.userQueue;
     switch (ticket.state) {
-      case WAITING -> {
-        userQueue.waiting.removeLastOccurrence(ticket);
-        queued--;
-      }
+      case WAITING -> stopWaiting(ticket);
       case RUNNING -> {
         running--;
-        userQueue.running--;
+        userQueue.started.remove(ticket);
+        pools.jobEnded(userQueue.user);
         started.remove(ticket);
         typicalNanos += RECENT_WEIGHT * (nanoClock.getAsLong() - ticket.startedAt - typicalNanos);
       }
@@ -294,7 +405,7 @@ public final class AdmissionQueue {
     }
     ticket.state = TicketState.GONE;
     ticket.decided.countDown();
-    if (userQueue.running == 0 && userQueue.waiting.isEmpty()) {
+    if (userQueue.started.isEmpty() && userQueue.waiting.isEmpty()) {
       userQueues.remove(userQueue.user, userQueue);
     }
     admit();

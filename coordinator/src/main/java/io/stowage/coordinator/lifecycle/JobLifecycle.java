@@ -13,8 +13,8 @@ import io.stowage.coordinator.admission.MemoryAdmissionController;
 import io.stowage.coordinator.catalogclient.CatalogUnreachableException;
 import io.stowage.coordinator.catalogclient.JobCatalogClient;
 import io.stowage.coordinator.copyin.CopyInputSpool;
+import io.stowage.coordinator.engine.JobTermsAttemptExecution;
 import io.stowage.coordinator.engine.PoisonJobDetector;
-import io.stowage.coordinator.engine.TempQuotaAttemptExecution;
 import io.stowage.coordinator.request.KeptRowStream;
 import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.coordinator.request.StatementRequest;
@@ -29,6 +29,7 @@ import io.stowage.coordinator.taskplanning.WorkersUnavailableException;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.limit.TempQuota;
+import io.stowage.model.scheduling.SchedulingClass;
 import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.protocol.engine.ExecutionEngine;
 import java.time.Instant;
@@ -55,6 +56,8 @@ final class JobLifecycle {
 
   /** Whether a {@link QueryResultStreamer} has taken the job over, and will end it. */
   private boolean delivering;
+
+  private SchedulingClass scheduling = SchedulingClass.DEFAULT;
 
   /** {@code onDoubt} is called if the job is left unfinished because the catalog is unreachable. */
   JobLifecycle(
@@ -92,6 +95,7 @@ final class JobLifecycle {
         monitor.waiting(ticket::describeWait, () -> cancellation.during(ticket::await));
       }
       metrics.admitted();
+      scheduling = SchedulingClass.of(ticket.pool(), request.jobSettings().urgency(), now);
       AttemptOutcome.Final outcome =
           new JobRetryLoop(
                   request,
@@ -261,8 +265,8 @@ final class JobLifecycle {
     var _ = context.clusterView().topology(begun.topologyVersion());
     TempQuota quota = new TempQuota(request.jobSettings().user().name(), begun.maxTempBytes());
     ExecutionEngine engine =
-        TempQuotaAttemptExecution.engine(
-            context.engine(request.jobSettings().engine()), () -> quota);
+        JobTermsAttemptExecution.engine(
+            context.engine(request.jobSettings().engine()), () -> quota, scheduling);
     // Under an unlisted number, the workers do not queue its tasks behind those of jobs.
     AttemptContext attemptContext =
         context.attemptContext(

@@ -14,6 +14,7 @@ import io.stowage.coordinator.admission.AdmissionCapacity;
 import io.stowage.coordinator.admission.AdmissionQueue;
 import io.stowage.coordinator.admission.ClusterJobCounts;
 import io.stowage.coordinator.admission.MemoryAdmissionController;
+import io.stowage.coordinator.admission.PoolDirectory;
 import io.stowage.coordinator.catalogclient.BatchedJobRequests;
 import io.stowage.coordinator.catalogclient.CancelledJobWatcher;
 import io.stowage.coordinator.catalogclient.CatalogUnreachableException;
@@ -37,6 +38,7 @@ import io.stowage.coordinator.statement.StatementRows;
 import io.stowage.coordinator.systemtables.CatalogDatabaseListing;
 import io.stowage.coordinator.systemtables.SystemTableReadLimiter;
 import io.stowage.coordinator.workload.WorkloadProfileUpdater;
+import io.stowage.model.access.AccessCommand;
 import io.stowage.model.access.BuiltInUsers;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.StowageException;
@@ -158,6 +160,7 @@ public final class JobService implements StatementExecutor, AutoCloseable {
     AdmissionCapacity capacity =
         AdmissionCapacity.of(topology, demand, context.clusterView().self().name());
     queue.resize(capacity.jobs(), demand);
+    readPools();
     context.memoryAdmission().resize(capacity);
     recovery.adoptOrphans();
     context.cancelledJobs().tick();
@@ -168,6 +171,15 @@ public final class JobService implements StatementExecutor, AutoCloseable {
                   .flatMap(byUser -> byUser.keySet().stream())
                   .anyMatch(user -> !user.equals(BuiltInUsers.SYSTEM));
     }
+  }
+
+  /** One thread reads at a time, so that an older answer cannot replace a newer one. */
+  private synchronized void readPools() {
+    queue.setPools(
+        new PoolDirectory(
+            catalog.call(new CatalogQuery.ListPools()),
+            context.clusterView().self().name(),
+            context.clusterView().topology().liveCoordinators().size() > 1));
   }
 
   /**
@@ -350,6 +362,10 @@ public final class JobService implements StatementExecutor, AutoCloseable {
         jobClient.await(
             context.followingMoves(request, named -> sendAccessCommand(named, jobClient)),
             cancellation);
+    if (request.statement() instanceof SqlStatement.Administer statement
+        && statement.decree() instanceof AccessCommand.PoolCommand) {
+      readPools();
+    }
     return ReplyBuilder.of(request.statement(), new AttemptOutcome.Recorded(job));
   }
 
@@ -371,7 +387,9 @@ public final class JobService implements StatementExecutor, AutoCloseable {
           AdmissionQueue.Ticket ticket;
           try {
             JobSettings settings = request.jobSettings();
-            ticket = (settings.isMaintenance() ? maintenance : queue).enter(settings.user().name());
+            ticket =
+                (settings.isMaintenance() ? maintenance : queue)
+                    .enter(settings.user().name(), settings.urgency(), Instant.now());
           } catch (StowageException refusal) {
             return lifecycle.fail(refusal);
           }

@@ -5,7 +5,7 @@ import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.SnapshotCatalog;
 import io.stowage.catalog.request.WorkspaceCommand;
 import io.stowage.coordinator.catalogclient.CatalogUnreachableException;
-import io.stowage.coordinator.engine.TempQuotaAttemptExecution;
+import io.stowage.coordinator.engine.JobTermsAttemptExecution;
 import io.stowage.coordinator.request.JobSettings;
 import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.coordinator.request.StatementRequest;
@@ -14,6 +14,7 @@ import io.stowage.coordinator.statement.JobIdentity;
 import io.stowage.coordinator.statement.PlannedStatement;
 import io.stowage.coordinator.systemtables.SystemTableReadLimiter;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.scheduling.SchedulingClass;
 import io.stowage.model.table.View;
 import io.stowage.optimizer.OptimizerSettings;
 import java.time.Instant;
@@ -104,9 +105,10 @@ record SystemTableQuery(
   private AttemptOutcome deliver(PlannedStatement planned) {
     AttemptContext attemptContext =
         context.attemptContext(
-            TempQuotaAttemptExecution.engine(
+            JobTermsAttemptExecution.engine(
                 context.engine(JobSettings.NATIVE),
-                Suppliers.memoize(() -> context.tempQuotaOf(request.jobSettings().user()))),
+                Suppliers.memoize(() -> context.tempQuotaOf(request.jobSettings().user())),
+                SchedulingClass.DEFAULT),
             AttemptContext.unlistedAttempt(),
             Map.of(),
             monitor.metrics());

@@ -70,6 +70,10 @@ public record CommandTag(String command, OptionalLong rows) {
       case AccessCommand.SetOwner _ -> "ALTER TABLE";
       case AccessCommand.GrantPrivileges _ -> "GRANT";
       case AccessCommand.RevokePrivileges _ -> "REVOKE";
+      case AccessCommand.CreatePool _ -> "CREATE POOL";
+      case AccessCommand.AlterPool _ -> "ALTER POOL";
+      case AccessCommand.DropPool _ -> "DROP POOL";
+      case AccessCommand.AssignPool _ -> "ALTER ROLE";
       case AccessCommand.CancelJob _ -> "CANCEL JOB";
     };
   }

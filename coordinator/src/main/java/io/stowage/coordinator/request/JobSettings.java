@@ -1,6 +1,7 @@
 package io.stowage.coordinator.request;
 
 import io.stowage.model.access.UserIdentity;
+import io.stowage.model.scheduling.JobUrgency;
 import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.SessionScope;
 import io.stowage.model.type.SqlTimeZone;
@@ -28,7 +29,8 @@ public record JobSettings(
     SessionScope scope,
     NameResolution resolution,
     SqlTimeZone timeZone,
-    Optional<Duration> timeout) {
+    Optional<Duration> timeout,
+    JobUrgency urgency) {
   public static final String NATIVE = "native";
 
   public static JobSettings defaultsFor(UserIdentity user) {
@@ -43,7 +45,8 @@ public record JobSettings(
         SessionScope.NONE,
         NameResolution.PUBLIC,
         SqlTimeZone.UTC,
-        Optional.empty());
+        Optional.empty(),
+        JobUrgency.NORMAL);
   }
 
   public JobSettings withKey(Optional<String> other) {
@@ -58,7 +61,8 @@ public record JobSettings(
         scope,
         resolution,
         timeZone,
-        timeout);
+        timeout,
+        urgency);
   }
 
   public JobSettings within(SessionScope otherScope, NameResolution otherResolution) {
@@ -73,7 +77,8 @@ public record JobSettings(
         otherScope,
         otherResolution,
         timeZone,
-        timeout);
+        timeout,
+        urgency);
   }
 
   /** The resolution, with only the names to check that this statement uses. */

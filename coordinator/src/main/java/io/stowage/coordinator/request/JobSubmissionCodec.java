@@ -10,6 +10,8 @@ import io.stowage.catalog.job.KeptReplies;
 import io.stowage.catalog.job.SubmissionFingerprint;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.model.expr.Literal;
+import io.stowage.model.scheduling.JobPriority;
+import io.stowage.model.scheduling.JobUrgency;
 import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.NameSearch;
 import io.stowage.model.schema.ObjectNames;
@@ -26,6 +28,7 @@ import io.stowage.sql.pgtype.PgType;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -46,6 +49,8 @@ public final class JobSubmissionCodec {
   private static final String BROADCAST = "broadcast";
   private static final String TIME_ZONE = "time_zone";
   private static final String TIMEOUT_MILLIS = "statement_timeout";
+  private static final String PRIORITY = "priority";
+  private static final String DEADLINE = "deadline";
   private static final String TRANSFORMATIONS = "transformations";
   private static final String SECOND_LAYOUTS = "second_layouts";
 
@@ -143,6 +148,13 @@ public final class JobSubmissionCodec {
     return shortened(Hashing.sha256().hashUnencodedChars(text));
   }
 
+  public static JobUrgency urgencyOf(JobSubmission submission) {
+    Map<String, String> settings = submission.settings();
+    return new JobUrgency(
+        JobPriority.ofSetting(settings.getOrDefault(PRIORITY, "normal")),
+        Optional.ofNullable(settings.get(DEADLINE)).map(Instant::parse));
+  }
+
   /** The submission must not be abridged. */
   public static StatementRequest requestOf(JobSubmission submission) {
     Map<String, String> settings = submission.settings();
@@ -160,7 +172,8 @@ public final class JobSubmissionCodec {
             resolutionIn(settings),
             SqlTimeZone.ofSetting(settings.getOrDefault(TIME_ZONE, "")),
             Optional.ofNullable(settings.get(TIMEOUT_MILLIS))
-                .map(millis -> Duration.ofMillis(Long.parseLong(millis))));
+                .map(millis -> Duration.ofMillis(Long.parseLong(millis))),
+            urgencyOf(submission));
     List<ParameterValue> parameters =
         submission.parameters().stream().map(JobSubmissionCodec::decode).toList();
     // An unsound query must fail in an attempt, where failures are recorded.
@@ -276,6 +289,10 @@ public final class JobSubmissionCodec {
     jobSettings
         .timeout()
         .ifPresent(time -> settings.put(TIMEOUT_MILLIS, Long.toString(time.toMillis())));
+    if (jobSettings.urgency().priority() != JobPriority.NORMAL) {
+      settings.put(PRIORITY, jobSettings.urgency().priority().setting());
+    }
+    jobSettings.urgency().deadline().ifPresent(at -> settings.put(DEADLINE, at.toString()));
     NameResolution resolution = jobSettings.resolution();
     NameSearch search = resolution.search();
     if (!search.equals(NameSearch.NONE)) {

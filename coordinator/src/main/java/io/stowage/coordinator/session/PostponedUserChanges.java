@@ -91,8 +91,8 @@ final class PostponedUserChanges {
         waitingFor(create.name()).add(request);
         dropped.remove(create.name());
       }
-      case AccessCommand.AlterUser alter when !newUsers.isEmpty() ->
-          waitingFor(alter.name()).add(request);
+      case AccessCommand.AlterUser _, AccessCommand.AssignPool _ when !newUsers.isEmpty() ->
+          waitingFor(newUsers.getFirst()).add(request);
       case AccessCommand grant
           when !newUsers.isEmpty() && request.statement().changes().isEmpty() -> {
         String text = request.statement().text();
@@ -165,6 +165,7 @@ final class PostponedUserChanges {
     return switch (command) {
       case AccessCommand.DropUser drop -> List.of(drop.name());
       case AccessCommand.AlterUser alter -> List.of(alter.name());
+      case AccessCommand.AssignPool assign -> List.of(assign.user());
       case AccessCommand.SetOwner change -> List.of(change.owner());
       case AccessCommand.ChangeLocationGrants change -> change.grantees();
       default ->

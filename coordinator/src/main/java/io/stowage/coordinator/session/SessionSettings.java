@@ -7,6 +7,8 @@ import io.stowage.coordinator.request.JobSettings;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.scheduling.JobPriority;
+import io.stowage.model.scheduling.JobUrgency;
 import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.SessionScope;
@@ -289,7 +291,10 @@ final class SessionSettings {
         SessionScope.NONE,
         NameResolution.PUBLIC,
         timeZone(),
-        limit(SettingDefinition.TIMEOUT));
+        limit(SettingDefinition.TIMEOUT),
+        new JobUrgency(
+            JobPriority.ofSetting(get(SettingDefinition.PRIORITY)),
+            SettingDefinition.instantOf(get(SettingDefinition.DEADLINE))));
   }
 
   String get(SettingDefinition setting) {

@@ -3,7 +3,12 @@ package io.stowage.coordinator.session;
 import io.stowage.coordinator.request.JobSettings;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.type.DataType;
 import io.stowage.model.type.SqlTimeZone;
+import io.stowage.model.type.Value;
+import io.stowage.model.type.ValueTextFormat;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -38,6 +43,10 @@ record SettingDefinition(
   // in tests. See journal/transformation-rules.md.
   static final SettingDefinition TRANSFORMATIONS = oneOf("transformations", "on", "off", "always");
   static final SettingDefinition JOB_KEY = free("job_key", "");
+  static final SettingDefinition PRIORITY = oneOf("priority", "normal", "low", "high");
+  static final SettingDefinition DEADLINE =
+      new SettingDefinition(
+          "deadline", "", false, SettingDefinition::deadline, "a finite TIMESTAMPTZ");
   static final SettingDefinition SEARCH_PATH = free("search_path", "public");
   static final SettingDefinition ENGINE = oneOf("engine", JobSettings.NATIVE);
   static final SettingDefinition TIME_ZONE =
@@ -84,6 +93,8 @@ record SettingDefinition(
           SECOND_LAYOUTS,
           TRANSFORMATIONS,
           JOB_KEY,
+          PRIORITY,
+          DEADLINE,
           ENGINE,
           TIMEOUT,
           fixed("server_version", "16.0", "16\\.0").reportedToClient(),
@@ -212,6 +223,25 @@ record SettingDefinition(
             ? SqlTimeZone.ofOffset(Math.round(Double.parseDouble(text) * 3600))
             : SqlTimeZone.ofSetting(text);
     return Optional.of(zone.name());
+  }
+
+  /** It is stored with its offset, so that a later change of time zone does not move it. */
+  private static Optional<String> deadline(String text) {
+    return text.isEmpty()
+        ? Optional.of(text)
+        : Optional.of(
+                ValueTextFormat.format(
+                    DataType.TIMESTAMPTZ, ValueTextFormat.parse(DataType.TIMESTAMPTZ, text)))
+            .filter(stored -> !stored.endsWith("infinity"));
+  }
+
+  /** The meaning of a stored deadline. */
+  static Optional<Instant> instantOf(String stored) {
+    return !stored.isEmpty()
+            && ValueTextFormat.parse(DataType.TIMESTAMPTZ, stored)
+                instanceof Value.Whole(long micros)
+        ? Optional.of(Instant.EPOCH.plus(micros, ChronoUnit.MICROS))
+        : Optional.empty();
   }
 
   private static Optional<String> milliseconds(String text) {

@@ -15,14 +15,18 @@ import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.coordinator.request.JobSubmissionCodec;
 import io.stowage.model.stage.TaskCounters;
 import io.stowage.model.table.Field;
+import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.protocol.link.CoordinatorActivityApi;
 import io.stowage.protocol.link.CoordinatorActivityApi.JobActivity;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -84,7 +88,15 @@ final class JobsSystemTable {
               SystemTable.timestamp("submitted_at", row -> row.job().submittedAt()),
               nullableText("fallback", row -> row.job().metrics().fallback()),
               nullableText("waiting_for", JobsSystemTable::waitingFor),
-              SystemTable.nullableBigint("percent_done", JobsSystemTable::percentDone)),
+              SystemTable.nullableBigint("percent_done", JobsSystemTable::percentDone),
+              counter("cpu_ms", counters -> counters.cpuMicros() / MICROS_PER_MILLI),
+              counter("peak_memory_bytes", TaskCounters::peakMemoryBytes),
+              text("pool", row -> row.job().submission().pool()),
+              text(
+                  "priority",
+                  row -> JobSubmissionCodec.urgencyOf(row.job().submission()).priority().setting()),
+              new SystemTable.Attribute<>(
+                  new Field("deadline", DataType.TIMESTAMPTZ), JobsSystemTable::deadline)),
           JobsSystemTable::rows,
           Optional.of("id"));
 
@@ -176,6 +188,15 @@ final class JobsSystemTable {
     return row.activity()
         .map(JobActivity::waitingFor)
         .orElseGet(() -> Optional.of("its coordinator, which gave no news of it"));
+  }
+
+  private static Value deadline(JobRow row) {
+    return JobSubmissionCodec.urgencyOf(row.job().submission())
+        .deadline()
+        .<Value>map(
+            at ->
+                new Value.Whole(TimeUnit.MICROSECONDS.convert(Duration.between(Instant.EPOCH, at))))
+        .orElse(Value.NULL);
   }
 
   private static Optional<Long> percentDone(JobRow row) {

@@ -41,6 +41,8 @@ public final class SystemTableScanInliner {
               SchemaSystemTables.VIEWS,
               SchemaSystemTables.VIEW_INPUTS,
               AccessSystemTables.USERS,
+              AccessSystemTables.POOLS,
+              AccessSystemTables.POOL_USERS,
               AccessSystemTables.GRANTS)
           .collect(Collectors.toUnmodifiableMap(SystemTable::name, table -> table));
 

@@ -3,11 +3,21 @@ package io.stowage.coordinator.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stowage.catalog.access.PoolMembership;
+import io.stowage.catalog.reply.PoolUsage;
+import io.stowage.model.access.UserLimit;
+import io.stowage.model.scheduling.JobPriority;
+import io.stowage.model.scheduling.JobUrgency;
+import io.stowage.model.scheduling.ResourcePool;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -16,6 +26,64 @@ class AdmissionQueueTest {
 
   private AdmissionQueue gate(int capacity, int maxQueued) {
     return new AdmissionQueue(capacity, maxQueued, () -> nanos);
+  }
+
+  private static PoolUsage pool(long share, long maxJobs, int placesHere, String... users) {
+    return new PoolUsage(
+        new PoolMembership(new ResourcePool(users[0], share, maxJobs), List.of(users)),
+        0,
+        0,
+        Map.of("here", placesHere));
+  }
+
+  @Test
+  void placesGoToPoolsByTheirShares() {
+    AdmissionQueue queue = gate(0, 100);
+    queue.setPools(new PoolDirectory(List.of(pool(3, UserLimit.UNLIMITED, 0, "a")), "here", true));
+    List<AdmissionQueue.Ticket> own = Stream.generate(() -> queue.enter("a")).limit(20).toList();
+    IntStream.range(0, 20).forEach(user -> queue.enter("b" + user));
+    queue.resize(12, ClusterJobCounts.NONE);
+    assertThat(own).filteredOn(AdmissionQueue.Ticket::mayRun).hasSize(9);
+  }
+
+  @Test
+  void amongCoordinatorsEachPlaceOfALimitedPoolIsGoodForOneJob() {
+    AdmissionQueue queue = gate(10, 100);
+    queue.setPools(new PoolDirectory(List.of(pool(1, 3, 1, "a")), "here", true));
+    AdmissionQueue.Ticket first = queue.enter("a");
+    AdmissionQueue.Ticket second = queue.enter("a");
+    assertThat(first.mayRun()).isTrue();
+    first.close();
+    assertThat(second.mayRun()).isFalse();
+    queue.setPools(new PoolDirectory(List.of(pool(1, 3, 1, "a")), "here", true));
+    assertThat(second.mayRun()).isTrue();
+  }
+
+  @Test
+  void aNearDeadlinePassesOtherUsersAndPriorityOnlyOnesOwnJobs() {
+    AdmissionQueue queue = gate(0, 100);
+    Map<String, AdmissionQueue.Ticket> jobs = new HashMap<>();
+    jobs.put("b", queue.enter("b"));
+    for (JobPriority priority : List.of(JobPriority.values()).reversed()) {
+      jobs.put(
+          priority.setting(),
+          queue.enter("a", new JobUrgency(priority, Optional.empty()), Instant.EPOCH));
+    }
+    for (int seconds : List.of(3600, -1, 30, 10)) {
+      jobs.put(
+          "in " + seconds,
+          queue.enter(
+              "c" + seconds,
+              new JobUrgency(JobPriority.NORMAL, Optional.of(Instant.ofEpochSecond(seconds))),
+              Instant.EPOCH));
+    }
+    queue.resize(1, ClusterJobCounts.NONE);
+    for (String name :
+        List.of("in 10", "in 30", "b", "high", "in 3600", "in -1", "normal", "low")) {
+      try (AdmissionQueue.Ticket next = Objects.requireNonNull(jobs.get(name))) {
+        assertThat(next.mayRun()).as(name).isTrue();
+      }
+    }
   }
 
   @Test

@@ -16,11 +16,26 @@ public final class MemoryPool {
   private static final long LARGEST_MINIMUM = 4 << 20;
 
   private final long capacity;
-  private final AtomicLong used = new AtomicLong();
+  private final AtomicLong used;
+  private final MemoryPool whole;
+  private final AtomicLong usedHere = new AtomicLong();
   private final AtomicLong peak = new AtomicLong();
 
   public MemoryPool(long capacity) {
     this.capacity = capacity;
+    this.used = new AtomicLong();
+    this.whole = this;
+  }
+
+  private MemoryPool(MemoryPool whole) {
+    this.capacity = whole.capacity;
+    this.used = whole.used;
+    this.whole = whole;
+  }
+
+  /** The same pool, with a {@link #peak} that counts only what is reserved through this view. */
+  public MemoryPool view() {
+    return new MemoryPool(whole);
   }
 
   public long capacity() {
@@ -53,14 +68,21 @@ public final class MemoryPool {
         return false;
       }
       if (used.compareAndSet(before, before + more)) {
-        peak.accumulateAndGet(before + more, Math::max);
+        noteChange(more, before + more);
         return true;
       }
     }
   }
 
   void add(long bytes) {
-    peak.accumulateAndGet(used.addAndGet(bytes), Math::max);
+    noteChange(bytes, used.addAndGet(bytes));
+  }
+
+  private void noteChange(long bytes, long total) {
+    whole.peak.accumulateAndGet(total, Math::max);
+    if (!equals(whole)) {
+      peak.accumulateAndGet(usedHere.addAndGet(bytes), Math::max);
+    }
   }
 
   private long allowance(long held, long inUse) {

@@ -49,9 +49,10 @@ public record SharedWorkerResources(
         memory, tempFolders, store, reader, rowBytes, tempAccount, cores);
   }
 
-  public SharedWorkerResources chargedTo(TempSpaceTracker.UserAllowance allowance) {
+  public SharedWorkerResources chargedTo(
+      TempSpaceTracker.UserAllowance allowance, MemoryPool view) {
     return new SharedWorkerResources(
-        memory, tempFolders, store, reader, rowBytes, allowance, idleCores);
+        view, tempFolders, store, reader, rowBytes, allowance, idleCores);
   }
 
   private static int rowBytes(MemoryPool memory, int cores) {

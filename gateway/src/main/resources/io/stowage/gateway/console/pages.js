@@ -36,7 +36,7 @@ function cancelButton(job, act) {
 
 const jobsWhere = (condition, order, ...parameters) =>
   query(`SELECT id, state, user_name, sql_text, submitted_at, queued_ms, running_ms, shuffled_bytes, naive_bytes,
-           scanned_rows, percent_done, waiting_for
+           scanned_rows, percent_done, waiting_for, pool, cpu_ms
          FROM system.jobs WHERE ${condition} ORDER BY id ${order} LIMIT ${MAX_JOBS}`, ...parameters);
 
 function jobList(jobs, whenEmpty, act) {
@@ -49,6 +49,7 @@ function jobList(jobs, whenEmpty, act) {
     ['Statement', (job) => code(job.sql_text.slice(0, 200)), 'wide'],
     figure('Submitted', 'submitted_at', time),
     onceDone('Ran for', (job) => duration(job.running_ms)),
+    onceDone('Processor', (job) => duration(job.cpu_ms)),
     onceDone('Shuffled', (job) => bytes(job.shuffled_bytes)),
     onceDone('Saved', (job) => bytes(job.naive_bytes - job.shuffled_bytes)),
     ['', (job) => cancelButton(job, act), 'number']);
@@ -64,6 +65,7 @@ const queueList = (jobs, act) =>
     ['State', stateOf],
     ['User', (job) => job.user_name],
     ['Statement', (job) => code(job.sql_text.slice(0, 200)), 'wide'],
+    ['Pool', (job) => job.pool],
     ['Progress', progressOf],
     ['Time', (job) => duration(job.queued_ms + job.running_ms), 'number'],
     ['', (job) => cancelButton(job, act), 'number']);
@@ -73,12 +75,13 @@ async function night(chosen, act) {
   const step = PERIOD_SECONDS[period] / BARS;
   const first = Math.floor(Date.now() / 1000 / step) - BARS + 1;
   const since = new Date(first * step * 1000).toISOString().slice(0, 19).replace('T', ' ');
-  const [submitted, open, unfinished, load] = await Promise.all([
-    query(`SELECT submitted_at, state, shuffled_bytes, naive_bytes, replica_bytes
+  const [submitted, open, unfinished, load, pools] = await Promise.all([
+    query(`SELECT submitted_at, state, shuffled_bytes, naive_bytes, replica_bytes, pool, cpu_ms
            FROM system.jobs WHERE submitted_at >= TIMESTAMP '${since}'`),
     query(`SELECT state FROM system.jobs WHERE ${UNFINISHED}`),
     jobsWhere(UNFINISHED, 'ASC'),
     query(`SELECT * FROM system.load_history WHERE sampled_at >= TIMESTAMP '${since}'`),
+    query('SELECT * FROM system.pools ORDER BY name'),
   ]);
   const inState = (...states) => submitted.filter((job) => states.includes(job.state));
   const [done, failed] = [inState('done'), inState('failed', 'refused')];
@@ -121,6 +124,12 @@ async function night(chosen, act) {
         barChart({ ...overTime, format: perSecond }, ['Sent by all workers', ORANGE, meanPerBar('sent_bytes_per_second')]))),
     card('Running and queued, oldest first', queueList(unfinished, act),
       open.length > MAX_JOBS && note(`And ${count(open.length - MAX_JOBS)} more.`)),
+    card('Pools', list(pools, 'There are no pools.',
+      ['Pool', (pool) => pool.name],
+      figure('Share', 'share', (share) => percent(share, sum(pools, 'share'))),
+      figure('Processor time used', 'name', (name) => percent(sum(done.filter((job) => job.pool === name), 'cpu_ms'), sum(done, 'cpu_ms'))),
+      figure('Running', 'running', count), figure('Queued', 'queued', count),
+      figure('Most jobs', 'max_jobs', (most) => (most === null ? '–' : count(most))))),
   ];
 }
 

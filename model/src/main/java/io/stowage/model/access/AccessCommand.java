@@ -1,8 +1,10 @@
 package io.stowage.model.access;
 
 import io.stowage.model.external.Location;
+import io.stowage.model.scheduling.ResourcePool;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * A statement about users, rights, locations or job cancellation, which the catalog executes
@@ -44,6 +46,19 @@ public sealed interface AccessCommand {
   record RevokePrivileges(Privileges privileges) implements AccessCommand {}
 
   record CancelJob(long id) implements AccessCommand {}
+
+  /** A command about a pool, which only superusers may send. */
+  sealed interface PoolCommand extends AccessCommand {}
+
+  record CreatePool(ResourcePool pool) implements PoolCommand {}
+
+  /** Changes only the attributes that are present. */
+  record AlterPool(String name, OptionalLong share, OptionalLong maxJobs) implements PoolCommand {}
+
+  record DropPool(String name, boolean ifExists) implements PoolCommand {}
+
+  /** ALTER USER ... SET pool. */
+  record AssignPool(String user, String pool) implements PoolCommand {}
 
   /** A command about a location, which only superusers may send. */
   sealed interface LocationCommand extends AccessCommand {}

@@ -7,6 +7,7 @@ import io.stowage.model.limit.TempQuota;
 import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.scheduling.SchedulingClass;
 import io.stowage.model.table.Field;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +37,8 @@ public record Stage(
     Map<String, FieldsAndLayout> tables,
     Map<Integer, List<TaskOutput>> senders,
     Optional<Sampling> sampling,
-    TempQuota tempQuota) {
+    TempQuota tempQuota,
+    SchedulingClass scheduling) {
   public Stage {
     tables = Map.copyOf(tables);
     senders = Map.copyOf(senders);
@@ -51,11 +53,20 @@ public record Stage(
       Map<String, FieldsAndLayout> tables,
       Map<Integer, List<TaskOutput>> senders,
       Optional<Sampling> sampling) {
-    this(attempt, id, plan, cuts, tables, senders, sampling, TempQuota.UNLIMITED);
+    this(
+        attempt,
+        id,
+        plan,
+        cuts,
+        tables,
+        senders,
+        sampling,
+        TempQuota.UNLIMITED,
+        SchedulingClass.DEFAULT);
   }
 
-  public Stage under(TempQuota quota) {
-    return new Stage(attempt, id, plan, cuts, tables, senders, sampling, quota);
+  public Stage under(TempQuota quota, SchedulingClass turn) {
+    return new Stage(attempt, id, plan, cuts, tables, senders, sampling, quota, turn);
   }
 
   /** The fields and layout that a scan expects a table's files to have. */

@@ -7,6 +7,9 @@ import static io.stowage.protocol.wire.ValueMessageCodec.missing;
 import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.limit.TempQuota;
 import io.stowage.model.plan.ExchangeKind;
+import io.stowage.model.scheduling.JobPriority;
+import io.stowage.model.scheduling.JobUrgency;
+import io.stowage.model.scheduling.SchedulingClass;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.Task;
 import io.stowage.model.stage.TaskInput;
@@ -16,6 +19,7 @@ import io.stowage.model.table.DataFile;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.WorkerDirectory;
 import io.stowage.protocol.rpc.NodeAddress;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -62,6 +66,7 @@ public final class StageMessageCodec {
           .setBytes(stage.tempQuota().bytes());
     }
     return message
+        .setScheduling(encode(stage.scheduling()))
         .setGlossary(terms.glossary())
         .addAllPeers(each(workers.values(), worker -> encode(worker, directory)))
         .build();
@@ -88,7 +93,30 @@ public final class StageMessageCodec {
         given(message.hasSampling(), message.getSampling()).map(it -> decode(it, terms)),
         given(message.hasTempQuota(), message.getTempQuota())
             .map(it -> new TempQuota(it.getUser(), it.getBytes()))
-            .orElse(TempQuota.UNLIMITED));
+            .orElse(TempQuota.UNLIMITED),
+        decode(message.getScheduling()));
+  }
+
+  private static StageProto.SchedulingClass encode(SchedulingClass turn) {
+    var message =
+        StageProto.SchedulingClass.newBuilder()
+            .setPool(turn.pool())
+            .setShare(turn.share())
+            .setPriority(turn.urgency().priority().name())
+            .setSubmittedMillis(turn.submitted().toEpochMilli());
+    turn.urgency().deadline().ifPresent(at -> message.setDeadlineMillis(at.toEpochMilli()));
+    return message.build();
+  }
+
+  private static SchedulingClass decode(StageProto.SchedulingClass message) {
+    return new SchedulingClass(
+        message.getPool(),
+        message.getShare(),
+        new JobUrgency(
+            JobPriority.valueOf(message.getPriority()),
+            given(message.hasDeadlineMillis(), message.getDeadlineMillis())
+                .map(Instant::ofEpochMilli)),
+        Instant.ofEpochMilli(message.getSubmittedMillis()));
   }
 
   /**

@@ -157,6 +157,8 @@ public final class TaskOutcomeCodec {
         .setWireBytes(counters.wireBytes())
         .setLocalWireBytes(counters.localWireBytes())
         .setReplicaBytes(counters.replicaBytes())
+        .setCpuMicros(counters.cpuMicros())
+        .setPeakMemoryBytes(counters.peakMemoryBytes())
         .build();
   }
 
@@ -168,6 +170,8 @@ public final class TaskOutcomeCodec {
         message.getShuffledBytes(),
         message.getWireBytes(),
         message.getLocalWireBytes(),
-        message.getReplicaBytes());
+        message.getReplicaBytes(),
+        message.getCpuMicros(),
+        message.getPeakMemoryBytes());
   }
 }

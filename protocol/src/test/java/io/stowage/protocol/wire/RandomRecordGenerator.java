@@ -16,6 +16,7 @@ import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.math.BigDecimal;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -80,6 +81,7 @@ final class RandomRecordGenerator {
           case "char" -> (char) random.nextInt(128);
           case "double" -> pick(List.of(-0.0, Double.NaN, random.nextGaussian()));
           case "String" -> pick(List.of("", "a", "größe", "w" + random.nextInt(5)));
+          case "Instant" -> Instant.ofEpochMilli(random.nextLong());
           case "BigDecimal" -> BigDecimal.valueOf(random.nextLong(), random.nextInt(20));
           case "OptionalInt" -> random.ints(random.nextInt(2), 0, 3).findFirst();
           case "ImmutableBytes" -> ImmutableBytes.copyOf(new byte[] {(byte) random.nextInt()});

@@ -48,11 +48,14 @@ final class AccessCommandParser {
 
   /** The rest of the statement, if it is one of these. */
   Optional<SqlStatement> statement() {
+    var pools = new PoolCommandParser(tokens);
     AccessCommand command =
         switch (verb.value()) {
-          case "create" -> acceptUser() ? createUser() : null;
-          case "alter" -> acceptUser() ? alterUser(user()) : null;
-          case "drop" -> acceptUser() ? dropUser() : null;
+          case "create" ->
+              acceptUser() ? createUser() : tokens.accept("pool") ? pools.create() : null;
+          case "alter" ->
+              acceptUser() ? alterUser(user()) : tokens.accept("pool") ? pools.alter() : null;
+          case "drop" -> acceptUser() ? dropUser() : tokens.accept("pool") ? pools.drop() : null;
           case "grant" ->
               isOnLocation()
                   ? locationGrants("to")
@@ -113,6 +116,10 @@ final class AccessCommandParser {
   }
 
   private AccessCommand alterUser(String name) {
+    Optional<AccessCommand> assignment = new PoolCommandParser(tokens).assignment(name);
+    if (assignment.isPresent()) {
+      return assignment.get();
+    }
     List<UserLimit.Setting> limits;
     if (tokens.accept("set")) {
       UserLimit limit = limit();
@@ -144,7 +151,7 @@ final class AccessCommandParser {
             () ->
                 word.unsupported(
                     "this setting for a user",
-                    "there are max_sessions, max_job_keys, max_temp_bytes and max_stored_bytes"));
+                    "there are pool, max_sessions, max_job_keys, max_temp_bytes and max_stored_bytes"));
   }
 
   /** As in PostgreSQL, -1 is no limit, and units go by 1,024. */

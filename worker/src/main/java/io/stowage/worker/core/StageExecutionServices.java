@@ -1,5 +1,6 @@
 package io.stowage.worker.core;
 
+import io.stowage.execution.memory.MemoryPool;
 import io.stowage.execution.task.SharedWorkerResources;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.limit.TempQuota;
@@ -35,13 +36,15 @@ record StageExecutionServices(
     PendingFutures awaitedTransfers,
     OperatorObserverFactory observers) {
 
-  /** The same, with temporary files that count against a user's quota. */
-  StageExecutionServices withTempQuota(TempQuota quota) {
+  /**
+   * The same, with temporary files that count against a user's quota, and a job's view of memory.
+   */
+  StageExecutionServices chargedTo(TempQuota quota, MemoryPool memory) {
     TempSpaceTracker.UserAllowance allowance = tempSpace.accountFor(quota);
     return new StageExecutionServices(
         self,
         workers,
-        resources.chargedTo(allowance),
+        resources.chargedTo(allowance, memory),
         space.chargedTo(allowance),
         tempSpace,
         transfers,

@@ -7,6 +7,7 @@ import io.stowage.execution.task.TaskResult;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.limit.TempSpaceTracker;
+import io.stowage.model.scheduling.SchedulingClass;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.Task;
 import io.stowage.model.stage.TaskReport;
@@ -139,7 +140,9 @@ public final class Worker implements WorkerApi, AutoCloseable {
         new WorkerAttemptRegistry(
             self,
             clock,
-            number -> new WorkerAttemptState(self, number, scheduler, store, clock.instant()));
+            number ->
+                new WorkerAttemptState(
+                    self, number, scheduler, store, memory.view(), clock.instant()));
     services =
         new StageExecutionServices(
             self,
@@ -195,13 +198,12 @@ public final class Worker implements WorkerApi, AutoCloseable {
   public CompletableFuture<List<TaskOutcome>> run(Stage stage, List<Task> tasks) {
     return admit(
         tasks.size(),
-        () ->
-            start(
-                new WorkerStageExecution(
-                    services.withTempQuota(stage.tempQuota()),
-                    attempts.join(stage.attempt()),
-                    stage,
-                    tasks)));
+        () -> {
+          WorkerAttemptState attempt = attempts.join(stage.attempt());
+          return start(
+              new WorkerStageExecution(
+                  services.chargedTo(stage.tempQuota(), attempt.memory()), attempt, stage, tasks));
+        });
   }
 
   private CompletableFuture<List<TaskOutcome>> start(WorkerStageExecution stage) {
@@ -223,7 +225,7 @@ public final class Worker implements WorkerApi, AutoCloseable {
               services
                   .scheduler()
                   .submit(
-                      attempt.shareOf(WorkerAttemptState.NO_USER),
+                      attempt.shareOf(WorkerAttemptState.NO_USER, SchedulingClass.DEFAULT),
                       attempt.cancellation(),
                       checkpoint ->
                           keep(attempt, parse(checkpoint, number, task, fields, waiting)));

@@ -1,9 +1,12 @@
 package io.stowage.worker.core;
 
+import io.stowage.execution.memory.MemoryPool;
 import io.stowage.execution.operator.CancellationToken;
 import io.stowage.execution.operator.CloseableResource;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.scheduling.SchedulingClass;
+import io.stowage.model.stage.TaskCounters;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
@@ -20,6 +23,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Everything that a worker keeps for one attempt of a job: task outputs, partial downloads, running
@@ -30,6 +35,8 @@ final class WorkerAttemptState implements CloseableResource {
   static final String NO_USER = "";
 
   private final long number;
+  private final MemoryPool memory;
+  private final AtomicLong unreportedCpuNanos = new AtomicLong();
   private final TaskOutputStore outputs;
   private final LocalDataFileStore store;
   private final PartialDownloadCache interrupted = new PartialDownloadCache();
@@ -44,7 +51,13 @@ final class WorkerAttemptState implements CloseableResource {
   private volatile JobShare partitioningShare;
 
   WorkerAttemptState(
-      WorkerId self, long number, TaskScheduler scheduler, LocalDataFileStore store, Instant now) {
+      WorkerId self,
+      long number,
+      TaskScheduler scheduler,
+      LocalDataFileStore store,
+      MemoryPool memory,
+      Instant now) {
+    this.memory = memory;
     this.number = number;
     this.partitioningShare = new JobShare(NO_USER, number, true);
     this.outputs =
@@ -62,15 +75,32 @@ final class WorkerAttemptState implements CloseableResource {
   }
 
   /** What the scheduler charges for the attempt's tasks. */
-  JobShare shareOf(String user) {
+  JobShare shareOf(String user, SchedulingClass scheduling) {
     return shares.computeIfAbsent(
         user,
         _ -> {
           if (!user.equals(NO_USER)) {
-            partitioningShare = new JobShare(user, number, true);
+            partitioningShare =
+                new JobShare(user, number, true, scheduling, unreportedCpuNanos::addAndGet);
           }
-          return new JobShare(user, number, number >= ExecutionEngine.FIRST_UNLISTED_ATTEMPT);
+          return new JobShare(
+              user,
+              number,
+              number >= ExecutionEngine.FIRST_UNLISTED_ATTEMPT,
+              scheduling,
+              unreportedCpuNanos::addAndGet);
         });
+  }
+
+  /** The attempt's view of the worker's pool. */
+  MemoryPool memory() {
+    return memory;
+  }
+
+  /** Its peak of memory so far, and the processor time that no task has reported yet. */
+  TaskCounters takeUsage() {
+    return TaskCounters.ofUsage(
+        TimeUnit.NANOSECONDS.toMicros(unreportedCpuNanos.getAndSet(0)), memory.peak());
   }
 
   /** Is cancelled when the attempt ends. */

@@ -81,7 +81,7 @@ final class WorkerStageExecution {
 
   /** The tasks stop if the result is cancelled, or failed from outside. */
   CompletableFuture<List<TaskOutcome>> start() {
-    JobShare share = attempt.shareOf(stage.tempQuota().user());
+    JobShare share = attempt.shareOf(stage.tempQuota().user(), stage.scheduling());
     inputs.startDownloads();
     List<CompletableFuture<Computed>> computed =
         tasks.stream()
@@ -149,7 +149,8 @@ final class WorkerStageExecution {
         held = true;
       }
       computedTasks.incrementAndGet();
-      return new TaskResult(result.report().plus(inputs.charge(task)), result.written());
+      return new TaskResult(
+          result.report().plus(inputs.charge(task)).plus(attempt.takeUsage()), result.written());
     } finally {
       if (!held) {
         output.close();

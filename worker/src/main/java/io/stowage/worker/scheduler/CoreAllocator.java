@@ -6,6 +6,7 @@ import static io.stowage.worker.scheduler.ScheduledTask.State.RUNNING;
 import static io.stowage.worker.scheduler.ScheduledTask.State.STOPPING;
 import static io.stowage.worker.scheduler.ScheduledTask.State.SUSPENDED;
 
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
@@ -19,9 +20,9 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * The scheduler's decisions, without threads or a clock: which tasks run, which should yield and
- * which are evicted. {@link FairShareOrder} says whose turn it is, and {@link TaskPlaces} who may
- * start. For one thread at a time.
+ * The scheduler's decisions, without threads: which tasks run, which should yield and which are
+ * evicted. {@link FairShareOrder} says whose turn it is, and {@link TaskPlaces} who may start. For
+ * one thread at a time.
  */
 final class CoreAllocator {
   /** A task that hangs on a failed disk never stops, and keeps its thread and its memory. */
@@ -59,10 +60,11 @@ final class CoreAllocator {
   private int stopping;
   private long now;
 
-  CoreAllocator(int cores, BooleanSupplier memoryIsShort, Actions actions, long now) {
+  CoreAllocator(
+      int cores, BooleanSupplier memoryIsShort, Actions actions, InstantSource clock, long now) {
     this.cores = cores;
     this.actions = actions;
-    this.order = new FairShareOrder(cores);
+    this.order = new FairShareOrder(cores, clock);
     this.places = new TaskPlaces(cores, memoryIsShort);
     this.now = now;
   }
@@ -197,7 +199,8 @@ final class CoreAllocator {
   /**
    * The last free place for long jobs is kept for whoever has gone without one most. Otherwise a
    * steady stream of new jobs would pass the places on among themselves, and a job that had lost
-   * its place, or was between two tasks, would never get one.
+   * its place, or was between two tasks, would never get one. It is not kept from a pool that has
+   * had less for its share.
    */
   private Optional<ScheduledTask> claimantOfLastPlace() {
     TaskPlaces.Kind kind = TaskPlaces.Kind.LONG;
@@ -208,7 +211,15 @@ final class CoreAllocator {
         queueHeads()
             .filter(it -> TaskPlaces.Kind.neededBy(it) == kind && !places.hasLongPlaceLike(it.job))
             .filter(it -> it.lostLongPlaceAt.stream().allMatch(at -> now - at >= NO_CLAIM_NANOS));
-    return Stream.concat(overstaying(), placeless).min(order.neediestFirst);
+    return Stream.concat(overstaying(), placeless)
+        .min(order.neediestFirst)
+        .filter(
+            claimant ->
+                queueHeads()
+                    .noneMatch(
+                        it ->
+                            TaskPlaces.Kind.neededBy(it) == kind
+                                && order.isOfNeedierPool(it, claimant)));
   }
 
   /** No job starts more tasks than there are cores, since they would only share its memory. */

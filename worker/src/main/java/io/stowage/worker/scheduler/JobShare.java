@@ -1,7 +1,10 @@
 package io.stowage.worker.scheduler;
 
+import io.stowage.model.scheduling.SchedulingClass;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
+import java.util.function.LongConsumer;
 
 /**
  * The tasks of one job on one worker, and the service that they have had there. Only the scheduler
@@ -11,6 +14,15 @@ public final class JobShare {
   final String user;
   final long attempt;
   final boolean isAwaited;
+  final SchedulingClass scheduling;
+
+  /** Is told the processor time of its tasks, in nanoseconds, on their threads. */
+  final LongConsumer cpuAccount;
+
+  /** Where {@link FairShareOrder} last placed it. */
+  List<ServiceAccount> accounts = List.of();
+
+  boolean isAtRisk;
   final Deque<ScheduledTask> queued = new ArrayDeque<>();
 
   /** How many of its tasks have a place. */
@@ -25,9 +37,21 @@ public final class JobShare {
    * Of two jobs that are otherwise equal, an awaited one goes first (partitioning for other
    * workers, or a query of system tables), and then that with the lower {@code attempt}.
    */
-  public JobShare(String user, long attempt, boolean isAwaited) {
+  public JobShare(
+      String user,
+      long attempt,
+      boolean isAwaited,
+      SchedulingClass scheduling,
+      LongConsumer cpuAccount) {
+    this.scheduling = scheduling;
+    this.cpuAccount = cpuAccount;
     this.isAwaited = isAwaited;
     this.user = user;
     this.attempt = attempt;
+  }
+
+  /** A job of the default pool, whose processor time nobody counts. */
+  public JobShare(String user, long attempt, boolean isAwaited) {
+    this(user, attempt, isAwaited, SchedulingClass.DEFAULT, _ -> {});
   }
 }

@@ -8,6 +8,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.storage.disk.DiskWaitObserver;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -23,6 +24,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,6 +71,7 @@ public final class TaskScheduler implements IdleCoreLender, AutoCloseable {
             cores,
             () -> memory.used() > SHORT_OF_MEMORY * memory.capacity(),
             new Decisions(),
+            InstantSource.system(),
             System.nanoTime());
   }
 
@@ -141,16 +144,31 @@ public final class TaskScheduler implements IdleCoreLender, AutoCloseable {
   @Override
   public void offer(Runnable work) {
     if (count() > 0) {
+      LongConsumer account = accountOfThisThread();
       lentCores.incrementAndGet();
       threads.execute(
           () -> {
             try {
-              work.run();
+              var _ =
+                  ThreadActivity.charging(
+                      account,
+                      () -> {
+                        work.run();
+                        return true;
+                      });
             } finally {
               lentCores.decrementAndGet();
             }
           });
     }
+  }
+
+  private synchronized LongConsumer accountOfThisThread() {
+    return onThreads.stream()
+        .filter(task -> task.thread == Thread.currentThread())
+        .findAny()
+        .map(task -> task.job.cpuAccount)
+        .orElse(_ -> {});
   }
 
   /** Takes no more work, and waits a little for what it has. */
@@ -286,7 +304,9 @@ public final class TaskScheduler implements IdleCoreLender, AutoCloseable {
       try {
         attach();
         cancellation.check();
-        result.complete(diskWaits.observe(() -> work.apply(this)));
+        result.complete(
+            ThreadActivity.charging(
+                job.cpuAccount, () -> diskWaits.observe(() -> work.apply(this))));
       } catch (RuntimeException | Error e) {
         evicted |= e instanceof TaskEvictedException;
         // A task that could not clean up must not run again.

@@ -3,6 +3,8 @@ package io.stowage.worker.scheduler;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
 import java.lang.management.ThreadMXBean;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 
 /**
  * Tells from outside whether a thread computes or waits, so that no read, write or lock has to
@@ -15,6 +17,16 @@ final class ThreadActivity {
   private long sampledAt = System.nanoTime();
   private long cpuNanos = -1;
   private long cpuNanosAtStallCheck = -1;
+
+  /** Runs work on this thread, and tells the account what processor time it took. */
+  static <T> T charging(LongConsumer account, Supplier<T> work) {
+    long before = THREADS.getCurrentThreadCpuTime();
+    try {
+      return work.get();
+    } finally {
+      account.accept(THREADS.getCurrentThreadCpuTime() - before);
+    }
+  }
 
   ThreadActivity(Thread thread) {
     this.thread = thread;

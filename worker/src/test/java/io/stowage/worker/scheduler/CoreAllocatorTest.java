@@ -5,12 +5,19 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.stowage.execution.operator.CancellationToken;
 import io.stowage.model.access.BuiltInUsers;
+import io.stowage.model.scheduling.JobPriority;
+import io.stowage.model.scheduling.JobUrgency;
+import io.stowage.model.scheduling.ResourcePool;
+import io.stowage.model.scheduling.SchedulingClass;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the scheduler's decisions in simulated milliseconds, with a checkpoint in each. */
@@ -42,11 +49,16 @@ class CoreAllocatorTest {
 
     SimulatedWorker(int cores) {
       this.cores = cores;
-      allocator = new CoreAllocator(cores, () -> memoryIsShort, this, 0);
+      allocator =
+          new CoreAllocator(cores, () -> memoryIsShort, this, () -> Instant.ofEpochMilli(now), 0);
     }
 
     List<SimulatedTask> job(String user, int tasks, long millis) {
-      JobShare job = new JobShare(user, attempts++, false);
+      return job(user, SchedulingClass.DEFAULT, tasks, millis);
+    }
+
+    List<SimulatedTask> job(String user, SchedulingClass turn, int tasks, long millis) {
+      JobShare job = new JobShare(user, attempts++, false, turn, _ -> {});
       List<SimulatedTask> all =
           IntStream.range(0, tasks).mapToObj(_ -> new SimulatedTask(job, millis)).toList();
       all.forEach(allocator::submitted);
@@ -175,6 +187,57 @@ class CoreAllocatorTest {
     worker.pass(60_000);
     assertThat((double) computed(ann) / computed(bob)).isCloseTo(1, within(0.1));
     assertThat(computed(ann) + computed(bob)).isGreaterThan(59_000L * cores);
+  }
+
+  private static SchedulingClass pool(String name, long share) {
+    return new SchedulingClass(name, share, JobUrgency.NORMAL, Instant.EPOCH);
+  }
+
+  private static SchedulingClass urgency(JobPriority priority, long... deadline) {
+    return SchedulingClass.of(
+        ResourcePool.DEFAULT,
+        new JobUrgency(priority, LongStream.of(deadline).mapToObj(Instant::ofEpochMilli).findAny()),
+        Instant.EPOCH);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 3, 1, 700", "4, 3, 1, 700", "4, 3000, 1000, 700", "2, 9, 1, 20", "2, 1, 4, 20"})
+  void busyPoolsGetTheirSharesHoweverManyUsersEachHas(int cores, int few, int many, int millis) {
+    SimulatedWorker worker = new SimulatedWorker(cores);
+    List<SimulatedTask> crowd = new ArrayList<>();
+    IntStream.range(0, 12)
+        .forEach(user -> crowd.addAll(worker.job("ann" + user, pool("many", many), 2000, millis)));
+    List<SimulatedTask> bob = worker.job("bob", pool("few", few), 20_000, millis);
+    worker.pass(120_000);
+    assertThat((double) computed(bob) * many / computed(crowd) / few).isCloseTo(1, within(0.1));
+  }
+
+  @Test
+  void priorityOrdersAUsersJobsAndTakesNothingFromOthers() {
+    SimulatedWorker worker = new SimulatedWorker(1);
+    List<SimulatedTask> low = worker.job("ann", urgency(JobPriority.LOW), 200, 700);
+    List<SimulatedTask> normal = worker.job("ann", 200, 700);
+    List<SimulatedTask> high = worker.job("ann", urgency(JobPriority.HIGH), 40, 700);
+    List<SimulatedTask> bob = worker.job("bob", 200, 700);
+    worker.pass(50_000);
+    assertThat(computed(high)).isGreaterThan(8 * (computed(normal) + computed(low)));
+    worker.pass(70_000);
+    assertThat(computed(normal)).isGreaterThan(8 * computed(low));
+    assertThat(computed(low)).isPositive();
+    assertThat(computed(bob)).isBetween(56_000L, 64_000L);
+  }
+
+  @Test
+  void aJobThatMightMissItsDeadlineGoesFirstUntilThen() {
+    SimulatedWorker worker = new SimulatedWorker(1);
+    IntStream.range(0, 9).forEach(user -> worker.job("ann" + user, 200, 700));
+    worker.pass(30_000);
+    List<SimulatedTask> bob = worker.job("bob", urgency(JobPriority.NORMAL, 60_000), 200, 700);
+    worker.pass(30_000);
+    long inTime = computed(bob);
+    assertThat(inTime).isBetween(24_000L, 29_700L);
+    worker.pass(30_000);
+    assertThat(computed(bob) - inTime).isLessThan(5000);
   }
 
   @Test

@@ -1,0 +1,45 @@
+package io.stowage.coordinator.admission;
+
+import io.stowage.catalog.reply.PoolUsage;
+import io.stowage.model.scheduling.ResourcePool;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The pools as one coordinator last read them. Among several coordinators, the catalog deals out
+ * the places of a pool that limits its jobs, and each place is good for one job. For one thread at
+ * a time.
+ */
+public final class PoolDirectory {
+  private final Map<String, ResourcePool> poolOfUser = new HashMap<>();
+  private final Map<String, Integer> dealtPlaces = new HashMap<>();
+  private ResourcePool usual = ResourcePool.DEFAULT;
+
+  public PoolDirectory(List<PoolUsage> pools, String coordinator, boolean hasPeers) {
+    for (PoolUsage usage : pools) {
+      ResourcePool pool = usage.pool();
+      usage.membership().users().forEach(user -> poolOfUser.put(user, pool));
+      if (pool.name().equals(usual.name())) {
+        usual = pool;
+      }
+      if (hasPeers && pool.limitsJobs()) {
+        dealtPlaces.put(pool.name(), usage.places().getOrDefault(coordinator, 0));
+      }
+    }
+  }
+
+  ResourcePool poolOf(String user) {
+    return poolOfUser.getOrDefault(user, usual);
+  }
+
+  /** How many of the pool's jobs may run at this coordinator. */
+  long placesOf(ResourcePool pool) {
+    Integer dealt = dealtPlaces.get(pool.name());
+    return dealt == null ? pool.maxJobs() : dealt;
+  }
+
+  void jobEnded(String user) {
+    dealtPlaces.computeIfPresent(poolOf(user).name(), (_, places) -> places - 1);
+  }
+}

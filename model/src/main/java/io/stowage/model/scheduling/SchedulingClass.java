@@ -1,0 +1,17 @@
+package io.stowage.model.scheduling;
+
+import java.time.Instant;
+
+/** All that decides a job's turn on the workers, apart from its user and its service so far. */
+public record SchedulingClass(String pool, long share, JobUrgency urgency, Instant submitted) {
+  public static final SchedulingClass DEFAULT =
+      of(ResourcePool.DEFAULT, JobUrgency.NORMAL, Instant.EPOCH);
+
+  public static SchedulingClass of(ResourcePool pool, JobUrgency urgency, Instant submitted) {
+    return new SchedulingClass(pool.name(), pool.share(), urgency, submitted);
+  }
+
+  public boolean isAtRisk(Instant now) {
+    return urgency.isAtRisk(submitted, now);
+  }
+}

@@ -31,7 +31,7 @@ public final class KeyEquality {
       return left.isNull(i) == right.isNull(j);
     }
     return switch (left) {
-      case LongVector a when right instanceof LongVector b -> a.values()[i] == b.values()[j];
+      case LongVector a when right instanceof LongVector b -> a.get(i) == b.get(j);
       case TextVector a -> equalText(a, i, (TextVector) right, j);
       case DoubleVector a ->
           ValueComparators.rank(a.values()[i])

@@ -73,7 +73,7 @@ public final class NumericOrder {
   public static int compare(NumericVector a, int i, NumericVector b, int j) {
     return a.isExceptional(i) || b.isExceptional(j)
         ? Value.compare(a.number(i), b.number(j))
-        : compare(a.high(i), a.low()[i], b.high(j), b.low()[j], b.scale(j) - a.scale(i));
+        : compare(a.high(i), a.low(i), b.high(j), b.low(j), b.scale(j) - a.scale(i));
   }
 
   /** Compares two unscaled values, of which the second has so many {@code places} more. */
@@ -102,7 +102,7 @@ public final class NumericOrder {
     if (numbers.isExceptional(row)) {
       return prefix(numbers.number(row));
     }
-    long low = numbers.low()[row];
+    long low = numbers.low(row);
     if (numbers.high(row) == low >> 63 && low != Long.MIN_VALUE) {
       return prefix(low, numbers.scale(row));
     }
@@ -145,7 +145,7 @@ public final class NumericOrder {
    */
   public static byte[] key(NumericVector numbers, int row) {
     long prefix = prefix(numbers, row);
-    long low = numbers.low()[row];
+    long low = numbers.low(row);
     boolean prefixTellsAll =
         numbers.isExceptional(row)
             ? !numbers.isFinite(row)

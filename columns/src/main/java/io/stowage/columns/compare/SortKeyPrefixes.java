@@ -30,7 +30,7 @@ public record SortKeyPrefixes(SortDirection direction) {
   public void fill(Vector key, long[] prefixes, int at) {
     int size = key.size();
     switch (key) {
-      case LongVector longs -> System.arraycopy(longs.values(), 0, prefixes, at, size);
+      case LongVector longs -> longs.copyTo(0, prefixes, at, size);
       case DoubleVector doubles -> {
         for (int i = 0; i < size; i++) {
           prefixes[at + i] = ValueComparators.rank(doubles.values()[i]);

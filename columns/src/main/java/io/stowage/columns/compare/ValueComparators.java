@@ -21,7 +21,7 @@ public final class ValueComparators {
   /** Compares rows of two vectors of one key type, ignoring whether they are NULL. */
   public static RowComparator between(Vector left, Vector right) {
     return switch (left) {
-      case LongVector a when right instanceof LongVector b -> longs(a.values(), b.values());
+      case LongVector a when right instanceof LongVector b -> longs(a, b);
       case LongVector _, Int128Vector _ -> wides(left, right);
       case NumericVector a -> NumericOrder.between(a, (NumericVector) right);
       case DoubleVector a -> doubles(a.values(), ((DoubleVector) right).values());
@@ -80,7 +80,12 @@ public final class ValueComparators {
     return word;
   }
 
-  private static RowComparator longs(long[] a, long[] b) {
+  private static RowComparator longs(LongVector left, LongVector right) {
+    if (left.codes() != null || right.codes() != null) {
+      return (i, j) -> Long.compare(left.get(i), right.get(j));
+    }
+    long[] a = left.values();
+    long[] b = right.values();
     return (i, j) -> Long.compare(a[i], b[j]);
   }
 
@@ -103,6 +108,6 @@ public final class ValueComparators {
   private static long low(Vector decimals, int row) {
     return decimals instanceof Int128Vector wide
         ? wide.low()[row]
-        : ((LongVector) decimals).values()[row];
+        : ((LongVector) decimals).get(row);
   }
 }

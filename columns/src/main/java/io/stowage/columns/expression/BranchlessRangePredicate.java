@@ -4,35 +4,37 @@ import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.Vector;
 
 /**
- * Tests longs against a constant by arithmetic alone. The JIT compiler may turn a conditional
+ * Tests whether whole numbers are from {@code least} to {@code most}, or else whether they are
+ * {@code outside} that range, by arithmetic alone. The JIT compiler may turn a conditional
  * expression into a branch, which a filter on unsorted data mispredicts.
  *
- * <p>A value is in the range if its distance from {@code least} is from 0 to {@code span}, so that
- * neither the distance nor {@code span} minus it has its sign bit set.
- *
- * @param span -1 for an empty range
- * @param passesInside 1 if the values in the range pass, and 0 if all the others do
+ * <p>A coded vector is tested on its codes, against the range of codes that stand for these values.
+ * No row is read if the vector's bounds decide.
  */
-record BranchlessRangePredicate(long least, long span, int passesInside) {
-  /** The values from {@code least} to {@code most}, or those outside. */
-  static BranchlessRangePredicate of(long least, long most, boolean outside) {
-    if (most - least >= 0) {
-      return new BranchlessRangePredicate(least, most - least, outside ? 0 : 1);
-    }
-    // Of more than half of all longs, the others are taken instead. They wrap around, and may be
-    // none.
-    long others = least - most - 1;
-    return new BranchlessRangePredicate(most + 1, others - 1, outside ? 1 : 0);
-  }
-
+record BranchlessRangePredicate(long least, long most, boolean outside) {
   /** A BOOLEAN for each value. */
   Vector test(LongVector vector) {
-    long[] values = vector.values();
-    long[] truths = new long[vector.size()];
-    for (int row = 0; row < truths.length; row++) {
-      truths[row] = passes(values[row]);
+    int size = vector.size();
+    if (includesAll(vector) || includesNone(vector)) {
+      return LongVector.constant(includesAll(vector) == outside ? 0 : 1, size)
+          .withNulls(vector.nulls());
     }
-    return new LongVector(truths, vector.nulls(), truths.length);
+    int[] truths = vector.arena().ints(size);
+    int[] codes = vector.codes();
+    int flip = outside ? 0 : 1;
+    if (codes != null) {
+      int first = firstCode(vector);
+      int last = lastCode(vector);
+      for (int row = 0; row < size; row++) {
+        truths[row] = misses(codes[row], first, last) ^ flip;
+      }
+    } else {
+      long[] values = vector.values();
+      for (int row = 0; row < size; row++) {
+        truths[row] = misses(values[row]) ^ flip;
+      }
+    }
+    return LongVector.truths(truths, vector.nulls(), size, vector.arena());
   }
 
   /**
@@ -40,31 +42,47 @@ record BranchlessRangePredicate(long least, long span, int passesInside) {
    * positions[i]}.
    */
   int select(LongVector vector, int[] positions, int[] rows, int count, int[] kept) {
-    long[] values = vector.values();
-    boolean[] nulls = vector.nulls();
-    if (nulls == null && count == vector.size() && rows[count - 1] == count - 1) {
-      return selectOfAll(values, count, kept);
+    // Testing all rows runs on the processor's vector units.
+    if (count > vector.size() / 4 || includesAll(vector) || includesNone(vector)) {
+      return SelectionVectors.where((LongVector) test(vector), true, positions, rows, count, kept);
     }
+    boolean[] nulls = vector.nulls();
+    int flip = outside ? 0 : 1;
     int passed = 0;
     for (int i = 0; i < count; i++) {
       int position = positions[i];
       kept[passed] = rows[i];
-      passed += (int) passes(values[position]) & SelectionVectors.present(nulls, position);
+      passed += (misses(vector.get(position)) ^ flip) & SelectionVectors.present(nulls, position);
     }
     return passed;
   }
 
-  private int selectOfAll(long[] values, int count, int[] kept) {
-    int passed = 0;
-    for (int row = 0; row < count; row++) {
-      kept[passed] = row;
-      passed += (int) passes(values[row]);
-    }
-    return passed;
+  private boolean includesAll(LongVector vector) {
+    return least <= vector.min() && vector.max() <= most;
   }
 
-  private long passes(long value) {
+  private boolean includesNone(LongVector vector) {
+    return least > most || least > vector.max() || most < vector.min();
+  }
+
+  private int firstCode(LongVector vector) {
+    return least <= vector.base()
+        ? 0
+        : (int) Long.divideUnsigned(least - vector.base() - 1, vector.step()) + 1;
+  }
+
+  private int lastCode(LongVector vector) {
+    return (int) Long.divideUnsigned(Math.min(most, vector.max()) - vector.base(), vector.step());
+  }
+
+  private static int misses(int code, int first, int last) {
+    return ((code - first) | (last - code)) >>> 31;
+  }
+
+  /** The borrow of subtracting the value's distance from the range's length, both unsigned. */
+  private int misses(long value) {
+    long span = most - least;
     long distance = value - least;
-    return ((distance | (span - distance)) >>> 63) ^ passesInside;
+    return (int) (((~span & distance) | ((~span | distance) & (span - distance))) >>> 63);
   }
 }

@@ -4,16 +4,19 @@ import io.stowage.columns.compare.KeyEquality;
 import io.stowage.columns.compare.NumericOrder;
 import io.stowage.columns.compare.RowComparator;
 import io.stowage.columns.compare.ValueComparators;
+import io.stowage.columns.number.CodeArithmetic;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.NullMasks;
 import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.TextVector;
+import io.stowage.columns.vector.UnscaledRegister;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.type.Value;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares two values of one key type.
@@ -48,8 +51,12 @@ record ComparisonEvaluator(ExpressionEvaluator left, ExpressionEvaluator right, 
       return range.get().test(longs(a.vector));
     }
     EvaluationContext.SelectedValues b = context.values(right, all, size);
-    int[] kept = new int[size];
-    return SelectionVectors.toTruths(kept, select(a, b, all, size, kept), size)
+    LongVector differences = differences(a.vector, b.vector);
+    if (differences != null) {
+      return acceptedRange(0, 0).test(differences);
+    }
+    int[] kept = context.arena().ints(size);
+    return SelectionVectors.toTruths(kept, select(a, b, all, size, kept), size, context.arena())
         .withNulls(NullMasks.either(a.vector.nulls(), b.vector.nulls(), size));
   }
 
@@ -73,7 +80,7 @@ record ComparisonEvaluator(ExpressionEvaluator left, ExpressionEvaluator right, 
       return Optional.empty();
     }
     if (!(a.vector instanceof NumericVector numbers)) {
-      long bound = ((LongVector) single).values()[0];
+      long bound = ((LongVector) single).get(0);
       return Optional.of(acceptedRange(bound, bound));
     }
     if (!(((NumericVector) single).number(0) instanceof Value.Exact(BigDecimal bound))) {
@@ -93,9 +100,35 @@ record ComparisonEvaluator(ExpressionEvaluator left, ExpressionEvaluator right, 
     int inside = outside ? ~accepted : accepted;
     long least = (inside & LESS) == 0 ? ceiling : Long.MIN_VALUE;
     long most = (inside & GREATER) == 0 ? floor : Long.MAX_VALUE;
-    return least > most
-        ? BranchlessRangePredicate.of(Long.MIN_VALUE, Long.MAX_VALUE, !outside)
-        : BranchlessRangePredicate.of(least, most, outside);
+    return new BranchlessRangePredicate(least, most, outside);
+  }
+
+  /** Numbers that compare with zero as one vector does with the other, if codes can give them. */
+  private static @Nullable LongVector differences(Vector a, Vector b) {
+    if (!hasLongs(a) || !hasLongs(b)) {
+      return null;
+    }
+    int places = scaleOf(b) - scaleOf(a);
+    LongVector x = withMorePlaces(longs(a), places);
+    LongVector y = withMorePlaces(longs(b), -places);
+    LongVector differences = x == null || y == null ? null : CodeArithmetic.subtract(x, y);
+    return differences == null
+        ? null
+        : differences.withNulls(NullMasks.either(a.nulls(), b.nulls(), a.size()));
+  }
+
+  private static int scaleOf(Vector vector) {
+    return vector instanceof NumericVector numbers ? numbers.scale() : 0;
+  }
+
+  private static @Nullable LongVector withMorePlaces(LongVector unscaled, int places) {
+    if (places <= 0) {
+      return unscaled;
+    }
+    return places > UnscaledRegister.LONG_DIGITS
+        ? null
+        : CodeArithmetic.multiply(
+            unscaled, LongVector.constant(UnscaledRegister.powerOfTen(places), unscaled.size()));
   }
 
   private static boolean hasLongs(Vector vector) {
@@ -112,6 +145,11 @@ record ComparisonEvaluator(ExpressionEvaluator left, ExpressionEvaluator right, 
       int[] rows,
       int count,
       int[] kept) {
+    boolean aligned = a.vector.size() == b.vector.size() && count > a.vector.size() / 4;
+    LongVector differences = aligned ? differences(a.vector, b.vector) : null;
+    if (differences != null) {
+      return acceptedRange(0, 0).select(differences, a.positions, rows, count, kept);
+    }
     if (NumericOrder.compareAsLongs(a.vector, b.vector)) {
       return betweenLongs(a, b, rows, count, kept);
     }

@@ -24,8 +24,8 @@ final class ConditionalExpressionEvaluators {
     return context -> {
       BranchResults branches = new BranchResults(context);
       int count = context.rows();
-      int[] open = SelectionVectors.copyOfAll(count);
-      int[] chosen = new int[count];
+      int[] open = SelectionVectors.copyOfAll(count, context.arena());
+      int[] chosen = context.arena().ints(count);
       for (int c = 0; c < conditions.size() && count > 0; c++) {
         int hits = conditions.get(c).select(context, open, count, chosen);
         branches.compute(results.get(c), chosen, hits);
@@ -41,7 +41,7 @@ final class ConditionalExpressionEvaluators {
     return context -> {
       BranchResults branches = new BranchResults(context);
       int count = context.rows();
-      int[] open = SelectionVectors.copyOfAll(count);
+      int[] open = SelectionVectors.copyOfAll(count, context.arena());
       for (int c = 0; c < candidates.size() && count > 0; c++) {
         count = branches.computeAndKeepNulls(candidates.get(c), open, count);
       }
@@ -87,7 +87,7 @@ final class ConditionalExpressionEvaluators {
     BranchResults(EvaluationContext context) {
       this.context = context;
       mark = context.budget().mark();
-      positionOfRow = new int[context.rows()];
+      positionOfRow = context.arena().ints(context.rows());
     }
 
     void compute(ExpressionEvaluator evaluator, int[] rows, int count) {
@@ -127,7 +127,9 @@ final class ConditionalExpressionEvaluators {
     Vector finish() {
       return patches.size() == 1 && length == context.rows()
           ? patches.getFirst()
-          : replacingPatches(Vector.concat(patches).gather(positionOfRow, positionOfRow.length));
+          : replacingPatches(
+              Vector.concat(patches, context.arena())
+                  .gather(positionOfRow, context.rows(), context.arena()));
     }
 
     private Vector replacingPatches(Vector whole) {

@@ -1,6 +1,7 @@
 package io.stowage.columns.expression;
 
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,9 @@ final class ConstantEvaluator implements ExpressionEvaluator {
     if (single == null) {
       long mark = context.budget().mark();
       Vector value = evaluator.evaluate(context.withInput(Batch.of(1))).compact();
+      if (!(value instanceof TextVector)) {
+        value = value.repeat(0, 1);
+      }
       context.budget().releaseTo(mark);
       single = context.budget().keepConstant(value);
     }

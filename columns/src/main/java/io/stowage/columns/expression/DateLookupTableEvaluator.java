@@ -37,9 +37,9 @@ final class DateLookupTableEvaluator implements ExpressionEvaluator {
   @Override
   public Vector evaluate(EvaluationContext context) {
     LongVector dates = (LongVector) context.input().column(position);
-    int[] rows = new int[dates.size()];
+    int[] rows = context.arena().ints(dates.size());
     return locate(dates, rows) || (cover(dates, context) && locate(dates, rows))
-        ? context.budget().charge(results.gather(rows, rows.length))
+        ? context.budget().charge(results.gather(rows, dates.size(), context.arena()))
         : evaluator.evaluate(context.withInput(Batch.of(dates.size(), dates)));
   }
 
@@ -48,7 +48,7 @@ final class DateLookupTableEvaluator implements ExpressionEvaluator {
     long[] values = dates.values();
     int days = results.size() - 1;
     long outside = days - 1L;
-    for (int row = 0; row < rows.length; row++) {
+    for (int row = 0; row < dates.size(); row++) {
       long day = dates.isNull(row) ? 0 : values[row] - firstDay;
       outside |= day | (days - 1 - day);
       rows[row] = dates.isNull(row) ? days : (int) day;

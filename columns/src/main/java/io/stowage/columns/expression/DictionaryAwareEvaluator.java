@@ -4,6 +4,7 @@ import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.TextEntryBuffer;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.VectorArena;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +39,9 @@ final class DictionaryAwareEvaluator implements ExpressionEvaluator {
   public Vector evaluate(EvaluationContext context) {
     EvaluationContext.SelectedValues values = lookUp(context);
     return values.vector == results
-        ? context.budget().charge(values.vector.gather(values.positions, context.rows()))
+        ? context
+            .budget()
+            .charge(values.vector.gather(values.positions, context.rows(), context.arena()))
         : values.vector;
   }
 
@@ -58,8 +61,8 @@ final class DictionaryAwareEvaluator implements ExpressionEvaluator {
     if (text.nulls() == null) {
       return new EvaluationContext.SelectedValues(known, codes);
     }
-    int[] resultOfRow = new int[text.size()];
-    for (int row = 0; row < resultOfRow.length; row++) {
+    int[] resultOfRow = context.arena().ints(text.size());
+    for (int row = 0; row < text.size(); row++) {
       resultOfRow[row] = text.isNull(row) ? known.size() - 1 : codes[row];
     }
     return new EvaluationContext.SelectedValues(known, resultOfRow);
@@ -82,7 +85,7 @@ final class DictionaryAwareEvaluator implements ExpressionEvaluator {
   }
 
   private @Nullable Vector tryEvery(TextEntryBuffer entries, EvaluationContext context) {
-    int[] rows = SelectionVectors.copyOfAll(entries.count() + 1);
+    int[] rows = SelectionVectors.copyOfAll(entries.count() + 1, VectorArena.HEAP);
     rows[entries.count()] = -1;
     Vector every =
         new TextVector(entries, null, null, entries.count()).gatherOrNull(rows, rows.length);

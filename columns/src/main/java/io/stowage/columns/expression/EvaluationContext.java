@@ -1,8 +1,11 @@
 package io.stowage.columns.expression;
 
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.CodeFrame;
+import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.TextOverflowException;
 import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.model.error.StowageException;
 import java.util.IdentityHashMap;
 import java.util.Optional;
@@ -49,6 +52,10 @@ final class EvaluationContext {
     return input;
   }
 
+  VectorArena arena() {
+    return input.arena();
+  }
+
   ExpressionBatchSizer budget() {
     return budget;
   }
@@ -90,7 +97,10 @@ final class EvaluationContext {
     long mark = budget.mark();
     try {
       Vector results = evaluator.evaluate(withInput(Batch.of(every.size(), every)));
-      return budget.allowsTable(results) ? results : null;
+      if (!budget.allowsTable(results)) {
+        return null;
+      }
+      return results instanceof LongVector longs ? CodeFrame.narrow(longs) : results;
     } catch (StowageException | TextOverflowException _) {
       return null;
     } finally {

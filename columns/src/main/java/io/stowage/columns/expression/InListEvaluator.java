@@ -2,6 +2,7 @@ package io.stowage.columns.expression;
 
 import io.stowage.columns.compare.KeyEquality;
 import io.stowage.columns.hash.RowHashes;
+import io.stowage.columns.vector.ArrayGathers;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.Vector;
@@ -45,19 +46,43 @@ final class InListEvaluator implements ExpressionEvaluator {
   @Override
   public Vector evaluate(EvaluationContext context) {
     Vector values = value.evaluate(context);
-    long[] hashes = RowHashes.of(Batch.of(values.size(), values));
-    long[] found = new long[hashes.length];
-    for (int row = 0; row < found.length; row++) {
+    int size = values.size();
+    int[] found =
+        values instanceof LongVector longs
+                && longs.codes() instanceof int[] codes
+                && longs.maxCode() < size
+            ? ArrayGathers.gather(find(everyValueOf(longs)), codes, size, context.arena())
+            : find(values);
+    boolean[] nulls = values.nulls();
+    if (containsNull) {
+      nulls = new boolean[size];
+      for (int row = 0; row < size; row++) {
+        nulls[row] = found[row] == 0 || values.isNull(row);
+      }
+    }
+    return LongVector.truths(found, nulls, size, context.arena());
+  }
+
+  private static LongVector everyValueOf(LongVector coded) {
+    int count = coded.maxCode() + 1;
+    return LongVector.coded(
+        SelectionVectors.all(count),
+        coded.base(),
+        coded.step(),
+        coded.maxCode(),
+        null,
+        count,
+        coded.arena());
+  }
+
+  private int[] find(Vector values) {
+    long[] hashes = values.arena().longs(values.size());
+    RowHashes.fill(Batch.of(values.size(), values), hashes);
+    int[] found = values.arena().ints(values.size());
+    for (int row = 0; row < values.size(); row++) {
       found[row] = contains(values, row, hashes[row]) ? 1 : 0;
     }
-    if (!containsNull) {
-      return LongVector.of(found).withNulls(values.nulls());
-    }
-    boolean[] missed = new boolean[found.length];
-    for (int row = 0; row < found.length; row++) {
-      missed[row] = found[row] == 0;
-    }
-    return LongVector.of(found).withNulls(missed);
+    return found;
   }
 
   private boolean contains(Vector values, int row, long hash) {

@@ -20,9 +20,12 @@ final class NonStrictFunctionEvaluators {
   static ExpressionEvaluator truthOf(PredicateEvaluator condition) {
     return context -> {
       int size = context.rows();
-      int[] kept = new int[size];
+      int[] kept = context.arena().ints(size);
       return SelectionVectors.toTruths(
-          kept, condition.select(context, SelectionVectors.all(size), size, kept), size);
+          kept,
+          condition.select(context, SelectionVectors.all(size), size, kept),
+          size,
+          context.arena());
     };
   }
 

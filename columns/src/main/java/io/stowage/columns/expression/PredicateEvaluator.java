@@ -1,7 +1,6 @@
 package io.stowage.columns.expression;
 
 import io.stowage.columns.vector.LongVector;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -33,8 +32,8 @@ interface PredicateEvaluator {
   /** OR: each predicate is evaluated only for the rows that no earlier one kept. */
   static PredicateEvaluator any(List<PredicateEvaluator> conditions) {
     return (context, rows, count, kept) -> {
-      int[] open = Arrays.copyOf(rows, count);
-      int[] found = new int[count];
+      int[] open = context.arena().copyOf(rows, 0, count);
+      int[] found = context.arena().ints(count);
       int left = count;
       for (int c = 0; c < conditions.size() && left > 0; c++) {
         int hits = conditions.get(c).select(context, open, left, found);
@@ -51,17 +50,8 @@ interface PredicateEvaluator {
           truth instanceof DictionaryAwareEvaluator dictionaryAware
               ? dictionaryAware.lookUp(context.narrow(rows, count))
               : context.values(truth, rows, count);
-      long[] values = ((LongVector) truths.vector).values();
-      boolean[] nulls = truths.vector.nulls();
-      int[] at = truths.positions;
-      int flip = wanted ? 0 : 1;
-      int passed = 0;
-      for (int i = 0; i < count; i++) {
-        int position = at[i];
-        kept[passed] = rows[i];
-        passed += ((int) values[position] ^ flip) & SelectionVectors.present(nulls, position);
-      }
-      return passed;
+      return SelectionVectors.where(
+          (LongVector) truths.vector, wanted, truths.positions, rows, count, kept);
     };
   }
 
@@ -70,12 +60,17 @@ interface PredicateEvaluator {
     return (context, rows, count, kept) -> {
       EvaluationContext.SelectedValues values = context.values(value, rows, count);
       boolean[] nulls = values.vector.nulls();
-      int flip = wanted ? 1 : 0;
+      if (nulls == null) {
+        System.arraycopy(rows, 0, kept, 0, count);
+        return wanted ? 0 : count;
+      }
+      int[] positions = values.positions;
+      boolean flip = !wanted;
       int passed = 0;
       for (int i = 0; i < count; i++) {
-        int present = SelectionVectors.present(nulls, values.positions[i]);
+        boolean passes = nulls[positions[i]] ^ flip;
         kept[passed] = rows[i];
-        passed += present ^ flip;
+        passed += passes ? 1 : 0;
       }
       return passed;
     };

@@ -2,6 +2,7 @@ package io.stowage.columns.expression;
 
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.VectorArena;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +19,8 @@ public final class SelectionVectors {
   }
 
   /** Selects every row, in a new array that the caller may change. */
-  static int[] copyOfAll(int count) {
-    return Arrays.copyOf(all(count), count);
+  static int[] copyOfAll(int count, VectorArena arena) {
+    return arena.copyOf(all(count), 0, count);
   }
 
   /**
@@ -49,11 +50,50 @@ public final class SelectionVectors {
   }
 
   /** A BOOLEAN that is true at these rows. */
-  static LongVector toTruths(int[] rows, int count, int size) {
-    long[] truths = new long[size];
+  static LongVector toTruths(int[] rows, int count, int size, VectorArena arena) {
+    int[] truths = arena.ints(size);
+    Arrays.fill(truths, 0, size, 0);
     for (int i = 0; i < count; i++) {
       truths[rows[i]] = 1;
     }
-    return LongVector.of(truths);
+    return LongVector.truths(truths, null, size, arena);
+  }
+
+  /**
+   * Writes those of the first {@code count} rows for which a BOOLEAN has the wanted value, possibly
+   * in place, and returns their number. The value of {@code rows[i]} is at {@code positions[i]}.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  static int where(
+      LongVector truths, boolean wanted, int[] positions, int[] rows, int count, int[] kept) {
+    boolean[] nulls = truths.nulls();
+    if (truths.isConstant() && (truths.min() == 1) != wanted) {
+      return 0;
+    }
+    if (truths.isConstant() && nulls == null) {
+      System.arraycopy(rows, 0, kept, 0, count);
+      return count;
+    }
+    int[] values = truths.zerosAndOnes();
+    int flip = wanted ? 0 : 1;
+    if (nulls == null && positions == rows && rows[count - 1] == count - 1) {
+      return whereOfAll(values, flip, count, kept);
+    }
+    int passed = 0;
+    for (int i = 0; i < count; i++) {
+      int position = positions[i];
+      kept[passed] = rows[i];
+      passed += (values[position] ^ flip) & present(nulls, position);
+    }
+    return passed;
+  }
+
+  private static int whereOfAll(int[] values, int flip, int count, int[] kept) {
+    int passed = 0;
+    for (int row = 0; row < count; row++) {
+      kept[passed] = row;
+      passed += values[row] ^ flip;
+    }
+    return passed;
   }
 }

@@ -4,6 +4,7 @@ import io.stowage.columns.number.DoubleArithmetic;
 import io.stowage.columns.number.IntegerArithmetic;
 import io.stowage.columns.number.SinglePrecisionMath;
 import io.stowage.columns.time.DateTimeArithmetic;
+import io.stowage.columns.time.DateTimeVectors;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.TextVectorBuilder;
@@ -65,9 +66,9 @@ final class CastKernels {
               .or(() -> when(to.equals(DataType.DOUBLE), in -> in.vector(0)));
       // The casts between numbers are those of DecimalKernels.
       case DECIMAL -> Optional.empty();
-      case DATE -> when(to.isDateOrTime(), NumericKernels.whole(DateTimeArithmetic::toTimestamp));
+      case DATE -> when(to.isDateOrTime(), in -> DateTimeVectors.toTimestamps(in.wholes(0)));
       case TIMESTAMP, TIMESTAMPTZ ->
-          when(to.equals(DataType.DATE), NumericKernels.whole(DateTimeArithmetic::toDate))
+          when(to.equals(DataType.DATE), in -> DateTimeVectors.toDates(in.wholes(0)))
               .or(() -> when(to.isDateOrTime(), in -> in.vector(0)))
               .or(
                   () ->

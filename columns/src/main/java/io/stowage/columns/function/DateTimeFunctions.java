@@ -13,14 +13,13 @@ import static io.stowage.model.type.DataType.DATE;
 import io.stowage.columns.number.DoubleArithmetic;
 import io.stowage.columns.number.IntegerArithmetic;
 import io.stowage.columns.time.DateTimeArithmetic;
-import io.stowage.columns.time.DateTimeFields;
+import io.stowage.columns.time.DateTimeVectors;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.NumericVector;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.type.DataType;
 import java.util.List;
-import java.util.function.Function;
-import java.util.function.LongUnaryOperator;
+import java.util.function.BiFunction;
 
 /** Defines the functions of dates, times and zones. */
 final class DateTimeFunctions {
@@ -29,11 +28,11 @@ final class DateTimeFunctions {
   static List<FunctionDefinition> all() {
     return List.of(
         define(ScalarFunction.ADD_DAYS, OVERFLOW)
-            .kernel(_ -> NumericKernels.wholes(DateTimeArithmetic::addDays)),
+            .kernel(_ -> in -> DateTimeVectors.addDays(in.wholes(0), in.wholes(1))),
         define(ScalarFunction.ADD_MONTHS, OVERFLOW)
             .kernel(_ -> NumericKernels.wholes(DateTimeArithmetic::addMonths)),
         define(ScalarFunction.ADD_MICROS, OVERFLOW)
-            .kernel(_ -> NumericKernels.wholes(DateTimeArithmetic::addMicros)),
+            .kernel(_ -> in -> DateTimeVectors.addMicros(in.wholes(0), in.wholes(1))),
         define(ScalarFunction.DIFFERENCE, OVERFLOW)
             .kernel(
                 call -> arithmetic(call, IntegerArithmetic::subtract, DoubleArithmetic::subtract)),
@@ -43,10 +42,10 @@ final class DateTimeFunctions {
                     byField(
                         call.type(),
                         call.argument(1).type().equals(DataType.DATE)
-                            ? DateTimeFields::ofDate
-                            : DateTimeFields::ofTimestamp)),
+                            ? DateTimeVectors::fieldOfDates
+                            : DateTimeVectors::fieldOfTimestamps)),
         define(ScalarFunction.DATE_TRUNC, NONE)
-            .kernel(call -> byField(call.type(), DateTimeFields::truncation)),
+            .kernel(call -> byField(call.type(), DateTimeVectors::truncate)),
         define(ScalarFunction.MAKE_DATE, ERROR)
             .inSql(Signature.taking(BIGINT, BIGINT, BIGINT).returning(DATE))
             .kernel(
@@ -67,11 +66,10 @@ final class DateTimeFunctions {
   }
 
   /** A kernel whose arguments are a literal field name and then a DATE or TIMESTAMP. */
-  private static ScalarKernel byField(DataType type, Function<String, LongUnaryOperator> lookUp) {
+  private static ScalarKernel byField(
+      DataType type, BiFunction<String, LongVector, LongVector> function) {
     return in -> {
-      LongUnaryOperator field = lookUp.apply(in.texts(0).string(0));
-      long[] moments = in.longs(1);
-      LongVector fields = LongVector.generate(in.rows(), i -> field.applyAsLong(moments[i]));
+      LongVector fields = function.apply(in.texts(0).string(0), in.wholes(1));
       return type.kind() == DataType.Kind.DECIMAL ? NumericVector.of(fields, type.scale()) : fields;
     };
   }

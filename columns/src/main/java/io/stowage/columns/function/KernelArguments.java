@@ -36,6 +36,10 @@ public final class KernelArguments {
     return vectors[0].size();
   }
 
+  LongVector wholes(int argument) {
+    return (LongVector) vectors[argument];
+  }
+
   long[] longs(int argument) {
     return ((LongVector) vectors[argument]).values();
   }

@@ -1,5 +1,6 @@
 package io.stowage.columns.function;
 
+import io.stowage.columns.number.CodeArithmetic;
 import io.stowage.columns.number.DoubleArithmetic;
 import io.stowage.columns.number.RoundingRule;
 import io.stowage.columns.vector.DoubleVector;
@@ -19,7 +20,7 @@ final class NumericKernels {
 
   /** An operation on two columns of integers. */
   interface IntegerOperation {
-    Vector apply(long[] a, long[] b, int size, DataType type);
+    Vector apply(LongVector a, LongVector b, DataType type);
   }
 
   /** An operation on two columns of DOUBLEs. */
@@ -30,7 +31,7 @@ final class NumericKernels {
   static ScalarKernel arithmetic(FunctionCall call, IntegerOperation exact, RealOperation real) {
     return isReal(call)
         ? in -> real.apply(in.doubles(0), in.doubles(1), in.rows())
-        : in -> exact.apply(in.longs(0), in.longs(1), in.rows(), call.type());
+        : in -> exact.apply(in.wholes(0), in.wholes(1), call.type());
   }
 
   static ScalarKernel unary(
@@ -61,10 +62,7 @@ final class NumericKernels {
   }
 
   static ScalarKernel whole(LongUnaryOperator function) {
-    return in -> {
-      long[] a = in.longs(0);
-      return LongVector.generate(in.rows(), i -> function.applyAsLong(a[i]));
-    };
+    return in -> CodeArithmetic.map(in.wholes(0), function);
   }
 
   static ScalarKernel wholes(LongBinaryOperator function) {

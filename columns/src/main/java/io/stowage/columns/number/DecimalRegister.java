@@ -20,7 +20,7 @@ final class DecimalRegister {
 
   boolean load(NumericVector numbers, int row) {
     high = numbers.high(row);
-    low = numbers.low()[row];
+    low = numbers.low(row);
     scale = numbers.scale(row);
     negative = high < 0;
     if (negative) {

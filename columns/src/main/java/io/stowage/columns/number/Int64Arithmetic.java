@@ -2,67 +2,84 @@ package io.stowage.columns.number;
 
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.VectorArena;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Arithmetic loops over 64-bit integers, without a branch per row. Each returns an empty result if
- * any row overflows.
+ * Arithmetic on 64-bit integers: on their codes if possible, and otherwise by loops without a
+ * branch per row. Each returns an empty result if any row overflows.
  */
 final class Int64Arithmetic {
   private Int64Arithmetic() {}
 
-  static Optional<Vector> add(long[] a, long[] b, int size) {
-    long[] sums = new long[size];
+  static Optional<Vector> add(LongVector x, LongVector y) {
+    LongVector coded = CodeArithmetic.add(x, y);
+    return coded != null
+        ? Optional.of(coded)
+        : wide(x, y, ValueBounds.of(x).plus(ValueBounds.of(y)), Int64Arithmetic::add);
+  }
+
+  private static boolean add(long[] a, long[] b, long[] results, int size) {
     long overflow = 0;
     for (int i = 0; i < size; i++) {
       long sum = a[i] + b[i];
       overflow |= (a[i] ^ sum) & (b[i] ^ sum);
-      sums[i] = sum;
+      results[i] = sum;
     }
-    return unless(overflow < 0, sums);
+    return overflow >= 0;
   }
 
-  static Optional<Vector> subtract(long[] a, long[] b, int size) {
-    long[] differences = new long[size];
+  static Optional<Vector> subtract(LongVector x, LongVector y) {
+    LongVector coded = CodeArithmetic.subtract(x, y);
+    return coded != null
+        ? Optional.of(coded)
+        : wide(x, y, ValueBounds.of(x).minus(ValueBounds.of(y)), Int64Arithmetic::subtract);
+  }
+
+  private static boolean subtract(long[] a, long[] b, long[] results, int size) {
     long overflow = 0;
     for (int i = 0; i < size; i++) {
       long difference = a[i] - b[i];
       overflow |= (a[i] ^ b[i]) & (a[i] ^ difference);
-      differences[i] = difference;
+      results[i] = difference;
     }
-    return unless(overflow < 0, differences);
+    return overflow >= 0;
   }
 
-  static Optional<Vector> multiply(long[] a, long[] b, int size) {
-    long[] products = new long[size];
+  static Optional<Vector> multiply(LongVector x, LongVector y) {
+    LongVector coded = CodeArithmetic.multiply(x, y);
+    return coded != null
+        ? Optional.of(coded)
+        : wide(x, y, ValueBounds.of(x).times(ValueBounds.of(y)), Int64Arithmetic::multiply);
+  }
+
+  private static boolean multiply(long[] a, long[] b, long[] results, int size) {
     for (int i = 0; i < size; i++) {
-      products[i] = a[i] * b[i];
+      results[i] = a[i] * b[i];
     }
     long overflow = 0;
     // Unlike the exact check, this bound runs on the processor's vector units.
     if (bits(a, size) + bits(b, size) >= Long.SIZE - 1) {
       for (int i = 0; i < size; i++) {
-        overflow |= Math.multiplyHigh(a[i], b[i]) ^ (products[i] >> 63);
+        overflow |= Math.multiplyHigh(a[i], b[i]) ^ (results[i] >> 63);
       }
     }
-    return unless(overflow != 0, products);
-  }
-
-  static Optional<Vector> multiply(long[] values, long positiveFactor, int size) {
-    long limit = Long.MAX_VALUE / positiveFactor;
-    if (!within(values, size, -limit, limit)) {
-      return Optional.empty();
-    }
-    long[] products = new long[size];
-    for (int i = 0; i < size; i++) {
-      products[i] = values[i] * positiveFactor;
-    }
-    return Optional.of(LongVector.of(products));
+    return overflow == 0;
   }
 
   /** No divisor may be zero. */
-  static Optional<Vector> divide(long[] a, long[] b, int size, RoundingRule rounding) {
-    long[] quotients = new long[size];
+  static Optional<Vector> divide(LongVector x, LongVector y, RoundingRule rounding) {
+    LongVector coded = y.isConstant() ? CodeArithmetic.divide(x, y.min(), rounding) : null;
+    ValueBounds bounds =
+        x.min() >= 0 && y.min() > 0 ? new ValueBounds(0, Math.ceilDiv(x.max(), y.min())) : null;
+    return coded != null
+        ? Optional.of(coded)
+        : wide(x, y, bounds, (a, b, quotients, size) -> divide(a, b, quotients, size, rounding));
+  }
+
+  private static boolean divide(
+      long[] a, long[] b, long[] quotients, int size, RoundingRule rounding) {
     long overflow = 0;
     for (int i = 0; i < size; i++) {
       long quotient = a[i] / b[i];
@@ -71,23 +88,34 @@ final class Int64Arithmetic {
       long rest = Math.abs(a[i] - quotient * b[i]);
       quotients[i] = quotient + (rounding.goesAway(rest, Math.abs(b[i]), sign < 0) ? sign : 0);
     }
-    return unless(overflow < 0, quotients);
+    return overflow >= 0;
   }
 
   /** No divisor may be zero. */
-  static Vector remainder(long[] a, long[] b, int size) {
-    long[] remainders = new long[size];
+  static Vector remainder(LongVector x, LongVector y) {
+    LongVector coded = y.isConstant() && x.min() >= 0 ? CodeArithmetic.modulo(x, y.min()) : null;
+    ValueBounds bounds =
+        y.min() > 0 ? new ValueBounds(x.min() < 0 ? 1 - y.max() : 0, y.max() - 1) : null;
+    return coded != null ? coded : wide(x, y, bounds, Int64Arithmetic::remainder).orElseThrow();
+  }
+
+  private static boolean remainder(long[] a, long[] b, long[] results, int size) {
     for (int i = 0; i < size; i++) {
-      remainders[i] = a[i] % b[i];
+      results[i] = a[i] % b[i];
     }
-    return LongVector.of(remainders);
+    return true;
   }
 
   /**
    * Whether all values are within the limits. These must be on either side of zero, and neither may
    * be {@code Long.MIN_VALUE}.
    */
-  static boolean within(long[] values, int size, long least, long most) {
+  static boolean within(LongVector vector, long least, long most) {
+    if (vector.min() >= least && vector.max() <= most) {
+      return true;
+    }
+    long[] values = vector.values();
+    int size = vector.size();
     long outside = 0;
     for (int i = 0; i < size; i++) {
       long value = values[i];
@@ -105,7 +133,18 @@ final class Int64Arithmetic {
     return Long.SIZE - Long.numberOfLeadingZeros(any);
   }
 
-  private static Optional<Vector> unless(boolean overflow, long[] values) {
-    return overflow ? Optional.empty() : Optional.of(LongVector.of(values));
+  /** A loop that writes results, and returns whether all of them fit. */
+  private interface CheckedLoop {
+    boolean run(long[] a, long[] b, long[] results, int size);
+  }
+
+  private static Optional<Vector> wide(
+      LongVector x, LongVector y, @Nullable ValueBounds bounds, CheckedLoop loop) {
+    VectorArena arena = x.arena().or(y.arena());
+    long[] results = arena.longs(x.size());
+    return loop.run(x.values(), y.values(), results, x.size())
+        ? Optional.of(
+            (bounds == null ? ValueBounds.UNKNOWN : bounds).vector(results, x.size(), arena))
+        : Optional.empty();
   }
 }

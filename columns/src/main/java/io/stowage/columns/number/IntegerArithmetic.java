@@ -10,36 +10,35 @@ import java.util.Optional;
 public final class IntegerArithmetic {
   private IntegerArithmetic() {}
 
-  public static Vector add(long[] a, long[] b, int size, DataType type) {
-    return require(Int64Arithmetic.add(a, b, size), type);
+  public static Vector add(LongVector a, LongVector b, DataType type) {
+    return require(Int64Arithmetic.add(a, b), type);
   }
 
-  public static Vector subtract(long[] a, long[] b, int size, DataType type) {
-    return require(Int64Arithmetic.subtract(a, b, size), type);
+  public static Vector subtract(LongVector a, LongVector b, DataType type) {
+    return require(Int64Arithmetic.subtract(a, b), type);
   }
 
-  public static Vector multiply(long[] a, long[] b, int size, DataType type) {
-    return require(Int64Arithmetic.multiply(a, b, size), type);
+  public static Vector multiply(LongVector a, LongVector b, DataType type) {
+    return require(Int64Arithmetic.multiply(a, b), type);
   }
 
   /** The quotients are truncated. */
-  public static Vector divide(long[] a, long[] b, int size, DataType type) {
-    requireNoZero(b, size);
-    return require(Int64Arithmetic.divide(a, b, size, RoundingRule.TOWARD_ZERO), type);
+  public static Vector divide(LongVector a, LongVector b, DataType type) {
+    requireNoZero(b);
+    return require(Int64Arithmetic.divide(a, b, RoundingRule.TOWARD_ZERO), type);
   }
 
-  public static Vector modulo(long[] a, long[] b, int size, DataType type) {
-    requireNoZero(b, size);
-    return cast(Int64Arithmetic.remainder(a, b, size), type);
+  public static Vector modulo(LongVector a, LongVector b, DataType type) {
+    requireNoZero(b);
+    return cast(Int64Arithmetic.remainder(a, b), type);
   }
 
   public static Vector negate(Vector values, DataType type) {
-    return subtract(new long[values.size()], ((LongVector) values).values(), values.size(), type);
+    return subtract(LongVector.constant(0, values.size()), (LongVector) values, type);
   }
 
   public static Vector abs(Vector values, DataType type) {
-    long[] signs = UnscaledDecimalArithmetic.signs(values).values();
-    return multiply(((LongVector) values).values(), signs, values.size(), type);
+    return multiply((LongVector) values, UnscaledDecimalArithmetic.signs(values), type);
   }
 
   public static Vector cast(Vector values, DataType type) {
@@ -60,8 +59,8 @@ public final class IntegerArithmetic {
     return cast(result.orElseThrow(() -> NumericRangeChecks.outOfRange(type)), type);
   }
 
-  private static void requireNoZero(long[] divisors, int size) {
-    if (UnscaledDecimalArithmetic.hasZero(new LongVector(divisors, null, size))) {
+  private static void requireNoZero(LongVector divisors) {
+    if (UnscaledDecimalArithmetic.hasZero(divisors)) {
       throw NumericRangeChecks.divisionByZero();
     }
   }

@@ -20,7 +20,7 @@ import java.util.function.UnaryOperator;
  * Each operation takes the first of three ways that works:
  *
  * <ol>
- *   <li>one loop over 64 or 128 bits for the whole vector, if its rows share a scale;
+ *   <li>one loop over 64 or 128 bits for the whole vector, if no row is exceptional;
  *   <li>a {@link DecimalRegister} for each row that fits 128 bits;
  *   <li>{@link NumericMath} for the other rows, and for those that fail.
  * </ol>
@@ -47,14 +47,24 @@ public final class NumericArithmetic {
   }
 
   public static NumericVector multiply(NumericVector a, NumericVector b) {
-    Optional<NumericVector> atOnce =
-        a.hasOneScale()
-                && b.hasOneScale()
-                && a.scale() + b.scale() <= NumericVector.MAX_INLINE_SCALE
-            ? UnscaledDecimalArithmetic.multiply(a.unscaled(), b.unscaled())
-                .map(products -> NumericVector.of(products, a.scale() + b.scale()))
-            : Optional.empty();
-    return atOnce.orElseGet(() -> byRow(a, b, DecimalRegister::multiply, NumericMath::multiply));
+    Optional<Vector> products =
+        a.mayHaveExceptions()
+                || b.mayHaveExceptions()
+                || a.greatestScale() + b.greatestScale() > NumericVector.MAX_INLINE_SCALE
+            ? Optional.empty()
+            : UnscaledDecimalArithmetic.multiply(a.unscaled(), b.unscaled());
+    if (products.isEmpty()) {
+      return byRow(a, b, DecimalRegister::multiply, NumericMath::multiply);
+    }
+    if (a.hasOneScale() && b.hasOneScale()) {
+      return NumericVector.of(products.get(), a.scale() + b.scale());
+    }
+    byte[] scales = Arrays.copyOf(a.scaleOfEachRow(), a.size());
+    byte[] others = b.scaleOfEachRow();
+    for (int i = 0; i < scales.length; i++) {
+      scales[i] = (byte) (scales[i] + others[i]);
+    }
+    return NumericVector.of(products.get(), scales);
   }
 
   public static NumericVector divide(NumericVector a, NumericVector b) {
@@ -72,11 +82,9 @@ public final class NumericArithmetic {
       int scale = Math.max(a.scale(), b.scale() + places);
       if (atScale(a, scale, RoundingRule.HALF_AWAY).orElse(null) instanceof LongVector x
           && atScale(b, scale - places, RoundingRule.HALF_AWAY).orElse(null) instanceof LongVector y
-          && Int64Arithmetic.within(x.values(), x.size(), -SHORT_DIVIDEND, SHORT_DIVIDEND)) {
+          && Int64Arithmetic.within(x, -SHORT_DIVIDEND, SHORT_DIVIDEND)) {
         return NumericVector.of(
-            Int64Arithmetic.divide(x.values(), y.values(), x.size(), RoundingRule.HALF_AWAY)
-                .orElseThrow(),
-            places);
+            Int64Arithmetic.divide(x, y, RoundingRule.HALF_AWAY).orElseThrow(), places);
       }
     }
     return round(divide(a, b), places, RoundingRule.HALF_AWAY);
@@ -139,7 +147,7 @@ public final class NumericArithmetic {
   }
 
   public static NumericVector negate(NumericVector numbers) {
-    return subtract(NumericVector.of(LongVector.of(new long[numbers.size()]), 0), numbers);
+    return subtract(NumericVector.of(LongVector.constant(0, numbers.size()), 0), numbers);
   }
 
   public static NumericVector abs(NumericVector numbers) {
@@ -199,11 +207,19 @@ public final class NumericArithmetic {
     return out.build();
   }
 
-  /** Applies an operation on whole numbers at the greater of two vectors' scales. */
+  /** Applies an operation on whole numbers at the greater of each row's two scales. */
   private static Optional<NumericVector> aligned(
       NumericVector a, NumericVector b, BiFunction<Vector, Vector, Optional<Vector>> operation) {
     if (!a.hasOneScale() || !b.hasOneScale()) {
-      return Optional.empty();
+      byte[] scales = Arrays.copyOf(a.scaleOfEachRow(), a.size());
+      byte[] others = b.scaleOfEachRow();
+      for (int i = 0; i < scales.length; i++) {
+        scales[i] = (byte) Math.max(scales[i], others[i]);
+      }
+      return UnscaledDecimalArithmetic.raise(a, scales)
+          .flatMap(
+              x -> UnscaledDecimalArithmetic.raise(b, scales).flatMap(y -> operation.apply(x, y)))
+          .map(unscaled -> NumericVector.of(unscaled, scales));
     }
     int scale = Math.max(a.scale(), b.scale());
     return atScale(a, scale, RoundingRule.HALF_AWAY)
@@ -212,9 +228,14 @@ public final class NumericArithmetic {
   }
 
   private static Optional<Vector> atScale(NumericVector numbers, int scale, RoundingRule rounding) {
-    return numbers.hasOneScale()
-        ? UnscaledDecimalArithmetic.shift(numbers.unscaled(), scale - numbers.scale(), rounding)
-        : Optional.empty();
+    int common = numbers.greatestScale();
+    Optional<Vector> unscaled =
+        numbers.hasOneScale()
+            ? Optional.of(numbers.unscaled())
+            : UnscaledDecimalArithmetic.raise(
+                numbers, NumericVector.repeatedScale(common, numbers.size()));
+    return unscaled.flatMap(
+        values -> UnscaledDecimalArithmetic.shift(values, scale - common, rounding));
   }
 
   private static BiFunction<Vector, Vector, Optional<Vector>> withoutZeroDivisors(

@@ -79,7 +79,7 @@ public final class NumericCasts {
         && numbers.hasOneScale()
         && numbers.scale() <= DoubleDouble.MOST_PLACES
         && numbers.unscaled() instanceof LongVector narrow
-        && Int64Arithmetic.within(narrow.values(), size, -MAX_EXACT_DOUBLE, MAX_EXACT_DOUBLE)) {
+        && Int64Arithmetic.within(narrow, -MAX_EXACT_DOUBLE, MAX_EXACT_DOUBLE)) {
       long[] values = narrow.values();
       double unit = DoubleDouble.powerOfTen(numbers.scale());
       for (int i = 0; i < size; i++) {

@@ -52,7 +52,7 @@ final class NumericRangeChecks {
             ? 1L << (Byte.SIZE * type.width() - 1)
             : UnscaledDecimalArithmetic.POWERS.low()[type.precision()];
     long least = type.isInteger() ? -bound : 1 - bound;
-    return Int64Arithmetic.within(values.values(), values.size(), least, bound - 1);
+    return Int64Arithmetic.within(values, least, bound - 1);
   }
 
   private static boolean fits(Int128Vector values, DataType type) {

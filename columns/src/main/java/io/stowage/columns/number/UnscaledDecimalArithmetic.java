@@ -4,6 +4,7 @@ import static io.stowage.columns.vector.Int128Vector.widen;
 
 import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.NumericVectorBuilder;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.type.DataType;
@@ -25,7 +26,7 @@ final class UnscaledDecimalArithmetic {
   static Optional<Vector> add(Vector a, Vector b) {
     Optional<Vector> narrow =
         a instanceof LongVector x && b instanceof LongVector y
-            ? Int64Arithmetic.add(x.values(), y.values(), a.size())
+            ? Int64Arithmetic.add(x, y)
             : Optional.empty();
     return narrow.or(() -> Int128Arithmetic.add(widen(a), widen(b)));
   }
@@ -33,14 +34,14 @@ final class UnscaledDecimalArithmetic {
   static Optional<Vector> subtract(Vector a, Vector b) {
     Optional<Vector> narrow =
         a instanceof LongVector x && b instanceof LongVector y
-            ? Int64Arithmetic.subtract(x.values(), y.values(), a.size())
+            ? Int64Arithmetic.subtract(x, y)
             : Optional.empty();
     return narrow.or(() -> Int128Arithmetic.subtract(widen(a), widen(b)));
   }
 
   static Optional<Vector> multiply(Vector a, Vector b) {
     if (a instanceof LongVector x && b instanceof LongVector y) {
-      return Int64Arithmetic.multiply(x.values(), y.values(), a.size())
+      return Int64Arithmetic.multiply(x, y)
           .or(() -> Optional.of(Int128Arithmetic.multiply(x.values(), y.values(), a.size())));
     }
     return Int128Arithmetic.multiply(widen(a), widen(b));
@@ -53,7 +54,7 @@ final class UnscaledDecimalArithmetic {
     }
     Optional<Vector> narrow =
         a instanceof LongVector x
-            ? Int64Arithmetic.divide(x.values(), divisors.values(), a.size(), rounding)
+            ? Int64Arithmetic.divide(x, divisors, rounding)
             : Optional.empty();
     return narrow.or(() -> Int128Arithmetic.divide(widen(a), divisors.values(), rounding));
   }
@@ -61,7 +62,7 @@ final class UnscaledDecimalArithmetic {
   /** No divisor may be zero. */
   static Optional<Vector> remainder(Vector a, Vector b) {
     if (a instanceof LongVector x && b instanceof LongVector y) {
-      return Optional.of(Int64Arithmetic.remainder(x.values(), y.values(), a.size()));
+      return Optional.of(Int64Arithmetic.remainder(x, y));
     }
     return divide(a, b, RoundingRule.TOWARD_ZERO)
         .flatMap(quotient -> multiply(quotient, b))
@@ -79,21 +80,52 @@ final class UnscaledDecimalArithmetic {
     if (digits < 0) {
       return divide(values, power(-digits, values.size()), rounding);
     }
-    Optional<Vector> narrow =
-        digits <= LONG_DIGITS && values instanceof LongVector x
-            ? Int64Arithmetic.multiply(x.values(), POWERS.low()[digits], values.size())
-            : Optional.empty();
-    return narrow.or(() -> multiply(values, power(digits, values.size())));
+    return multiply(values, power(digits, values.size()));
+  }
+
+  /**
+   * The unscaled values that NUMERICs of 64 bits have at scales that are no smaller than their own.
+   * Empty if a row is exceptional, or would have to move too far.
+   */
+  static Optional<Vector> raise(NumericVector numbers, byte[] scales) {
+    if (numbers.mayHaveExceptions() || !(numbers.unscaled() instanceof LongVector unscaled)) {
+      return Optional.empty();
+    }
+    int size = numbers.size();
+    byte[] own = numbers.scaleOfEachRow();
+    long[] factors = unscaled.arena().longs(size);
+    long[] powers = POWERS.low();
+    int most = 0;
+    for (int i = 0; i < size; i++) {
+      int digits = scales[i] - own[i];
+      most = Math.max(most, digits);
+      factors[i] = powers[Math.min(digits, LONG_DIGITS)];
+    }
+    return most > LONG_DIGITS
+        ? Optional.empty()
+        : multiply(
+            unscaled, new ValueBounds(1, powers[most]).vector(factors, size, unscaled.arena()));
   }
 
   /** -1, 0 or 1 for each row. */
   static LongVector signs(Vector values) {
+    if (values instanceof LongVector longs) {
+      long[] numbers = longs.values();
+      int[] codes = longs.arena().ints(longs.size());
+      for (int i = 0; i < longs.size(); i++) {
+        codes[i] = Long.signum(numbers[i]) + 1;
+      }
+      return LongVector.coded(codes, -1, 1, 2, null, longs.size(), longs.arena());
+    }
     Int128Vector wide = widen(values);
     return LongVector.generate(
         wide.size(), i -> (wide.high()[i] | wide.low()[i]) == 0 ? 0 : wide.high()[i] >> 63 | 1);
   }
 
   static boolean hasZero(Vector values) {
+    if (values instanceof LongVector longs && (longs.min() > 0 || longs.max() < 0)) {
+      return false;
+    }
     long[] numbers = (values instanceof LongVector narrow ? narrow : signs(values)).values();
     for (int i = 0; i < values.size(); i++) {
       if (numbers[i] == 0) {

@@ -14,7 +14,7 @@ public final class DateTimeArithmetic {
   static final long FIRST_DAY = GregorianDateMath.day(-4713, 11, 24);
 
   private static final int LAST_YEAR = 5_874_897;
-  private static final long LAST_DAY = GregorianDateMath.day(LAST_YEAR, 12, 31);
+  static final long LAST_DAY = GregorianDateMath.day(LAST_YEAR, 12, 31);
 
   private DateTimeArithmetic() {}
 

@@ -49,6 +49,36 @@ public record CodeFrame(long base, long step, int maxCode) {
         : new CodeFrame(least, step, (int) (span / step));
   }
 
+  /** The same rows as codes, with the largest step that they allow, or else with exact bounds. */
+  public static LongVector narrow(LongVector vector) {
+    if (vector.codes() != null) {
+      return vector;
+    }
+    LongVector tight = vector.tight();
+    long least = tight.min();
+    if (tight.max() - least < 0) {
+      return tight;
+    }
+    long[] values = tight.values();
+    int size = tight.size();
+    long step = tight.max() - least;
+    for (int row = 0; row < size && step > 1; row++) {
+      step = tight.isNull(row) ? step : gcd(values[row] - least, step);
+    }
+    CodeFrame frame = spanning(least, tight.max(), Math.max(step, 1));
+    if (frame == null) {
+      return tight;
+    }
+    int[] codes = tight.arena().ints(size);
+    for (int row = 0; row < size; row++) {
+      codes[row] = (int) (step > 1 ? (values[row] - least) / step : values[row] - least);
+    }
+    for (int row = 0; tight.nulls() != null && row < size; row++) {
+      codes[row] = tight.isNull(row) ? 0 : codes[row];
+    }
+    return frame.vector(codes, tight.nulls(), size, tight.arena());
+  }
+
   /** The greatest common divisor of two numbers that are not negative. */
   public static long gcd(long a, long b) {
     return b == 0 ? a : gcd(b, a % b);

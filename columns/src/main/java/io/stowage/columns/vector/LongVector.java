@@ -179,6 +179,18 @@ public final class LongVector extends Vector {
     return known;
   }
 
+  /** The values of BOOLEANs. Those at NULLs are arbitrary. */
+  public int[] zerosAndOnes() {
+    if (codes != null && base == 0 && step == 1) {
+      return codes;
+    }
+    int[] truths = arena().ints(size());
+    for (int row = 0; row < size(); row++) {
+      truths[row] = (int) get(row);
+    }
+    return truths;
+  }
+
   /** Writes the values of {@code count} rows, from the row {@code from} on. */
   public void copyTo(int from, long[] into, int at, int count) {
     if (codes == null) {

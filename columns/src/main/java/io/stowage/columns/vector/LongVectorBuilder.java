@@ -23,7 +23,7 @@ public final class LongVectorBuilder extends VectorBuilder {
     if (source.isNull(row)) {
       appendNull();
     } else {
-      append(((LongVector) source).values()[row]);
+      append(((LongVector) source).get(row));
     }
   }
 
@@ -47,14 +47,14 @@ public final class LongVectorBuilder extends VectorBuilder {
 
   @Override
   void copyRange(Vector source, int from, int count) {
-    System.arraycopy(((LongVector) source).values(), from, values, size, count);
+    ((LongVector) source).copyTo(from, values, size, count);
   }
 
   @Override
   void copyRows(Vector source, int[] rows, int from, int count) {
-    long[] sourceValues = ((LongVector) source).values();
+    LongVector longs = (LongVector) source;
     for (int i = 0; i < count; i++) {
-      values[size + i] = sourceValues[rows[from + i]];
+      values[size + i] = longs.get(rows[from + i]);
     }
   }
 

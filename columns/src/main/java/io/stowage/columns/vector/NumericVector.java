@@ -146,6 +146,17 @@ public final class NumericVector extends Vector {
     return scales;
   }
 
+  /** Each row's {@link #scale(int)}, in an array that the caller must not change. */
+  public byte[] scaleOfEachRow() {
+    return scales != null ? scales : repeatedScale(scale, size());
+  }
+
+  public static byte[] repeatedScale(int scale, int size) {
+    byte[] scales = new byte[size];
+    Arrays.fill(scales, (byte) scale);
+    return scales;
+  }
+
   /** False if no row is exceptional. If true, there may still be none. */
   public boolean mayHaveExceptions() {
     return exceptions != null;
@@ -303,7 +314,7 @@ public final class NumericVector extends Vector {
   public int words(int row) {
     int forDigits;
     if (!isExceptional(row)) {
-      forDigits = high(row) == low()[row] >> 63 ? 1 : 2;
+      forDigits = high(row) == low(row) >> 63 ? 1 : 2;
     } else {
       forDigits = isFinite(row) ? decimal(row).unscaledValue().bitLength() / Long.SIZE + 1 : 1;
     }
@@ -312,9 +323,27 @@ public final class NumericVector extends Vector {
 
   /** An upper bound on the {@link #words} of any row. */
   public int wordsBound() {
+    if (hasOneWordPerRow()) {
+      return 1;
+    }
     int most = Math.max(high() == null ? 1 : 2, Math.ceilDiv(scale, PLACES_PER_WORD));
     for (int row = 0; scales != null && row < size(); row++) {
       most = Math.max(most, words(row));
+    }
+    return most;
+  }
+
+  private boolean hasOneWordPerRow() {
+    return exceptions == null
+        && unscaled instanceof LongVector
+        && greatestScale() <= PLACES_PER_WORD;
+  }
+
+  /** The greatest {@link #scale(int)} of any row, even of a NULL. */
+  public int greatestScale() {
+    int most = scale;
+    for (int row = 0; scales != null && row < size(); row++) {
+      most = Math.max(most, scales[row]);
     }
     return most;
   }
@@ -328,6 +357,9 @@ public final class NumericVector extends Vector {
   public long weight(DataType type) {
     if (weighsWidth(type)) {
       return super.weight(type);
+    }
+    if (hasOneWordPerRow()) {
+      return (long) (size() - nullCount()) * Long.BYTES;
     }
     long words = 0;
     for (int row = 0; row < size(); row++) {

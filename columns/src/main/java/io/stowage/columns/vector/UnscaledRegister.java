@@ -39,7 +39,7 @@ public final class UnscaledRegister {
   }
 
   public UnscaledRegister load(NumericVector numbers, int row) {
-    return load(numbers.high(row), numbers.low()[row]);
+    return load(numbers.high(row), numbers.low(row));
   }
 
   public long high() {

@@ -95,13 +95,25 @@ public abstract sealed class Vector
 
   private static Vector concatNumbers(List<NumericVector> parts, int size, VectorArena into) {
     List<LongVector> unscaled = new ArrayList<>();
+    boolean oneScale = true;
     for (NumericVector part : parts) {
-      if (!part.isNarrow() || part.scale() != parts.getFirst().scale()) {
+      if (part.mayHaveExceptions() || !(part.unscaled() instanceof LongVector longs)) {
         return copy(parts, new NumericVectorBuilder(size));
       }
-      unscaled.add((LongVector) part.unscaled());
+      unscaled.add(longs);
+      oneScale = oneScale && part.hasOneScale() && part.scale() == parts.getFirst().scale();
     }
-    return NumericVector.of(concatLongs(unscaled, size, into), parts.getFirst().scale());
+    Vector all = concatLongs(unscaled, size, into);
+    if (oneScale) {
+      return NumericVector.of(all, parts.getFirst().scale());
+    }
+    byte[] scales = new byte[size];
+    int at = 0;
+    for (NumericVector part : parts) {
+      System.arraycopy(part.scaleOfEachRow(), 0, scales, at, part.size());
+      at += part.size();
+    }
+    return NumericVector.of(all, scales);
   }
 
   static Vector copy(List<? extends Vector> parts, VectorBuilder builder) {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.RandomVectors;
+import io.stowage.columns.vector.VectorArena;
+import io.stowage.columns.vector.VectorForms;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
@@ -19,6 +21,7 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.jqwik.api.Example;
@@ -82,7 +85,9 @@ class RandomExpressionTest {
     Expr expr = expressions.of(predicate ? DataType.BOOLEAN : expressions.anyType(), 4);
     CompiledProjection projection = CompiledProjection.compile(List.of(expr), expressions.columns);
 
+    VectorArena arena = VectorArena.reusing();
     for (int round = 0; round < 2; round++) {
+      arena.recycle();
       List<List<Value>> valid = new ArrayList<>();
       List<Value> expected = new ArrayList<>();
       for (List<Value> row : samples.rows(types, 24)) {
@@ -97,6 +102,7 @@ class RandomExpressionTest {
         }
       }
       Batch batch = samples.batch(types, valid);
+      batch = seed % 2 == 0 ? batch : VectorForms.vary(batch, new Random(seed), arena);
       Batch result = projection.apply(batch);
       assertThat(result.toRows(List.of(expr.type())).stream().map(List::getFirst).toList())
           .as("%s", expr)

@@ -45,9 +45,11 @@ public final class RandomVectors {
       List.of("a", "a", "b", "ab", "B", " ", "é", "\uFFFD", "😀", "%", "_", "7", "shipment");
 
   private final Random random;
+  private final Random forms;
 
   public RandomVectors(long seed) {
     random = new Random(new SplittableRandom(seed).nextLong());
+    forms = new Random(new SplittableRandom(~seed).nextLong());
   }
 
   public int below(int bound) {
@@ -145,7 +147,10 @@ public final class RandomVectors {
         };
     boolean[] nulls = new boolean[values.size()];
     IntStream.range(0, nulls.length).forEach(i -> nulls[i] = values.get(i).equals(Value.NULL));
-    return vector.withNulls(below(4) == 0 ? nulls : NullMasks.ifAny(nulls, nulls.length));
+    Vector flagged = vector.withNulls(below(4) == 0 ? nulls : NullMasks.ifAny(nulls, nulls.length));
+    return flagged instanceof TextVector
+        ? flagged
+        : VectorForms.vary(flagged, forms, VectorArena.HEAP);
   }
 
   private Value whole(int bits) {

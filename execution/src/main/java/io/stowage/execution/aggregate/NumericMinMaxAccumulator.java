@@ -105,7 +105,7 @@ final class NumericMinMaxAccumulator extends AggregateAccumulator {
     if (numbers.isExceptional(row)) {
       exceptions.set(group, best(exceptions.get(group), numbers.number(row)));
     } else {
-      offer(group, numbers.high(row), numbers.low()[row], numbers.scale(row));
+      offer(group, numbers.high(row), numbers.low(row), numbers.scale(row));
     }
   }
 

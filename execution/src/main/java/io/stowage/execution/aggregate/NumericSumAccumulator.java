@@ -93,7 +93,7 @@ final class NumericSumAccumulator extends AggregateAccumulator {
     }
     IntegerSumAccumulator sums = terms.isExceptional(row) ? null : sumsOf(terms.scale(row));
     if (sums != null) {
-      sums.addValue(terms.high(row), terms.low()[row], group);
+      sums.addValue(terms.high(row), terms.low(row), group);
     } else {
       others.set(group, plus(others.get(group), terms.number(row)));
     }

@@ -30,7 +30,7 @@ public class KeyHashingAndRoutingBenchmark {
   private static final List<DataType> KEY = List.of(DataType.BIGINT);
 
   private final LineItemSampleBatches items = new LineItemSampleBatches();
-  private final int[] starts = new int[LineItemSampleBatches.ROWS];
+  private final EqualKeyRuns runs = new EqualKeyRuns();
   private final PartitionRouter byHash = PartitionRouter.of(Scheme.hash(KEY, PARTITIONS));
   private final PartitionRouter byRange =
       PartitionRouter.of(
@@ -67,7 +67,7 @@ public class KeyHashingAndRoutingBenchmark {
 
   @Benchmark
   public int findRuns() {
-    return EqualKeyRuns.starts(next(LineItemSampleBatches.ORDER), starts);
+    runs.find(next(LineItemSampleBatches.ORDER)); return runs.count();
   }
 
   @Benchmark

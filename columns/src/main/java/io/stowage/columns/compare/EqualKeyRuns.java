@@ -1,39 +1,106 @@
 package io.stowage.columns.compare;
 
+import java.util.Arrays;
 import io.stowage.columns.vector.Batch;
-import io.stowage.columns.vector.LongVector;
-import io.stowage.columns.vector.TextVector;
-import io.stowage.columns.vector.ValueChangeMarker;
-import io.stowage.columns.vector.Vector;
 
-/** Finds the runs of consecutive rows that have equal keys. NULL equals NULL. */
+/**
+ * The runs of consecutive rows of one batch that have equal keys, where NULL equals NULL. Merge
+ * joins, stream aggregates and windows all work on these. Its arrays serve one batch after another.
+ *
+ * <pre>
+ *   keys      7 7 8 9 9 9
+ *   marks     1 0 1 1 0 0
+ *   starts    0 2 3 6
+ *   runOfRow  0 0 1 2 2 2
+ * </pre>
+ */
 public final class EqualKeyRuns {
-  private EqualKeyRuns() {}
+  private static final int UNKNOWN = -1;
 
-  /**
-   * Writes the first row of each run, in order and starting with row 0.
-   *
-   * @param starts must have room for every row
-   * @return the number of runs
-   */
-  public static int starts(Batch keys, int[] starts) {
-    boolean[] changes = changes(keys);
-    int count = 0;
-    for (int i = 0; i < changes.length; i++) {
-      starts[count] = i;
-      count += changes[i] ? 1 : 0;
+  private final KeyChangeMarker marker = new KeyChangeMarker();
+  private int rows;
+  private int[] marks = new int[0];
+  private int[] starts = new int[0];
+  private int[] runOfRow = new int[0];
+  private int count = UNKNOWN;
+  private boolean numbered;
+
+  /** Finds the runs of another batch, which must have rows. */
+  public void find(Batch keys) {
+    rows = keys.rows();
+    if (marks.length < rows) {
+      marks = new int[rows + rows / 4];
     }
+    Arrays.fill(marks, 0, rows, 0);
+    marks[0] = 1;
+    split(keys);
+  }
+
+  /** Cuts the runs wherever more keys of the same rows change. */
+  public void split(Batch moreKeys) {
+    marker.mark(moreKeys, marks);
+    count = UNKNOWN;
+    numbered = false;
+  }
+
+  /** Forgets all but the first rows. */
+  public void truncate(int kept) {
+    rows = kept;
+    count = UNKNOWN;
+  }
+
+  public int rows() {
+    return rows;
+  }
+
+  /** 1 at each run's first row, and otherwise 0. */
+  public int[] marks() {
+    return marks;
+  }
+
+  /** The first row of the last run. */
+  public int lastStart() {
+    int row = rows - 1;
+    while (marks[row] == 0) {
+      row--;
+    }
+    return row;
+  }
+
+  public int count() {
+    listStarts();
     return count;
   }
 
-  /** True at row 0, and at each row whose keys differ from those of the row before. */
-  public static boolean[] changes(Batch keys) {
-    boolean[] changes = new boolean[keys.rows()];
-    if (changes.length > 0) {
-      changes[0] = true;
-      keys.columns().forEach(key -> markChanges(NumericOrder.withoutCommonScale(key), changes));
+  /** Each run's first row, and then the number of rows. */
+  public int[] starts() {
+    listStarts();
+    return starts;
+  }
+
+  public int[] runOfRow() {
+    if (!numbered) {
+      runOfRow = runOfRow.length < rows ? new int[marks.length] : runOfRow;
+      for (int row = 0, run = -1; row < rows; row++) {
+        run += marks[row];
+        runOfRow[row] = run;
+      }
+      numbered = true;
     }
-    return changes;
+    return runOfRow;
+  }
+
+  private void listStarts() {
+    if (count == UNKNOWN) {
+      starts = starts.length <= rows ? new int[marks.length + 1] : starts;
+      int found = 0;
+      for (int row = 0; row < rows; row++) {
+        starts[found] = row;
+        found += marks[row];
+      }
+      starts[found] = rows;
+      count = found;
+    }
   }
 
   /** Writes the first row of each run, and the run of each row. Returns the number of runs. */
@@ -45,26 +112,5 @@ public final class EqualKeyRuns {
       stretchOfRow[row] = count - 1;
     }
     return count;
-  }
-
-  /** Whether the second batch starts with the keys that the first ends with. Neither is empty. */
-  public static boolean continues(Batch earlier, Batch later) {
-    return KeyEquality.equal(earlier, earlier.rows() - 1, later, 0);
-  }
-
-  private static void markChanges(Vector key, boolean[] changes) {
-    if (key.nulls() == null && key instanceof LongVector longs) {
-      ValueChangeMarker.mark(longs.values(), changes);
-    } else if (key.nulls() == null && key instanceof TextVector text) {
-      for (int i = 1; i < changes.length; i++) {
-        if (!changes[i] && text.entry(i) != text.entry(i - 1)) {
-          changes[i] = !KeyEquality.equalText(text, i, text, i - 1);
-        }
-      }
-    } else {
-      for (int i = 1; i < changes.length; i++) {
-        changes[i] = changes[i] || !KeyEquality.equal(key, i, key, i - 1);
-      }
-    }
   }
 }

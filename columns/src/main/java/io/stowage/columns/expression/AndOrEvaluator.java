@@ -29,7 +29,7 @@ record AndOrEvaluator(List<ExpressionEvaluator> operands, int decisive)
           metNull[open[i]] |= nulls[i];
         }
       }
-      count = keepUndecided(operand.zerosAndOnes(), nulls, open, count);
+      count = keepUndecided(operand.ints(), nulls, open, count);
     }
     int[] truths = context.arena().ints(size);
     Arrays.fill(truths, 0, size, decisive);

@@ -49,9 +49,9 @@ final class InListEvaluator implements ExpressionEvaluator {
     int size = values.size();
     int[] found =
         values instanceof LongVector longs
-                && longs.codes() instanceof int[] codes
+                && longs.codes() != null
                 && longs.maxCode() < size
-            ? ArrayGathers.gather(find(everyValueOf(longs)), codes, size, context.arena())
+            ? ArrayGathers.gather(find(everyValueOf(longs)), longs.codes(), size, context.arena())
             : find(values);
     boolean[] nulls = values.nulls();
     if (containsNull) {

@@ -74,7 +74,7 @@ public final class SelectionVectors {
       System.arraycopy(rows, 0, kept, 0, count);
       return count;
     }
-    int[] values = truths.zerosAndOnes();
+    int[] values = truths.ints();
     int flip = wanted ? 0 : 1;
     if (nulls == null && positions == rows && rows[count - 1] == count - 1) {
       return whereOfAll(values, flip, count, kept);

@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 /** Computes the subpartition of each row that is written to a table. It belongs to one thread. */
 public final class SubpartitionRouter {
   private final DataType type;
+ private final EqualKeyRuns runs = new EqualKeyRuns();
   private final CompiledProjection expression;
 
   /**
@@ -46,12 +47,13 @@ public final class SubpartitionRouter {
       parts.add(expression.apply(batch, from).column(0));
     }
     Vector values = Vector.concat(parts);
-    boolean[] changes = EqualKeyRuns.changes(Batch.of(batch.rows(), values));
+    runs.find(Batch.of(batch.rows(), values));
+ int[] marks = runs.marks();
     Map<Value, Integer> positions = new LinkedHashMap<>();
     int[] positionOfRow = new int[batch.rows()];
     for (int row = 0; row < positionOfRow.length; row++) {
       positionOfRow[row] =
-          changes[row]
+          marks[row] == 1
               ? positions.computeIfAbsent(subpartitionOf(values, row), _ -> positions.size())
               : positionOfRow[row - 1];
     }

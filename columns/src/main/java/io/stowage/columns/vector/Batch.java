@@ -1,5 +1,6 @@
 package io.stowage.columns.vector;
 
+import org.jspecify.annotations.Nullable;
 import io.stowage.model.type.DataSize;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
@@ -160,6 +161,41 @@ public final class Batch {
       selected[c] = columns[c].selectWith(other.column(c), chosen, composed);
     }
     return new Batch(chosen.length, selected, arena);
+  }
+
+  /** The rows of {@code first}, which should be few, followed by these, as lazy as they were. */
+  public Batch after(Batch first) {
+    IdentityHashMap<int[], int[]> shifted = new IdentityHashMap<>(2);
+    LazyColumn[] both = new LazyColumn[columns.length];
+    for (int c = 0; c < both.length; c++) {
+      both[c] = columns[c].after(first.column(c), arena, shifted);
+    }
+    return new Batch(first.rows + rows, both, arena);
+  }
+
+  /**
+   * The rows of its source that a column selects, if it seems to repeat them, as a join does for a
+   * row with several matches. Rows with the same number are equal, so the join's runs can be found
+   * without reading the column. Columns that were selected together return the same array.
+   */
+  public int @Nullable [] repeatedSourceRows(int position) {
+    return columns[position].repeatedSourceRows();
+  }
+
+  /** A copy of some rows that lasts. Unlike {@link #compact}, it keeps dictionaries of any size. */
+  public Batch copy(int from, int to) {
+    int[] range = new int[to - from];
+    Arrays.setAll(range, i -> from + i);
+    return copy(range, range.length, VectorArena.HEAP);
+  }
+
+  /** As {@link #select}, but gathered at once into an arena's arrays. */
+  public Batch copy(int[] chosen, int count, VectorArena into) {
+    Batch selected = drawingFrom(into).selectOwned(chosen, count, false);
+    for (int c = 0; c < columns.length; c++) {
+      selected.columns[c] = new LazyColumn(selected.column(c));
+    }
+    return selected;
   }
 
   /** The rows from {@code from} up to {@code to}, still lazy. The first rows are not copied. */

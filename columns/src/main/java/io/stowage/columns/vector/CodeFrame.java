@@ -51,6 +51,15 @@ public record CodeFrame(long base, long step, int maxCode) {
 
   /** The same rows as codes, with the largest step that they allow, or else with exact bounds. */
   public static LongVector narrow(LongVector vector) {
+    return narrow(vector, true);
+  }
+
+  /** As {@link #narrow(LongVector)} with a step of 1, which saves two divisions for each row. */
+  public static LongVector narrowWithoutStep(LongVector vector) {
+    return narrow(vector, false);
+  }
+
+  private static LongVector narrow(LongVector vector, boolean findsStep) {
     if (vector.codes() != null) {
       return vector;
     }
@@ -61,7 +70,7 @@ public record CodeFrame(long base, long step, int maxCode) {
     }
     long[] values = tight.values();
     int size = tight.size();
-    long step = tight.max() - least;
+    long step = findsStep ? tight.max() - least : 1;
     for (int row = 0; row < size && step > 1; row++) {
       step = tight.isNull(row) ? step : gcd(values[row] - least, step);
     }
@@ -100,12 +109,12 @@ public record CodeFrame(long base, long step, int maxCode) {
     int[] codes = Objects.requireNonNull(part.codes());
     int first = (int) ((part.base() - base) / step);
     int factor = (int) (part.step() / step);
-    if (first == 0 && factor == 1) {
-      System.arraycopy(codes, 0, into, at, size);
-      return;
-    }
-    for (int i = 0; i < size; i++) {
-      into[at + i] = first + factor * codes[i];
+    System.arraycopy(codes, 0, into, at, size);
+    if (first != 0 || factor != 1) {
+      // The compiler uses the vector units only if a loop reads and writes at the same position.
+      for (int i = at; i < at + size; i++) {
+        into[i] = first + factor * into[i];
+      }
     }
   }
 }

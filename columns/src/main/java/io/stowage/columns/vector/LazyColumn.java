@@ -9,7 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A column of a batch, which is gathered from its source when it is first read. */
 final class LazyColumn {
-  private final Vector source;
+  private static final int SAMPLED_ROWS = 48;
+
+private final Vector source;
   private final int @Nullable [] rows;
   private final int size;
   private final boolean padded;
@@ -89,6 +91,37 @@ final class LazyColumn {
     return result;
   }
 
+  /** A few rows followed by this column's, which stay lazy unless their source is large. */
+  LazyColumn after(Vector first, VectorArena into, IdentityHashMap<int[], int[]> shifted) {
+    if (rows == null || padded || source.size() > 2 * size) {
+      return new LazyColumn(Vector.concat(List.of(first, vector()), into));
+    }
+    int[] fromBoth = shifted.computeIfAbsent(rows, own -> shift(own, size, first.size(), into));
+    return new LazyColumn(Vector.concat(List.of(first, source), into), fromBoth, first.size() + size, false, into);
+  }
+
+  private static int[] shift(int[] own, int size, int added, VectorArena into) {
+    int[] shifted = into.ints(added + size);
+    System.arraycopy(own, 0, shifted, added, size);
+    for (int i = added; i < added + size; i++) {
+      shifted[i] += added;
+    }
+    for (int i = 0; i < added; i++) {
+      shifted[i] = i;
+    }
+    return shifted;
+  }
+
+  /** See {@link Batch#repeatedSourceRows}. */
+  int @Nullable [] repeatedSourceRows() {
+    int repeats = 0;
+    int sampled = Math.min(size, SAMPLED_ROWS);
+    for (int i = 1; rows != null && i < sampled; i++) {
+      repeats += rows[size - i] == rows[size - i - 1] ? 1 : 0;
+    }
+    return 3 * repeats > sampled ? rows : null;
+  }
+
   /** As {@link #select}, for a range of rows. */
   LazyColumn slice(int from, int to, IdentityHashMap<int[], int[]> cut) {
     if (rows == null) {
@@ -116,11 +149,11 @@ final class LazyColumn {
       return;
     }
     switch (source) {
-      case LongVector longs -> ValueChangeMarker.mark(longs.values(), changes);
+      case LongVector longs -> ValueChangeMarker.mark(longs, changes);
       case TextVector text when text.codes() != null ->
           ValueChangeMarker.mark(Objects.requireNonNull(text.codes()), changes);
       case NumericVector numbers when numbers.isNarrow() ->
-          ValueChangeMarker.mark(numbers.low(), changes);
+          ValueChangeMarker.mark((LongVector) numbers.unscaled(), changes);
       case TextVector _, DoubleVector _, Int128Vector _, NumericVector _ ->
           Arrays.fill(changes, true);
     }

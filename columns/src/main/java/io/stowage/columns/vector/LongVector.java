@@ -179,16 +179,12 @@ public final class LongVector extends Vector {
     return known;
   }
 
-  /** The values of BOOLEANs. Those at NULLs are arbitrary. */
-  public int[] zerosAndOnes() {
+  /** The values, which must fit 32 bits, as those of BOOLEANs do. */
+  public int[] ints() {
     if (codes != null && base == 0 && step == 1) {
       return codes;
     }
-    int[] truths = arena().ints(size());
-    for (int row = 0; row < size(); row++) {
-      truths[row] = (int) get(row);
-    }
-    return truths;
+    int[] ints = arena().ints(size()); for (int row = 0; row < size(); row++) { ints[row] = (int) get(row); } return ints;
   }
 
   /** Writes the values of {@code count} rows, from the row {@code from} on. */

@@ -24,6 +24,22 @@ public final class NullMasks {
     return nulls == null || matches(nulls, size, NONE) ? null : nulls;
   }
 
+  /** Flags that are set where a number, none of which is negative, is zero. Null if none is. */
+  public static boolean @Nullable [] atZeros(int[] numbers, int size, VectorArena arena) {
+    int signs = 0;
+    for (int i = 0; i < size; i++) {
+      signs |= numbers[i] - 1;
+    }
+    if (signs >= 0) {
+      return null;
+    }
+    boolean[] nulls = arena.flags(size);
+    for (int i = 0; i < size; i++) {
+      nulls[i] = numbers[i] == 0;
+    }
+    return nulls;
+  }
+
   public static boolean areAll(boolean[] nulls, int size) {
     return areShared(nulls) || matches(nulls, size, ALL);
   }

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * i}. So reading a dictionary page or gathering rows copies no bytes.
  */
 public final class TextVector extends Vector {
+  /** Even a few rows keep a dictionary of this size, so that it outlasts a selective filter. */
+  private static final int KEPT_DICTIONARY_BYTES = 1024;
+
   private final TextEntryBuffer entries;
   private final int @Nullable [] codes;
 
@@ -161,7 +164,8 @@ public final class TextVector extends Vector {
   @Override
   public TextVector compact() {
     long excess = entries.retainedBytes() - 128 - (long) Integer.BYTES * size();
-    if (excess > 0 && excess > (totalLength() * 9 + (long) Integer.BYTES * size()) / 8) {
+    boolean smallDictionary = entries.isDistinct() && entries.retainedBytes() <= KEPT_DICTIONARY_BYTES;
+ if (!smallDictionary && excess > 0 && excess > (totalLength() * 9 + (long) Integer.BYTES * size()) / 8) {
       return flatten();
     }
     return needsCopyToKeep(codes == null ? size() : codes.length)

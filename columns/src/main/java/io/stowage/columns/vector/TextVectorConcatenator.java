@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * Concatenates text vectors. If their dictionaries are small, the result is dictionary-encoded too,
+ * Concatenates text vectors. If they share a dictionary or have small ones, the result is dictionary-encoded too,
  * so that its readers can still work once per entry.
  */
 final class TextVectorConcatenator {
@@ -26,7 +26,7 @@ final class TextVectorConcatenator {
       }
     }
     long length = lengthOf(dictionaries);
-    if (entries * FEWEST_ROWS_PER_ENTRY > size || length > VectorBuilder.MAX_ARRAY_LENGTH) {
+ if (dictionaries.size() > 1 && (entries * FEWEST_ROWS_PER_ENTRY > size || length > VectorBuilder.MAX_ARRAY_LENGTH)) {
       return Vector.copy(parts, new TextVectorBuilder(size, lengthOf(parts)));
     }
     TextEntryBuffer all =
@@ -44,6 +44,9 @@ final class TextVectorConcatenator {
   }
 
   private static void recode(TextVector part, int firstCode, int[] codes, int at) {
+    if (firstCode == 0 && part.codes() != null) { System.arraycopy(part.codes(), 0, codes, at, part.size());
+      return;
+    }
     for (int row = 0; row < part.size(); row++) {
       codes[at + row] = firstCode + part.entry(row);
     }

@@ -3,10 +3,14 @@ package io.stowage.columns.vector;
 import org.jspecify.annotations.Nullable;
 
 /** Loops that set {@code changes[i]} where element {@code i} differs from the one before. */
-public final class ValueChangeMarker {
+final class ValueChangeMarker {
   private ValueChangeMarker() {}
 
-  public static void mark(long[] values, boolean[] changes) {
+  static void mark(LongVector vector, boolean[] changes) {
+    if (vector.codes() != null) { mark(vector.codes(), changes);
+      return;
+    }
+    long[] values = vector.values();
     for (int i = 1; i < changes.length; i++) {
       changes[i] |= values[i] != values[i - 1];
     }

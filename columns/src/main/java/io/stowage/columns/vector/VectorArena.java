@@ -27,7 +27,7 @@ public final class VectorArena {
    * The length of every lent array. It is an unusual one, so that a lent array is recognized even
    * in a vector that has forgotten its arena. Another array of this length is only copied in vain.
    */
-  private static final int LENGTH = Batch.TARGET_ROWS + 76;
+  private static final int LENGTH = Batch.TARGET_ROWS * 5 / 4 + 76;
 
   /** Beyond this an arena allocates, so its memory is bounded however much is drawn from it. */
   private static final int MOST_BYTES = 2 * Batch.TARGET_BYTES;

@@ -61,9 +61,8 @@ class RowOrderTest {
       Collections.swap(rows, swapped - 1, swapped);
     }
 
-    int[] starts = new int[rows.size()];
-    int count = EqualKeyRuns.starts(samples.batch(types, rows), starts);
-    assertThat(Arrays.copyOf(starts, count))
+    EqualKeyRuns runs = new EqualKeyRuns(); runs.find(samples.batch(types, rows));
+ assertThat(Arrays.copyOf(runs.starts(), runs.count()))
         .isEqualTo(
             IntStream.range(0, rows.size())
                 .filter(i -> i == 0 || order.compare(rows.get(i - 1), rows.get(i)) != 0)

@@ -59,8 +59,7 @@ class CodeArithmeticTest {
       assertThat(result.get(row))
           .isEqualTo(expected.apply(row).longValueExact())
           .isBetween(result.min(), result.max());
-      if (result.codes() instanceof int[] codes) {
-        assertThat(codes[row]).isBetween(0, result.maxCode());
+      if (result.codes() != null) { assertThat(result.codes()[row]).isBetween(0, result.maxCode());
       }
     }
   }

@@ -57,11 +57,15 @@ final class AggregateAccumulatorSet {
    * state of a group grows far beyond the largest row allowed.
    */
   void grow(int groups) {
+    requireWithinRowLimit(weightBound(groups), groups);
+    accumulators.forEach(accumulator -> accumulator.grow(groups));
+  }
+
+  static void requireWithinRowLimit(long weight, int groups) {
     RowSizeAndCancellationGuard limits = RowSizeAndCancellationGuard.current();
-    if (weightBound(groups) > 2L * limits.rowBytes() * Math.max(groups, 1)) {
+    if (weight > 2L * limits.rowBytes() * Math.max(groups, 1)) {
       throw limits.exceededBy("a group's row of aggregates");
     }
-    accumulators.forEach(accumulator -> accumulator.grow(groups));
   }
 
   /** Adds each row of the input to its group. */

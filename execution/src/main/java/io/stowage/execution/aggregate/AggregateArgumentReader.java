@@ -1,5 +1,7 @@
 package io.stowage.execution.aggregate;
 
+import java.util.Arrays;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.NullMasks;
@@ -17,8 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class AggregateArgumentReader {
   private static final int NONE = -1;
 
-  /** Stands in for the argument of COUNT(*), of which only the NULLs are read. */
-  private long[] anyValues = new long[0];
+  
 
   private final int argument;
   private final int filter;
@@ -30,8 +31,34 @@ public final class AggregateArgumentReader {
   }
 
   public Vector read(Batch batch) {
-    Vector values = argument == NONE ? placeholder(batch.rows()) : batch.column(argument);
+    Vector values = unfiltered(batch);
     return filter == NONE ? values : without(values, rejectedBy((LongVector) batch.column(filter)));
+  }
+
+  /** The argument of every row. That of COUNT(*) is a constant. */
+  Vector unfiltered(Batch batch) {
+    return argument == NONE ? LongVector.constant(0, batch.rows()) : batch.column(argument);
+  }
+
+  /** 1 for each row that {@link #read} gives a value, and otherwise 0. Absent if all have one. */
+  int @Nullable [] counted(Batch batch, VectorArena arena) {
+    int rows = batch.rows();
+    boolean[] nulls = unfiltered(batch).nulls();
+    int[] counted;
+    if (filter != NONE) {
+      LongVector truths = (LongVector) batch.column(filter);
+      nulls = NullMasks.either(nulls, truths.nulls(), rows);
+      counted = arena.copyOf(truths.ints(), 0, rows);
+    } else if (nulls != null) {
+      counted = arena.ints(rows);
+      Arrays.fill(counted, 0, rows, 1);
+    } else {
+      return null;
+    }
+    for (int row = 0; nulls != null && row < rows; row++) {
+      counted[row] &= (nulls[row] ? 1 : 0) - 1;
+    }
+    return counted;
   }
 
   static Vector without(Vector values, boolean @Nullable [] excluded) {
@@ -40,18 +67,12 @@ public final class AggregateArgumentReader {
         : values.withNulls(NullMasks.either(values.nulls(), excluded, values.size()));
   }
 
-  private Vector placeholder(int rows) {
-    if (anyValues.length < rows) {
-      anyValues = new long[rows];
-    }
-    return new LongVector(anyValues, null, rows);
-  }
-
   private static boolean @Nullable [] rejectedBy(LongVector filter) {
-    boolean[] rejected = new boolean[filter.size()];
-    for (int row = 0; row < rejected.length; row++) {
-      rejected[row] = filter.values()[row] == 0;
+    int[] truths = filter.ints();
+    boolean[] rejected = filter.arena().flags(filter.size());
+    for (int row = 0; row < filter.size(); row++) {
+      rejected[row] = truths[row] == 0;
     }
-    return NullMasks.either(filter.nulls(), rejected, rejected.length);
+    return NullMasks.either(filter.nulls(), rejected, filter.size());
   }
 }

@@ -1,5 +1,8 @@
 package io.stowage.execution.aggregate;
 
+import io.stowage.columns.compare.EqualKeyRuns;
+import io.stowage.columns.vector.VectorArena;
+import io.stowage.execution.operator.WholeRunsOperator;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.execution.operator.BatchOperator;
@@ -22,9 +25,11 @@ import org.jspecify.annotations.Nullable;
  * a, b} over input sorted by {@code a}, the rows with one value of {@code a} form a segment, and
  * its groups are complete as soon as {@code a} changes.
  *
- * <p>The hash table returns groups in the order of their first rows, so all segments that end
- * within one batch can share the table and still come out in order. Only the segment that is still
- * open can outgrow memory, and it is alone in the table when it spills.
+ * <p>Often the rows of each group are adjacent anyway, as when a join has repeated one row for its
+ * matches. So a batch's complete segments are cut into runs of all keys, and if no two runs have the
+ * same keys, they are the groups. Otherwise those segments share a hash table, which returns groups
+ * in the order of their first rows. Only a segment that spans batches can outgrow memory, and it is
+ * alone in the table when it spills.
  */
 final class PartlySortedAggregateOperator extends SingleInputOperator {
   /**
@@ -34,11 +39,21 @@ final class PartlySortedAggregateOperator extends SingleInputOperator {
    */
   private static final Column SEGMENT = new Column(-1, "segment", DataType.BIGINT);
 
+  /** After a batch whose groups were not adjacent, at most so many go straight to the hash table. */
+  private static final int MOST_SKIPPED_TRIALS = 32;
+
   private final List<Column> columns;
   private final int[] output;
-  private final KeyChangeDetector segments;
+  private final int[] segmentKeys;
+  private final int[] otherKeys;
+  private final WholeRunsOperator segments;
+  private final RunAggregation adjacent;
+  private final RepeatedKeyDetector repeats = new RepeatedKeyDetector();
   private final SpillingHashAggregation aggregation;
-  private boolean ended;
+  private VectorArena arena = VectorArena.HEAP;
+  private boolean draining;
+  private int failedTrials;
+  private int trialsToSkip;
 
   /**
    * Input that waits until the table has been drained: complete segments, and the start of the next
@@ -48,18 +63,18 @@ final class PartlySortedAggregateOperator extends SingleInputOperator {
 
   private @Nullable Batch tail;
 
-  // The table keeps no vector of numbers, so their arrays can serve every batch.
-  private long[] numbers = new long[0];
-  private long[] zeros = new long[0];
-
-  PartlySortedAggregateOperator(TaskContext context, StreamAggregate plan, BatchOperator input) {
-    super(AggregateAccumulatorSet.bounded(plan.aggregate(), new CoalesceBatchesOperator(input)));
+  PartlySortedAggregateOperator(TaskContext context, StreamAggregate plan, WholeRunsOperator input) {
+    super(input);
     Aggregate aggregate = plan.aggregate();
     List<Column> dependent =
         Stream.concat(aggregate.dependent().stream(), plan.segment().stream()).distinct().toList();
     columns = plan.columns(List.of(input.columns()));
     output = IntStream.rangeClosed(1, columns.size()).toArray();
-    segments = new KeyChangeDetector(input.positionsOf(plan.segment()));
+    segments = input;
+    segments.allowReuse();
+    segmentKeys = input.positionsOf(plan.segment());
+    otherKeys = input.positionsOf(aggregate.keys().stream().filter(key -> !dependent.contains(key)).toList());
+    adjacent = new RunAggregation(context, aggregate, input.columns());
     aggregation =
         new SpillingHashAggregation(
             context,
@@ -78,75 +93,90 @@ final class PartlySortedAggregateOperator extends SingleInputOperator {
   }
 
   @Override
+  public void allowReuse() {
+    arena = VectorArena.reusing();
+  }
+
+  @Override
   public @Nullable Batch next() {
-    while (true) {
-      Batch results = aggregation.next();
-      if (results != null || ended) {
-        return results == null ? null : results.project(output);
-      }
-      if (whole == null) {
-        readToEndOfSegment();
-      }
-      if (whole != null && !aggregation.hasSpilled()) {
-        aggregation.addInOrder(whole);
+    arena.recycle();
+    Batch results = null;
+    while (results == null) {
+      if (draining) {
+        Batch groups = aggregation.next();
+        draining = groups != null;
+        results = groups == null ? null : groups.project(output);
+      } else if (whole != null) {
+        results = aggregateWhole(whole);
         whole = null;
+      } else if (tail != null) {
+        addToOpen(tail);
+        tail = null;
+      } else if (!read()) {
+        break;
       }
     }
+    return results;
   }
 
-  private void readToEndOfSegment() {
-    if (tail != null) {
-      addToOpen(tail);
+  /** Cuts a batch into the rest of the open segment, complete ones, and the start of a new one. */
+  private boolean read() {
+    Batch batch = segments.next();
+    if (batch == null) {
+      return false;
     }
-    for (Batch batch = input.next(); batch != null; batch = input.next()) {
-      boolean[] changes = segments.changes(batch);
-      int last = changes.length - 1;
-      while (last >= 0 && !changes[last]) {
-        last--;
-      }
-      if (last >= 0) {
-        cut(batch, changes, last);
-        return;
-      }
-      addToOpen(batch);
+    EqualKeyRuns runs = segments.runs();
+    int from = segments.startsOpen() ? runs.starts()[1] : 0;
+    int to = segments.endsOpen() ? runs.lastStart() : batch.rows();
+    if (from > 0) {
+      addToOpen(batch.slice(0, from));
     }
-    ended = true;
+    if (from <= to) {
+      draining = from > 0;
+      whole = from < to ? batch.slice(from, to) : null;
+      tail = to < batch.rows() ? batch.slice(to, batch.rows()) : null;
+    }
+    return true;
   }
 
-  /**
-   * Splits a batch into complete segments and the start of a new one. The end of the open segment
-   * goes with the complete ones, unless it has spilled and must be drained alone.
-   */
-  private void cut(Batch batch, boolean[] changes, int last) {
-    int first = 0;
-    while (aggregation.hasSpilled() && !changes[first]) {
-      first++;
+  /** Returns the groups of complete segments, or null after adding them to the hash table. */
+  private @Nullable Batch aggregateWhole(Batch batch) {
+    EqualKeyRuns runs = segments.runs();
+    if (runs.rows() != batch.rows()) {
+      runs.find(batch.project(segmentKeys));
     }
-    if (first > 0) {
-      addToOpen(batch.slice(0, first));
+    if (trialsToSkip > 0) {
+      trialsToSkip--;
+    } else if (splitsIntoGroups(batch, runs)) {
+      failedTrials = 0;
+      return adjacent.aggregate(batch, runs, false, false, arena);
+    } else {
+      trialsToSkip = failedTrials;
+      failedTrials = Math.min(2 * failedTrials + 1, MOST_SKIPPED_TRIALS);
+      runs.find(batch.project(segmentKeys));
     }
-    whole = first < last ? numbered(changes).beside(batch).slice(first, last) : null;
-    tail = batch.slice(last, batch.rows());
+    int[] numbers = runs.runOfRow();
+    LongVector segment = LongVector.coded(numbers, 0, 1, numbers[batch.rows() - 1], null, batch.rows(), batch.arena());
+    aggregation.addInOrder(Batch.of(batch.rows(), segment).beside(batch));
+    draining = true;
+    return null;
+  }
+
+  /** Splits the runs of segments by the other keys, and returns whether each is then a group. */
+  private boolean splitsIntoGroups(Batch batch, EqualKeyRuns runs) {
+    int segmentCount = runs.count();
+    Batch others = batch.project(otherKeys);
+    runs.split(others);
+    return runs.count() == segmentCount
+        || !repeats.mayRepeat(batch.project(segmentKeys).beside(others).select(runs.starts(), runs.count()));
   }
 
   private void addToOpen(Batch batch) {
-    zeros = zeros.length < batch.rows() ? new long[batch.rows()] : zeros;
-    aggregation.add(
-        Batch.of(batch.rows(), new LongVector(zeros, null, batch.rows())).beside(batch));
-  }
-
-  private Batch numbered(boolean[] changes) {
-    numbers = numbers.length < changes.length ? new long[changes.length] : numbers;
-    long segment = 0;
-    for (int row = 0; row < changes.length; row++) {
-      segment += changes[row] ? 1 : 0;
-      numbers[row] = segment;
-    }
-    return Batch.of(changes.length, new LongVector(numbers, null, changes.length));
+    aggregation.add(Batch.of(batch.rows(), LongVector.constant(0, batch.rows())).beside(batch));
   }
 
   @Override
   public void close() {
-    CloseableResource.closeAll(List.of(aggregation, input));
+    CloseableResource.closeAll(List.of(adjacent, aggregation, input));
   }
 }

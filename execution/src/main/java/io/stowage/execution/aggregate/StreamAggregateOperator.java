@@ -1,5 +1,8 @@
 package io.stowage.execution.aggregate;
 
+import io.stowage.model.plan.Aggregate;
+import io.stowage.execution.operator.CoalesceBatchesOperator;
+import io.stowage.execution.operator.WholeRunsOperator;
 import io.stowage.columns.vector.Batch;
 import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.operator.SingleInputOperator;
@@ -19,13 +22,16 @@ public final class StreamAggregateOperator extends SingleInputOperator {
     if (plan.segment().isEmpty()) {
       return new HashAggregateOperator(context, new HashAggregate(plan.aggregate()), input);
     }
-    return plan.segment().containsAll(plan.aggregate().distinguishingKeys())
-        ? new SortedInputAggregateOperator(context, plan.aggregate(), input)
-        : new PartlySortedAggregateOperator(context, plan, input);
+    Aggregate aggregate = plan.aggregate();
+    BatchOperator rows = AggregateAccumulatorSet.bounded(aggregate, new CoalesceBatchesOperator(input));
+    return plan.segment().containsAll(aggregate.distinguishingKeys())
+        ? new SortedInputAggregateOperator(context, aggregate, new WholeRunsOperator(rows, rows.positionsOf(aggregate.distinguishingKeys())))
+        : new PartlySortedAggregateOperator(context, plan, new WholeRunsOperator(rows, rows.positionsOf(plan.segment())));
   }
 
-  @Override
-  public @Nullable Batch next() {
+  @Override public void allowReuse() { input.allowReuse(); }
+
+@Override public @Nullable Batch next() {
     return input.next();
   }
 }

@@ -58,8 +58,9 @@ public final class RuntimeFilterBuilder extends SingleInputOperator {
     }
   }
 
-  @Override
-  public @Nullable Batch next() {
+  @Override public void allowReuse() { input.allowReuse(); }
+
+@Override public @Nullable Batch next() {
     if (ahead.isEmpty()) {
       memory.close();
       return read();
@@ -99,9 +100,9 @@ public final class RuntimeFilterBuilder extends SingleInputOperator {
   private void readAhead(int mostRows) {
     int rows = 0;
     for (Batch batch = read(); batch != null; batch = read()) {
-      ahead.add(batch);
+      ahead.add(batch.copy(0, batch.rows()));
       rows += batch.rows();
-      if (rows >= mostRows || !memory.tryGrow(batch.retainedBytes())) {
+      if (rows >= mostRows || !memory.tryGrow(ahead.getLast().retainedBytes())) {
         return;
       }
     }

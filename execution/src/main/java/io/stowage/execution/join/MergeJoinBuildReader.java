@@ -1,5 +1,6 @@
 package io.stowage.execution.join;
 
+import io.stowage.execution.operator.WholeRunsOperator;
 import io.stowage.columns.compare.EqualKeyRuns;
 import io.stowage.columns.vector.Batch;
 import io.stowage.execution.hash.GroupIdHashTable;
@@ -16,8 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the sorted build side of a merge join in portions that each contain all the rows of their
- * keys. Most portions are views of an input batch. Only a key whose rows continue into the next
- * batch is copied, and forms a portion of its own.
+ * keys. Most portions are a whole batch. A key with too many rows for that is collected, and forms a portion of its own.
  */
 final class MergeJoinBuildReader implements CloseableResource {
   /** Some consecutive keys, each with all of its rows. */
@@ -29,33 +29,33 @@ final class MergeJoinBuildReader implements CloseableResource {
   /** One key with more rows than fit memory. */
   record Spilled(Batch key, BatchOperator rows) implements KeyGroups {}
 
-  private final BatchOperator input;
+  private final WholeRunsOperator input;
+ private final EqualKeyRuns ofLargeKey = new EqualKeyRuns();
   private final int keyCount;
   private final int hashedKeys;
   private final SpillableBatchBuffer straddling;
   private final MemoryReservation copy;
   private @Nullable MergeJoinKeyRuns current;
-  private @Nullable MergeJoinKeyRuns ahead;
-  private boolean started;
+  
   private int run;
 
   /** Also reserves memory for a hash table on the first {@code hashedKeys} columns of a portion. */
   MergeJoinBuildReader(TaskContext context, BatchOperator input, int keyCount, int hashedKeys) {
     this.hashedKeys = hashedKeys;
-    this.input = input;
+    this.input = new WholeRunsOperator(input, IntStream.range(0, keyCount).toArray());
     this.keyCount = keyCount;
     this.straddling = new SpillableBatchBuffer(context, input.columns());
     this.copy = context.reserve();
   }
 
-  /** Returns the next portion, or null at the end. The previous portion becomes invalid. */
+  /** As {@link BatchOperator#allowReuse}, for the portions. */
+void allowReuse() { input.allowReuse(); }
+
+/** Returns the next portion, or null at the end. The previous portion becomes invalid. */
   @Nullable KeyGroups next() {
     straddling.close();
     copy.close();
-    if (!started) {
-      started = true;
-      ahead = MergeJoinKeyRuns.read(input, keyCount);
-    }
+    
     if (current == null || run == current.count) {
       advance();
     }
@@ -63,23 +63,20 @@ final class MergeJoinBuildReader implements CloseableResource {
       return null;
     }
     int from = run;
-    run = continuesInNextBatch(current) ? current.count - 1 : current.count;
+    run = input.endsOpen() ? current.count - 1 : current.count;
     return from < run ? new InMemory(current, from, run) : collectLastKey(current);
   }
 
   private KeyGroups collectLastKey(MergeJoinKeyRuns first) {
-    Batch key = first.keys.slice(first.rows.rows() - 1, first.rows.rows());
-    straddling.append(first.slice(first.count - 1, first.count));
+    Batch key = first.keys.slice(first.rows.rows() - 1, first.rows.rows()).compact(); straddling.append(first.slice(first.count - 1, first.count));
     long weight = 0;
-    MergeJoinKeyRuns runs = first;
-    do {
-      runs = Objects.requireNonNull(ahead);
-      advance();
+    MergeJoinKeyRuns runs;
+ do { advance(); runs = Objects.requireNonNull(current);
       Batch rows = runs.slice(0, 1);
       straddling.append(rows);
       weight += rows.measure(input.types()).bytes() + bytesToHash(rows);
       run = 1;
-    } while (runs.count == 1 && continuesInNextBatch(runs));
+    } while (runs.count == 1 && input.endsOpen());
     if (straddling.hasSpilled()
         || weight > GroupIdHashTable.LARGEST_BYTES
         || !copy.tryResize(weight)) {
@@ -89,20 +86,16 @@ final class MergeJoinBuildReader implements CloseableResource {
         Batch.concat(IntStream.range(0, straddling.batches()).mapToObj(straddling::batch).toList());
     straddling.close();
     copy.resize(rows.retainedBytes() + bytesToHash(rows));
-    return new InMemory(new MergeJoinKeyRuns(rows, keyCount), 0, 1);
+    return new InMemory(MergeJoinKeyRuns.find(rows, keyCount, ofLargeKey), 0, 1);
   }
 
   private long bytesToHash(Batch rows) {
     return JoinKeyIndex.bytesFor(JoinInputProjection.keys(rows, hashedKeys));
   }
 
-  private boolean continuesInNextBatch(MergeJoinKeyRuns runs) {
-    return ahead != null && EqualKeyRuns.continues(runs.keys, ahead.keys);
-  }
-
   private void advance() {
-    current = ahead;
-    ahead = MergeJoinKeyRuns.read(input, keyCount);
+    Batch batch = input.next();
+ current = batch == null ? null : new MergeJoinKeyRuns(batch, keyCount, input.runs());
     run = 0;
   }
 

@@ -115,11 +115,11 @@ final class MergeJoinKeyMatcher {
 
   /** Gives each row of the runs just walked its run's value. */
   private void spread(int[] ofRun, MergeJoinKeyRuns probe, int fromRun, int[] ofRow) {
-    boolean[] changes = probe.changes;
+    int[] marks = probe.marks;
     int run = fromRun - 1;
     int end = probe.starts[probeRun];
     for (int row = probe.starts[fromRun]; row < end; row++) {
-      run += changes[row] ? 1 : 0;
+      run += marks[row];
       ofRow[row] = ofRun[run];
     }
   }

@@ -1,35 +1,32 @@
 package io.stowage.execution.join;
 
-import io.stowage.columns.compare.EqualKeyRuns;
 import io.stowage.columns.vector.Batch;
-import io.stowage.execution.operator.BatchOperator;
-import org.jspecify.annotations.Nullable;
+import io.stowage.columns.compare.EqualKeyRuns;
 
-/** A batch of sorted rows, cut into runs of equal keys. */
+/** A batch of sorted rows, cut into runs of equal keys. It is valid as long as those runs are. */
 final class MergeJoinKeyRuns {
   final Batch rows;
   final Batch keys;
 
-  /** True at each run's first row. */
-  final boolean[] changes;
+  /** 1 at each run's first row, and otherwise 0. */
+  final int[] marks;
 
   /** Each run's first row, and then the number of rows. */
   final int[] starts;
 
   final int count;
 
-  MergeJoinKeyRuns(Batch rows, int keyCount) {
+  MergeJoinKeyRuns(Batch rows, int keyCount, EqualKeyRuns runs) {
     this.rows = rows;
     keys = JoinInputProjection.keys(rows, keyCount);
-    changes = EqualKeyRuns.changes(keys);
-    starts = new int[rows.rows() + 1];
-    count = UnpairedRowOutputMode.MATCHED.choose(changes, 0, changes.length, starts);
-    starts[count] = rows.rows();
+    marks = runs.marks();
+    starts = runs.starts();
+    count = runs.count();
   }
 
-  static @Nullable MergeJoinKeyRuns read(BatchOperator input, int keyCount) {
-    Batch batch = input.next();
-    return batch == null ? null : new MergeJoinKeyRuns(batch, keyCount);
+  static MergeJoinKeyRuns find(Batch rows, int keyCount, EqualKeyRuns reused) {
+    reused.find(JoinInputProjection.keys(rows, keyCount));
+    return new MergeJoinKeyRuns(rows, keyCount, reused);
   }
 
   boolean areSingleRows() {

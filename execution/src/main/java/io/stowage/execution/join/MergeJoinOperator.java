@@ -1,5 +1,6 @@
 package io.stowage.execution.join;
 
+import io.stowage.columns.compare.EqualKeyRuns;
 import io.stowage.columns.vector.Batch;
 import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.operator.CloseableResource;
@@ -32,6 +33,7 @@ public final class MergeJoinOperator implements BatchOperator {
   private final MergeJoinBuildReader buildReader;
   private final JoinOutputProducer producer;
   private final MergeJoinKeyMatcher match;
+ private final EqualKeyRuns probeRuns = new EqualKeyRuns();
   private @Nullable MergeJoinKeyRuns probe;
   private MergeJoinBuildReader.@Nullable InMemory keyGroups;
   private @Nullable BiConsumer<Batch, JoinMatchCandidates> finder;
@@ -63,9 +65,9 @@ public final class MergeJoinOperator implements BatchOperator {
     return roles.join().output();
   }
 
-  @Override
-  public @Nullable Batch next() {
-    while (true) {
+  @Override public void allowReuse() { probeInput.allowReuse(); buildReader.allowReuse(); }
+
+@Override public @Nullable Batch next() { while (true) {
       Batch rows = hotKey != null ? hotKey.next() : producer.next();
       if (rows != null) {
         return rows;
@@ -122,7 +124,8 @@ public final class MergeJoinOperator implements BatchOperator {
    */
   private @Nullable MergeJoinKeyRuns pendingProbe() {
     if (probe == null || match.probeRun == probe.count) {
-      probe = MergeJoinKeyRuns.read(probeInput, sortedKeys);
+      Batch batch = probeInput.next();
+ probe = batch == null ? null : MergeJoinKeyRuns.find(batch, sortedKeys, probeRuns);
       match.probeRun = 0;
     }
     return probe;
@@ -192,7 +195,7 @@ public final class MergeJoinOperator implements BatchOperator {
       }
       int from = match.probeRun;
       match.skipThrough(runs, key);
-      return from == match.probeRun ? null : runs.slice(from, match.probeRun);
+      return from == match.probeRun ? null : runs.slice(from, match.probeRun).compact();
     }
 
     @Override

@@ -14,7 +14,7 @@ final class WindowGroupBoundaries {
   private final WindowRowBuffer.BoundaryFlag mark;
   private long pageStart;
   private int rows;
-  private long[] marks = new long[0];
+  private int[] marks = new int[0];
   private long[] starts = new long[0];
   private long[] ends = new long[0];
   private boolean hasStarts;

@@ -1,5 +1,8 @@
 package io.stowage.execution.window;
 
+import io.stowage.columns.vector.VectorArena;
+import io.stowage.model.expr.WindowCall;
+import io.stowage.model.expr.WindowFrame;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.TextVector;
@@ -70,7 +73,10 @@ final class WindowRowBuffer implements CloseableResource {
 
   private final BatchOperator input;
   private final KeyChangeDetector partitions;
-  private final KeyChangeDetector peers;
+  
+/** Absent if no function asks for peers. */
+private final @Nullable KeyChangeDetector peers;
+
   private final MemoryReservation memory;
   private final SpillFile spilled;
   private final NavigableMap<Long, Page> pages = new TreeMap<>();
@@ -84,8 +90,7 @@ final class WindowRowBuffer implements CloseableResource {
     this.texts = input.positionsOf(texts);
     this.input = input;
     this.partitions = new KeyChangeDetector(input.positionsOf(plan.keys()));
-    this.peers =
-        new KeyChangeDetector(
+    this.peers = plan.calls().stream().noneMatch(WindowRowBuffer::readsPeers) ? null : new KeyChangeDetector(
             input.positionsOf(plan.order().stream().map(SortKey::column).toList()));
     this.memory = context.reserve();
     this.spilled =
@@ -113,9 +118,7 @@ final class WindowRowBuffer implements CloseableResource {
     return page.resident() != null ? page.resident() : spilled.batch(page.block());
   }
 
-  static long[] marksOf(Batch page) {
-    return ((LongVector) page.column(page.width() - 1)).values();
-  }
+  static int[] marksOf(Batch page) { return ((LongVector) page.column(page.width() - 1)).ints(); }
 
   void discardBefore(long row) {
     while (!pages.isEmpty() && pages.firstEntry().getValue().end() <= row) {
@@ -139,16 +142,14 @@ final class WindowRowBuffer implements CloseableResource {
     for (int position : texts) {
       longestText = Math.max(longestText, ((TextVector) batch.column(position)).longestBound());
     }
-    boolean[] newPartition = partitions.changes(batch);
-    boolean[] newPeers = peers.changes(batch);
-    long[] marks = new long[rows];
-    for (int i = 0; i < rows; i++) {
-      marks[i] = (newPartition[i] ? BOTH_MARKS : 0) | (newPeers[i] ? BoundaryFlag.PEERS.bit : 0);
+    int[] marks = new int[rows];
+    addMarks(partitions, batch, BOTH_MARKS, marks);
+    if (peers != null) {
+      addMarks(peers, batch, BoundaryFlag.PEERS.bit, marks);
     }
     int firstPartition = firstWith(BoundaryFlag.PARTITION, marks);
     int firstPeers = firstWith(BoundaryFlag.PEERS, marks);
-
-    Batch marked = batch.beside(Batch.of(rows, LongVector.of(marks)));
+    Batch marked = batch.beside(Batch.of(rows, LongVector.coded(marks, 0, 1, BOTH_MARKS, null, rows, VectorArena.HEAP)));
     long before = memory.bytes();
     Batch resident = keep(marked);
     int block = spilled.batches();
@@ -171,7 +172,25 @@ final class WindowRowBuffer implements CloseableResource {
     return memory.tryGrow(compact.retainedBytes()) ? compact : null;
   }
 
-  private static int firstWith(BoundaryFlag mark, long[] marks) {
+  private static void addMarks(KeyChangeDetector groups, Batch batch, int bits, int[] marks) {
+    int[] starts = groups.runs(batch).marks();
+    int ofFirst = marks[0] | (groups.continues() ? 0 : bits);
+    for (int row = 0; row < marks.length; row++) {
+      marks[row] |= starts[row] * bits;
+    }
+    marks[0] = ofFirst;
+  }
+
+  private static boolean readsPeers(WindowCall call) {
+    return switch (call) {
+      case WindowCall.Ranking ranking -> ranking.kind() != WindowCall.Ranking.Kind.ROW_NUMBER;
+      case WindowCall.Ntile _, WindowCall.LeadOrLag _ -> false;
+      case WindowCall.NthValue nth -> nth.frame().unit() != WindowFrame.Unit.ROWS;
+      case WindowCall.FramedAggregate framed -> framed.frame().unit() != WindowFrame.Unit.ROWS;
+    };
+  }
+
+  private static int firstWith(BoundaryFlag mark, int[] marks) {
     int row = 0;
     while (row < marks.length && (marks[row] & mark.bit) == 0) {
       row++;

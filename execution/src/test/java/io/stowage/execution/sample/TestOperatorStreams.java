@@ -2,6 +2,11 @@ package io.stowage.execution.sample;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Random;
+import io.stowage.execution.operator.SingleInputOperator;
+import io.stowage.columns.vector.VectorArena;
+import io.stowage.columns.vector.VectorForms;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.RandomVectors;
@@ -31,9 +36,26 @@ public final class TestOperatorStreams {
     List<Batch> batches = new ArrayList<>();
     for (int from = 0; from < rows.size(); from += batches.getLast().rows()) {
       int to = Math.min(rows.size(), from + 1 + samples.below(largest));
-      batches.add(samples.batch(ColumnPositions.types(columns), rows.subList(from, to)));
-    }
-    return BatchOperator.of(columns, batches);
+      batches.add(samples.batch(ColumnPositions.types(columns), rows.subList(from, to))); } return lending(columns, batches); }
+
+  /** Returns coded copies in an arena's arrays, if its consumer allows that. */
+  private static BatchOperator lending(List<Column> columns, List<Batch> batches) {
+    return new SingleInputOperator(BatchOperator.of(columns, batches)) {
+      private final Random forms = new Random(batches.size());
+      private VectorArena arena = VectorArena.HEAP;
+
+      @Override
+      public void allowReuse() {
+        arena = VectorArena.reusing();
+      }
+
+      @Override
+      public @Nullable Batch next() {
+        arena.recycle();
+        Batch batch = input.next();
+        return batch != null && arena.lends() ? VectorForms.vary(batch, forms, arena) : batch;
+      }
+    };
   }
 
   /** So many rows of BIGINTs, each column a function of the row's number. */
@@ -46,9 +68,7 @@ public final class TestOperatorStreams {
               numbers.length,
               Arrays.stream(values)
                   .map(value -> LongVector.of(Arrays.stream(numbers).map(value).toArray()))
-                  .toList()));
-    }
-    return BatchOperator.of(columns, batches);
+                  .toList())); } return lending(columns, batches);
   }
 
   /** Reads and closes an operator, whose batches must be neither empty nor huge. */
@@ -62,9 +82,16 @@ public final class TestOperatorStreams {
     }
   }
 
+  /** Borrows the batches of about half of all operators, and keeps the others' until the end. */
   public static List<List<Value>> rows(BatchOperator operator) {
+    boolean borrows = operator.columns().size() % 2 == 0;
+    if (borrows) {
+      operator.allowReuse();
+    }
+    List<Batch> batches = new ArrayList<>();
+    drain(operator, batch -> batches.add(borrows ? batch.compact() : batch));
     List<List<Value>> rows = new ArrayList<>();
-    drain(operator, batch -> rows.addAll(batch.toRows(operator.types())));
+    batches.forEach(batch -> rows.addAll(batch.toRows(operator.types())));
     return rows;
   }
 

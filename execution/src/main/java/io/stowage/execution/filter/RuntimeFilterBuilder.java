@@ -20,14 +20,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Wraps one input of a join, and builds run-time filters for the other input from the keys that
- * pass through it. The rows themselves are returned unchanged. Only keys that are integers, dates
+ * pass through it. The rows themselves are returned unchanged. Only keys that are integers, NUMERICs, dates
  * or timestamps are observed.
  */
 public final class RuntimeFilterBuilder extends SingleInputOperator {
   /** A sorted input that is no longer than this is read whole before the other is opened. */
   private static final int MOST_ROWS_AHEAD = 1 << 16;
 
-  private record ObservedKey(Join.Key key, int position, JoinKeyCollector seen) {}
+  private record ObservedKey(Join.Key key, int position, WholeKeyMapping mapping, JoinKeyCollector seen) {}
 
   private final Join join;
   private final JoinSide side;
@@ -46,14 +46,15 @@ public final class RuntimeFilterBuilder extends SingleInputOperator {
     this.side = side;
     this.memory = context.reserve();
     for (Join.Key key : join.keys()) {
-      if (!join.kind().keepsUnmatched(side.other())
+      Optional<WholeKeyMapping> mapping = WholeKeyMapping.of(key.on(side.other()).type());
+ if (!join.kind().keepsUnmatched(side.other())
           && !key.nullSafe()
-          && isWhole(key.left().type())) {
+          && mapping.isPresent()) {
         observedKeys.add(
             new ObservedKey(
                 key,
                 input.columns().indexOf(key.on(side)),
-                new JoinKeyCollector(context.reserve())));
+                mapping.get(), new JoinKeyCollector(context.reserve())));
       }
     }
   }
@@ -117,7 +118,7 @@ public final class RuntimeFilterBuilder extends SingleInputOperator {
           .ifPresent(
               keys ->
                   filters.add(
-                      new RuntimeJoinFilter(observedKey.key().on(side.other()), keys, false)));
+                      new RuntimeJoinFilter(observedKey.key().on(side.other()), keys, observedKey.mapping(), false)));
       observedKey.seen().close();
     }
     observedKeys.clear();
@@ -130,13 +131,9 @@ public final class RuntimeFilterBuilder extends SingleInputOperator {
       ended = true;
     } else {
       observedKeys.forEach(
-          observedKey -> observedKey.seen().add((LongVector) batch.column(observedKey.position())));
+          observedKey -> observedKey.seen().add(observedKey.mapping().apply(batch.column(observedKey.position()))));
     }
     return batch;
-  }
-
-  private static boolean isWhole(DataType type) {
-    return type.isInteger() || type.isDateOrTime();
   }
 
   /**

@@ -31,9 +31,10 @@ public final class RuntimeJoinFilter {
 
   private final Column column;
   private final ApproximateKeySet keys;
-  private final boolean mandatory;
+  private final WholeKeyMapping mapping;
+ private final boolean mandatory;
 
-  RuntimeJoinFilter(Column column, ApproximateKeySet keys, boolean mandatory) {
+  RuntimeJoinFilter(Column column, ApproximateKeySet keys, WholeKeyMapping mapping, boolean mandatory) { this.mapping = mapping;
     this.column = column;
     this.keys = keys;
     this.mandatory = mandatory;
@@ -48,17 +49,17 @@ public final class RuntimeJoinFilter {
   }
 
   public RuntimeJoinFilter mandatory() {
-    return new RuntimeJoinFilter(column, keys, true);
+    return new RuntimeJoinFilter(column, keys, mapping, true);
   }
 
   /** The same filter, on a column that has the same values. */
   public RuntimeJoinFilter on(Column other) {
-    return new RuntimeJoinFilter(other, keys, mandatory);
+    return new RuntimeJoinFilter(other, keys, mapping, mandatory);
   }
 
   /** The same values, as a hint about a column that is joined to this one. */
   public RuntimeJoinFilter hintFor(Column other) {
-    return new RuntimeJoinFilter(other, keys, false);
+    return new RuntimeJoinFilter(other, keys, mapping, false);
   }
 
   /** Returns the filter in the form that one table scan applies to its pages and rows. */
@@ -71,12 +72,10 @@ public final class RuntimeJoinFilter {
     int position = input.columns().indexOf(column);
     return new FilterOperator(
         batch -> {
-          int[] passed = new int[batch.rows()];
+          int[] passed = batch.arena().ints(batch.rows());
           int count =
               keys.select(
-                  (LongVector) batch.column(position),
-                  SelectionVectors.all(passed.length),
-                  passed.length,
+                  mapping.apply(batch.column(position)), SelectionVectors.all(batch.rows()), batch.rows(),
                   passed);
           return count == batch.rows() ? batch : batch.select(passed, count);
         },
@@ -95,9 +94,7 @@ public final class RuntimeJoinFilter {
     @Override
     public boolean mayPass(Function<Column, MinMaxStatistics> bounds) {
       MinMaxStatistics own = bounds.apply(column);
-      if (own.min() instanceof Value.Whole(long min)
-          && own.max() instanceof Value.Whole(long max)) {
-        return keys.overlaps(min, max);
+      if (own.isKnown()) { return keys.overlaps(mapping.apply(own.min()), mapping.apply(own.max()));
       }
       return own.values() > 0;
     }
@@ -109,14 +106,11 @@ public final class RuntimeJoinFilter {
       }
       MinMaxStatistics own = bounds.apply(column);
       return own.nulls() == 0
-          && own.min() instanceof Value.Whole(long min)
-          && own.max() instanceof Value.Whole(long max)
-          && keys.covers(min, max);
-    }
+          && own.isKnown() && keys.covers(mapping.apply(own.min()), mapping.apply(own.max())); }
 
     @Override
     public int narrow(Batch page, int[] rows, int tried) {
-      int count = keys.select((LongVector) page.column(0), rows, tried, rows);
+      int count = keys.select(mapping.apply(page.column(0)), rows, tried, rows);
       rowsTried += tried;
       rowsPassed += count;
       return count;

@@ -67,7 +67,8 @@ public class KeyHashingAndRoutingBenchmark {
 
   @Benchmark
   public int findRuns() {
-    runs.find(next(LineItemSampleBatches.ORDER)); return runs.count();
+    runs.find(next(LineItemSampleBatches.ORDER));
+    return runs.count();
   }
 
   @Benchmark

@@ -1,7 +1,7 @@
 package io.stowage.columns.compare;
 
-import java.util.Arrays;
 import io.stowage.columns.vector.Batch;
+import java.util.Arrays;
 
 /**
  * The runs of consecutive rows of one batch that have equal keys, where NULL equals NULL. Merge

@@ -1,11 +1,11 @@
 package io.stowage.columns.compare;
 
-import java.util.Arrays;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
-import org.jspecify.annotations.Nullable;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Marks the rows of a batch whose keys differ from those of the row before. NULL equals NULL.
@@ -66,8 +66,12 @@ final class KeyChangeMarker {
   private void mark(Vector column, int[] marks) {
     Vector key = NumericOrder.withoutCommonScale(column);
     int size = key.size();
-    if (key instanceof LongVector longs && longs.codes() != null) { mark(longs.codes(), key.nulls(), size, marks);
-    } else if (key instanceof TextVector text && text.entries().isDistinct() && text.codes() != null) { mark(text.codes(), key.nulls(), size, marks);
+    if (key instanceof LongVector longs && longs.codes() != null) {
+      mark(longs.codes(), key.nulls(), size, marks);
+    } else if (key instanceof TextVector text
+        && text.entries().isDistinct()
+        && text.codes() != null) {
+      mark(text.codes(), key.nulls(), size, marks);
     } else if (key.nulls() == null && key instanceof LongVector longs) {
       mark(longs.values(), size, marks);
     } else if (key.nulls() == null && key instanceof TextVector text) {

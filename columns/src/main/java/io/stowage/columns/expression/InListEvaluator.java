@@ -48,9 +48,7 @@ final class InListEvaluator implements ExpressionEvaluator {
     Vector values = value.evaluate(context);
     int size = values.size();
     int[] found =
-        values instanceof LongVector longs
-                && longs.codes() != null
-                && longs.maxCode() < size
+        values instanceof LongVector longs && longs.codes() != null && longs.maxCode() < size
             ? ArrayGathers.gather(find(everyValueOf(longs)), longs.codes(), size, context.arena())
             : find(values);
     boolean[] nulls = values.nulls();

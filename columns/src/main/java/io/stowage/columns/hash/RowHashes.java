@@ -1,5 +1,6 @@
 package io.stowage.columns.hash;
 
+import io.stowage.columns.vector.ArrayGathers;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.Int128Vector;
@@ -65,7 +66,7 @@ public final class RowHashes {
   public static long[] words(Vector key) {
     return switch (key) {
       case LongVector longs -> longs.values();
-      case DoubleVector doubles -> words(doubles.values(), key.size());
+      case DoubleVector doubles -> words(doubles);
       case Int128Vector wide -> words(wide.high(), wide.low(), key.size());
       case NumericVector numbers -> NumericWords.of(numbers);
       case TextVector text -> textWords(text);
@@ -77,8 +78,10 @@ public final class RowHashes {
     return key instanceof NumericVector numbers ? NumericWords.of(numbers, keyType) : words(key);
   }
 
-  private static long[] words(double[] values, int size) {
-    long[] words = new long[size];
+  private static long[] words(DoubleVector doubles) {
+    double[] values = doubles.values();
+    int size = doubles.size();
+    long[] words = doubles.arena().longs(size);
     for (int i = 0; i < size; i++) {
       words[i] = KeyHash.word(values[i]);
     }
@@ -94,18 +97,16 @@ public final class RowHashes {
   }
 
   private static long[] textWords(TextVector text) {
-    long[] words = new long[text.size()];
+    int size = text.size();
     int[] codes = text.codes();
-    if (codes != null && text.entries().count() <= words.length) {
-      long[] ofEntry = text.entries().words();
-      for (int i = 0; i < words.length; i++) {
-        words[i] = ofEntry[codes[i]];
-      }
-    } else {
-      byte[] bytes = text.bytes();
-      for (int i = 0; i < words.length; i++) {
-        words[i] = KeyHash.word(bytes, text.start(i), text.end(i));
-      }
+    long[] ofEntry = codes == null ? null : text.entries().wordsIfWorthIt(size);
+    if (codes != null && ofEntry != null) {
+      return ArrayGathers.gather(ofEntry, codes, size, text.arena());
+    }
+    long[] words = text.arena().longs(size);
+    byte[] bytes = text.bytes();
+    for (int i = 0; i < size; i++) {
+      words[i] = KeyHash.word(bytes, text.start(i), text.end(i));
     }
     return words;
   }

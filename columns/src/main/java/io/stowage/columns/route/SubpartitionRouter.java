@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 /** Computes the subpartition of each row that is written to a table. It belongs to one thread. */
 public final class SubpartitionRouter {
   private final DataType type;
- private final EqualKeyRuns runs = new EqualKeyRuns();
+  private final EqualKeyRuns runs = new EqualKeyRuns();
   private final CompiledProjection expression;
 
   /**
@@ -48,7 +48,7 @@ public final class SubpartitionRouter {
     }
     Vector values = Vector.concat(parts);
     runs.find(Batch.of(batch.rows(), values));
- int[] marks = runs.marks();
+    int[] marks = runs.marks();
     Map<Value, Integer> positions = new LinkedHashMap<>();
     int[] positionOfRow = new int[batch.rows()];
     for (int row = 0; row < positionOfRow.length; row++) {

@@ -1,6 +1,5 @@
 package io.stowage.columns.vector;
 
-import org.jspecify.annotations.Nullable;
 import io.stowage.model.type.DataSize;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A set of rows, stored as one vector for each column. It may have no columns. Immutable, and safe

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class LazyColumn {
   private static final int SAMPLED_ROWS = 48;
 
-private final Vector source;
+  private final Vector source;
   private final int @Nullable [] rows;
   private final int size;
   private final boolean padded;
@@ -19,6 +19,11 @@ private final Vector source;
 
   // Racing readers may each gather. That is harmless, since a vector's fields are final.
   private @Nullable Vector gathered;
+
+  private record Weight(DataType type, long bytes) {}
+
+  /** A column that passes through several operators is weighed only once. */
+  private @Nullable Weight weight;
 
   LazyColumn(Vector vector) {
     this(vector, null, vector.size(), false, vector.arena());
@@ -97,7 +102,8 @@ private final Vector source;
       return new LazyColumn(Vector.concat(List.of(first, vector()), into));
     }
     int[] fromBoth = shifted.computeIfAbsent(rows, own -> shift(own, size, first.size(), into));
-    return new LazyColumn(Vector.concat(List.of(first, source), into), fromBoth, first.size() + size, false, into);
+    return new LazyColumn(
+        Vector.concat(List.of(first, source), into), fromBoth, first.size() + size, false, into);
   }
 
   private static int[] shift(int[] own, int size, int added, VectorArena into) {
@@ -162,7 +168,17 @@ private final Vector source;
 
   /** Returns the column's measured size. Values of a fixed width are not gathered for that. */
   long weight(DataType type) {
+    Weight known = weight;
+    if (known == null || !known.type().equals(type)) {
+      known = new Weight(type, weigh(type));
+      weight = known;
+    }
+    return known.bytes();
+  }
+
+  private long weigh(DataType type) {
     if (rows == null
+        || gathered != null
         || padded
         || source instanceof TextVector
         || (source instanceof NumericVector numbers && !numbers.weighsWidth(type))) {

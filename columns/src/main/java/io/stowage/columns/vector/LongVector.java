@@ -184,7 +184,11 @@ public final class LongVector extends Vector {
     if (codes != null && base == 0 && step == 1) {
       return codes;
     }
-    int[] ints = arena().ints(size()); for (int row = 0; row < size(); row++) { ints[row] = (int) get(row); } return ints;
+    int[] ints = arena().ints(size());
+    for (int row = 0; row < size(); row++) {
+      ints[row] = (int) get(row);
+    }
+    return ints;
   }
 
   /** Writes the values of {@code count} rows, from the row {@code from} on. */

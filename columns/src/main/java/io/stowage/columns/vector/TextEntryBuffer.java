@@ -21,6 +21,9 @@ public final class TextEntryBuffer {
   // Negative until it is known. Racing readers may each compute it, which is harmless.
   private int longest = -1;
 
+  // Racing readers may lose some of the count, which only delays the words.
+  private int rowsHashed;
+
   public TextEntryBuffer(byte[] bytes, int[] offsets, int count) {
     this(bytes, offsets, count, false);
   }
@@ -66,6 +69,18 @@ public final class TextEntryBuffer {
       words = known;
     }
     return known;
+  }
+
+  /**
+   * Returns the {@link #words} once they have been wanted for as many rows as there are entries, so
+   * that computing them all at most doubles the work. Until then the caller hashes its own rows.
+   */
+  public long @Nullable [] wordsIfWorthIt(int rows) {
+    if (words == null && rows < count - rowsHashed) {
+      rowsHashed += rows;
+      return null;
+    }
+    return words();
   }
 
   /** The length of the longest entry, computed on first use. */

@@ -164,8 +164,11 @@ public final class TextVector extends Vector {
   @Override
   public TextVector compact() {
     long excess = entries.retainedBytes() - 128 - (long) Integer.BYTES * size();
-    boolean smallDictionary = entries.isDistinct() && entries.retainedBytes() <= KEPT_DICTIONARY_BYTES;
- if (!smallDictionary && excess > 0 && excess > (totalLength() * 9 + (long) Integer.BYTES * size()) / 8) {
+    boolean smallDictionary =
+        entries.isDistinct() && entries.retainedBytes() <= KEPT_DICTIONARY_BYTES;
+    if (!smallDictionary
+        && excess > 0
+        && excess > (totalLength() * 9 + (long) Integer.BYTES * size()) / 8) {
       return flatten();
     }
     return needsCopyToKeep(codes == null ? size() : codes.length)

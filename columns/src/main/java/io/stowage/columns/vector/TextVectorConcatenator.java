@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * Concatenates text vectors. If they share a dictionary or have small ones, the result is dictionary-encoded too,
- * so that its readers can still work once per entry.
+ * Concatenates text vectors. If they share a dictionary or have small ones, the result is
+ * dictionary-encoded too, so that its readers can still work once per entry.
  */
 final class TextVectorConcatenator {
   private static final int FEWEST_ROWS_PER_ENTRY = 2;
@@ -26,7 +26,8 @@ final class TextVectorConcatenator {
       }
     }
     long length = lengthOf(dictionaries);
- if (dictionaries.size() > 1 && (entries * FEWEST_ROWS_PER_ENTRY > size || length > VectorBuilder.MAX_ARRAY_LENGTH)) {
+    if (dictionaries.size() > 1
+        && (entries * FEWEST_ROWS_PER_ENTRY > size || length > VectorBuilder.MAX_ARRAY_LENGTH)) {
       return Vector.copy(parts, new TextVectorBuilder(size, lengthOf(parts)));
     }
     TextEntryBuffer all =
@@ -44,7 +45,8 @@ final class TextVectorConcatenator {
   }
 
   private static void recode(TextVector part, int firstCode, int[] codes, int at) {
-    if (firstCode == 0 && part.codes() != null) { System.arraycopy(part.codes(), 0, codes, at, part.size());
+    if (firstCode == 0 && part.codes() != null) {
+      System.arraycopy(part.codes(), 0, codes, at, part.size());
       return;
     }
     for (int row = 0; row < part.size(); row++) {

@@ -7,7 +7,8 @@ final class ValueChangeMarker {
   private ValueChangeMarker() {}
 
   static void mark(LongVector vector, boolean[] changes) {
-    if (vector.codes() != null) { mark(vector.codes(), changes);
+    if (vector.codes() != null) {
+      mark(vector.codes(), changes);
       return;
     }
     long[] values = vector.values();

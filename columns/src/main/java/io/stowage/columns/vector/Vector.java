@@ -167,7 +167,7 @@ public abstract sealed class Vector
     return gatherOrNull(rows, count, arena);
   }
 
-  final Vector gatherOrNull(int[] rows, int count, VectorArena into) {
+  public final Vector gatherOrNull(int[] rows, int count, VectorArena into) {
     int signs = 0;
     for (int i = 0; i < count; i++) {
       signs |= rows[i];

@@ -61,8 +61,9 @@ class RowOrderTest {
       Collections.swap(rows, swapped - 1, swapped);
     }
 
-    EqualKeyRuns runs = new EqualKeyRuns(); runs.find(samples.batch(types, rows));
- assertThat(Arrays.copyOf(runs.starts(), runs.count()))
+    EqualKeyRuns runs = new EqualKeyRuns();
+    runs.find(samples.batch(types, rows));
+    assertThat(Arrays.copyOf(runs.starts(), runs.count()))
         .isEqualTo(
             IntStream.range(0, rows.size())
                 .filter(i -> i == 0 || order.compare(rows.get(i - 1), rows.get(i)) != 0)

@@ -59,7 +59,8 @@ class CodeArithmeticTest {
       assertThat(result.get(row))
           .isEqualTo(expected.apply(row).longValueExact())
           .isBetween(result.min(), result.max());
-      if (result.codes() != null) { assertThat(result.codes()[row]).isBetween(0, result.maxCode());
+      if (result.codes() != null) {
+        assertThat(result.codes()[row]).isBetween(0, result.maxCode());
       }
     }
   }

@@ -1,14 +1,14 @@
 package io.stowage.execution.aggregate;
 
-import java.util.Arrays;
-import io.stowage.columns.vector.VectorArena;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.NullMasks;
 import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.execution.operator.ColumnPositions;
 import io.stowage.model.expr.AggregateCall;
 import io.stowage.model.expr.Column;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +18,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AggregateArgumentReader {
   private static final int NONE = -1;
-
-  
 
   private final int argument;
   private final int filter;

@@ -1,16 +1,13 @@
 package io.stowage.execution.aggregate;
 
 import io.stowage.columns.compare.EqualKeyRuns;
-import io.stowage.columns.vector.VectorArena;
-import io.stowage.execution.operator.WholeRunsOperator;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
-import io.stowage.execution.operator.BatchOperator;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.execution.operator.CloseableResource;
-import io.stowage.execution.operator.CoalesceBatchesOperator;
-import io.stowage.execution.operator.KeyChangeDetector;
 import io.stowage.execution.operator.SingleInputOperator;
 import io.stowage.execution.operator.TaskContext;
+import io.stowage.execution.operator.WholeRunsOperator;
 import io.stowage.model.expr.Column;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.StreamAggregate;
@@ -26,10 +23,10 @@ import org.jspecify.annotations.Nullable;
  * its groups are complete as soon as {@code a} changes.
  *
  * <p>Often the rows of each group are adjacent anyway, as when a join has repeated one row for its
- * matches. So a batch's complete segments are cut into runs of all keys, and if no two runs have the
- * same keys, they are the groups. Otherwise those segments share a hash table, which returns groups
- * in the order of their first rows. Only a segment that spans batches can outgrow memory, and it is
- * alone in the table when it spills.
+ * matches. So a batch's complete segments are cut into runs of all keys, and if no two runs have
+ * the same keys, they are the groups. Otherwise those segments share a hash table, which returns
+ * groups in the order of their first rows. Only a segment that spans batches can outgrow memory,
+ * and it is alone in the table when it spills.
  */
 final class PartlySortedAggregateOperator extends SingleInputOperator {
   /**
@@ -39,7 +36,9 @@ final class PartlySortedAggregateOperator extends SingleInputOperator {
    */
   private static final Column SEGMENT = new Column(-1, "segment", DataType.BIGINT);
 
-  /** After a batch whose groups were not adjacent, at most so many go straight to the hash table. */
+  /**
+   * After a batch whose groups were not adjacent, at most so many go straight to the hash table.
+   */
   private static final int MOST_SKIPPED_TRIALS = 32;
 
   private final List<Column> columns;
@@ -63,7 +62,8 @@ final class PartlySortedAggregateOperator extends SingleInputOperator {
 
   private @Nullable Batch tail;
 
-  PartlySortedAggregateOperator(TaskContext context, StreamAggregate plan, WholeRunsOperator input) {
+  PartlySortedAggregateOperator(
+      TaskContext context, StreamAggregate plan, WholeRunsOperator input) {
     super(input);
     Aggregate aggregate = plan.aggregate();
     List<Column> dependent =
@@ -73,7 +73,9 @@ final class PartlySortedAggregateOperator extends SingleInputOperator {
     segments = input;
     segments.allowReuse();
     segmentKeys = input.positionsOf(plan.segment());
-    otherKeys = input.positionsOf(aggregate.keys().stream().filter(key -> !dependent.contains(key)).toList());
+    otherKeys =
+        input.positionsOf(
+            aggregate.keys().stream().filter(key -> !dependent.contains(key)).toList());
     adjacent = new RunAggregation(context, aggregate, input.columns());
     aggregation =
         new SpillingHashAggregation(
@@ -156,7 +158,9 @@ final class PartlySortedAggregateOperator extends SingleInputOperator {
       runs.find(batch.project(segmentKeys));
     }
     int[] numbers = runs.runOfRow();
-    LongVector segment = LongVector.coded(numbers, 0, 1, numbers[batch.rows() - 1], null, batch.rows(), batch.arena());
+    LongVector segment =
+        LongVector.coded(
+            numbers, 0, 1, numbers[batch.rows() - 1], null, batch.rows(), batch.arena());
     aggregation.addInOrder(Batch.of(batch.rows(), segment).beside(batch));
     draining = true;
     return null;
@@ -168,7 +172,8 @@ final class PartlySortedAggregateOperator extends SingleInputOperator {
     Batch others = batch.project(otherKeys);
     runs.split(others);
     return runs.count() == segmentCount
-        || !repeats.mayRepeat(batch.project(segmentKeys).beside(others).select(runs.starts(), runs.count()));
+        || !repeats.mayRepeat(
+            batch.project(segmentKeys).beside(others).select(runs.starts(), runs.count()));
   }
 
   private void addToOpen(Batch batch) {

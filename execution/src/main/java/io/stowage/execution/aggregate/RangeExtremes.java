@@ -1,18 +1,18 @@
 package io.stowage.execution.aggregate;
 
-import io.stowage.model.expr.AggregateCall;
-import io.stowage.model.expr.AggregateFunction;
-import java.util.Arrays;
+import io.stowage.columns.compare.NumericOrder;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.CodeFrame;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.NullMasks;
-import org.jspecify.annotations.Nullable;
-import io.stowage.columns.compare.NumericOrder;
 import io.stowage.columns.vector.NumericVector;
-import java.util.Objects;
 import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.VectorArena;
+import io.stowage.model.expr.AggregateCall;
+import io.stowage.model.expr.AggregateFunction;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * MIN or MAX, and so BOOL_AND or BOOL_OR, over ranges of one batch's coded rows. Each row gets a
@@ -25,20 +25,31 @@ public final class RangeExtremes {
   private final int[] ranks;
   private final VectorArena arena;
 
-  private RangeExtremes(Vector argument, LongVector coded, boolean greatest, int @Nullable [] counted, VectorArena arena) {
+  private RangeExtremes(
+      Vector argument,
+      LongVector coded,
+      boolean greatest,
+      int @Nullable [] counted,
+      VectorArena arena) {
     this.argument = argument;
     this.coded = coded;
     this.greatest = greatest;
     this.arena = arena;
     this.ranks = arena.ints(coded.size());
-    rank(Objects.requireNonNull(coded.codes()), greatest ? 1 : coded.maxCode() + 1, greatest ? 1 : -1, ranks, coded.size());
+    rank(
+        Objects.requireNonNull(coded.codes()),
+        greatest ? 1 : coded.maxCode() + 1,
+        greatest ? 1 : -1,
+        ranks,
+        coded.size());
     for (int row = 0; counted != null && row < coded.size(); row++) {
       ranks[row] &= -counted[row];
     }
   }
 
   /** Returns null for another function, or for values that have no codes and cannot get any. */
-  public static @Nullable RangeExtremes of(AggregateCall call, AggregateArgumentReader reader, Batch batch, VectorArena arena) {
+  public static @Nullable RangeExtremes of(
+      AggregateCall call, AggregateArgumentReader reader, Batch batch, VectorArena arena) {
     AggregateFunction function = call.function();
     boolean greatest = function == AggregateFunction.MAX || function == AggregateFunction.BOOL_OR;
     if (!greatest && function != AggregateFunction.MIN && function != AggregateFunction.BOOL_AND) {
@@ -49,7 +60,8 @@ public final class RangeExtremes {
       return null;
     }
     LongVector coded = CodeFrame.narrowWithoutStep(longs);
-    return coded.codes() == null || coded.maxCode() == Integer.MAX_VALUE ? null
+    return coded.codes() == null || coded.maxCode() == Integer.MAX_VALUE
+        ? null
         : new RangeExtremes(argument, coded, greatest, reader.counted(batch, arena), arena);
   }
 
@@ -94,8 +106,11 @@ public final class RangeExtremes {
       best[i] = Math.max(best[i], 1);
     }
     rank(best, greatest ? -1 : coded.maxCode() + 1, greatest ? 1 : -1, best, size);
-    LongVector results = LongVector.coded(best, coded.base(), coded.step(), coded.maxCode(), nulls, size, arena);
-    return argument instanceof NumericVector numbers ? NumericVector.of(results, numbers.scale()) : results;
+    LongVector results =
+        LongVector.coded(best, coded.base(), coded.step(), coded.maxCode(), nulls, size, arena);
+    return argument instanceof NumericVector numbers
+        ? NumericVector.of(results, numbers.scale())
+        : results;
   }
 
   private static void rank(int[] codes, int first, int sign, int[] into, int size) {

@@ -1,18 +1,19 @@
 package io.stowage.execution.aggregate;
 
-import io.stowage.model.expr.AggregateCall;
-import io.stowage.model.expr.AggregateFunction;
+import io.stowage.columns.compare.NumericOrder;
+import io.stowage.columns.expression.SelectionVectors;
 import io.stowage.columns.vector.Batch;
-import io.stowage.model.type.DataType;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.NullMasks;
-import org.jspecify.annotations.Nullable;
-import io.stowage.columns.compare.NumericOrder;
-import io.stowage.model.type.NumericType;
 import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.UnscaledRegister;
 import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.VectorArena;
+import io.stowage.model.expr.AggregateCall;
+import io.stowage.model.expr.AggregateFunction;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.NumericType;
+import org.jspecify.annotations.Nullable;
 
 /**
  * COUNT or SUM over any ranges of one batch's rows, as differences of running totals. For the terms
@@ -24,16 +25,23 @@ public final class RangeTotals {
   private final VectorArena arena;
 
   /** How many rows count before each row. Absent if all do. */
-  private final int @Nullable [] counts;
+  private int @Nullable [] counts;
 
   /** Absent for COUNT. */
   private final long @Nullable [] sums;
 
   private final int scale;
-  private final long least;
-  private final long most;
+  private long least;
+  private long most;
 
-  private RangeTotals(DataType type, VectorArena arena, int @Nullable [] counts, long @Nullable [] sums, int scale, long least, long most) {
+  private RangeTotals(
+      DataType type,
+      VectorArena arena,
+      int @Nullable [] counts,
+      long @Nullable [] sums,
+      int scale,
+      long least,
+      long most) {
     this.type = type;
     this.arena = arena;
     this.counts = counts;
@@ -47,11 +55,13 @@ public final class RangeTotals {
    * Returns null unless the call is a COUNT, or a SUM of whole numbers whose bounds prove that no
    * range overflows its type.
    */
-  public static @Nullable RangeTotals of(AggregateCall call, AggregateArgumentReader reader, Batch batch, VectorArena arena) {
+  public static @Nullable RangeTotals of(
+      AggregateCall call, AggregateArgumentReader reader, Batch batch, VectorArena arena) {
     DataType type = call.output().type();
     int rows = batch.rows();
     if (call.function() == AggregateFunction.COUNT) {
-      return new RangeTotals(type, arena, runningCounts(reader.counted(batch, arena), rows, arena), null, 0, 0, rows);
+      return new RangeTotals(
+          type, arena, runningCounts(reader.counted(batch, arena), rows, arena), null, 0, 0, rows);
     }
     if (call.function() != AggregateFunction.SUM) {
       return null;
@@ -66,9 +76,48 @@ public final class RangeTotals {
       return null;
     }
     int[] counted = reader.counted(batch, arena);
-    return new RangeTotals(type, arena, runningCounts(counted, rows, arena), runningSums(terms, counted, arena),
+    return new RangeTotals(
+        type,
+        arena,
+        runningCounts(counted, rows, arena),
+        runningSums(terms, counted, arena),
         argument instanceof NumericVector numbers ? numbers.scale() : 0,
-        Math.min(0, terms.min()) * rows, Math.max(0, terms.max()) * rows);
+        Math.min(0, terms.min()) * rows,
+        Math.max(0, terms.max()) * rows);
+  }
+
+  /**
+   * Has the ranges that start at row 0 include rows of earlier batches, such that the one up to
+   * {@code to} has this result. Returns false, and changes nothing, if a total might then overflow.
+   */
+  public boolean tryCarry(Vector result, int to) {
+    if (result.isNull(0)) {
+      return true;
+    }
+    if (!(NumericOrder.withoutCommonScale(result) instanceof LongVector total)
+        || (result instanceof NumericVector number && number.scale() != scale)) {
+      return false;
+    }
+    long carried = total.get(0);
+    long limit = sums == null ? Integer.MAX_VALUE : largest(type);
+    if (carried > limit - most || carried < -limit - least) {
+      return false;
+    }
+    if (sums == null) {
+      counts =
+          counts != null
+              ? counts
+              : arena.copyOf(SelectionVectors.all((int) most + 1), 0, (int) most + 1);
+      counts[0] = counts[to] - (int) carried;
+    } else {
+      sums[0] = sums[to] - carried;
+      if (counts != null) {
+        counts[0] = -1;
+      }
+    }
+    least += Math.min(carried, 0);
+    most += Math.max(carried, 0);
+    return true;
   }
 
   /** The result for each range from {@code from[i]} up to {@code to[i + ahead]}. */
@@ -90,19 +139,23 @@ public final class RangeTotals {
     for (int i = 0; i < size; i++) {
       totals[i] = sums[to[i + ahead]] - sums[from[i]];
     }
-    LongVector results = LongVector.bounded(totals, least, most, NullMasks.atZeros(present, size, arena), size, arena);
+    LongVector results =
+        LongVector.bounded(
+            totals, least, most, NullMasks.atZeros(present, size, arena), size, arena);
     return type instanceof NumericType ? NumericVector.of(results, scale) : results;
   }
 
   private static long largest(DataType type) {
     if (type instanceof NumericType numeric) {
       return numeric.declared().isPresent() && type.precision() <= UnscaledRegister.LONG_DIGITS
-          ? UnscaledRegister.powerOfTen(type.precision()) - 1 : Long.MAX_VALUE;
+          ? UnscaledRegister.powerOfTen(type.precision()) - 1
+          : Long.MAX_VALUE;
     }
     return Long.MAX_VALUE >> (Long.SIZE - Byte.SIZE * type.width());
   }
 
-  private static int @Nullable [] runningCounts(int @Nullable [] counted, int rows, VectorArena arena) {
+  private static int @Nullable [] runningCounts(
+      int @Nullable [] counted, int rows, VectorArena arena) {
     if (counted == null) {
       return null;
     }

@@ -1,8 +1,8 @@
 package io.stowage.execution.aggregate;
 
-import java.util.Arrays;
-import io.stowage.columns.vector.Batch;
 import io.stowage.columns.hash.RowHashes;
+import io.stowage.columns.vector.Batch;
+import java.util.Arrays;
 
 /** Finds out whether two rows of a batch may have equal keys, by their 64-bit hashes. */
 final class RepeatedKeyDetector {

@@ -1,15 +1,15 @@
 package io.stowage.execution.aggregate;
 
-import io.stowage.model.plan.Aggregate;
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.execution.operator.CloseableResource;
-import io.stowage.model.expr.Column;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.stowage.execution.operator.SingleInputOperator;
 import io.stowage.execution.operator.TaskContext;
-import io.stowage.columns.vector.VectorArena;
 import io.stowage.execution.operator.WholeRunsOperator;
+import io.stowage.model.expr.Column;
+import io.stowage.model.plan.Aggregate;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Aggregates input in which the rows of each group are adjacent, without a hash table. */
 final class SortedInputAggregateOperator extends SingleInputOperator {
@@ -40,7 +40,9 @@ final class SortedInputAggregateOperator extends SingleInputOperator {
   public @Nullable Batch next() {
     arena.recycle();
     for (Batch batch = groups.next(); batch != null; batch = groups.next()) {
-      Batch results = aggregation.aggregate(batch, groups.runs(), groups.startsOpen(), groups.endsOpen(), arena);
+      Batch results =
+          aggregation.aggregate(
+              batch, groups.runs(), groups.startsOpen(), groups.endsOpen(), arena);
       if (results != null) {
         return results;
       }

@@ -1,12 +1,12 @@
 package io.stowage.execution.aggregate;
 
-import io.stowage.model.plan.Aggregate;
-import io.stowage.execution.operator.CoalesceBatchesOperator;
-import io.stowage.execution.operator.WholeRunsOperator;
 import io.stowage.columns.vector.Batch;
 import io.stowage.execution.operator.BatchOperator;
+import io.stowage.execution.operator.CoalesceBatchesOperator;
 import io.stowage.execution.operator.SingleInputOperator;
 import io.stowage.execution.operator.TaskContext;
+import io.stowage.execution.operator.WholeRunsOperator;
+import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.HashAggregate;
 import io.stowage.model.plan.StreamAggregate;
 import org.jspecify.annotations.Nullable;
@@ -23,15 +23,24 @@ public final class StreamAggregateOperator extends SingleInputOperator {
       return new HashAggregateOperator(context, new HashAggregate(plan.aggregate()), input);
     }
     Aggregate aggregate = plan.aggregate();
-    BatchOperator rows = AggregateAccumulatorSet.bounded(aggregate, new CoalesceBatchesOperator(input));
+    BatchOperator rows =
+        AggregateAccumulatorSet.bounded(aggregate, new CoalesceBatchesOperator(input));
     return plan.segment().containsAll(aggregate.distinguishingKeys())
-        ? new SortedInputAggregateOperator(context, aggregate, new WholeRunsOperator(rows, rows.positionsOf(aggregate.distinguishingKeys())))
-        : new PartlySortedAggregateOperator(context, plan, new WholeRunsOperator(rows, rows.positionsOf(plan.segment())));
+        ? new SortedInputAggregateOperator(
+            context,
+            aggregate,
+            new WholeRunsOperator(rows, rows.positionsOf(aggregate.distinguishingKeys())))
+        : new PartlySortedAggregateOperator(
+            context, plan, new WholeRunsOperator(rows, rows.positionsOf(plan.segment())));
   }
 
-  @Override public void allowReuse() { input.allowReuse(); }
+  @Override
+  public void allowReuse() {
+    input.allowReuse();
+  }
 
-@Override public @Nullable Batch next() {
+  @Override
+  public @Nullable Batch next() {
     return input.next();
   }
 }

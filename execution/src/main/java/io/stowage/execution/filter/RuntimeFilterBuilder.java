@@ -1,14 +1,12 @@
 package io.stowage.execution.filter;
 
 import io.stowage.columns.vector.Batch;
-import io.stowage.columns.vector.LongVector;
 import io.stowage.execution.memory.MemoryReservation;
 import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.operator.SingleInputOperator;
 import io.stowage.execution.operator.TaskContext;
 import io.stowage.model.plan.Join;
 import io.stowage.model.plan.JoinSide;
-import io.stowage.model.type.DataType;
 import io.stowage.model.type.SortDirection;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,14 +18,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Wraps one input of a join, and builds run-time filters for the other input from the keys that
- * pass through it. The rows themselves are returned unchanged. Only keys that are integers, NUMERICs, dates
- * or timestamps are observed.
+ * pass through it. The rows themselves are returned unchanged. Only keys that are integers,
+ * NUMERICs, dates or timestamps are observed.
  */
 public final class RuntimeFilterBuilder extends SingleInputOperator {
   /** A sorted input that is no longer than this is read whole before the other is opened. */
   private static final int MOST_ROWS_AHEAD = 1 << 16;
 
-  private record ObservedKey(Join.Key key, int position, WholeKeyMapping mapping, JoinKeyCollector seen) {}
+  private record ObservedKey(
+      Join.Key key, int position, WholeKeyMapping mapping, JoinKeyCollector seen) {}
 
   private final Join join;
   private final JoinSide side;
@@ -47,21 +46,24 @@ public final class RuntimeFilterBuilder extends SingleInputOperator {
     this.memory = context.reserve();
     for (Join.Key key : join.keys()) {
       Optional<WholeKeyMapping> mapping = WholeKeyMapping.of(key.on(side.other()).type());
- if (!join.kind().keepsUnmatched(side.other())
-          && !key.nullSafe()
-          && mapping.isPresent()) {
+      if (!join.kind().keepsUnmatched(side.other()) && !key.nullSafe() && mapping.isPresent()) {
         observedKeys.add(
             new ObservedKey(
                 key,
                 input.columns().indexOf(key.on(side)),
-                mapping.get(), new JoinKeyCollector(context.reserve())));
+                mapping.get(),
+                new JoinKeyCollector(context.reserve())));
       }
     }
   }
 
-  @Override public void allowReuse() { input.allowReuse(); }
+  @Override
+  public void allowReuse() {
+    input.allowReuse();
+  }
 
-@Override public @Nullable Batch next() {
+  @Override
+  public @Nullable Batch next() {
     if (ahead.isEmpty()) {
       memory.close();
       return read();
@@ -118,7 +120,8 @@ public final class RuntimeFilterBuilder extends SingleInputOperator {
           .ifPresent(
               keys ->
                   filters.add(
-                      new RuntimeJoinFilter(observedKey.key().on(side.other()), keys, observedKey.mapping(), false)));
+                      new RuntimeJoinFilter(
+                          observedKey.key().on(side.other()), keys, observedKey.mapping(), false)));
       observedKey.seen().close();
     }
     observedKeys.clear();
@@ -131,7 +134,10 @@ public final class RuntimeFilterBuilder extends SingleInputOperator {
       ended = true;
     } else {
       observedKeys.forEach(
-          observedKey -> observedKey.seen().add(observedKey.mapping().apply(batch.column(observedKey.position()))));
+          observedKey ->
+              observedKey
+                  .seen()
+                  .add(observedKey.mapping().apply(batch.column(observedKey.position()))));
     }
     return batch;
   }

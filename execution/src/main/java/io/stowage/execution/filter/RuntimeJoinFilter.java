@@ -2,11 +2,9 @@ package io.stowage.execution.filter;
 
 import io.stowage.columns.expression.SelectionVectors;
 import io.stowage.columns.vector.Batch;
-import io.stowage.columns.vector.LongVector;
 import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.rowwise.FilterOperator;
 import io.stowage.model.expr.Column;
-import io.stowage.model.type.Value;
 import io.stowage.storage.format.MinMaxStatistics;
 import io.stowage.storage.read.PushdownPredicate;
 import java.util.List;
@@ -32,9 +30,11 @@ public final class RuntimeJoinFilter {
   private final Column column;
   private final ApproximateKeySet keys;
   private final WholeKeyMapping mapping;
- private final boolean mandatory;
+  private final boolean mandatory;
 
-  RuntimeJoinFilter(Column column, ApproximateKeySet keys, WholeKeyMapping mapping, boolean mandatory) { this.mapping = mapping;
+  RuntimeJoinFilter(
+      Column column, ApproximateKeySet keys, WholeKeyMapping mapping, boolean mandatory) {
+    this.mapping = mapping;
     this.column = column;
     this.keys = keys;
     this.mandatory = mandatory;
@@ -75,7 +75,9 @@ public final class RuntimeJoinFilter {
           int[] passed = batch.arena().ints(batch.rows());
           int count =
               keys.select(
-                  mapping.apply(batch.column(position)), SelectionVectors.all(batch.rows()), batch.rows(),
+                  mapping.apply(batch.column(position)),
+                  SelectionVectors.all(batch.rows()),
+                  batch.rows(),
                   passed);
           return count == batch.rows() ? batch : batch.select(passed, count);
         },
@@ -94,7 +96,8 @@ public final class RuntimeJoinFilter {
     @Override
     public boolean mayPass(Function<Column, MinMaxStatistics> bounds) {
       MinMaxStatistics own = bounds.apply(column);
-      if (own.isKnown()) { return keys.overlaps(mapping.apply(own.min()), mapping.apply(own.max()));
+      if (own.isKnown()) {
+        return keys.overlaps(mapping.apply(own.min()), mapping.apply(own.max()));
       }
       return own.values() > 0;
     }
@@ -106,7 +109,9 @@ public final class RuntimeJoinFilter {
       }
       MinMaxStatistics own = bounds.apply(column);
       return own.nulls() == 0
-          && own.isKnown() && keys.covers(mapping.apply(own.min()), mapping.apply(own.max())); }
+          && own.isKnown()
+          && keys.covers(mapping.apply(own.min()), mapping.apply(own.max()));
+    }
 
     @Override
     public int narrow(Batch page, int[] rows, int tried) {

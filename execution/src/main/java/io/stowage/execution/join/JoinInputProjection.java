@@ -54,9 +54,13 @@ final class JoinInputProjection extends SingleInputOperator {
     return columns;
   }
 
-  @Override public void allowReuse() { input.allowReuse(); }
+  @Override
+  public void allowReuse() {
+    input.allowReuse();
+  }
 
-@Override public @Nullable Batch next() {
+  @Override
+  public @Nullable Batch next() {
     Batch batch = input.next();
     return batch == null ? null : batch.project(positions);
   }

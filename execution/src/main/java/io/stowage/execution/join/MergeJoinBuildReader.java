@@ -1,6 +1,5 @@
 package io.stowage.execution.join;
 
-import io.stowage.execution.operator.WholeRunsOperator;
 import io.stowage.columns.compare.EqualKeyRuns;
 import io.stowage.columns.vector.Batch;
 import io.stowage.execution.hash.GroupIdHashTable;
@@ -9,6 +8,7 @@ import io.stowage.execution.memory.MemoryReservation;
 import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.operator.CloseableResource;
 import io.stowage.execution.operator.TaskContext;
+import io.stowage.execution.operator.WholeRunsOperator;
 import io.stowage.execution.spill.SpillableBatchBuffer;
 import java.util.List;
 import java.util.Objects;
@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the sorted build side of a merge join in portions that each contain all the rows of their
- * keys. Most portions are a whole batch. A key with too many rows for that is collected, and forms a portion of its own.
+ * keys. Most portions are a whole batch. A key with too many rows for that is collected, and forms
+ * a portion of its own.
  */
 final class MergeJoinBuildReader implements CloseableResource {
   /** Some consecutive keys, each with all of its rows. */
@@ -30,13 +31,13 @@ final class MergeJoinBuildReader implements CloseableResource {
   record Spilled(Batch key, BatchOperator rows) implements KeyGroups {}
 
   private final WholeRunsOperator input;
- private final EqualKeyRuns ofLargeKey = new EqualKeyRuns();
+  private final EqualKeyRuns ofLargeKey = new EqualKeyRuns();
   private final int keyCount;
   private final int hashedKeys;
   private final SpillableBatchBuffer straddling;
   private final MemoryReservation copy;
   private @Nullable MergeJoinKeyRuns current;
-  
+
   private int run;
 
   /** Also reserves memory for a hash table on the first {@code hashedKeys} columns of a portion. */
@@ -49,13 +50,15 @@ final class MergeJoinBuildReader implements CloseableResource {
   }
 
   /** As {@link BatchOperator#allowReuse}, for the portions. */
-void allowReuse() { input.allowReuse(); }
+  void allowReuse() {
+    input.allowReuse();
+  }
 
-/** Returns the next portion, or null at the end. The previous portion becomes invalid. */
+  /** Returns the next portion, or null at the end. The previous portion becomes invalid. */
   @Nullable KeyGroups next() {
     straddling.close();
     copy.close();
-    
+
     if (current == null || run == current.count) {
       advance();
     }
@@ -68,10 +71,13 @@ void allowReuse() { input.allowReuse(); }
   }
 
   private KeyGroups collectLastKey(MergeJoinKeyRuns first) {
-    Batch key = first.keys.slice(first.rows.rows() - 1, first.rows.rows()).compact(); straddling.append(first.slice(first.count - 1, first.count));
+    Batch key = first.keys.slice(first.rows.rows() - 1, first.rows.rows()).compact();
+    straddling.append(first.slice(first.count - 1, first.count));
     long weight = 0;
     MergeJoinKeyRuns runs;
- do { advance(); runs = Objects.requireNonNull(current);
+    do {
+      advance();
+      runs = Objects.requireNonNull(current);
       Batch rows = runs.slice(0, 1);
       straddling.append(rows);
       weight += rows.measure(input.types()).bytes() + bytesToHash(rows);
@@ -95,7 +101,7 @@ void allowReuse() { input.allowReuse(); }
 
   private void advance() {
     Batch batch = input.next();
- current = batch == null ? null : new MergeJoinKeyRuns(batch, keyCount, input.runs());
+    current = batch == null ? null : new MergeJoinKeyRuns(batch, keyCount, input.runs());
     run = 0;
   }
 

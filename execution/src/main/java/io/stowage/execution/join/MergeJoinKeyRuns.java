@@ -1,7 +1,7 @@
 package io.stowage.execution.join;
 
-import io.stowage.columns.vector.Batch;
 import io.stowage.columns.compare.EqualKeyRuns;
+import io.stowage.columns.vector.Batch;
 
 /** A batch of sorted rows, cut into runs of equal keys. It is valid as long as those runs are. */
 final class MergeJoinKeyRuns {

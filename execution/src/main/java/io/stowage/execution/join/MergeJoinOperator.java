@@ -33,7 +33,7 @@ public final class MergeJoinOperator implements BatchOperator {
   private final MergeJoinBuildReader buildReader;
   private final JoinOutputProducer producer;
   private final MergeJoinKeyMatcher match;
- private final EqualKeyRuns probeRuns = new EqualKeyRuns();
+  private final EqualKeyRuns probeRuns = new EqualKeyRuns();
   private @Nullable MergeJoinKeyRuns probe;
   private MergeJoinBuildReader.@Nullable InMemory keyGroups;
   private @Nullable BiConsumer<Batch, JoinMatchCandidates> finder;
@@ -65,9 +65,15 @@ public final class MergeJoinOperator implements BatchOperator {
     return roles.join().output();
   }
 
-  @Override public void allowReuse() { probeInput.allowReuse(); buildReader.allowReuse(); }
+  @Override
+  public void allowReuse() {
+    probeInput.allowReuse();
+    buildReader.allowReuse();
+  }
 
-@Override public @Nullable Batch next() { while (true) {
+  @Override
+  public @Nullable Batch next() {
+    while (true) {
       Batch rows = hotKey != null ? hotKey.next() : producer.next();
       if (rows != null) {
         return rows;
@@ -125,7 +131,7 @@ public final class MergeJoinOperator implements BatchOperator {
   private @Nullable MergeJoinKeyRuns pendingProbe() {
     if (probe == null || match.probeRun == probe.count) {
       Batch batch = probeInput.next();
- probe = batch == null ? null : MergeJoinKeyRuns.find(batch, sortedKeys, probeRuns);
+      probe = batch == null ? null : MergeJoinKeyRuns.find(batch, sortedKeys, probeRuns);
       match.probeRun = 0;
     }
     return probe;

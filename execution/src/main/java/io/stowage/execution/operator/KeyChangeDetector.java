@@ -1,9 +1,9 @@
 package io.stowage.execution.operator;
 
-import java.util.Arrays;
-import io.stowage.columns.vector.Batch;
 import io.stowage.columns.compare.EqualKeyRuns;
 import io.stowage.columns.compare.KeyEquality;
+import io.stowage.columns.vector.Batch;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the rows of a stream of batches whose keys differ from those of the previous row. */

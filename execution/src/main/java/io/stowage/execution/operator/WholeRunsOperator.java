@@ -1,9 +1,9 @@
 package io.stowage.execution.operator;
 
-import io.stowage.columns.vector.Batch;
 import io.stowage.columns.compare.EqualKeyRuns;
-import org.jspecify.annotations.Nullable;
+import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.VectorArena;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves the ends of batches to where keys change, so that its consumer mostly gets whole runs of
@@ -68,7 +68,8 @@ public final class WholeRunsOperator extends SingleInputOperator {
   }
 
   private static boolean isLarge(Batch rows, int from) {
-    return rows.expandedBytes() > MOST_HELD_BYTES && rows.slice(from, rows.rows()).expandedBytes() > MOST_HELD_BYTES;
+    return rows.expandedBytes() > MOST_HELD_BYTES
+        && rows.slice(from, rows.rows()).expandedBytes() > MOST_HELD_BYTES;
   }
 
   /** The runs of the latest batch. The consumer may split them. */

@@ -1,18 +1,17 @@
 package io.stowage.execution.window;
 
 import io.stowage.columns.compare.EqualKeyRuns;
-import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.compare.NumericOrder;
 import io.stowage.columns.compare.RowComparator;
 import io.stowage.columns.compare.RowOrder;
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.LongVector;
 import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.operator.CoalesceBatchesOperator;
 import io.stowage.execution.operator.KeyChangeDetector;
 import io.stowage.execution.operator.SingleInputOperator;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.TopNPerGroup;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Picks the row that comes first in an order from each run of equal keys, in one pass. */
@@ -31,16 +30,24 @@ public final class FirstOfGroupOperator extends SingleInputOperator {
     order = new RowOrder(plan.order().stream().map(SortKey::direction).toList());
   }
 
-  @Override public void allowReuse() { input.allowReuse(); }
+  @Override
+  public void allowReuse() {
+    input.allowReuse();
+  }
 
-@Override public @Nullable Batch next() {
+  @Override
+  public @Nullable Batch next() {
     for (Batch batch = input.next(); batch != null; batch = input.next()) {
       Batch own = bestOfRuns(batch, groups.runs(batch));
- Batch best = own;
-      if (leader != null && (!groups.continues() || compare(leader, best.slice(0, 1)).compare(0, 0) <= 0)) {
+      Batch best = own;
+      if (leader != null
+          && (!groups.continues() || compare(leader, best.slice(0, 1)).compare(0, 0) <= 0)) {
         best = best.slice(groups.continues() ? 1 : 0, best.rows()).after(leader);
       }
-      leader = own.rows() > 1 ? own.copy(own.rows() - 1, own.rows()) : best.slice(best.rows() - 1, best.rows()).compact();
+      leader =
+          own.rows() > 1
+              ? own.copy(own.rows() - 1, own.rows())
+              : best.slice(best.rows() - 1, best.rows()).compact();
       if (best.rows() > 1) {
         return best.slice(0, best.rows() - 1);
       }
@@ -89,7 +96,11 @@ public final class FirstOfGroupOperator extends SingleInputOperator {
     int bits = Integer.SIZE - Integer.numberOfLeadingZeros(rows);
     for (int k = sortKeys.length - 1; k >= 0; k--) {
       if (!(NumericOrder.withoutCommonScale(batch.column(sortKeys[k])) instanceof LongVector key
-          && key.nulls() == null && key.codes() != null)) { return null; } int[] codes = key.codes();
+          && key.nulls() == null
+          && key.codes() != null)) {
+        return null;
+      }
+      int[] codes = key.codes();
       int width = Integer.SIZE - Integer.numberOfLeadingZeros(key.maxCode());
       long flip = order.directions().get(k).descending() ? (1L << width) - 1 : 0;
       for (int row = 0; row < rows; row++) {

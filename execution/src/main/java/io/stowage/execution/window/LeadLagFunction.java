@@ -5,6 +5,7 @@ import io.stowage.execution.operator.ColumnPositions;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.WindowCall;
+import io.stowage.model.plan.Values;
 import io.stowage.model.type.Value;
 import java.util.List;
 
@@ -30,14 +31,15 @@ final class LeadLagFunction implements WindowFunction {
   public Values evaluate(CurrentWindowPage page) {
     long[] starts = page.partitions().starts();
     long[] ends = page.partitions().ends(Math.max(offset, 0));
-    long[] rows = new long[page.rows()];
-    for (int i = 0; i < rows.length; i++) {
-      long row = page.start() + i + offset;
-      rows[i] = row >= starts[i] && row < ends[i] ? row : -1;
+    long[] rows = page.arena().longs(page.rows());
+    long first = page.start() + offset;
+    for (int i = 0; i < page.rows(); i++) {
+      long row = first + i;
+      rows[i] = row | (((row - starts[i]) | (ends[i] - 1 - row)) >> 63);
     }
-    firstRowNeeded = Math.max(page.end() + offset, starts[rows.length - 1]);
+    firstRowNeeded = Math.max(page.end() + offset, starts[page.rows() - 1]);
     return (from, to) -> {
-      Vector shifted = argument.gather(rows, from, to, call.output().type());
+      Vector shifted = argument.gather(rows, from, to, call.output().type(), page.arena());
       return call.fallback() instanceof Literal literal && literal.value() instanceof Value.Null
           ? shifted
           : withFallback(

@@ -3,6 +3,7 @@ package io.stowage.execution.window;
 import io.stowage.execution.operator.ColumnPositions;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.WindowCall;
+import io.stowage.model.plan.Values;
 import java.util.List;
 
 /** FIRST_VALUE, NTH_VALUE and LAST_VALUE. */
@@ -39,7 +40,7 @@ final class NthValueFunction implements WindowFunction {
     // Once it has been found, the n-th row of a frame without a start stays in the cursor's hands.
     boolean settled = call.frame().start().isEmpty() && position > 0 && last >= 0;
     firstRowNeeded = settled ? Long.MAX_VALUE : Math.max(last, from[rows.length - 1]);
-    return (first, end) -> argument.gather(rows, first, end, call.output().type());
+    return (first, end) -> argument.gather(rows, first, end, call.output().type(), page.arena());
   }
 
   @Override

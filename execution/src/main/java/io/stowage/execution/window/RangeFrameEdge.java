@@ -16,6 +16,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** An edge of a RANGE frame at a distance along the sort key, found by one forward pass. */
 final class RangeFrameEdge implements WindowFrameBounds.Edge {
@@ -81,8 +82,19 @@ final class RangeFrameEdge implements WindowFrameBounds.Edge {
         (precedes ? page.peers() : page.partitions()).ends(WindowGroupBoundaries.ALL_THE_WAY);
     long[] peers =
         isEnd ? page.peers().ends(WindowGroupBoundaries.ALL_THE_WAY) : page.peers().starts();
+    long[] plain = plainKeys(own);
     for (int i = 0; i < page.rows(); i++) {
       edge = own.isNull(i) ? peers[i] : Math.max(edge, starts[i]);
+      if (plain != null && edge >= page.start() && edge < page.end()) {
+        int limit = (int) (Math.min(ends[i], page.end()) - page.start());
+        edge =
+            page.start()
+                + firstBeyond(plain, (int) (edge - page.start()), limit, plain[i] + shortStep);
+        if (edge < page.end()) {
+          edges[i] = edge;
+          continue;
+        }
+      }
       while (!own.isNull(i) && edge < ends[i] && isBeforeEdge(edge, own, i)) {
         edge++;
       }
@@ -93,6 +105,32 @@ final class RangeFrameEdge implements WindowFrameBounds.Edge {
   @Override
   public long firstRowNeeded() {
     return edge;
+  }
+
+  /** The page's keys, if they are longs without NULLs to which the step can simply be added. */
+  private long @Nullable [] plainKeys(Vector own) {
+    if (days != 0
+        || own.nulls() != null
+        || !(NumericOrder.withoutCommonScale(own) instanceof LongVector loose)
+        || !hasShortStep(own)) {
+      return null;
+    }
+    LongVector longs = loose.tight();
+    long limit = Long.MAX_VALUE / 4;
+    return Math.min(longs.min(), shortStep) > -limit && Math.max(longs.max(), shortStep) < limit
+        ? longs.values()
+        : null;
+  }
+
+  /** The first row in a range of the page that is not before the edge at this key. */
+  private int firstBeyond(long[] plain, int from, int to, long target) {
+    long flip = direction.descending() ? -1 : 0;
+    long bound = (target ^ flip) + (isEnd ? 1 : 0);
+    int row = from;
+    while (row < to && (plain[row] ^ flip) < bound) {
+      row++;
+    }
+    return row;
   }
 
   private boolean isBeforeEdge(long row, Vector own, int at) {

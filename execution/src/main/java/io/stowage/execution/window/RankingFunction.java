@@ -4,6 +4,7 @@ import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.expr.WindowCall;
+import io.stowage.model.plan.Values;
 
 /**
  * The ranking functions, which depend only on a row's position in its partition. ROW_NUMBER, RANK
@@ -33,47 +34,51 @@ final class RankingFunction implements WindowFunction {
   static Vector tiles(CurrentWindowPage page, long tiles) {
     long[] starts = page.partitions().starts();
     long[] ends = page.partitions().ends(WindowGroupBoundaries.ALL_THE_WAY);
-    long[] values = new long[page.rows()];
-    for (int i = 0; i < values.length; i++) {
+    long[] values = page.arena().longs(page.rows());
+    for (int i = 0; i < page.rows(); ) {
       long position = page.start() + i - starts[i];
       long small = (ends[i] - starts[i]) / tiles;
       long larger = (ends[i] - starts[i]) % tiles;
       boolean inLarger = position < larger * (small + 1);
-      values[i] = 1 + (inLarger ? position / (small + 1) : (position - larger) / small);
+      long tile = 1 + (inLarger ? position / (small + 1) : (position - larger) / small);
+      long left = tile * small + Math.min(tile, larger) - position;
+      for (long end = Math.min(page.rows(), i + left); i < end; i++) {
+        values[i] = tile;
+      }
     }
-    return LongVector.of(values);
+    return positions(values, page);
   }
 
   private static Vector rowNumbers(CurrentWindowPage page) {
     long[] starts = page.partitions().starts();
-    long[] values = new long[page.rows()];
+    long[] values = page.arena().longs(page.rows());
     long first = page.start() + 1;
-    for (int i = 0; i < values.length; i++) {
+    for (int i = 0; i < page.rows(); i++) {
       values[i] = first + i - starts[i];
     }
-    return LongVector.of(values);
+    return positions(values, page);
   }
 
   private static Vector ranks(CurrentWindowPage page) {
     long[] starts = page.partitions().starts();
     long[] peers = page.peers().starts();
-    long[] values = new long[page.rows()];
-    for (int i = 0; i < values.length; i++) {
+    long[] values = page.arena().longs(page.rows());
+    for (int i = 0; i < page.rows(); i++) {
       values[i] = peers[i] - starts[i] + 1;
     }
-    return LongVector.of(values);
+    return positions(values, page);
   }
 
   private Vector denseRanks(CurrentWindowPage page) {
     long[] starts = page.partitions().starts();
     long[] peers = page.peers().starts();
-    long[] values = new long[page.rows()];
-    for (int i = 0; i < values.length; i++) {
+    long[] values = page.arena().longs(page.rows());
+    for (int i = 0; i < page.rows(); i++) {
       long row = page.start() + i;
       denseRank = (starts[i] == row ? 0 : denseRank) + (peers[i] == row ? 1 : 0);
       values[i] = denseRank;
     }
-    return LongVector.of(values);
+    return positions(values, page);
   }
 
   private static Vector percentRanks(CurrentWindowPage page) {
@@ -81,7 +86,7 @@ final class RankingFunction implements WindowFunction {
     long[] ends = page.partitions().ends(WindowGroupBoundaries.ALL_THE_WAY);
     long[] peers = page.peers().starts();
     double[] values = new double[page.rows()];
-    for (int i = 0; i < values.length; i++) {
+    for (int i = 0; i < page.rows(); i++) {
       values[i] = (double) (peers[i] - starts[i]) / (double) Math.max(ends[i] - starts[i] - 1, 1);
     }
     return DoubleVector.of(values);
@@ -92,9 +97,15 @@ final class RankingFunction implements WindowFunction {
     long[] ends = page.partitions().ends(WindowGroupBoundaries.ALL_THE_WAY);
     long[] peerEnds = page.peers().ends(WindowGroupBoundaries.ALL_THE_WAY);
     double[] values = new double[page.rows()];
-    for (int i = 0; i < values.length; i++) {
+    for (int i = 0; i < page.rows(); i++) {
       values[i] = (double) (peerEnds[i] - starts[i]) / (double) (ends[i] - starts[i]);
     }
     return DoubleVector.of(values);
+  }
+
+  /** Numbers from 1, none of which exceeds its row's position in its partition. */
+  private static Vector positions(long[] values, CurrentWindowPage page) {
+    return LongVector.bounded(
+        values, 1, page.end() - page.partitions().starts()[0], null, page.rows(), page.arena());
   }
 }

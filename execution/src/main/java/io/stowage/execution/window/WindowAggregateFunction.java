@@ -1,6 +1,12 @@
 package io.stowage.execution.window;
 
 import io.stowage.columns.vector.Vector;
+import io.stowage.model.expr.AggregateFunction;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.WindowCall;
+import io.stowage.model.plan.Values;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Computes an aggregate over each row's window frame. Consecutive rows that have the same frame
@@ -9,20 +15,49 @@ import io.stowage.columns.vector.Vector;
 final class WindowAggregateFunction implements WindowFunction {
   private final WindowFrameBounds frames;
   private final SlidingFrameAggregator state;
+
+  /** Whether a result has all the values of its frame in it. */
   private final boolean concatenates;
 
-  /** {@code concatenates} tells whether a result has all the values of its frame in it. */
+  private final boolean isText;
+  private final FramesWithinPage withinPage;
+
   WindowAggregateFunction(
-      WindowFrameBounds frames, SlidingFrameAggregator state, boolean concatenates) {
-    this.concatenates = concatenates;
+      WindowFrameBounds frames,
+      SlidingFrameAggregator state,
+      WindowCall.FramedAggregate call,
+      List<Column> columns) {
+    this.concatenates = call.aggregate().function() == AggregateFunction.STRING_AGG;
+    this.withinPage = new FramesWithinPage(call, frames, columns);
     this.frames = frames;
     this.state = state;
+    this.isText = call.output().type().isByteString();
   }
 
   @Override
   public Values evaluate(CurrentWindowPage page) {
     frames.advance(page);
-    return this::between;
+    return (first, end) ->
+        end - first == page.rows() && !isText ? ofWholePage(page) : between(first, end);
+  }
+
+  /** Leaves only the frames that reach into other pages to the accumulator, where it can. */
+  private Vector ofWholePage(CurrentWindowPage page) {
+    List<Vector> parts = new ArrayList<>(List.of(between(0, 1)));
+    FramesWithinPage.Results inner = withinPage.compute(page, parts.getFirst());
+    int done = 1;
+    if (inner != null) {
+      if (inner.firstRow() > done) {
+        parts.add(between(done, inner.firstRow()));
+      }
+      parts.add(inner.values());
+      done = inner.firstRow() + inner.values().size();
+      state.slideTo(frames.from()[done - 1], frames.to()[done - 1]);
+    }
+    if (done < page.rows()) {
+      parts.add(between(done, page.rows()));
+    }
+    return Vector.concat(parts, page.arena());
   }
 
   @Override

@@ -2,7 +2,9 @@ package io.stowage.execution.window;
 
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.type.DataType;
 import java.util.ArrayList;
@@ -48,24 +50,25 @@ final class WindowColumnCursor {
   }
 
   /** The values at rows that never descend, with a NULL for each negative row. */
-  Vector gather(long[] rows, int from, int to, DataType type) {
+  Vector gather(long[] rows, int from, int to, DataType type, VectorArena arena) {
     List<Vector> parts = new ArrayList<>();
-    int[] chosen = new int[to - from];
+    int[] chosen = arena.ints(to - from);
     for (int i = from; i < to; ) {
       int taken = 0;
       for (; i < to && rows[i] < end; i++) {
-        chosen[taken++] = rows[i] < 0 ? -1 : (int) (rows[i] - start);
+        chosen[taken++] = (int) ((rows[i] - start) | (rows[i] >> 63));
       }
       if (taken > 0) {
-        Vector part = end == 0 ? Vector.allNull(type, taken) : vector.gatherOrNull(chosen, taken);
+        Vector part =
+            end == 0 ? Vector.allNull(type, taken) : vector.gatherOrNull(chosen, taken, arena);
         // Text would keep its whole page alive, and every row may come from another page.
-        parts.add(i < to ? part.compact() : part);
+        parts.add(i < to && part instanceof TextVector ? part.compact() : part);
       }
       if (i < to) {
         turnTo(rows[i]);
       }
     }
-    return Vector.concat(parts);
+    return Vector.concat(parts, arena);
   }
 
   private void turnTo(long row) {

@@ -3,6 +3,7 @@ package io.stowage.execution.window;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.execution.memory.MemoryReservation;
 import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.operator.BatchSizeLimiter;
@@ -12,7 +13,6 @@ import io.stowage.execution.operator.SingleInputOperator;
 import io.stowage.execution.operator.TaskContext;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.model.expr.AggregateFunction;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.expr.Literal;
@@ -50,6 +50,7 @@ public final class WindowOperator extends SingleInputOperator {
   private final MemoryReservation memory;
   private final List<ColumnOrLiteral> texts;
   private final long literalBytes;
+  private VectorArena arena = VectorArena.HEAP;
   private long answered;
 
   /** The page that is being returned, its functions' values, and how many rows have gone. */
@@ -95,6 +96,11 @@ public final class WindowOperator extends SingleInputOperator {
   }
 
   @Override
+  public void allowReuse() {
+    arena = VectorArena.reusing();
+  }
+
+  @Override
   public @Nullable Batch next() {
     context.checkCancelled();
     if (returned == page.rows() && !nextPage()) {
@@ -123,12 +129,14 @@ public final class WindowOperator extends SingleInputOperator {
     if (next == null) {
       return false;
     }
+    arena.recycle();
     Batch batch = pages.load(next);
     partitions.advance(next, batch);
     peers.advance(next, batch);
-    CurrentWindowPage current = new CurrentWindowPage(next.start(), batch, partitions, peers);
+    CurrentWindowPage current =
+        new CurrentWindowPage(next.start(), batch, partitions, peers, arena);
     values = functions.stream().map(each -> each.evaluate(current)).toList();
-    page = batch.project(passedOn);
+    page = batch.project(passedOn).drawingFrom(arena);
     returned = 0;
     answered = next.end();
     return true;
@@ -198,7 +206,8 @@ public final class WindowOperator extends SingleInputOperator {
           new WindowAggregateFunction(
               new WindowFrameBounds(framed.frame(), order, pages, inputs),
               new SlidingFrameAggregator(framed, pages, inputs, this::reserveStates),
-              framed.aggregate().function() == AggregateFunction.STRING_AGG);
+              framed,
+              inputs);
     };
   }
 }

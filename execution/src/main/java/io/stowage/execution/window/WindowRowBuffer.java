@@ -1,11 +1,9 @@
 package io.stowage.execution.window;
 
-import io.stowage.columns.vector.VectorArena;
-import io.stowage.model.expr.WindowCall;
-import io.stowage.model.expr.WindowFrame;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.TextVector;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.execution.memory.MemoryReservation;
 import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.operator.CloseableResource;
@@ -14,6 +12,8 @@ import io.stowage.execution.operator.TaskContext;
 import io.stowage.execution.spill.SpillFile;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.SortKey;
+import io.stowage.model.expr.WindowCall;
+import io.stowage.model.expr.WindowFrame;
 import io.stowage.model.plan.Window;
 import io.stowage.model.type.DataType;
 import java.util.List;
@@ -73,9 +73,9 @@ final class WindowRowBuffer implements CloseableResource {
 
   private final BatchOperator input;
   private final KeyChangeDetector partitions;
-  
-/** Absent if no function asks for peers. */
-private final @Nullable KeyChangeDetector peers;
+
+  /** Absent if no function asks for peers. */
+  private final @Nullable KeyChangeDetector peers;
 
   private final MemoryReservation memory;
   private final SpillFile spilled;
@@ -90,8 +90,11 @@ private final @Nullable KeyChangeDetector peers;
     this.texts = input.positionsOf(texts);
     this.input = input;
     this.partitions = new KeyChangeDetector(input.positionsOf(plan.keys()));
-    this.peers = plan.calls().stream().noneMatch(WindowRowBuffer::readsPeers) ? null : new KeyChangeDetector(
-            input.positionsOf(plan.order().stream().map(SortKey::column).toList()));
+    this.peers =
+        plan.calls().stream().noneMatch(WindowRowBuffer::readsPeers)
+            ? null
+            : new KeyChangeDetector(
+                input.positionsOf(plan.order().stream().map(SortKey::column).toList()));
     this.memory = context.reserve();
     this.spilled =
         new SpillFile(context, Stream.concat(input.columns().stream(), Stream.of(MARKS)).toList());
@@ -118,7 +121,9 @@ private final @Nullable KeyChangeDetector peers;
     return page.resident() != null ? page.resident() : spilled.batch(page.block());
   }
 
-  static int[] marksOf(Batch page) { return ((LongVector) page.column(page.width() - 1)).ints(); }
+  static int[] marksOf(Batch page) {
+    return ((LongVector) page.column(page.width() - 1)).ints();
+  }
 
   void discardBefore(long row) {
     while (!pages.isEmpty() && pages.firstEntry().getValue().end() <= row) {
@@ -149,7 +154,10 @@ private final @Nullable KeyChangeDetector peers;
     }
     int firstPartition = firstWith(BoundaryFlag.PARTITION, marks);
     int firstPeers = firstWith(BoundaryFlag.PEERS, marks);
-    Batch marked = batch.beside(Batch.of(rows, LongVector.coded(marks, 0, 1, BOTH_MARKS, null, rows, VectorArena.HEAP)));
+    Batch marked =
+        batch.beside(
+            Batch.of(
+                rows, LongVector.coded(marks, 0, 1, BOTH_MARKS, null, rows, VectorArena.HEAP)));
     long before = memory.bytes();
     Batch resident = keep(marked);
     int block = spilled.batches();

@@ -2,26 +2,26 @@ package io.stowage.execution.sample;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Random;
-import io.stowage.execution.operator.SingleInputOperator;
-import io.stowage.columns.vector.VectorArena;
-import io.stowage.columns.vector.VectorForms;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.RandomVectors;
+import io.stowage.columns.vector.VectorArena;
+import io.stowage.columns.vector.VectorForms;
 import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.operator.ColumnPositions;
+import io.stowage.execution.operator.SingleInputOperator;
 import io.stowage.model.expr.Column;
 import io.stowage.model.type.Value;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Rows into operators and out again, for tests that draw them from {@link RandomVectors}. */
 public final class TestOperatorStreams {
@@ -36,7 +36,10 @@ public final class TestOperatorStreams {
     List<Batch> batches = new ArrayList<>();
     for (int from = 0; from < rows.size(); from += batches.getLast().rows()) {
       int to = Math.min(rows.size(), from + 1 + samples.below(largest));
-      batches.add(samples.batch(ColumnPositions.types(columns), rows.subList(from, to))); } return lending(columns, batches); }
+      batches.add(samples.batch(ColumnPositions.types(columns), rows.subList(from, to)));
+    }
+    return lending(columns, batches);
+  }
 
   /** Returns coded copies in an arena's arrays, if its consumer allows that. */
   private static BatchOperator lending(List<Column> columns, List<Batch> batches) {
@@ -68,7 +71,9 @@ public final class TestOperatorStreams {
               numbers.length,
               Arrays.stream(values)
                   .map(value -> LongVector.of(Arrays.stream(numbers).map(value).toArray()))
-                  .toList())); } return lending(columns, batches);
+                  .toList()));
+    }
+    return lending(columns, batches);
   }
 
   /** Reads and closes an operator, whose batches must be neither empty nor huge. */

@@ -1,5 +1,7 @@
 package io.stowage.catalog.placement;
 
+import java.util.stream.IntStream;
+import io.stowage.model.layout.ColocationGroup;
 import io.stowage.catalog.node.WorkerSpec;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -96,28 +98,46 @@ public record ClusterPlacement(int firstSlices, int slices, List<Copyset> homes)
       throw new StowageException(
           SqlState.INSUFFICIENT_RESOURCES, "no worker is up; start one and try again");
     }
-    // The last stretch whose start, rounded down as Scheme rounds it, is not beyond the hash.
+    return stretchOf(hash, homes.size());
+  }
+
+  /** The last stretch whose start, rounded down as Scheme rounds it, is not beyond the hash. */
+  private static int stretchOf(long hash, int stretches) {
     long offset = hash - Long.MIN_VALUE;
-    long low = offset * homes.size();
-    int carry = Long.compareUnsigned(low + homes.size() - 1, low) < 0 ? 1 : 0;
-    return (int) Math.unsignedMultiplyHigh(offset, homes.size()) + carry;
+    long low = offset * stretches;
+    int carry = Long.compareUnsigned(low + stretches - 1, low) < 0 ? 1 : 0;
+    return (int) Math.unsignedMultiplyHigh(offset, stretches) + carry;
+  }
+
+  /** The copysets of a group's slices. */
+  public List<Copyset> homesOf(ColocationGroup group) {
+    return group.spansCluster()
+        ? homes
+        : IntStream.range(0, group.width(slices)).mapToObj(i -> homeOfHash(group.point(i))).toList();
   }
 
   /** The home of one of a table's slices. Tables with equal slices share their homes. */
   public Copyset homeOfSlice(Scheme tableSlices, int slice) {
-    return homes.get(indexOfSlice(tableSlices, slice));
+    int index = indexOfSlice(tableSlices, slice);
+    ColocationGroup group = tableSlices.group();
+    return group.spansCluster() ? homes.get(index) : homeOfHash(group.point(index));
   }
 
-  /** The position of {@link #homeOfSlice} among the homes. */
+  /** The position of {@link #homeOfSlice} among the {@linkplain #homesOf homes of its group}. */
   public int indexOfSlice(Scheme tableSlices, int slice) {
+    long hash = hashOfSlice(tableSlices, slice);
+    ColocationGroup group = tableSlices.group();
+    return group.spansCluster() ? indexOfHash(hash) : stretchOf(hash, group.width(slices));
+  }
+
+  private static long hashOfSlice(Scheme tableSlices, int slice) {
     List<RoutingPoint> bounds = tableSlices.bounds();
     return switch (tableSlices.routing()) {
-      case Routing.Hash _ ->
-          indexOfHash(slice == 0 ? Long.MIN_VALUE : bounds.get(slice - 1).hash());
+      case Routing.Hash _ -> slice == 0 ? Long.MIN_VALUE : bounds.get(slice - 1).hash();
       case Routing.Range _ when tableSlices.startsAtAddedBound(slice) ->
-          indexOfHash(KeyHash.ofWritten(bounds.get(slice - 1).values()));
+          KeyHash.ofWritten(bounds.get(slice - 1).values());
       case Routing.Range _ ->
-          indexOfOriginalSlice(
+          hashOfOriginalSlice(
               tableSlices.original(),
               slice == 0 ? 0 : tableSlices.original().partitionOf(bounds.get(slice - 1)));
     };
@@ -126,7 +146,7 @@ public record ClusterPlacement(int firstSlices, int slices, List<Copyset> homes)
   /**
    * The slices that a range table starts with are spread evenly, and stay put as it gains others.
    */
-  private int indexOfOriginalSlice(Scheme original, int slice) {
+  private static long hashOfOriginalSlice(Scheme original, int slice) {
     List<RoutingPoint> bounds = original.bounds();
     return spread(
         KeyHash.ofWritten(bounds.isEmpty() ? List.of() : bounds.get(bounds.size() / 2).values()),
@@ -138,7 +158,7 @@ public record ClusterPlacement(int firstSlices, int slices, List<Copyset> homes)
    * Where to write a partition of an unpartitioned table. Small tables start at different workers.
    */
   public Copyset homeOfPartition(String table, int partition, int partitions) {
-    return homes.get(spread(KeyHash.of(List.of(new Value.Text(table))), partition, partitions));
+    return homeOfHash(spread(KeyHash.of(List.of(new Value.Text(table))), partition, partitions));
   }
 
   /**
@@ -152,9 +172,7 @@ public record ClusterPlacement(int firstSlices, int slices, List<Copyset> homes)
         if (rank < home.members().size()) {
           nearest.computeIfAbsent(
               home.members().get(rank),
-              worker ->
-                  new Copyset(
-                      Stream.concat(Stream.of(worker), home.without(worker).stream()).toList()));
+              home::ledBy);
         }
       }
     }
@@ -163,13 +181,13 @@ public record ClusterPlacement(int firstSlices, int slices, List<Copyset> homes)
 
   /**
    * Whether the files of a table with these slices should be kept at the slices' homes. A table
-   * with fewer slices than the cluster started with is the small output of a narrowed exchange, and
+   * with fewer slices than its group started with is the small output of a narrowed exchange, and
    * stays where its job wrote it. Iceberg's buckets are never narrowed, however few they are.
    */
   public boolean appliesTo(Scheme tableSlices) {
     return switch (tableSlices.routing()) {
       case Routing.Hash(HashFunction.Native _, List<DataType> _) ->
-          tableSlices.partitions() >= firstSlices;
+          tableSlices.partitions() >= tableSlices.group().width(firstSlices);
       case Routing.Hash(IcebergBucketHash _, List<DataType> _) -> true;
       case Routing.Range _ -> tableSlices.partitions() > 1;
     };
@@ -179,8 +197,7 @@ public record ClusterPlacement(int firstSlices, int slices, List<Copyset> homes)
    * Maps a partition to a home through evenly spaced points of the hash space. Unlike indexes into
    * the list of homes, such points keep their homes when slices are split.
    */
-  private int spread(long start, int index, int count) {
-    return indexOfHash(start + index * Long.divideUnsigned(-1, count));
+  private static long spread(long start, int index, int count) { return start + index * Long.divideUnsigned(-1, count);
   }
 
   private static int cores(List<WorkerSpec> workers) {

@@ -1,5 +1,8 @@
 package io.stowage.catalog.placement;
 
+import io.stowage.model.layout.GroupWidthPolicy;
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.layout.ColocationGroup;
 import io.stowage.catalog.node.RegisteredCoordinator;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.node.WorkerState;
@@ -119,15 +122,21 @@ public record ClusterTopology(
   }
 
   /**
-   * Returns what the optimizer needs to know about the cluster. Workers count whether or not they
+   * Returns what the optimizer needs to know for a job in a group. Workers count whether or not they
    * are up, so that a fault does not change any join order.
    *
    * @param jobsAtOnce how many jobs share a worker's memory
    */
-  public ClusterShape cluster(int jobsAtOnce) {
+  public ClusterShape cluster(int jobsAtOnce, ColocationGroup group) {
     long memory =
         workers.values().stream().mapToLong(worker -> worker.spec().memory()).min().orElse(0);
+    int width = group.width(placement.slices());
     return new ClusterShape(
-        Math.max(1, workers.size()), placement.sliceBounds(), memory / jobsAtOnce);
+        Math.clamp(workers.size(), 1, group.width(Integer.MAX_VALUE)), Scheme.evenHashBounds(width), memory / jobsAtOnce, group, groupWidths());
+  }
+
+  public GroupWidthPolicy groupWidths() {
+    return GroupWidthPolicy.of(
+        workers.values().stream().mapToInt(worker -> worker.spec().cores()).sum(), placement.slices());
   }
 }

@@ -1,5 +1,6 @@
 package io.stowage.catalog.placement;
 
+import java.util.stream.Stream;
 import io.stowage.model.table.WorkerId;
 import java.util.List;
 
@@ -25,5 +26,10 @@ public record Copyset(List<WorkerId> members) {
   /** The members other than this one. */
   public List<WorkerId> without(WorkerId worker) {
     return members.stream().filter(member -> !member.equals(worker)).toList();
+  }
+
+  /** The same members, starting with this one. */
+  public Copyset ledBy(WorkerId member) {
+    return member.equals(first()) ? this : new Copyset(Stream.concat(Stream.of(member), without(member).stream()).toList());
   }
 }

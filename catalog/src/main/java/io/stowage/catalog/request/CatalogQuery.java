@@ -1,5 +1,6 @@
 package io.stowage.catalog.request;
 
+import io.stowage.catalog.reply.GroupFamily;
 import io.stowage.catalog.access.CatalogUser;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.access.SystemTableVisibility;
@@ -230,6 +231,9 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
    */
   record FindOvergrownTables(Optional<String> table)
       implements CatalogQuery<List<OvergrownTable>> {}
+
+  /** The family of a table, or for a {@code creator} that of a new table of this name. */
+  record FindGroupFamily(String table, Optional<String> creator) implements CatalogQuery<GroupFamily> {}
 
   /**
    * Which of these files the worker may delete. While collection is suspended, only revoked

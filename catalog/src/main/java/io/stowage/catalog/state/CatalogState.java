@@ -1,5 +1,6 @@
 package io.stowage.catalog.state;
 
+import io.stowage.catalog.table.GroupFamilyFinder;
 import static com.google.common.collect.ImmutableSortedMap.toImmutableSortedMap;
 
 import com.google.common.base.Suppliers;
@@ -522,7 +523,11 @@ public final class CatalogState {
       case CatalogQuery.FindUnmetGoals(String name) -> unmetGoals(names.keyOf(name));
       case CatalogQuery.FindOvergrownTables(Optional<String> only) ->
           inTurn(growthSearch, () -> overgrownTables(only));
-      case CatalogQuery.FindRepairs find -> inTurn(repairSearch, () -> repairs(find));
+      case CatalogQuery.FindGroupFamily find -> {
+  var finder = new GroupFamilyFinder(List.copyOf(tables.versionSets().values()), this::ownerOf);
+  yield () -> finder.find(find);
+}
+case CatalogQuery.FindRepairs find -> inTurn(repairSearch, () -> repairs(find));
       case CatalogQuery.FindGarbage(WorkerId worker, long since, List<FileId> files) ->
           ready(replicas.garbage(worker, files, garbageHints.since(since)));
       case CatalogQuery.ListLiveAttempts() ->
@@ -693,6 +698,10 @@ public final class CatalogState {
                 accessControl.keeperOfBounds(directory.keyOf(name))),
         nodes.topology().placement().slices(),
         only);
+  }
+
+  private synchronized String ownerOf(String name) {
+    return accessControl.ownerOf(directory.keyOf(name));
   }
 
   private static Supplier<Object> ready(Object reply) {

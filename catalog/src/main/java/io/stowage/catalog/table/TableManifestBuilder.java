@@ -34,7 +34,7 @@ final class TableManifestBuilder {
     Table table = current.table();
     boolean closes = !append.layout().equals(table.layout());
     require(
-        !closes || closes(append.layout(), table.layout()),
+        !closes || closes(append.layout(), table.layout()) || regroupsEmpty(append.layout(), current),
         table.name(),
         "the rows were written in another layout");
     require(
@@ -69,6 +69,15 @@ final class TableManifestBuilder {
         && closed.keys().equals(open.keys())
         && closed.scheme().routing().equals(open.scheme().routing())
         && written.equals(declared.withPartitioning(closed));
+  }
+
+  /** The first rows of a table may take it to a group that is wide enough for them. */
+  private static boolean regroupsEmpty(Layout written, TableManifest current) {
+    Layout declared = current.table().layout();
+    return current.files().isEmpty()
+        && current.table().statistics().files() == 0
+        && declared.partitioning() instanceof TablePartitioning.Partitioned old
+        && written.slices().map(slices -> declared.withPartitioning(old.in(slices.group(), slices.partitions()))).equals(Optional.of(written));
   }
 
   static TableManifest rewritten(TableManifest current, TableChange.Rewrite rewrite, long version) {

@@ -101,13 +101,12 @@ public final class AdaptivePlanRunner {
             context.firstTask(),
             progress);
     budget = new ShuffleBudget(data);
-    ClusterShape cluster = data.topology().cluster(1);
+    ClusterShape cluster = data.topology().cluster(1, data.group());
     replanner =
         new MidQueryReplanner(
             plan,
             data,
-            new ClusterShape(cluster.workers(), cluster.sliceBounds(), thresholds.workerMemory()),
-            settings,
+            new ClusterShape(cluster.workers(), cluster.sliceBounds(), thresholds.workerMemory(), cluster.group(), cluster.widths()), settings,
             context.clock());
   }
 
@@ -289,7 +288,7 @@ public final class AdaptivePlanRunner {
     if (layout.partitioning() instanceof TablePartitioning.Unpartitioned
         && write.write().partitioning().isEmpty()) {
       UndeclaredPartitions partitions =
-          UndeclaredPartitions.of(stage.assignments(), files, data.topology().placement().slices());
+          UndeclaredPartitions.of(stage.assignments(), files, data.slices());
       layout = layout.withPartitioning(new TablePartitioning.Unpartitioned(partitions.count()));
       files = partitions.files();
     }

@@ -97,7 +97,7 @@ record ExchangeKeySample(List<Column> keys, List<WeightedRow> rows, long total) 
       }
       before += key.getValue();
     }
-    return Scheme.of(routing, bounds);
+    return Scheme.of(routing, bounds).in(open.scheme().group());
   }
 
   /** The hashes of the values of these keys that each have at least so many rows. */

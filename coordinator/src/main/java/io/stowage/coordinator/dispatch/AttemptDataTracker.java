@@ -1,5 +1,6 @@
 package io.stowage.coordinator.dispatch;
 
+import io.stowage.model.layout.ColocationGroup;
 import com.google.common.collect.Lists;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.placement.ClusterPlacement;
@@ -44,6 +45,7 @@ public final class AttemptDataTracker implements DataLocations {
 
   private final Map<String, TableManifest> manifests;
   private final ExternalData external;
+private final ColocationGroup group;
   private final Map<Scan, List<ExternalFile>> externalFiles = new HashMap<>();
   private final Map<String, TableManifest> storedJoins = new HashMap<>();
   private final Supplier<ClusterTopology> topologies;
@@ -60,7 +62,7 @@ public final class AttemptDataTracker implements DataLocations {
 
   public AttemptDataTracker(
       Map<String, TableManifest> manifests, Supplier<ClusterTopology> topologies) {
-    this(manifests, ExternalData.NONE, topologies);
+    this(manifests, ExternalData.NONE, ColocationGroup.CLUSTER, topologies);
   }
 
   /**
@@ -68,8 +70,8 @@ public final class AttemptDataTracker implements DataLocations {
    */
   public AttemptDataTracker(
       Map<String, TableManifest> manifests,
-      ExternalData external,
-      Supplier<ClusterTopology> topologies) {
+      ExternalData external, ColocationGroup group, Supplier<ClusterTopology> topologies) {
+ this.group = group;
     this.manifests = new HashMap<>(manifests);
     this.external = external;
     external
@@ -122,6 +124,12 @@ public final class AttemptDataTracker implements DataLocations {
     return external.sink();
   }
 
+  @Override
+  public ColocationGroup group() {
+    return group;
+  }
+
+  @Override
   public Collection<TableManifest> manifests() {
     return manifests.values();
   }
@@ -190,32 +198,6 @@ public final class AttemptDataTracker implements DataLocations {
         .filter(TaskExecution::isReported)
         .mapToLong(run -> run.report().counters().shuffledBytes())
         .sum();
-  }
-
-  /**
-   * The placement with each copyset reduced to the members that have the attempt's input files. A
-   * new member may need hours to receive them. Tasks that ran there meanwhile would produce rows on
-   * one worker and have to join them with files on another.
-   */
-  ClusterPlacement placementOfReplicas() {
-    ClusterPlacement placement = topology.placement();
-    List<Copyset> homes = new ArrayList<>(placement.homes());
-    for (TableManifest manifest : manifests.values()) {
-      if (manifest.table().layout().partitioning() instanceof TablePartitioning.Partitioned table
-          && placement.appliesTo(table.slices())
-          && !homes.isEmpty()) {
-        for (DataFile file : manifest.files()) {
-          int slice = file.interval().from().map(table.slices()::partitionOf).orElse(0);
-          int home = placement.indexOfSlice(table.slices(), slice);
-          List<WorkerId> holders =
-              homes.get(home).members().stream().filter(member -> holds(member, file)).toList();
-          if (!holders.isEmpty()) {
-            homes.set(home, new Copyset(holders));
-          }
-        }
-      }
-    }
-    return new ClusterPlacement(placement.firstSlices(), placement.slices(), homes);
   }
 
   public Collection<StageExecution> stages() {

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.dispatch;
 
+import io.stowage.coordinator.taskplanning.SliceLeaders;
 import io.stowage.catalog.placement.ClusterPlacement;
 import io.stowage.coordinator.taskplanning.AssignedInput;
 import io.stowage.coordinator.taskplanning.CopysetLoadBalancer;
@@ -79,9 +80,7 @@ public final class TaskDispatcher {
   private final Set<WorkerId> usedWorkers = new HashSet<>();
   private long repeatedBytes;
   private int retries;
-  private ClusterPlacement assignedPlacement = ClusterPlacement.NONE;
-  private CopysetLoadBalancer homeWorkers =
-      new CopysetLoadBalancer(ClusterPlacement.NONE, _ -> true, _ -> 0, 0);
+  private final SliceLeaders leaders;
 
   /** A dispatcher that numbers its tasks from {@code firstTask}. */
   public TaskDispatcher(
@@ -95,6 +94,7 @@ public final class TaskDispatcher {
     this.attempt = attempt;
     this.execution = execution;
     this.data = data;
+    this.leaders = new SliceLeaders(data, worker -> execution.clusterLoad().tasksPerCore(worker), attempt);
     this.requests = requests;
     this.clock = clock;
     this.listener = listener;
@@ -162,22 +162,8 @@ public final class TaskDispatcher {
     return taskPlacement(attempt);
   }
 
-  /**
-   * Workers are assigned to copysets anew only when the placement changes, so that all outputs of
-   * one slice stay on one worker.
-   */
   private TaskPlacement taskPlacement(long seed) {
-    ClusterPlacement placement = data.topology().placement();
-    if (!placement.equals(assignedPlacement)) {
-      assignedPlacement = placement;
-      homeWorkers =
-          new CopysetLoadBalancer(
-              data.placementOfReplicas(),
-              data::isUsable,
-              execution.clusterLoad()::tasksPerCore,
-              attempt);
-    }
-    return new TaskPlacement(data.topology(), homeWorkers, seed);
+    return new TaskPlacement(data.topology(), data.group(), leaders::of, seed);
   }
 
   /** Recomputes the lost task outputs of these finished stages. */

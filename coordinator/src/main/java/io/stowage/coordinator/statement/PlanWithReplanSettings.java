@@ -1,5 +1,6 @@
 package io.stowage.coordinator.statement;
 
+import io.stowage.model.layout.ColocationGroup;
 import io.stowage.coordinator.adaptive.AdaptiveThresholds;
 import io.stowage.coordinator.external.ExternalData;
 import io.stowage.coordinator.external.ExternalSink;
@@ -12,10 +13,15 @@ record PlanWithReplanSettings(
     CheckedPlan checked,
     OptimizerSettings settings,
     AdaptiveThresholds thresholds,
-    ExternalData external) {
+    ExternalData external, ColocationGroup group) {
   /** The same plan, whose write goes outside the cluster. */
   PlanWithReplanSettings writingTo(ExternalSink sink) {
     return new PlanWithReplanSettings(
-        checked, settings, thresholds, new ExternalData(external.tables(), Optional.of(sink)));
+        checked, settings, thresholds, new ExternalData(external.tables(), Optional.of(sink)), group);
+  }
+
+  /** An estimate. */
+  long outputBytes() {
+    return checked.plan().root().estimate().bytes();
   }
 }

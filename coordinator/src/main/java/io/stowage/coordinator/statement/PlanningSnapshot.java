@@ -1,5 +1,6 @@
 package io.stowage.coordinator.statement;
 
+import io.stowage.model.layout.ColocationGroup;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.JobPurpose;
@@ -53,6 +54,8 @@ import java.util.stream.Stream;
  * @param hiddenBounds the tables whose range bounds were taken from others, and are not the user's
  *     to know
  * @param claimed the table that the statement fills, if another user has taken its name
+ * @param stored the tables of the catalog that the statement names
+ * @param cluster the part of the cluster that the job runs on
  */
 public record PlanningSnapshot(
     TableLookup tables,
@@ -63,7 +66,7 @@ public record PlanningSnapshot(
     List<View> views,
     List<String> closed,
     List<String> hiddenBounds,
-    Optional<ClaimedTarget> claimed) {
+    Optional<ClaimedTarget> claimed, List<Table> stored, ClusterShape cluster) {
   /** How many jobs a plan expects to share a worker's memory with, itself included. */
   private static final int JOBS_SHARING_A_WORKER = 4;
 
@@ -110,8 +113,7 @@ public record PlanningSnapshot(
         external,
         read.views(),
         read.closed(),
-        hiddenBounds(read),
-        claimed);
+        hiddenBounds(read), claimed, read.tables(), topology.cluster(JOBS_SHARING_A_WORKER, ColocationGroup.CLUSTER));
   }
 
   /** A stored join may be divided at values of its partner, which may be closed. */
@@ -191,8 +193,13 @@ public record PlanningSnapshot(
         : ((SqlStatement.CreateTableFrom) statement).definition().fields();
   }
 
-  ClusterShape cluster() {
-    return topology.cluster(JOBS_SHARING_A_WORKER);
+  ColocationGroup group() {
+    return cluster.group();
+  }
+
+  /** The same, for a job that runs in this group. */
+  PlanningSnapshot in(ColocationGroup group) {
+    return group.equals(group()) ? this : new PlanningSnapshot(tables, topology, now, user, external, views, closed, hiddenBounds, claimed, stored, topology.cluster(JOBS_SHARING_A_WORKER, group));
   }
 
   /** The same, with this table in place of any of its name. */
@@ -207,8 +214,7 @@ public record PlanningSnapshot(
         external,
         views,
         closed,
-        hiddenBounds,
-        claimed);
+        hiddenBounds, claimed, stored, cluster);
   }
 
   /** A plan holds values and counts of the rows of its tables, whichever a view leaves out. */
@@ -226,14 +232,14 @@ public record PlanningSnapshot(
         wanted
             .withHiddenBounds(withRanges(Stream.concat(closed.stream(), hiddenBounds.stream())))
             .withClosedTables(Set.copyOf(closed));
-    ClusterShape cluster = cluster();
+    
     PlanSizeLimit.check(query, cluster);
     external.prepareFor(query);
     return new PlanWithReplanSettings(
         PlanningClock.timed(() -> new Optimizer(tables, cluster, settings).plan(query)),
         settings,
         AdaptiveThresholds.of(cluster.workerMemory()),
-        new ExternalData(external.opened(), Optional.empty()));
+        new ExternalData(external.opened(), Optional.empty()), group());
   }
 
   /** Those of these tables that have a range layout. */

@@ -55,7 +55,7 @@ record SplitPartitionPlanner(
       throws InterruptedException {
     Scheme scheme = spread.scheme();
     if (scheme.isOpen() && scheme.routing() instanceof Routing.Range range) {
-      Scheme wider = Scheme.open(range, scheme.partitions() + 1);
+      Scheme wider = Scheme.open(range, scheme.partitions() + 1).in(scheme.group());
       return rewriter.rewrite(
           new TablePartitioning.Partitioned(wider, spread.keys(), wider), List.of(), List.of());
     }

@@ -43,10 +43,15 @@ public final class StatementPlanner {
   private final Catalog catalog;
   private final WorkloadProfileUpdater workload;
   private final ClusterActivity activity;
-  private final PlanningSnapshot snapshot;
+  
   private final OptimizerSettings settings;
-  private final TableChangeBuilder targets;
+  
   private final SystemTableReadLimiter.Reader reader;
+
+  /** These two change when the job's group is chosen. */
+  private PlanningSnapshot snapshot;
+
+  private TableChangeBuilder targets;
 
   /** Whether system tables have been read at a moment of their own, before the job's Begin. */
   private boolean hasListed;
@@ -93,8 +98,8 @@ public final class StatementPlanner {
     if (statement instanceof SqlStatement.Explain) {
       snapshot.requireRightToSeePlan();
     }
-    return switch (statement) {
-      case SqlStatement.ChangeRows change ->
+    planAgainst(new JobGroupChooser(catalog, snapshot).forInputs(statement));
+return switch (statement) { case SqlStatement.ChangeRows change ->
           changePlanner(change, request).planStatement(_ -> StatementRows.NONE);
       case SqlStatement.Explain explain
           when explain.statement() instanceof SqlStatement.ChangeRows change ->
@@ -144,7 +149,21 @@ public final class StatementPlanner {
     };
   }
 
+  private void planAgainst(PlanningSnapshot regrouped) {
+    snapshot = regrouped;
+    targets = new TableChangeBuilder(catalog, regrouped);
+  }
+
+  /** Binds a second time if the size of the output calls for another group. */
   private LogicalQuery bind(SqlStatement.Planned statement, StatementRequest request) {
+    LogicalQuery query = bindInGroup(statement, request);
+    Optional<PlanningSnapshot> regrouped =
+        new JobGroupChooser(catalog, snapshot).forOutput(statement, () -> optimize(statement, query).outputBytes());
+    regrouped.ifPresent(this::planAgainst);
+    return regrouped.isEmpty() ? query : bindInGroup(statement, request);
+  }
+
+  private LogicalQuery bindInGroup(SqlStatement.Planned statement, StatementRequest request) {
     LogicalQuery bound = snapshot.binder().bind(statement, request.parameters());
     snapshot.claimed().ifPresent(target -> target.requireEntitled(statement, snapshot, catalog));
     if (statement instanceof SqlStatement.CreateTableAs

@@ -76,14 +76,13 @@ public final class CopysetLoadBalancer {
    * @param queue each worker's unfinished tasks for each core
    */
   public CopysetLoadBalancer(
-      ClusterPlacement placement,
-      Predicate<WorkerId> usable,
+      List<Copyset> copysets, Predicate<WorkerId> usable,
       ToDoubleFunction<WorkerId> queue,
       long attempt) {
     this.queue = queue;
     random = new SplittableRandom(attempt);
-    copysets = placement.homes();
-    Set<WorkerId> relieved = chooseRelieved(placement.members().stream().filter(usable).toList());
+    this.copysets = copysets;
+    Set<WorkerId> relieved = chooseRelieved(copysets.stream().flatMap(home -> home.members().stream()).distinct().sorted().filter(usable).toList());
     Predicate<WorkerId> available = usable.and(worker -> !relieved.contains(worker));
     eligible =
         copysets.stream()
@@ -123,10 +122,8 @@ public final class CopysetLoadBalancer {
         .collect(Collectors.toSet());
   }
 
-  /** The members of a copyset, starting with the one that should run its tasks. */
-  List<WorkerId> members(int home) {
-    WorkerId leader = leaders.get(home);
-    return Stream.concat(Stream.of(leader), copysets.get(home).without(leader).stream()).toList();
+  /** The copysets, each starting with the member that should run its tasks. */
+List<Copyset> copysets() { return IntStream.range(0, copysets.size()).mapToObj(home -> copysets.get(home).ledBy(leaders.get(home))).toList();
   }
 
   /**

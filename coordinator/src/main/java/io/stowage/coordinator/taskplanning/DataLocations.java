@@ -1,5 +1,7 @@
 package io.stowage.coordinator.taskplanning;
 
+import io.stowage.model.layout.ColocationGroup;
+import java.util.Collection;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.coordinator.external.ExternalTable;
 import io.stowage.model.external.ExternalFile;
@@ -13,6 +15,16 @@ import java.util.List;
 /** The current locations of an attempt's input files and task outputs. */
 public interface DataLocations {
   ClusterTopology topology();
+
+  /** The group that the job runs in. */
+  ColocationGroup group();
+
+  /** How many slices that group has. */
+  default int slices() {
+    return group().width(topology().placement().slices());
+  }
+
+  Collection<TableManifest> manifests();
 
   TableManifest manifest(String table);
 

@@ -26,7 +26,7 @@ final class LargeScanSplitter {
   static List<TaskAssignment> split(
       StageLeaf leaf, List<TaskAssignment> assignments, DataLocations locations) {
     long rows = leaf.items().stream().mapToLong(StageLeaf.StoredItem::rows).sum();
-    long rowsPerTask = Math.max(FEWEST_ROWS, rows / locations.topology().placement().slices());
+    long rowsPerTask = Math.max(FEWEST_ROWS, rows / locations.slices());
     return NaiveExchangePointFinder.isReplicated(leaf.node())
         ? assignments
         : assignments.stream()

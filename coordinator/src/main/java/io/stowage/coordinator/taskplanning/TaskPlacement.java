@@ -1,5 +1,8 @@
 package io.stowage.coordinator.taskplanning;
 
+import java.util.function.Function;
+import io.stowage.catalog.node.WorkerState;
+import io.stowage.model.layout.ColocationGroup;
 import com.google.common.base.Suppliers;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.placement.ClusterPlacement;
@@ -35,20 +38,21 @@ public final class TaskPlacement {
 
   private final ClusterTopology topology;
   private final ClusterPlacement placement;
-  private final CopysetLoadBalancer balancer;
-  private final List<WorkerId> up;
+  private final ColocationGroup group;
+private final Function<ColocationGroup, List<Copyset>> leaders;
+private final Supplier<List<WorkerId>> up;
   private final Supplier<List<WorkerId>> workerOfEachCore = Suppliers.memoize(this::dealCores);
   private final Supplier<Map<WorkerId, Copyset>> homesOfWorkers;
 
   /** Where this attempt's narrow stages start, so that small jobs land on different workers. */
   private final int start;
 
-  public TaskPlacement(ClusterTopology topology, CopysetLoadBalancer assignment, long attempt) {
-    this.balancer = assignment;
+  /** For a job in {@code group}. {@code leaders} is as {@link SliceLeaders#of}. */
+public TaskPlacement(ClusterTopology topology, ColocationGroup group, Function<ColocationGroup, List<Copyset>> leaders, long attempt) { this.group = group; this.leaders = leaders;
     this.topology = topology;
     this.placement = topology.placement();
     this.homesOfWorkers = Suppliers.memoize(placement::homesOfWorkers);
-    this.up = topology.up().stream().map(RegisteredWorker::id).toList();
+    this.up = Suppliers.memoize(() -> topology.up().stream().map(RegisteredWorker::id).toList());
     this.start = (int) (KeyHash.combine(KeyHash.SEED, attempt) >>> 34);
   }
 
@@ -56,14 +60,14 @@ public final class TaskPlacement {
   List<WorkerId> of(Scheme scheme, RoutingInterval interval) {
     int partition = partitionOf(scheme, interval);
     return placement.appliesTo(scheme)
-        ? balancer.members(placement.indexOfSlice(scheme, partition))
+        ? leaders.apply(scheme.group()).get(placement.indexOfSlice(scheme, partition)).members()
         : anywhere(partition, scheme.partitions());
   }
 
   /** The preferred workers for a stage's only task. */
   List<WorkerId> ofSingle(PhysicalPlan stage) {
     return stage.operator() instanceof TableWrite write && hasOneDeclaredPartition(write)
-        ? placement.homeOfPartition(write.write().table(), 0, 1).members()
+        ? homeOfOnlyPartition(write)
         : anywhere(0, 1);
   }
 
@@ -88,11 +92,27 @@ public final class TaskPlacement {
     return dealt;
   }
 
-  /** The preferred worker for one of several tasks that read no stored data. */
+  /**
+   * The preferred worker for one of several tasks that read no stored data. They stay in the job's
+   * group if they fit, since its workers have connections to each other.
+   */
   List<WorkerId> anywhere(int index, int count) {
-    return up.isEmpty()
-        ? List.of()
-        : List.of(up.get((start + index * Math.max(1, up.size() / count)) % up.size()));
+    if (!group.spansCluster() && count <= group.width(placement.slices())) {
+      return evenlySpaced(leaders.apply(group), index, count).members().stream().filter(this::takesNewWork).toList();
+    }
+    return up.get().isEmpty() ? List.of() : List.of(evenlySpaced(up.get(), index, count));
+  }
+
+  private <T> T evenlySpaced(List<T> choices, int index, int count) {
+    return choices.get((start + index * Math.max(1, choices.size() / count)) % choices.size());
+  }
+
+  private boolean takesNewWork(WorkerId id) {
+    return topology.worker(id).filter(worker -> worker.state() == WorkerState.UP).isPresent();
+  }
+
+  private List<WorkerId> homeOfOnlyPartition(TableWrite write) {
+    return placement.homeOfPartition(write.write().table(), 0, 1).members();
   }
 
   /**
@@ -127,13 +147,13 @@ public final class TaskPlacement {
         yield List.of(replicaChooser.destination(own, 0, 1, home));
       }
       case TablePartitioning.Replicated _ ->
-          List.of(replicaChooser.destination(RoutingInterval.ALL, 0, 1, up));
+          List.of(replicaChooser.destination(RoutingInterval.ALL, 0, 1, up.get()));
       case TablePartitioning.Unpartitioned _ when write.write().partitioning().isEmpty() ->
           List.of(replicaChooser.destination(RoutingInterval.ALL, index, 1, near(writer)));
       case TablePartitioning.Unpartitioned(int partitions) -> {
         List<WorkerId> home =
             partitions == 1
-                ? placement.homeOfPartition(write.write().table(), 0, 1).members()
+                ? homeOfOnlyPartition(write)
                 : near(writer);
         int first = (int) ((long) index * partitions / assignments.size());
         int end = Math.max(first + 1, (int) ((index + 1L) * partitions / assignments.size()));
@@ -154,7 +174,8 @@ public final class TaskPlacement {
   }
 
   private List<WorkerId> near(WorkerId writer) {
-    return Optional.ofNullable(homesOfWorkers.get().get(writer))
+    return Stream.of(group).filter(narrow -> !narrow.spansCluster()).flatMap(narrow -> placement.homesOf(narrow).stream())
+ .filter(home -> home.members().contains(writer)).findFirst().or(() -> Optional.ofNullable(homesOfWorkers.get().get(writer)))
         .map(Copyset::members)
         .orElseGet(() -> topology.spares(List.of(writer), SPARES));
   }
@@ -229,7 +250,7 @@ public final class TaskPlacement {
      */
     private List<WorkerId> anotherRackFirst(List<WorkerId> members) {
       Stream<WorkerId> candidates =
-          Stream.concat(members.stream(), Stream.of(up).flatMap(this::usableAfterWriter));
+          Stream.concat(members.stream(), Stream.of(up).map(Supplier::get).flatMap(this::usableAfterWriter));
       return rackOf(writer).isEmpty()
           ? members
           : Stream.concat(

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.adaptive;
 
+import io.stowage.model.layout.ColocationGroup;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.node.WorkerSpec;
@@ -109,9 +110,9 @@ final class PlanRunnerFixture implements AutoCloseable {
     TableLookup tables =
         TableLookup.of(manifests.values().stream().map(TableManifest::table).toList());
     LogicalQuery query =
-        new StatementBinder(tables, topology.cluster(1), Instant.EPOCH)
+        new StatementBinder(tables, topology.cluster(1, ColocationGroup.CLUSTER), Instant.EPOCH)
             .bind((SqlStatement.Planned) StatementParser.parseOne(sql));
-    JobPlan plan = new Optimizer(tables, topology.cluster(1), settings).plan(query).plan();
+    JobPlan plan = new Optimizer(tables, topology.cluster(1, ColocationGroup.CLUSTER), settings).plan(query).plan();
     try (AttemptExecution execution = intercepted(engine.open(++attempts))) {
       ExecutedPlan executed =
           AdaptivePlanRunner.run(

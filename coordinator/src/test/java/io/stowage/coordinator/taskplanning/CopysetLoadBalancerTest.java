@@ -30,9 +30,9 @@ class CopysetLoadBalancerTest {
 
   @Test
   void whileAllAreUpEachComputesOnItsOwnHomeAndTakesTheSecondCopiesOfOneOther() {
-    CopysetLoadBalancer assignment = new CopysetLoadBalancer(placement, _ -> true, _ -> 1, 7);
+    CopysetLoadBalancer assignment = new CopysetLoadBalancer(placement.homes(), _ -> true, _ -> 1, 7);
 
-    assertThat(IntStream.range(0, WORKERS).mapToObj(assignment::members))
+    assertThat(IntStream.range(0, WORKERS).mapToObj(home -> assignment.copysets().get(home).members()))
         .isEqualTo(placement.homes().stream().map(Copyset::members).toList());
     assertThat(placement.homes().stream().map(home -> home.members().get(1)))
         .doesNotHaveDuplicates();
@@ -62,9 +62,8 @@ class CopysetLoadBalancerTest {
     return IntStream.range(0, ATTEMPTS)
         .mapToObj(
             attempt ->
-                new CopysetLoadBalancer(
-                    placement, _ -> true, it -> it.equals(slow) ? queue : 1, attempt))
-        .filter(assignment -> assignment.members(0).getFirst().equals(slow))
+                new CopysetLoadBalancer(placement.homes(), _ -> true, it -> it.equals(slow) ? queue : 1, attempt))
+        .filter(assignment -> assignment.copysets().get(0).members().getFirst().equals(slow))
         .count();
   }
 
@@ -72,9 +71,9 @@ class CopysetLoadBalancerTest {
     Map<WorkerId, Integer> shares = new HashMap<>();
     for (long attempt = 0; attempt < ATTEMPTS; attempt++) {
       CopysetLoadBalancer assignment =
-          new CopysetLoadBalancer(placement, it -> !it.equals(DEAD), _ -> 0, attempt);
+          new CopysetLoadBalancer(placement.homes(), it -> !it.equals(DEAD), _ -> 0, attempt);
       for (int home = 0; home < WORKERS; home++) {
-        List<WorkerId> members = assignment.members(home);
+        List<WorkerId> members = assignment.copysets().get(home).members();
         assertThat(members)
             .containsExactlyInAnyOrderElementsOf(placement.homes().get(home).members());
         shares.merge(members.getFirst(), 1, Integer::sum);

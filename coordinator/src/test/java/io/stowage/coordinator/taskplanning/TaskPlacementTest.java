@@ -1,5 +1,6 @@
 package io.stowage.coordinator.taskplanning;
 
+import io.stowage.model.layout.ColocationGroup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.catalog.node.RegisteredWorker;
@@ -58,7 +59,7 @@ final class TaskPlacementTest {
         ClusterPlacement.over(workers.values().stream().map(RegisteredWorker::spec).toList());
     return new TaskPlacement(
         new ClusterTopology(1, workers, List.of(), placement, 1),
-        new CopysetLoadBalancer(placement, _ -> true, _ -> 0, 0),
+        ColocationGroup.CLUSTER, placement::homesOf,
         0);
   }
 }

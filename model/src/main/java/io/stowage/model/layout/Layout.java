@@ -73,4 +73,11 @@ public record Layout(
         ? Optional.of(partitioned)
         : Optional.empty();
   }
+
+  /** Its slices, if it is partitioned. */
+  public Optional<Scheme> slices() {
+    return partitioning instanceof TablePartitioning.Partitioned partitioned
+        ? Optional.of(partitioned.slices())
+        : Optional.empty();
+  }
 }

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * <p>The slices of a range table remember which bounds were added as it {@linkplain #grownAt grew}.
  * That changes no row's partition, but lets the older slices stay on their workers.
  *
+ * <p>A table's slices, and the exchanges that follow them, name the {@link ColocationGroup} whose
+ * workers they are on. That changes no row's partition either.
+ *
  * <p>Not a record, because schemes of many bounds are hashed all through the search.
  */
 public final class Scheme {
@@ -30,20 +33,22 @@ public final class Scheme {
   private final int partitions;
   private final int hashCode;
   private final @Nullable Scheme original;
+  private final ColocationGroup group;
 
   private Scheme(Routing routing, List<RoutingPoint> bounds, int partitions) {
-    this(routing, bounds, partitions, null);
+    this(routing, bounds, partitions, null, ColocationGroup.CLUSTER);
   }
 
   private Scheme(
-      Routing routing, List<RoutingPoint> bounds, int partitions, @Nullable Scheme original) {
+      Routing routing, List<RoutingPoint> bounds, int partitions, @Nullable Scheme original, ColocationGroup group) {
+ this.group = group;
     this.original = original;
     this.routing = routing;
     this.bounds = routing instanceof Routing.Hash ? HashBounds.of(bounds) : List.copyOf(bounds);
     this.partitions = partitions;
 
     int middle = bounds.isEmpty() ? 0 : bounds.get(bounds.size() / 2).hashCode();
-    this.hashCode = Objects.hash(routing, partitions, middle);
+    this.hashCode = Objects.hash(routing, partitions, middle) + Long.hashCode(group.id());
   }
 
   /** A scheme with these bounds, which must ascend strictly. */
@@ -93,6 +98,17 @@ public final class Scheme {
     return partitions;
   }
 
+  public ColocationGroup group() {
+    return group;
+  }
+
+  /** The same partitions, on the workers of a group. */
+  public Scheme in(ColocationGroup other) {
+    return group.equals(other)
+        ? this
+        : new Scheme(routing, bounds, partitions, original == null ? null : original.in(other), other);
+  }
+
   public boolean isOpen() {
     return partitions > bounds.size() + 1;
   }
@@ -135,7 +151,7 @@ public final class Scheme {
     if (points.stream().allMatch(this::hasBound)) {
       return this;
     }
-    return through(routing, Stream.concat(bounds.stream(), points.stream()));
+    return through(routing, Stream.concat(bounds.stream(), points.stream())).in(group);
   }
 
   /** This scheme, cut at more points, which are not part of its {@link #original}. */
@@ -143,7 +159,7 @@ public final class Scheme {
     Scheme finer = cutAt(points);
     return finer.partitions == partitions
         ? this
-        : new Scheme(routing, finer.bounds, finer.partitions, original());
+        : new Scheme(routing, finer.bounds, finer.partitions, original(), group);
   }
 
   /** This scheme as it was before it first grew. */
@@ -193,7 +209,7 @@ public final class Scheme {
         && hashCode == that.hashCode
         && partitions == that.partitions
         && routing.equals(that.routing)
-        && bounds.equals(that.bounds)
+        && bounds.equals(that.bounds) && group.equals(that.group)
         && Objects.equals(original, that.original);
   }
 

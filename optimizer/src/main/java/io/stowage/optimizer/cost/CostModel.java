@@ -1,5 +1,7 @@
 package io.stowage.optimizer.cost;
 
+import io.stowage.model.layout.RoutingPoint;
+import io.stowage.model.layout.ColocationGroup;
 import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.layout.ClusterShape;
 import io.stowage.model.layout.Routing;
@@ -124,23 +126,29 @@ public final class CostModel {
   }
 
   /**
-   * The scheme for a new exchange of this many bytes. Its bounds are a subset of the placement's
+   * The scheme for a new exchange of this many bytes. Its bounds are a subset of its group's
    * slice bounds.
    */
   public Scheme freshScheme(List<? extends ColumnOrLiteral> keys, double bytes) {
     Routing routing = Routing.hash(keys.stream().map(ColumnOrLiteral::type).toList());
-    int slices = cluster.slices();
-    int width = widths.forHashes(bytes, slices);
+    ColocationGroup group = groupFor(bytes);
+    int slices = group.width(cluster.widths().widest());
+    int width = widths.forHashes(bytes, slices, cluster.widths().narrowest());
+    List<RoutingPoint> bounds =
+        slices == cluster.slices() ? cluster.sliceBounds() : Scheme.evenHashBounds(slices);
     return freshSchemes.computeIfAbsent(
-        List.of(routing, width),
+        List.of(routing, width, slices),
         _ ->
             Scheme.of(
                 routing,
                 width == slices
-                    ? cluster.sliceBounds()
-                    : IntStream.range(1, width)
-                        .mapToObj(i -> cluster.sliceBounds().get(i * slices / width - 1))
-                        .toList()));
+                    ? bounds
+                    : IntStream.range(1, width).mapToObj(i -> bounds.get(i * slices / width - 1)).toList()).in(group));
+  }
+
+  /** The group whose workers receive an exchange: the job's, unless it is far too small. */
+  public ColocationGroup groupFor(double bytes) {
+    return cluster.widths().overwhelms(cluster.slices(), bytes) ? ColocationGroup.CLUSTER : cluster.group();
   }
 
   /**
@@ -152,6 +160,6 @@ public final class CostModel {
 
   /** The number of range partitions in which to sort this many bytes. */
   public int ranges(double bytes) {
-    return widths.forRanges(bytes, cluster.slices());
+    return widths.forRanges(bytes, groupFor(bytes).width(cluster.widths().widest()));
   }
 }

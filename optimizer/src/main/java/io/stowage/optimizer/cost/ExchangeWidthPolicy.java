@@ -24,8 +24,9 @@ public record ExchangeWidthPolicy(long bytesPerPartition, int fewest) {
     return Math.min(width, slices);
   }
 
-  public int forHashes(double bytes, int slices) {
-    int width = Math.max(fewest, forRanges(bytes, slices));
+  /** On a cluster of many groups, an exchange may be as narrow as the {@code narrowest} of them. */
+  public int forHashes(double bytes, int slices, int narrowest) {
+    int width = Math.max(Math.min(fewest, narrowest), forRanges(bytes, slices));
     return 2 * width > slices ? slices : width;
   }
 }

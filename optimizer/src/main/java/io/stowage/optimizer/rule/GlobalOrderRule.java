@@ -44,7 +44,7 @@ final class GlobalOrderRule {
         OptimizationGoal.moving(
             input,
             new RequiredProperties(
-                sampled(order, costs.ranges(input.estimate().bytes()), policy), order)));
+                sampled(order, input.estimate().bytes(), costs, policy), order)));
     return goals;
   }
 
@@ -64,7 +64,8 @@ final class GlobalOrderRule {
   }
 
   private static RequiredDistribution sampled(
-      List<SortKey> order, int partitions, ImplementationRulePolicy policy) {
+      List<SortKey> order, double bytes, CostModel costs, ImplementationRulePolicy policy) {
+ int partitions = costs.ranges(bytes);
     if (order.isEmpty() || partitions == 1) {
       return RequiredDistribution.SINGLE;
     }
@@ -74,6 +75,6 @@ final class GlobalOrderRule {
             keys.stream().map(ColumnOrLiteral::type).toList(),
             order.stream().map(SortKey::direction).toList());
     return new RequiredDistribution.Routed(
-        policy.closed(Scheme.open(routing, partitions)), keys, true);
+        policy.closed(Scheme.open(routing, partitions).in(costs.groupFor(bytes))), keys, true);
   }
 }

@@ -1,5 +1,6 @@
 package io.stowage.optimizer.rule;
 
+import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.layout.TablePartitioning;
@@ -184,7 +185,7 @@ final class ScanRules {
 
   /**
    * The extra cost of reading slices in finer partitions: each slice is read several times, and
-   * partly from other workers.
+   * partly from other workers. In another group, all its rows are on other workers.
    */
   private static double recut(
       Optional<OfferedPartitioning> routing,
@@ -194,9 +195,13 @@ final class ScanRules {
     if (routing.isPresent()
         && wanted instanceof RequiredDistribution.Routed routed
         && !routed.scheme().equals(routing.get().scheme())) {
-      double readings = (double) routed.scheme().partitions() / routing.get().scheme().partitions();
-      return read * (readings - 1)
-          + OperatorCosts.network(AWAY_WHEN_RECUT * group.estimate().bytes());
+      Scheme stored = routing.get().scheme();
+      double readings = (double) routed.scheme().partitions() / stored.partitions();
+      double away =
+          !stored.group().liesWith(routed.scheme().group())
+              ? 1
+              : stored.in(routed.scheme().group()).equals(routed.scheme()) ? 0 : AWAY_WHEN_RECUT;
+      return read * (readings - 1) + OperatorCosts.network(away * group.estimate().bytes());
     }
     return 0;
   }

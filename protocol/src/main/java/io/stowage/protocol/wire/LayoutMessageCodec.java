@@ -1,5 +1,6 @@
 package io.stowage.protocol.wire;
 
+import io.stowage.model.layout.ColocationGroup;
 import static io.stowage.protocol.wire.ValueMessageCodec.each;
 
 import io.stowage.model.layout.HashFunction;
@@ -82,6 +83,9 @@ public final class LayoutMessageCodec {
 
   public static ModelProto.Scheme encode(Scheme scheme) {
     var message = encodeOriginal(scheme.original());
+    if (!scheme.group().equals(ColocationGroup.CLUSTER)) {
+      message.getGroupBuilder().setId(scheme.group().id()).addAllPoints(scheme.group().points());
+    }
     if (scheme.partitions() > scheme.original().partitions()) {
       IntStream.range(1, scheme.partitions())
           .filter(scheme::startsAtAddedBound)
@@ -105,7 +109,7 @@ public final class LayoutMessageCodec {
   }
 
   public static Scheme decode(ModelProto.Scheme message) {
-    Scheme original = decodeOriginal(message);
+    Scheme original = decodeOriginal(message).in(new ColocationGroup(message.getGroup().getId(), message.getGroup().getPointsList()));
     return message.getAddedBoundsCount() == 0
         ? original
         : original.grownAt(each(message.getAddedBoundsList(), LayoutMessageCodec::decode));

@@ -91,8 +91,9 @@ record LayoutBinder(
 
   private TablePartitioning hash(LayoutClauses.Hash clause) {
     List<Integer> keys = positions(clause.keys());
-    Scheme scheme = Scheme.hash(types(keys), clause.partitions().orElse(cluster.slices()));
-    return new TablePartitioning.Partitioned(scheme, keys, cluster.slicesFor(types(keys)));
+    Scheme slices = cluster.slicesFor(types(keys));
+Scheme scheme = clause.partitions().isPresent() ? Scheme.hash(types(keys), clause.partitions().getAsInt()) : slices;
+return new TablePartitioning.Partitioned(scheme, keys, slices);
   }
 
   /**
@@ -131,7 +132,7 @@ record LayoutBinder(
         bounds.isEmpty()
             ? Scheme.open(routing, clause.partitions().orElse(cluster.slices()))
             : Scheme.of(routing, bounds);
-    return new TablePartitioning.Partitioned(scheme, keys, scheme);
+return new TablePartitioning.Partitioned(scheme, keys, scheme).in(cluster.group(), cluster.slices());
   }
 
   private static RoutingPoint bound(List<UntypedConstant> written, List<DataType> types) {

@@ -60,7 +60,7 @@ public record LayoutRetyper(
       return Routing.hash(types).equals(old.scheme().routing())
           ? old
           : new TablePartitioning.Partitioned(
-              Scheme.hash(types, old.partitions()), keys, cluster.slicesFor(types));
+              Scheme.hash(types, old.partitions()).in(old.scheme().group()), keys, cluster.slicesFor(types));
     }
     if (!IcebergBucketHash.accepts(types.getFirst())) {
       throw new StowageException(
@@ -90,7 +90,7 @@ public record LayoutRetyper(
   }
 
   private static TablePartitioning open(TablePartitioning.Partitioned old, Routing.Range routing) {
-    Scheme scheme = Scheme.open(routing, old.partitions());
+    Scheme scheme = Scheme.open(routing, old.partitions()).in(old.slices().group());
     return new TablePartitioning.Partitioned(scheme, old.keys(), scheme);
   }
 
@@ -105,7 +105,7 @@ public record LayoutRetyper(
 
   private static Scheme converted(Scheme old, Routing routing) {
     return Scheme.through(
-        routing, old.bounds().stream().map(bound -> converted(bound, old.routing(), routing)));
+        routing, old.bounds().stream().map(bound -> converted(bound, old.routing(), routing))).in(old.group());
   }
 
   private static RoutingPoint converted(RoutingPoint bound, Routing from, Routing to) {

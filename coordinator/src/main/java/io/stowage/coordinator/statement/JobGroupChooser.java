@@ -1,0 +1,130 @@
+package io.stowage.coordinator.statement;
+
+import io.stowage.model.layout.TablePartitioning;
+import java.util.Comparator;
+import java.util.Optional;
+import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.placement.GroupCopysetChooser;
+import java.util.List;
+import io.stowage.model.layout.GroupWidthPolicy;
+import io.stowage.model.layout.ColocationGroup;
+import io.stowage.sql.statement.SqlStatement;
+import io.stowage.model.table.Table;
+import io.stowage.catalog.reply.GroupFamily;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.model.layout.Scheme;
+import java.util.function.LongSupplier;
+
+/**
+ * Chooses the co-location group that a job runs in and writes to. That is the group of its largest
+ * partitioned table, so outputs stay with their inputs. A job without one, such as a load, takes the
+ * group of its user's other tables in the schema, and widens it if the new table needs that.
+ */
+record JobGroupChooser(Catalog catalog, PlanningSnapshot snapshot) {
+  /** The snapshot in the group that suits the statement's inputs. */
+  PlanningSnapshot forInputs(SqlStatement statement) {
+    List<Table> inputs = inputsOf(statement);
+    Optional<Table> largest = inputs.stream().filter(JobGroupChooser::isSpread).findFirst();
+    long bytes = largest.map(table -> table.statistics().bytes()).orElse(0L);
+    Optional<ColocationGroup> inherited = groupOf(inputs).filter(group -> !widths().overwhelms(widthOf(group), (double) bytes));
+    Optional<String> target = subjectOf(statement).writes().filter(_ -> !(statement instanceof SqlStatement.DropTable));
+    if (inherited.isPresent() || !widths().isDivided() || target.isEmpty()) {
+      return snapshot.in(inherited.orElse(ColocationGroup.CLUSTER));
+    }
+    return snapshot.in(suiting(familyOf(largest, target.get()), bytes));
+  }
+
+  /**
+   * The snapshot in another group, if the one for the inputs does not suit what is written. Estimates
+   * for a load are good. Those for a query are not, so its output leaves only if it seems far too large.
+   *
+   * @param estimate gives the bytes of the output
+   */
+  Optional<PlanningSnapshot> forOutput(SqlStatement statement, LongSupplier estimate) {
+    if (!widths().isDivided()) {
+      return Optional.empty();
+    }
+    if (statement instanceof SqlStatement.Insert insert && !insert.reads().contains(insert.table())) {
+      return forFirstRows(snapshot.tables().get(insert.table()), estimate);
+    }
+    if (!(statement instanceof SqlStatement.CreateTableAs create)) {
+      return Optional.empty();
+    }
+    if (inputsOf(create).stream().noneMatch(JobGroupChooser::isSpread)) {
+      return Optional.of(suiting(familyOf(Optional.empty(), create.table()), estimate.getAsLong()))
+          .filter(group -> !group.equals(snapshot.group()))
+          .map(snapshot::in);
+    }
+    return create.layout().partitioning().flatMap(_ -> ifOverwhelmed(snapshot.group(), estimate.getAsLong())).map(snapshot::in);
+  }
+
+  private Optional<PlanningSnapshot> forFirstRows(Table target, LongSupplier estimate) {
+    if (target.statistics().files() > 0
+        || !snapshot.views().isEmpty()
+        || !(target.layout().partitioning() instanceof TablePartitioning.Partitioned old)) {
+      return Optional.empty();
+    }
+    return ifOverwhelmed(old.slices().group(), estimate.getAsLong())
+        .map(group -> snapshot.in(group).with(target.with(target.layout().withPartitioning(old.in(group, widthOf(group))))));
+  }
+
+  private Optional<ColocationGroup> ifOverwhelmed(ColocationGroup group, long bytes) {
+    return Optional.of(group).filter(_ -> widths().overwhelms(widthOf(group), (double) bytes)).map(_ -> resized(group, bytes));
+  }
+
+  /** A table that is loaded anew stays in its group, which may have been merged with another. */
+  private GroupFamily familyOf(Optional<Table> input, String target) {
+    GroupFamily family =
+        catalog.call(
+            input
+                .map(table -> new CatalogQuery.FindGroupFamily(table.name(), Optional.empty()))
+                .orElseGet(() -> new CatalogQuery.FindGroupFamily(target, Optional.of(snapshot.user().name()))));
+    return groupOf(snapshot.stored())
+        .filter(replaced -> input.isEmpty() && replaced.id() != family.id() && !replaced.spansCluster())
+        .map(replaced -> new GroupFamily(replaced.id(), List.of(replaced)))
+        .orElse(family);
+  }
+
+  private ColocationGroup suiting(GroupFamily family, long bytes) {
+    return family.versions().stream()
+        .filter(group -> !widths().isTooWide(widthOf(group), (double) bytes))
+        .max(Comparator.comparingInt(this::widthOf))
+        .map(group -> widths().isTooNarrow(widthOf(group), (double) bytes) ? resized(group, bytes) : group)
+        .orElseGet(() -> GroupCopysetChooser.create(snapshot.topology(), family.id(), widths().widthFor((double) bytes)));
+  }
+
+  private ColocationGroup resized(ColocationGroup group, long bytes) {
+    return GroupCopysetChooser.resized(snapshot.topology(), group, widths().widthFor((double) bytes));
+  }
+
+  /** The stored tables that it reads or changes, the largest first, but not one that it only replaces. */
+  private List<Table> inputsOf(SqlStatement statement) {
+    SqlStatement subject = subjectOf(statement);
+    Optional<String> replaced =
+        TableChangeBuilder.ifExists(subject).flatMap(_ -> subject.writes()).filter(name -> !subject.reads().contains(name));
+    return snapshot.stored().stream()
+        .filter(table -> !replaced.equals(Optional.of(table.name())))
+        .sorted(Comparator.comparingLong((Table table) -> -table.statistics().bytes()).thenComparing(Table::name))
+        .toList();
+  }
+
+  private static SqlStatement subjectOf(SqlStatement statement) {
+    return statement instanceof SqlStatement.Explain explain ? explain.statement() : statement;
+  }
+
+  private static Optional<ColocationGroup> groupOf(List<Table> tables) {
+    return tables.stream().flatMap(table -> table.layout().slices().stream()).map(Scheme::group).findFirst();
+  }
+
+  private static boolean isSpread(Table table) {
+    return !(table.layout().partitioning() instanceof TablePartitioning.Replicated);
+  }
+
+  private int widthOf(ColocationGroup group) {
+    return group.width(widths().widest());
+  }
+
+  private GroupWidthPolicy widths() {
+    return snapshot.cluster().widths();
+  }
+}

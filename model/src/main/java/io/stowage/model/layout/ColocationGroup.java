@@ -1,0 +1,54 @@
+package io.stowage.model.layout;
+
+import java.util.List;
+
+/**
+ * The workers on which tables that are used together lie. A group divides the hash space into equal
+ * slices, and names a copyset for each by a point on the cluster's ring of copysets. A slice with
+ * its copyset is a <em>placement group</em>.
+ *
+ * <p>Widths are powers of two. When a group widens, the first half of each slice stays where it is:
+ *
+ * <pre>
+ *   width 2   | a             | b             |
+ *   width 4   | a     | c     | b     | d     |
+ * </pre>
+ *
+ * <p>A group is a value that each of its tables stores with its slices, so there is no list of
+ * groups that could disagree with the tables, and a layout version covers it. While a group widens,
+ * its tables have values with the same id and different widths.
+ *
+ * @param points the upper halves of the points. None if the group spans the cluster: each slice
+ *     then lies at its own position on the ring.
+ */
+public record ColocationGroup(long id, List<Integer> points) {
+  /** The group of all tables of a small cluster, and of those from before cluster version 6. */
+  public static final ColocationGroup CLUSTER = new ColocationGroup(0, List.of());
+
+  public ColocationGroup {
+    points = List.copyOf(points);
+    if (Integer.bitCount(points.size()) > 1) {
+      throw new IllegalArgumentException(
+          "a group's width must be a power of two, but is " + points.size());
+    }
+  }
+
+  public boolean spansCluster() {
+    return points.isEmpty();
+  }
+
+  /** How many slices it has, on a cluster of so many. */
+  public int width(int clusterSlices) {
+    return spansCluster() ? clusterSlices : points.size();
+  }
+
+  /** The point on the ring of the copyset of one of its slices. */
+  public long point(int slice) {
+    return (long) points.get(slice) << Integer.SIZE;
+  }
+
+  /** Whether equal slices of both groups are on the same workers. */
+  public boolean liesWith(ColocationGroup other) {
+    return points.equals(other.points);
+  }
+}

@@ -1,0 +1,77 @@
+package io.stowage.model.layout;
+
+
+/**
+ * Chooses the width of a {@link ColocationGroup} from the bytes of its largest table, counted as in
+ * {@code DataSize}. On 1,000 slices, a table of 100 MB gets 4 slices, one of 2 GB gets 64, and one of
+ * 10 GB gets all. See journal/placement-groups.md for the measurements.
+ *
+ * @param narrowest the width of a group of tiny tables
+ * @param widest the slices of the cluster
+ */
+public record GroupWidthPolicy(int narrowest, int widest) {
+  /** About a tenth of a second's work, which is ten times what a task costs by itself. */
+  public static final long SLICE_BYTES = Long.getLong("stowage.placement.sliceBytes", 32 << 20);
+
+  /**
+   * A cluster of up to so many cores is one group. A task on each core costs little there, and no
+   * table ever has to move to meet another.
+   */
+  private static final int MOST_UNDIVIDED_CORES = Integer.getInteger("stowage.placement.undividedCores", 32);
+
+  private static final int NARROWEST = Integer.getInteger("stowage.placement.narrowest", 4);
+
+  /** In a group of up to this width, even the smallest tables are co-located with the others. */
+  private static final int WIDTH_FOR_ANY_TABLE = 128;
+
+  /** A wider group has only tables that fill at least one part in so many of each slice. */
+  private static final int MOST_SPARSE = 128;
+
+  /** Rows leave their group once they are expected to be this many times too much for it. */
+  private static final int MOST_CROWDED = 16;
+
+  public static GroupWidthPolicy undivided(int slices) {
+    return new GroupWidthPolicy(slices, slices);
+  }
+
+  /** A cluster may have up to two slices for each core, and more if it has shrunk. */
+  public static GroupWidthPolicy of(int cores, int slices) {
+    return Math.max(cores, slices / 2) <= MOST_UNDIVIDED_CORES
+        ? undivided(slices)
+        : new GroupWidthPolicy(Math.min(NARROWEST, slices), slices);
+  }
+
+  public boolean isDivided() {
+    return narrowest < widest;
+  }
+
+  /** The width of a new group for a table of this size. */
+  public int widthFor(double bytes) {
+    return rounded(Math.max(narrowest, slicesFilledBy(bytes)));
+  }
+
+  /** The next power of two, or the whole cluster if that is more than half of it. */
+  public int rounded(int slices) {
+    long width = Long.highestOneBit(2L * slices - 1);
+    return 2 * width > widest ? widest : (int) width;
+  }
+
+  /** Whether a table of this size would gain enough from more slices to be rewritten. */
+  public boolean isTooNarrow(int width, double bytes) {
+    return slicesFilledBy(bytes) > width && 2L * widthFor(bytes) >= 3L * width;
+  }
+
+  /** Whether a table of this size is better moved for each join than kept in so many files. */
+  public boolean isTooWide(int width, double bytes) {
+    return isDivided() && width > WIDTH_FOR_ANY_TABLE && slicesFilledBy(bytes * MOST_SPARSE) < width;
+  }
+
+  /** Whether so many bytes are too much for the width, even if they are a poor estimate. */
+  public boolean overwhelms(int width, double bytes) {
+    return isDivided() && isTooNarrow(width, bytes / MOST_CROWDED);
+  }
+
+  private int slicesFilledBy(double bytes) {
+    return (int) Math.min(widest, Math.ceil(bytes / (double) SLICE_BYTES));
+  }
+}

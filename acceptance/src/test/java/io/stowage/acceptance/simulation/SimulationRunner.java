@@ -1,5 +1,6 @@
 package io.stowage.acceptance.simulation;
 
+import io.stowage.acceptance.simulation.scenario.RegroupingScenario;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.locks.ReentrantLock;
@@ -31,6 +32,10 @@ public final class SimulationRunner {
   }
 
   static SimulationResult runMovesAndErasure(long seed) {
+    return runAlone(MOVES_AND_ERASURE, seed, false);
+  }
+
+  static SimulationResult runRegrouping(long seed) {
     return runAlone(MOVES_AND_ERASURE, seed, false);
   }
 

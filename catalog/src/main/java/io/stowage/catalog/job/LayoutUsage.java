@@ -11,12 +11,17 @@ import java.util.Optional;
  * back from the job history to choose second layouts. Bytes are in the measure of {@code
  * shuffled_bytes}, and field numbers are positions in the table.
  */
-public record LayoutUsage(List<ScanExchange> exchanges, List<LayoutRead> reads) {
+public record LayoutUsage(List<ScanExchange> exchanges, List<LayoutRead> reads, List<GroupCrossing> crossings) {
   public static final LayoutUsage NONE = new LayoutUsage(List.of(), List.of());
 
   public LayoutUsage {
     exchanges = List.copyOf(exchanges);
     reads = List.copyOf(reads);
+ crossings = List.copyOf(crossings); }
+
+  /** Of a job within one co-location group. */
+  public LayoutUsage(List<ScanExchange> exchanges, List<LayoutRead> reads) {
+    this(exchanges, reads, List.of());
   }
 
   /**
@@ -48,4 +53,11 @@ public record LayoutUsage(List<ScanExchange> exchanges, List<LayoutRead> reads) 
    * @param remainderBytes the bytes that were read from newer files, which it does not cover yet
    */
   public record LayoutRead(String table, String layout, long savedBytes, long remainderBytes) {}
+
+  /** Rows of a table that moved only because their partner is in another co-location group. */
+  public record GroupCrossing(String table, long layoutVersion, String partner, long bytes) {
+    public GroupCrossing withBytes(long other) {
+      return new GroupCrossing(table, layoutVersion, partner, other);
+    }
+  }
 }

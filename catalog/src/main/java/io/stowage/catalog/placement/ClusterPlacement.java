@@ -109,6 +109,14 @@ public record ClusterPlacement(int firstSlices, int slices, List<Copyset> homes)
     return (int) Math.unsignedMultiplyHigh(offset, stretches) + carry;
   }
 
+  /**
+   * The width of the group that a table with these slices is in. One that spans the cluster keeps its
+   * width when the cluster grows.
+   */
+  public int widthOf(Scheme tableSlices) {
+    return tableSlices.group().width(tableSlices.isEvenHash() && appliesTo(tableSlices) ? tableSlices.partitions() : slices);
+  }
+
   /** The copysets of a group's slices. */
   public List<Copyset> homesOf(ColocationGroup group) {
     return group.spansCluster()

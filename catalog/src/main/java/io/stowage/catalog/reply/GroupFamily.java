@@ -9,7 +9,8 @@ import io.stowage.model.type.Value;
 /**
  * The co-location group in which one user's tables of one schema start.
  *
- * @param versions the values of it that tables have now, perhaps none
+ * @param versions the values of it that tables have now, perhaps none. For a table that exists,
+ *     those of the schema's owner stand in if there are none.
  */
 public record GroupFamily(long id, List<ColocationGroup> versions) {
   /** Never 0, which is the id of {@link ColocationGroup#CLUSTER}. */

@@ -1,5 +1,7 @@
 package io.stowage.catalog.request;
 
+import io.stowage.catalog.reply.MisplacedTable;
+import io.stowage.catalog.job.LayoutUsage;
 import io.stowage.catalog.reply.GroupFamily;
 import io.stowage.catalog.access.CatalogUser;
 import io.stowage.catalog.access.RequiredPrivilege;
@@ -231,6 +233,14 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
    */
   record FindOvergrownTables(Optional<String> table)
       implements CatalogQuery<List<OvergrownTable>> {}
+
+  /**
+   * The tables that should be regrouped, up to a page.
+   *
+   * @param crossings what jobs have moved between groups
+   * @param busy the workers that have long had more work than they can do
+   */
+  record FindMisplacedTables(List<LayoutUsage.GroupCrossing> crossings, List<WorkerId> busy) implements CatalogQuery<List<MisplacedTable>> {}
 
   /** The family of a table, or for a {@code creator} that of a new table of this name. */
   record FindGroupFamily(String table, Optional<String> creator) implements CatalogQuery<GroupFamily> {}

@@ -1,5 +1,8 @@
 package io.stowage.catalog.state;
 
+import io.stowage.catalog.table.MisplacedTableFinder;
+import io.stowage.catalog.reply.MisplacedTable;
+import com.google.common.collect.Maps;
 import io.stowage.catalog.table.GroupFamilyFinder;
 import static com.google.common.collect.ImmutableSortedMap.toImmutableSortedMap;
 
@@ -527,6 +530,7 @@ public final class CatalogState {
   var finder = new GroupFamilyFinder(List.copyOf(tables.versionSets().values()), this::ownerOf);
   yield () -> finder.find(find);
 }
+case CatalogQuery.FindMisplacedTables find -> misplacedTables(find);
 case CatalogQuery.FindRepairs find -> inTurn(repairSearch, () -> repairs(find));
       case CatalogQuery.FindGarbage(WorkerId worker, long since, List<FileId> files) ->
           ready(replicas.garbage(worker, files, garbageHints.since(since)));
@@ -698,6 +702,12 @@ case CatalogQuery.FindRepairs find -> inTurn(repairSearch, () -> repairs(find));
                 accessControl.keeperOfBounds(directory.keyOf(name))),
         nodes.topology().placement().slices(),
         only);
+  }
+
+  private Supplier<List<MisplacedTable>> misplacedTables(CatalogQuery.FindMisplacedTables query) {
+    List<TableVersionSet> published = List.copyOf(Maps.filterKeys(tables.versionSets(), key -> !StorageKeys.isPrivate(key)).values());
+    ClusterTopology topology = nodes.topology();
+    return () -> new MisplacedTableFinder(published, topology, this::ownerOf).find(query);
   }
 
   private synchronized String ownerOf(String name) {

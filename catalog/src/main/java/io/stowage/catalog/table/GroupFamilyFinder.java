@@ -24,7 +24,7 @@ public record GroupFamilyFinder(List<TableVersionSet> tables, UnaryOperator<Stri
       return own;
     }
     GroupFamily shared = of(ownerOf.apply(ObjectNames.ofSchema(ObjectNames.schemaOf(table))), table);
-    return shared.versions().isEmpty() ? own : shared;
+    return new GroupFamily(own.id(), shared.versions());
   }
 
   private GroupFamily of(String owner, String table) {

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.node;
 
+import io.stowage.coordinator.maintenance.RegroupJobGenerator;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.RemoteCatalog;
@@ -273,7 +274,9 @@ public final class CoordinatorNode implements AutoCloseable {
         new CompactionJobGenerator(catalog, () -> Duration.ofNanos(System.nanoTime())),
         "splitting range partitions",
         new RangeGrowthJobGenerator(catalog, () -> Duration.ofNanos(System.nanoTime())),
-        "choosing second layouts",
+        "regrouping tables",
+new RegroupJobGenerator(catalog, membership.view()::topology, jobs.workload(), membership.loadMonitor()::tasksPerCore, () -> Duration.ofNanos(System.nanoTime())),
+"choosing second layouts",
         new SecondLayoutJobGenerator(
             catalog, membership.view(), jobs.workload(), config.layoutBudgetPercent()));
   }

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.statement;
 
+import io.stowage.model.layout.Layout;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.JobPurpose;
 import io.stowage.catalog.job.JobReadWriteSet;
@@ -102,19 +103,22 @@ record SecondLayoutStatementPlanner(
     return new StoredJoinStatementPlanner(catalog, snapshot, settings);
   }
 
-  private PlannedStatement refresh(Table table, SecondLayout layout) {
+  /** A layout whose table has gone to another group is built again there. */
+private PlannedStatement refresh(Table table, SecondLayout stored) {
+ Layout wanted = table.layout().slices().map(slices -> stored.layout().following(slices.group(), snapshot.topology().placement().widthOf(slices))).orElse(stored.layout());
+ boolean moves = !wanted.equals(stored.layout());
+ SecondLayout layout = moves ? stored.retyped(wanted, stored.join()) : stored;
     if (layout.isJoin()) {
       return storedJoins().refresh(new NamedStoredJoin(table, layout));
     }
-    if (!layout.lags()) {
+    if (!layout.lags() && !moves) {
       return PlannedStatement.withKnownResult(Optional.empty(), AttemptResult.NOTHING);
     }
     return writing(
         table,
         layout,
         Map.of(layout.name(), layout.version()),
-        context ->
-            needsRebuild(context.input(table.name()).table(), layout.name())
+        context -> moves || needsRebuild(context.input(table.name()).table(), layout.name())
                 ? build(layout, OptionalLong.of(layout.version()), context, table)
                 : extend(layout, context, table));
   }

@@ -119,7 +119,8 @@ return switch (statement) { case SqlStatement.ChangeRows change ->
           new AlterColumnsPlanner(catalog, snapshot, settings, alter).planStatement();
       case SqlStatement.SplitLargePartitions split ->
           new SplitLargePartitionsPlanner(catalog, snapshot, settings, split).planStatement();
-      case SqlStatement.ReplaceSubpartition replace ->
+      case SqlStatement.Regroup regroup -> new RegroupPlanner(catalog, snapshot, settings, regroup).planStatement();
+case SqlStatement.ReplaceSubpartition replace ->
           new ReplaceSubpartitionPlanner(snapshot, replace)
               .plan(
                   replace.newRows().map(insert -> snapshot.plan(bind(insert, request), settings)));

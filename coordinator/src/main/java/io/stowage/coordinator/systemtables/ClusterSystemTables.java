@@ -70,7 +70,8 @@ final class ClusterSystemTables {
               bigint("data_version", listed -> listed.table().dataVersion()),
               bigint("files", listed -> listed.table().statistics().files()),
               text("owner", listed -> listed.summary().owner()),
-              bigint("pending_copy_bytes", listed -> listed.summary().pendingCopyBytes())),
+              bigint("pending_copy_bytes", listed -> listed.summary().pendingCopyBytes()),
+nullableText("colocation_group", listed -> listed.table().layout().slices().map(slices -> slices.group().name()))),
           ClusterSystemTables::tables);
 
   static final SystemTable<PartitionRow> PARTITIONS =

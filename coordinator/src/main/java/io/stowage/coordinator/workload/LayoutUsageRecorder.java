@@ -1,5 +1,11 @@
 package io.stowage.coordinator.workload;
 
+import java.util.function.Predicate;
+import java.util.Set;
+import java.util.Collections;
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.layout.ColocationGroup;
+import io.stowage.model.property.Distribution;
 import io.stowage.catalog.job.LayoutUsage;
 import io.stowage.coordinator.adaptive.ExecutedPlan;
 import io.stowage.coordinator.taskplanning.NaiveExchangePointFinder;
@@ -62,7 +68,7 @@ public final class LayoutUsageRecorder {
   public static Optional<LayoutUsage> of(
       ExecutedPlan executed, Optional<LogicalQuery> query, TableLookup tables, int slices) {
     LayoutUsageRecorder recorder = new LayoutUsageRecorder(executed, tables, slices);
-    return Optional.of(new LayoutUsage(recorder.exchanges(query), recorder.reads()))
+    return Optional.of(new LayoutUsage(recorder.exchanges(query), recorder.reads(), recorder.crossings()))
         .filter(usage -> !usage.equals(LayoutUsage.NONE));
   }
 
@@ -88,6 +94,41 @@ public final class LayoutUsageRecorder {
         layout.byRange(),
         Math.round(candidate.share() * sizeOf(candidate.exchange()).bytes()),
         layout.join());
+  }
+
+  private List<LayoutUsage.GroupCrossing> crossings() {
+    return executed.plan().nodes().flatMap(node -> crossing(node).stream()).filter(crossing -> crossing.bytes() > 0).limit(MOST_ENTRIES).toList();
+  }
+
+  /** An exchange that changes neither the routing nor the keys of its rows, but only their group. */
+  private Optional<LayoutUsage.GroupCrossing> crossing(PhysicalPlan node) {
+    if (!(node.operator() instanceof Exchange)
+        || !(node.distribution() instanceof Distribution.Partitioned to)
+        || !(node.input().distribution() instanceof Distribution.Partitioned from)
+        || !from.keys().equals(to.keys())
+        || !from.scheme().routing().equals(to.scheme().routing())) {
+      return Optional.empty();
+    }
+    ColocationGroup group = to.scheme().group();
+    return firstScanned(inPlaceBelow(node), slices -> !slices.group().liesWith(group))
+        .flatMap(moved -> firstScanned(executed.plan().nodes(), to.scheme()::equals)
+            .map(partner -> new LayoutUsage.GroupCrossing(moved.name(), moved.layoutVersion(), partner.name(), sizeOf(node).bytes())));
+  }
+
+  private Stream<PhysicalPlan> inPlaceBelow(PhysicalPlan exchange) {
+    Set<PhysicalPlan> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+    List<PhysicalPlan> below = new ArrayList<>(inputsOf(exchange));
+    for (int next = 0; next < below.size(); next++) {
+      inputsOf(below.get(next)).stream().filter(input -> !(input.operator() instanceof Exchange) && seen.add(input)).forEach(below::add);
+    }
+    return below.stream();
+  }
+
+  private Optional<Table> firstScanned(Stream<PhysicalPlan> nodes, Predicate<Scheme> withSlices) {
+    return nodes
+        .flatMap(node -> node.operator() instanceof TableScan scan ? tables.find(scan.scan().table()).stream() : Stream.empty())
+        .filter(table -> !table.isExternal() && table.layout().slices().filter(withSlices).isPresent())
+        .findFirst();
   }
 
   private List<LayoutUsage.LayoutRead> reads() {

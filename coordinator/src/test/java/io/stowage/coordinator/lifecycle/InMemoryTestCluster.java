@@ -1,5 +1,9 @@
 package io.stowage.coordinator.lifecycle;
 
+import io.stowage.catalog.reply.ReplicaRepairList;
+import io.stowage.coordinator.statement.AttemptContext;
+import io.stowage.catalog.request.ReplicaReport;
+import io.stowage.catalog.request.ReplicaCatalogCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.catalog.client.Catalog;
@@ -255,6 +259,21 @@ public final class InMemoryTestCluster implements AutoCloseable {
         .allJobs()
         .flatMap(job -> job.metrics().fallback().stream())
         .collect(Collectors.joining("\n"));
+  }
+
+  /** Makes the copies that the catalog asks for. */
+  void repair() {
+    ReplicaRepairList wanted = catalog.call(new CatalogQuery.FindRepairs(CatalogQuery.MAX_PAGE));
+    try (AttemptExecution copies = engine.open(AttemptContext.unlistedAttempt())) {
+      for (ReplicaRepairList.FileRepair repair : wanted.repairs()) {
+        for (WorkerId target : repair.targets()) {
+          if (copies.copy(repair.file(), repair.file().holders().getFirst(), target).join()) {
+            long incarnation = catalog.topology().worker(target).orElseThrow().incarnation();
+            catalog.call(new ReplicaCatalogCommand.AddReplicas(List.of(new ReplicaReport(target, incarnation, wanted.asOf(), List.of(repair.file().id())))));
+          }
+        }
+      }
+    }
   }
 
   /** Kills a worker, and has the catalog know it. */

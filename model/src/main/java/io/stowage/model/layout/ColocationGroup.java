@@ -51,4 +51,9 @@ public record ColocationGroup(long id, List<Integer> points) {
   public boolean liesWith(ColocationGroup other) {
     return points.equals(other.points);
   }
+
+  /** As users see it: its id and its width, such as {@code 5f3a9c01/16}. */
+  public String name() {
+    return spansCluster() ? "cluster" : "%08x/%d".formatted(id >>> Integer.SIZE, points.size());
+  }
 }

@@ -3,15 +3,15 @@ package io.stowage.model.layout;
 
 /**
  * Chooses the width of a {@link ColocationGroup} from the bytes of its largest table, counted as in
- * {@code DataSize}. On 1,000 slices, a table of 100 MB gets 4 slices, one of 2 GB gets 64, and one of
- * 10 GB gets all. See journal/placement-groups.md for the measurements.
+ * {@code DataSize}. On 1,000 slices, a table of 50 MB gets 4 slices, one of 1 GB gets 64, and one of
+ * 5 GB gets all. See journal/placement-groups.md for the measurements.
  *
  * @param narrowest the width of a group of tiny tables
  * @param widest the slices of the cluster
  */
 public record GroupWidthPolicy(int narrowest, int widest) {
-  /** About a tenth of a second's work, which is ten times what a task costs by itself. */
-  public static final long SLICE_BYTES = Long.getLong("stowage.placement.sliceBytes", 32 << 20);
+  /** About 50 ms of work, which is several times what a task costs by itself. */
+  public static final long SLICE_BYTES = Long.getLong("stowage.placement.sliceBytes", 16 << 20);
 
   /**
    * A cluster of up to so many cores is one group. A task on each core costs little there, and no

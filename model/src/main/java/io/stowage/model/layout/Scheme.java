@@ -109,6 +109,11 @@ public final class Scheme {
         : new Scheme(routing, bounds, partitions, original == null ? null : original.in(other), other);
   }
 
+  /** Whether slices like these are on the workers of a group of this width. */
+  public boolean liesIn(ColocationGroup other, int width) {
+    return group.liesWith(other) && (routing instanceof Routing.Range || partitions == width);
+  }
+
   public boolean isOpen() {
     return partitions > bounds.size() + 1;
   }

@@ -84,8 +84,10 @@ final class SimulationWorkload {
                   .formatted(simulation.anyOf(List.of("entries", "weights"))));
       case 5 -> store(client);
       case 6, 7 -> increment(client);
-      default -> query(client, DIGEST);
-    }
+      default -> read(client); } }
+
+  void read(SimulatedSqlClient client) throws InterruptedException {
+    query(client, DIGEST);
   }
 
   /** Once every write has its outcome, the tables must be exactly what those outcomes say. */

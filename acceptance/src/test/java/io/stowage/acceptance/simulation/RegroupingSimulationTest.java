@@ -1,0 +1,21 @@
+package io.stowage.acceptance.simulation;
+
+import java.util.Set;
+import java.util.HashSet;
+import org.junit.jupiter.api.Test;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+class RegroupingSimulationTest {
+  /** {@code -Dseeds=200} runs more. */
+  @Test
+  void nothingIsWrongOrLostWhileGroupsSplitMoveAndMerge() {
+    Set<String> reached = new HashSet<>();
+    for (long seed = 0; seed < Long.getLong("seeds", 8); seed++) {
+      SimulationResult result = SimulationRunner.runRegrouping(seed);
+      assertThat(result.violation()).as("seed %d", seed).isEmpty();
+      reached.addAll(result.counts().keySet());
+    }
+    assertThat(reached).contains("group resized", "group moved", "groups merged");
+  }
+}

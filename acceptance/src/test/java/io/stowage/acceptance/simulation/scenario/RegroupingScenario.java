@@ -1,0 +1,66 @@
+package io.stowage.acceptance.simulation.scenario;
+
+import io.stowage.model.access.BuiltInUsers;
+import java.util.List;
+import java.util.Optional;
+import io.stowage.optimizer.PlannerMode;
+import java.util.stream.Stream;
+import io.stowage.acceptance.simulation.machine.SimulatedProcess;
+import io.stowage.acceptance.simulation.machine.SimulationEventLoop;
+import io.stowage.acceptance.simulation.SimulationResult;
+import java.util.concurrent.Future;
+import java.util.function.BiFunction;
+import java.time.Duration;
+
+/**
+ * Runs one seed in which two tables that are joined leave their co-location group, widen it, move it
+ * and merge it again, while clients insert, query and alter them and faults are injected. The
+ * background jobs that make a table follow the other race with all of that.
+ */
+public final class RegroupingScenario implements BiFunction<Long, Boolean, SimulationResult> {
+  private static final int STEPS = 8;
+  private static final Duration LONGEST_FAULT_PHASE = Duration.ofSeconds(45);
+  private static final Duration AFTERMATH = Duration.ofSeconds(35);
+
+  @Override
+  public SimulationResult apply(Long seed, Boolean verbose) {
+    return SimulationScenario.resultOf(seed, verbose, RegroupingScenario::run);
+  }
+
+  private static void run(SimulationEventLoop simulation) {
+    var cluster = new SimulatedCluster(simulation);
+    var checker = new SimulationInvariantChecker(simulation, cluster);
+    var workload = new SimulationWorkload(simulation);
+    var process = new SimulatedProcess(simulation, cluster.network, "clients", Optional.empty());
+    var admin = new SimulatedSqlClient(simulation, cluster, BuiltInUsers.ADMIN, PlannerMode.values());
+    cluster.coordinators.forEach(cluster::startCoordinator);
+    cluster.hosts.forEach(cluster::startWorker);
+    SimulationScenario.finish(simulation, List.of(SimulationScenario.start(process, () -> workload.prepare(admin))));
+
+    List<Future<?>> clients =
+        Stream.<SimulationScenario.ClientTask>of(() -> regroup(simulation, admin), () -> workload.step(admin), () -> workload.read(admin))
+            .<Future<?>>map(step -> SimulationScenario.start(process, () -> SimulationScenario.repeat(STEPS, admin, step)))
+            .toList();
+    new SimulatedFaultInjector(simulation, cluster).start();
+    simulation.runUntil(() -> clients.stream().allMatch(Future::isDone), LONGEST_FAULT_PHASE);
+    simulation.endFaults();
+    SimulationScenario.finish(simulation, clients);
+    simulation.runFor(AFTERMATH);
+    SimulationScenario.heal(simulation, checker);
+    SimulationScenario.finish(simulation, List.of(SimulationScenario.start(process, () -> workload.verify(admin))));
+  }
+
+  private static void regroup(SimulationEventLoop simulation, SimulatedSqlClient admin) throws InterruptedException {
+    List<String> tables = simulation.anyOf(List.of(List.of("entries", "weights"), List.of("weights", "entries")));
+    String alter = "ALTER TABLE " + tables.getFirst() + " REGROUP";
+    if (admin.write(alter + " SLICES " + simulation.anyOf(List.of(1, 2, 4, 1024)))) {
+      simulation.count("group resized");
+    }
+    if (simulation.chance(0.3) && admin.write(alter)) {
+      simulation.count("group moved");
+    }
+    if (simulation.chance(0.5) && admin.write("ALTER TABLE %s REGROUP WITH %s".formatted(tables.getLast(), tables.getFirst()))) {
+      simulation.count("groups merged");
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package io.stowage.coordinator.maintenance;
+
+import java.util.Set;
+import io.stowage.catalog.placement.ClusterTopology;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.reply.MisplacedTable;
+import java.util.stream.Collectors;
+import java.util.function.Supplier;
+import io.stowage.catalog.request.CatalogQuery;
+import java.util.List;
+import io.stowage.model.table.SqlIdentifiers;
+import java.util.HashMap;
+import io.stowage.model.table.WorkerId;
+import io.stowage.coordinator.workload.WorkloadProfileUpdater;
+import com.google.common.collect.Comparators;
+import java.time.Duration;
+
+/** Schedules the steps by which co-location groups widen, move and merge. For one thread. */
+public final class RegroupJobGenerator implements MaintenanceJobGenerator {
+  /** A group's tables are rewritten for its load only once that has lasted so long. */
+  public static final Duration LASTING_LOAD = Duration.ofMinutes(1);
+
+  private static final double BUSY_TASKS_PER_CORE = 2;
+
+  /** The search reads every table, so it may take one part in this many of the catalog's time. */
+  private static final int PAUSE_FOR_EACH_SEARCH = 50;
+
+  private static final Duration LONGEST_PAUSE = Duration.ofSeconds(20);
+
+  private final Catalog catalog;
+  private final Supplier<ClusterTopology> topology;
+  private final WorkloadProfileUpdater history;
+  private final ToDoubleFunction<WorkerId> queue;
+  private final Supplier<Duration> clock;
+  private final Map<WorkerId, Duration> busySince = new HashMap<>();
+  private Duration nextSearch;
+
+  /**
+   * The clock must be monotonic, and may have any origin.
+   *
+   * @param queue each worker's unfinished tasks for each core
+   */
+  public RegroupJobGenerator(Catalog catalog, Supplier<ClusterTopology> topology, WorkloadProfileUpdater history, ToDoubleFunction<WorkerId> queue, Supplier<Duration> clock) {
+    this.catalog = catalog;
+    this.topology = topology;
+    this.history = history;
+    this.queue = queue;
+    this.clock = clock;
+    this.nextSearch = clock.get();
+  }
+
+  @Override
+  public List<MaintenanceJob> plan() {
+    List<WorkerId> busy = longBusyWorkers(clock.get());
+    if (clock.get().compareTo(nextSearch) < 0) {
+      return List.of();
+    }
+    var query = new CatalogQuery.FindMisplacedTables(history.profile().crossings(CatalogQuery.MAX_PAGE), busy);
+    Duration start = clock.get();
+    List<MisplacedTable> misplaced = catalog.call(query);
+    Duration pause = Comparators.min(clock.get().minus(start).multipliedBy(PAUSE_FOR_EACH_SEARCH), LONGEST_PAUSE);
+    nextSearch = start.plus(pause);
+    return misplaced.stream().map(table -> MaintenanceJob.alterTable(table.table(), actionFor(table))).toList();
+  }
+
+  private List<WorkerId> longBusyWorkers(Duration now) {
+    Set<WorkerId> busy = topology.get().workers().keySet().stream().filter(worker -> queue.applyAsDouble(worker) > BUSY_TASKS_PER_CORE).collect(Collectors.toSet());
+    busySince.keySet().retainAll(busy);
+    return busy.stream().filter(worker -> now.minus(busySince.computeIfAbsent(worker, _ -> now)).compareTo(LASTING_LOAD) >= 0).sorted().toList();
+  }
+
+  private static String actionFor(MisplacedTable table) {
+    return table.partner().map(partner -> "REGROUP WITH " + SqlIdentifiers.quoteTable(partner))
+        .or(() -> table.slices().map(slices -> "REGROUP SLICES " + slices))
+        .orElseGet(() -> "REFRESH LAYOUT " + SqlIdentifiers.quote(table.secondLayout().orElseThrow()));
+  }
+}

@@ -1,0 +1,151 @@
+package io.stowage.coordinator.lifecycle;
+
+import io.stowage.coordinator.maintenance.MaintenanceRunner;
+import io.stowage.model.table.WorkerId;
+import io.stowage.model.access.BuiltInUsers;
+import io.stowage.coordinator.maintenance.RegroupJobGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import java.util.Set;
+import io.stowage.coordinator.workload.WorkloadProfileUpdater;
+import io.stowage.model.layout.Scheme;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import java.time.Duration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** On a cluster that is large enough to be divided into groups. */
+class ColocationGroupsTest extends InMemoryClusterTestBase {
+  private static final String BY_KEY = "PARTITIONED BY HASH (k) SORTED BY (k)";
+  private static final String JOIN = "SET broadcast = off; SELECT count(*), sum(a.v + b.v) FROM a JOIN b USING (k)";
+  private static final String JOINED = "20000|180000";
+
+  private Duration now = Duration.ZERO;
+
+  @Override
+  int workers() {
+    return 36;
+  }
+
+  private static String load(String table, String layout) {
+    return "CREATE TABLE %s %s AS SELECT i AS k, i %% 10 AS v FROM generate_series(1, 20000) g(i)".formatted(table, layout);
+  }
+
+  private Scheme slices(String table) {
+    return cluster.manifest(table).table().layout().slices().orElseThrow();
+  }
+
+  private long lastJob(String column) {
+    return Long.parseLong(client.lastJob(column));
+  }
+
+  private void assertJoinsInPlace() {
+    assertThat(client.run(JOIN)).isEqualTo(JOINED);
+    assertThat(lastJob("shuffled_bytes")).isLessThan(2000);
+  }
+
+  /** Runs the background jobs until none is left, while these workers have been busy for long. */
+  private void regroup(Set<WorkerId> busy) {
+    InMemoryTestCluster.TestCoordinator first = cluster.first();
+    var history = new WorkloadProfileUpdater(first);
+    var _ = history.catchUp();
+    var generator = new RegroupJobGenerator(first, first.view::topology, history, worker -> busy.contains(worker) ? 9 : 0, () -> now);
+    var runner = new MaintenanceRunner(first, first.view, first.jobs, () -> now);
+    InMemoryTestCluster.eventually(() -> {
+      var _ = runner.step(generator);
+      now = now.plus(RegroupJobGenerator.LASTING_LOAD);
+      return generator.plan().isEmpty();
+    });
+    cluster.repair();
+  }
+
+  @Test
+  void aSmallJobUsesAFewWorkersAndLeavesItsOutputThere() {
+    client.run(load("a", BY_KEY));
+    client.run(load("b", "PARTITIONED BY HASH (k) PARTITIONS 7"));
+    assertJoinsInPlace();
+    assertThat(lastJob("workers")).isEqualTo(4);
+
+    cluster.first().connect("bob").run("CREATE TABLE c PARTITIONED BY HASH (v) AS TABLE a");
+    assertThat(slices("c").group()).isEqualTo(slices("a").group());
+    assertThat(client.run("SELECT partitions, right(colocation_group, 2) FROM system.tables WHERE name < 'c' ORDER BY name")).isEqualTo("4|/4\n7|/4");
+  }
+
+  @Test
+  void usersTablesLieApartUntilTheyAreOftenJoined() {
+    client.run(load("a", BY_KEY));
+    cluster.first().connect("bob").run(load("b", BY_KEY) + "; GRANT SELECT ON b TO ann");
+    assertThat(client.run(JOIN)).isEqualTo(JOINED);
+    assertThat(lastJob("shuffled_bytes")).isBetween(100_000L, lastJob("naive_bytes") / 2);
+    assertThat(lastJob("sorted_rows")).isZero();
+    regroup(Set.of());
+    assertThat(slices("a").group().liesWith(slices("b").group())).isFalse();
+
+    IntStream.range(0, 10).forEach(_ -> client.run(JOIN));
+    regroup(Set.of());
+    assertJoinsInPlace();
+  }
+
+  @Test
+  void allOfAGroupFollowsItsWidestTableAndKeepsWhatWasDeclared() {
+    client.run(load("a", BY_KEY));
+    client.run(load("b", "PARTITIONED BY HASH (k) PARTITIONS 4"));
+    client.run(load("r", "PARTITIONED BY RANGE (k) BOUNDS (10, 20)"));
+    client.run("ALTER TABLE b ADD LAYOUT sorted " + BY_KEY);
+    cluster.first().connect(BuiltInUsers.ADMIN).run("ALTER TABLE a REGROUP SLICES 16");
+    assertThat(client.run(JOIN)).isEqualTo(JOINED);
+
+    regroup(Set.of());
+    assertJoinsInPlace();
+    assertThat(client.run("SELECT partitions FROM system.tables ORDER BY name")).isEqualTo("16\n4\n3");
+    assertThat(client.run("SELECT count(DISTINCT colocation_group) FROM system.tables")).isEqualTo("1");
+    assertThat(cluster.manifest("b").table().secondLayout("sorted").layout().slices()).contains(slices("a"));
+  }
+
+  @Test
+  void aUsersRegroupMovesNoOtherTable() {
+    client.run(load("a", BY_KEY));
+    client.run(load("b", BY_KEY));
+    Scheme before = slices("b");
+    for (String action : List.of("SLICES 16", "SLICES 1", "", "SLICES 1000")) {
+      client.run("ALTER TABLE a REGROUP " + action);
+      regroup(Set.of());
+      assertThat(slices("b")).isEqualTo(before).isNotEqualTo(slices("a"));
+      assertThat(client.run(JOIN)).isEqualTo(JOINED);
+    }
+    client.run("ALTER TABLE a REGROUP WITH b");
+    cluster.repair();
+    assertJoinsInPlace();
+  }
+
+  @Test
+  void aBusyGroupWidensWhileOtherMachinesAreIdle() {
+    client.run(load("a", BY_KEY));
+    client.run(load("b", BY_KEY));
+    regroup(Set.copyOf(cluster.engine().workers()));
+    assertThat(slices("b").partitions()).isEqualTo(4);
+
+    regroup(cluster.manifest("a").files().stream().flatMap(file -> file.holders().stream()).collect(Collectors.toSet()));
+    assertThat(slices("b").partitions()).isEqualTo(8);
+    assertJoinsInPlace();
+  }
+
+  @Test
+  void aLargeFirstInsertIsPlannedForTheWholeCluster() {
+    client.run("CREATE TABLE a (k BIGINT) " + BY_KEY);
+    int all = cluster.catalog().topology().placement().slices();
+    assertThat(client.run("EXPLAIN INSERT INTO a SELECT * FROM generate_series(1, 10000000000)")).contains("hash(k)/" + all);
+  }
+
+  @Test
+  void regroupRefusesWhatItCannotDo() {
+    client.run(load("a", BY_KEY));
+    client.run(load("u", "UNPARTITIONED"));
+    cluster.first().connect("bob").run(load("b", BY_KEY));
+    assertThat(client.error("ALTER TABLE a REGROUP SLICES 3")).contains("power of two");
+    assertThat(client.error("ALTER TABLE a REGROUP WITH u")).startsWith("55000");
+    assertThat(client.error("ALTER TABLE a REGROUP WITH b")).startsWith("42501");
+    assertThat(client.error("ALTER TABLE b REGROUP")).startsWith("42501");
+  }
+}

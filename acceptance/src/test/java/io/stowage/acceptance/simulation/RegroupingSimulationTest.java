@@ -1,10 +1,10 @@
 package io.stowage.acceptance.simulation;
 
-import java.util.Set;
-import java.util.HashSet;
-import org.junit.jupiter.api.Test;
-
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashSet;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
 
 class RegroupingSimulationTest {
   /** {@code -Dseeds=200} runs more. */

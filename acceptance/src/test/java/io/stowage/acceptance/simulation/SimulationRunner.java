@@ -1,6 +1,5 @@
 package io.stowage.acceptance.simulation;
 
-import io.stowage.acceptance.simulation.scenario.RegroupingScenario;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.locks.ReentrantLock;
@@ -21,6 +20,8 @@ public final class SimulationRunner {
 
   private static final BiFunction<Long, Boolean, SimulationResult> MOVES_AND_ERASURE =
       load("MovesAndErasureScenario");
+  private static final BiFunction<Long, Boolean, SimulationResult> REGROUPING =
+      load("RegroupingScenario");
 
   /** No monitor: the caller carries the simulated threads, and one that parks would keep it. */
   private static final ReentrantLock RUNNING = new ReentrantLock();
@@ -36,7 +37,7 @@ public final class SimulationRunner {
   }
 
   static SimulationResult runRegrouping(long seed) {
-    return runAlone(MOVES_AND_ERASURE, seed, false);
+    return runAlone(REGROUPING, seed, false);
   }
 
   static SimulationResult runMaintenance(long seed) {

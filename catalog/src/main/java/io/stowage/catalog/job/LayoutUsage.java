@@ -11,13 +11,15 @@ import java.util.Optional;
  * back from the job history to choose second layouts. Bytes are in the measure of {@code
  * shuffled_bytes}, and field numbers are positions in the table.
  */
-public record LayoutUsage(List<ScanExchange> exchanges, List<LayoutRead> reads, List<GroupCrossing> crossings) {
+public record LayoutUsage(
+    List<ScanExchange> exchanges, List<LayoutRead> reads, List<GroupCrossing> crossings) {
   public static final LayoutUsage NONE = new LayoutUsage(List.of(), List.of());
 
   public LayoutUsage {
     exchanges = List.copyOf(exchanges);
     reads = List.copyOf(reads);
- crossings = List.copyOf(crossings); }
+    crossings = List.copyOf(crossings);
+  }
 
   /** Of a job within one co-location group. */
   public LayoutUsage(List<ScanExchange> exchanges, List<LayoutRead> reads) {

@@ -1,10 +1,9 @@
 package io.stowage.catalog.placement;
 
-import java.util.stream.IntStream;
-import io.stowage.model.layout.ColocationGroup;
 import io.stowage.catalog.node.WorkerSpec;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.layout.ColocationGroup;
 import io.stowage.model.layout.HashFunction;
 import io.stowage.model.layout.IcebergBucketHash;
 import io.stowage.model.layout.KeyHash;
@@ -21,7 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
 /**
  * Maps equal slices of the hash space to copysets. The copyset of a slice is called its
@@ -110,18 +109,23 @@ public record ClusterPlacement(int firstSlices, int slices, List<Copyset> homes)
   }
 
   /**
-   * The width of the group that a table with these slices is in. One that spans the cluster keeps its
-   * width when the cluster grows.
+   * The width of the group that a table with these slices is in. One that spans the cluster keeps
+   * its width when the cluster grows.
    */
   public int widthOf(Scheme tableSlices) {
-    return tableSlices.group().width(tableSlices.isEvenHash() && appliesTo(tableSlices) ? tableSlices.partitions() : slices);
+    return tableSlices
+        .group()
+        .width(
+            tableSlices.isEvenHash() && appliesTo(tableSlices) ? tableSlices.partitions() : slices);
   }
 
   /** The copysets of a group's slices. */
   public List<Copyset> homesOf(ColocationGroup group) {
     return group.spansCluster()
         ? homes
-        : IntStream.range(0, group.width(slices)).mapToObj(i -> homeOfHash(group.point(i))).toList();
+        : IntStream.range(0, group.width(slices))
+            .mapToObj(i -> homeOfHash(group.point(i)))
+            .toList();
   }
 
   /** The home of one of a table's slices. Tables with equal slices share their homes. */
@@ -178,9 +182,7 @@ public record ClusterPlacement(int firstSlices, int slices, List<Copyset> homes)
     for (int rank = 0; rank < Copyset.COPIES; rank++) {
       for (Copyset home : homes) {
         if (rank < home.members().size()) {
-          nearest.computeIfAbsent(
-              home.members().get(rank),
-              home::ledBy);
+          nearest.computeIfAbsent(home.members().get(rank), home::ledBy);
         }
       }
     }
@@ -205,7 +207,8 @@ public record ClusterPlacement(int firstSlices, int slices, List<Copyset> homes)
    * Maps a partition to a home through evenly spaced points of the hash space. Unlike indexes into
    * the list of homes, such points keep their homes when slices are split.
    */
-  private static long spread(long start, int index, int count) { return start + index * Long.divideUnsigned(-1, count);
+  private static long spread(long start, int index, int count) {
+    return start + index * Long.divideUnsigned(-1, count);
   }
 
   private static int cores(List<WorkerSpec> workers) {

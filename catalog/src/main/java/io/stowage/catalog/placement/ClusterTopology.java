@@ -1,14 +1,14 @@
 package io.stowage.catalog.placement;
 
-import io.stowage.model.layout.GroupWidthPolicy;
-import io.stowage.model.layout.Scheme;
-import io.stowage.model.layout.ColocationGroup;
 import io.stowage.catalog.node.RegisteredCoordinator;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.node.WorkerState;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.ClusterShape;
+import io.stowage.model.layout.ColocationGroup;
+import io.stowage.model.layout.GroupWidthPolicy;
+import io.stowage.model.layout.Scheme;
 import io.stowage.model.table.WorkerId;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -122,8 +122,8 @@ public record ClusterTopology(
   }
 
   /**
-   * Returns what the optimizer needs to know for a job in a group. Workers count whether or not they
-   * are up, so that a fault does not change any join order.
+   * Returns what the optimizer needs to know for a job in a group. Workers count whether or not
+   * they are up, so that a fault does not change any join order.
    *
    * @param jobsAtOnce how many jobs share a worker's memory
    */
@@ -132,11 +132,17 @@ public record ClusterTopology(
         workers.values().stream().mapToLong(worker -> worker.spec().memory()).min().orElse(0);
     int width = group.width(placement.slices());
     return new ClusterShape(
-        Math.clamp(workers.size(), 1, group.width(Integer.MAX_VALUE)), Scheme.evenHashBounds(width), memory / jobsAtOnce, group, groupWidths());
+        Math.clamp(workers.size(), 1, group.width(Integer.MAX_VALUE)),
+        Scheme.evenHashBounds(width),
+        memory / jobsAtOnce,
+        group,
+        groupWidths());
   }
 
   public GroupWidthPolicy groupWidths() {
     return GroupWidthPolicy.of(
-        workers.values().stream().mapToInt(worker -> worker.spec().cores()).sum(), placement.slices());
+        workers.values().stream().mapToInt(worker -> worker.spec().cores()).sum(),
+        placement.slices(),
+        placement.homes().size());
   }
 }

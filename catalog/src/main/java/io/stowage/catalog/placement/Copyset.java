@@ -1,8 +1,8 @@
 package io.stowage.catalog.placement;
 
-import java.util.stream.Stream;
 import io.stowage.model.table.WorkerId;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Workers on distinct machines that hold the same files. The first is the one that should compute
@@ -30,6 +30,8 @@ public record Copyset(List<WorkerId> members) {
 
   /** The same members, starting with this one. */
   public Copyset ledBy(WorkerId member) {
-    return member.equals(first()) ? this : new Copyset(Stream.concat(Stream.of(member), without(member).stream()).toList());
+    return member.equals(first())
+        ? this
+        : new Copyset(Stream.concat(Stream.of(member), without(member).stream()).toList());
   }
 }

@@ -1,23 +1,23 @@
 package io.stowage.catalog.placement;
 
-import java.util.List;
-import io.stowage.model.table.WorkerId;
-import java.util.stream.Stream;
-import java.util.Collections;
-import java.util.SplittableRandom;
-import io.stowage.model.layout.ColocationGroup;
-import io.stowage.model.layout.KeyHash;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
-import com.google.common.collect.HashMultiset;
+import io.stowage.model.layout.ColocationGroup;
+import io.stowage.model.layout.KeyHash;
+import io.stowage.model.table.WorkerId;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
 /**
  * Chooses the copysets of a co-location group, so that they share as few machines as can be found.
  * Every copy can then serve jobs with a core and a link of its own.
  *
- * <p>The choice depends only on the group and the topology, so coordinators that load tables side by
- * side agree. The points are random, so different groups get different workers, and when the ring
- * doubles for new workers, half of each group's slices pass to the new copysets.
+ * <p>The choice depends only on the group and the topology, so coordinators that load tables side
+ * by side agree. The points are random, so different groups get different workers, and when the
+ * ring doubles for new workers, half of each group's slices pass to the new copysets.
  */
 public final class GroupCopysetChooser {
   private static final int MOST_CANDIDATES = 128;
@@ -36,18 +36,18 @@ public final class GroupCopysetChooser {
     this.topology = topology;
   }
 
-  /** A new group. Its width is a power of two, or the cluster's. */
+  /** A new group. Its width is a power of two, or at least the cluster's. */
   public static ColocationGroup create(ClusterTopology topology, long id, int width) {
     return resized(topology, new ColocationGroup(id, List.of()), width);
   }
 
   /** The group at another width. A slice that starts where an old one did keeps its copyset. */
-  public static ColocationGroup resized(ClusterTopology topology, ColocationGroup group, int width) {
-    return new ColocationGroup(
-        group.id(),
-        width >= topology.placement().slices()
-            ? List.of()
-            : new GroupCopysetChooser(topology).points(group, width));
+  public static ColocationGroup resized(
+      ClusterTopology topology, ColocationGroup group, int width) {
+    int slices = topology.placement().slices();
+    return width < slices
+        ? new ColocationGroup(group.id(), new GroupCopysetChooser(topology).points(group, width))
+        : new ColocationGroup(group.id(), List.of(), width == slices ? 0 : width);
   }
 
   private List<Integer> points(ColocationGroup group, int width) {

@@ -3,13 +3,18 @@ package io.stowage.catalog.reply;
 import java.util.Optional;
 
 /**
- * A table that is not where its co-location group wants it. Just one of the optional parts is present.
+ * A table that is not where its co-location group wants it. Just one of the optional parts is
+ * present.
  *
  * @param partner the table whose group it should join
  * @param slices the width that it should give its group
  * @param secondLayout its layout that has yet to follow it
  */
-public record MisplacedTable(String table, Optional<String> partner, Optional<Integer> slices, Optional<String> secondLayout) {
+public record MisplacedTable(
+    String table,
+    Optional<String> partner,
+    Optional<Integer> slices,
+    Optional<String> secondLayout) {
   public static MisplacedTable joining(String table, String partner) {
     return new MisplacedTable(table, Optional.of(partner), Optional.empty(), Optional.empty());
   }

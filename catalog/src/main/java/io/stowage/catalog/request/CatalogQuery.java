@@ -1,8 +1,5 @@
 package io.stowage.catalog.request;
 
-import io.stowage.catalog.reply.MisplacedTable;
-import io.stowage.catalog.job.LayoutUsage;
-import io.stowage.catalog.reply.GroupFamily;
 import io.stowage.catalog.access.CatalogUser;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.access.SystemTableVisibility;
@@ -10,14 +7,17 @@ import io.stowage.catalog.access.TableGrant;
 import io.stowage.catalog.access.UsableLocation;
 import io.stowage.catalog.job.JobFilter;
 import io.stowage.catalog.job.JobRecord;
+import io.stowage.catalog.job.LayoutUsage;
 import io.stowage.catalog.job.TableGoals;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.CopyRoute;
 import io.stowage.catalog.reply.FragmentedTable;
 import io.stowage.catalog.reply.GarbageFileList;
+import io.stowage.catalog.reply.GroupFamily;
 import io.stowage.catalog.reply.LiveAttempts;
 import io.stowage.catalog.reply.ManifestPage;
 import io.stowage.catalog.reply.ManifestPosition;
+import io.stowage.catalog.reply.MisplacedTable;
 import io.stowage.catalog.reply.OvergrownTable;
 import io.stowage.catalog.reply.PartitionSummary;
 import io.stowage.catalog.reply.PoolUsage;
@@ -240,10 +240,12 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
    * @param crossings what jobs have moved between groups
    * @param busy the workers that have long had more work than they can do
    */
-  record FindMisplacedTables(List<LayoutUsage.GroupCrossing> crossings, List<WorkerId> busy) implements CatalogQuery<List<MisplacedTable>> {}
+  record FindMisplacedTables(List<LayoutUsage.GroupCrossing> crossings, List<WorkerId> busy)
+      implements CatalogQuery<List<MisplacedTable>> {}
 
   /** The family of a table, or for a {@code creator} that of a new table of this name. */
-  record FindGroupFamily(String table, Optional<String> creator) implements CatalogQuery<GroupFamily> {}
+  record FindGroupFamily(String table, Optional<String> creator)
+      implements CatalogQuery<GroupFamily> {}
 
   /**
    * Which of these files the worker may delete. While collection is suspended, only revoked

@@ -1,12 +1,9 @@
 package io.stowage.catalog.state;
 
-import io.stowage.catalog.table.MisplacedTableFinder;
-import io.stowage.catalog.reply.MisplacedTable;
-import com.google.common.collect.Maps;
-import io.stowage.catalog.table.GroupFamilyFinder;
 import static com.google.common.collect.ImmutableSortedMap.toImmutableSortedMap;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.TableGrant;
 import io.stowage.catalog.job.JobSubmission;
@@ -22,6 +19,7 @@ import io.stowage.catalog.reply.FragmentedTable;
 import io.stowage.catalog.reply.LiveAttempts;
 import io.stowage.catalog.reply.ManifestPage;
 import io.stowage.catalog.reply.ManifestPosition;
+import io.stowage.catalog.reply.MisplacedTable;
 import io.stowage.catalog.reply.OvergrownTable;
 import io.stowage.catalog.reply.PartitionSummary;
 import io.stowage.catalog.reply.ReadTablesReply;
@@ -46,8 +44,10 @@ import io.stowage.catalog.schema.SearchPathResolver;
 import io.stowage.catalog.schema.TransactionCommitter;
 import io.stowage.catalog.schema.WorkspaceRegistry;
 import io.stowage.catalog.table.FragmentedTableFinder;
+import io.stowage.catalog.table.GroupFamilyFinder;
 import io.stowage.catalog.table.ManifestPager;
 import io.stowage.catalog.table.MetadataSize;
+import io.stowage.catalog.table.MisplacedTableFinder;
 import io.stowage.catalog.table.OvergrownTableFinder;
 import io.stowage.catalog.table.RepairObstacles;
 import io.stowage.catalog.table.ReplicaRepairFinder;
@@ -527,11 +527,12 @@ public final class CatalogState {
       case CatalogQuery.FindOvergrownTables(Optional<String> only) ->
           inTurn(growthSearch, () -> overgrownTables(only));
       case CatalogQuery.FindGroupFamily find -> {
-  var finder = new GroupFamilyFinder(List.copyOf(tables.versionSets().values()), this::ownerOf);
-  yield () -> finder.find(find);
-}
-case CatalogQuery.FindMisplacedTables find -> misplacedTables(find);
-case CatalogQuery.FindRepairs find -> inTurn(repairSearch, () -> repairs(find));
+        var finder =
+            new GroupFamilyFinder(List.copyOf(tables.versionSets().values()), this::ownerOf);
+        yield () -> finder.find(find);
+      }
+      case CatalogQuery.FindMisplacedTables find -> misplacedTables(find);
+      case CatalogQuery.FindRepairs find -> inTurn(repairSearch, () -> repairs(find));
       case CatalogQuery.FindGarbage(WorkerId worker, long since, List<FileId> files) ->
           ready(replicas.garbage(worker, files, garbageHints.since(since)));
       case CatalogQuery.ListLiveAttempts() ->
@@ -705,7 +706,9 @@ case CatalogQuery.FindRepairs find -> inTurn(repairSearch, () -> repairs(find));
   }
 
   private Supplier<List<MisplacedTable>> misplacedTables(CatalogQuery.FindMisplacedTables query) {
-    List<TableVersionSet> published = List.copyOf(Maps.filterKeys(tables.versionSets(), key -> !StorageKeys.isPrivate(key)).values());
+    List<TableVersionSet> published =
+        List.copyOf(
+            Maps.filterKeys(tables.versionSets(), key -> !StorageKeys.isPrivate(key)).values());
     ClusterTopology topology = nodes.topology();
     return () -> new MisplacedTableFinder(published, topology, this::ownerOf).find(query);
   }

@@ -1,11 +1,11 @@
 package io.stowage.catalog.table;
 
 import io.stowage.catalog.reply.GroupFamily;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.model.layout.Scheme;
 import io.stowage.model.schema.ObjectNames;
 import java.util.List;
 import java.util.function.UnaryOperator;
-import io.stowage.catalog.request.CatalogQuery;
-import io.stowage.model.layout.Scheme;
 
 /**
  * Finds the co-location group for a job none of whose tables is in one.
@@ -23,7 +23,8 @@ public record GroupFamilyFinder(List<TableVersionSet> tables, UnaryOperator<Stri
     if (query.creator().isPresent() || !own.versions().isEmpty()) {
       return own;
     }
-    GroupFamily shared = of(ownerOf.apply(ObjectNames.ofSchema(ObjectNames.schemaOf(table))), table);
+    GroupFamily shared =
+        of(ownerOf.apply(ObjectNames.ofSchema(ObjectNames.schemaOf(table))), table);
     return new GroupFamily(own.id(), shared.versions());
   }
 
@@ -32,7 +33,9 @@ public record GroupFamilyFinder(List<TableVersionSet> tables, UnaryOperator<Stri
     return new GroupFamily(
         id,
         tables.stream()
-            .flatMap(each -> each.current().flatMap(version -> version.table().layout().slices()).stream())
+            .flatMap(
+                each ->
+                    each.current().flatMap(version -> version.table().layout().slices()).stream())
             .map(Scheme::group)
             .filter(group -> group.id() == id)
             .distinct()

@@ -1,30 +1,30 @@
 package io.stowage.catalog.table;
 
-import java.util.ArrayList;
-import java.util.Set;
-import java.util.Map;
-import io.stowage.model.layout.Scheme;
-import java.util.Comparator;
-import java.util.stream.Collectors;
-import io.stowage.model.layout.ColocationGroup;
-import java.util.List;
-import java.util.stream.Stream;
-import io.stowage.catalog.job.LayoutUsage;
-import io.stowage.model.table.WorkerId;
-import java.util.function.UnaryOperator;
-import java.util.Optional;
-import java.util.Objects;
-import io.stowage.catalog.placement.ClusterTopology;
-import io.stowage.model.table.Table;
-import io.stowage.catalog.reply.MisplacedTable;
-import io.stowage.model.layout.GroupWidthPolicy;
-import java.util.LinkedHashMap;
-import io.stowage.catalog.request.CatalogQuery;
-import io.stowage.catalog.reply.GroupFamily;
-import io.stowage.model.layout.IcebergBucketHash;
-import java.util.HashMap;
-import java.util.TreeSet;
 import com.google.common.collect.Sets;
+import io.stowage.catalog.job.LayoutUsage;
+import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.catalog.reply.GroupFamily;
+import io.stowage.catalog.reply.MisplacedTable;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.model.layout.ColocationGroup;
+import io.stowage.model.layout.GroupWidthPolicy;
+import io.stowage.model.layout.IcebergBucketHash;
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.table.Table;
+import io.stowage.model.table.WorkerId;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Finds the next steps that bring tables to where their co-location groups want them. It keeps no
@@ -49,7 +49,8 @@ public final class MisplacedTableFinder {
   /** How many times wider than its bytes call for a busy group may get. */
   private static final int MOST_WIDENING_FOR_LOAD = 4;
 
-  private static final Comparator<Member> WIDEST_FIRST = Comparator.comparingInt(member -> -member.width());
+  private static final Comparator<Member> WIDEST_FIRST =
+      Comparator.comparingInt(member -> -member.width());
 
   private final ClusterTopology topology;
   private final GroupWidthPolicy widths;
@@ -65,30 +66,43 @@ public final class MisplacedTableFinder {
     }
   }
 
-  /** A table that names no group counts as in that of its {@link GroupFamily}, if there are groups. */
-  public MisplacedTableFinder(List<TableVersionSet> published, ClusterTopology topology, UnaryOperator<String> ownerOf) {
+  /**
+   * A table that names no group counts as in that of its {@link GroupFamily}, if there are groups.
+   */
+  public MisplacedTableFinder(
+      List<TableVersionSet> published, ClusterTopology topology, UnaryOperator<String> ownerOf) {
     this.topology = topology;
     this.widths = topology.groupWidths();
     published.stream()
-        .flatMap(versions -> versions.current().flatMap(version -> member(version.table(), ownerOf)).stream())
+        .flatMap(
+            versions ->
+                versions.current().flatMap(version -> member(version.table(), ownerOf)).stream())
         .sorted(Comparator.comparingDouble(member -> -member.bytes()))
-        .forEachOrdered(member -> {
-          groups.computeIfAbsent(member.groupId(), _ -> new ArrayList<>()).add(member);
-          byName.put(member.table().name(), member);
-        });
+        .forEachOrdered(
+            member -> {
+              groups.computeIfAbsent(member.groupId(), _ -> new ArrayList<>()).add(member);
+              byName.put(member.table().name(), member);
+            });
   }
 
   private Optional<Member> member(Table table, UnaryOperator<String> ownerOf) {
-    return table.layout().slices()
-        .filter(slices -> topology.placement().appliesTo(slices) && IcebergBucketHash.of(slices.routing()).isEmpty())
-        .map(slices -> new Member(
-            table,
-            slices,
-            slices.group().equals(ColocationGroup.CLUSTER) && widths.isDivided()
-                ? GroupFamily.idOf(ownerOf.apply(table.name()), table.name())
-                : slices.group().id(),
-            topology.placement().widthOf(slices),
-            (double) table.statistics().bytes()));
+    return table
+        .layout()
+        .slices()
+        .filter(
+            slices ->
+                topology.placement().appliesTo(slices)
+                    && IcebergBucketHash.of(slices.routing()).isEmpty())
+        .map(
+            slices ->
+                new Member(
+                    table,
+                    slices,
+                    slices.group().equals(ColocationGroup.CLUSTER) && widths.isDivided()
+                        ? GroupFamily.idOf(ownerOf.apply(table.name()), table.name())
+                        : slices.group().id(),
+                    topology.placement().widthOf(slices),
+                    (double) table.statistics().bytes()));
   }
 
   /** Groups widen for their load only when all tables are in place. */
@@ -99,7 +113,11 @@ public final class MisplacedTableFinder {
     }
     if (steps.isEmpty() && widths.isDivided() && !query.busy().isEmpty()) {
       Set<WorkerId> busy = Set.copyOf(query.busy());
-      steps = groups.values().stream().flatMap(group -> widenIfBusy(group, busy).stream()).limit(1).toList();
+      steps =
+          groups.values().stream()
+              .flatMap(group -> widenIfBusy(group, busy).stream())
+              .limit(1)
+              .toList();
     }
     return steps.stream().limit(CatalogQuery.MAX_PAGE).toList();
   }
@@ -119,24 +137,34 @@ public final class MisplacedTableFinder {
         continue;
       }
       member.table().secondLayouts().stream()
-          .filter(second -> !second.isJoin() && !second.layout().following(member.slices().group(), member.width()).equals(second.layout()))
+          .filter(
+              second ->
+                  !second.isJoin()
+                      && !second
+                          .layout()
+                          .following(member.slices().group(), member.width())
+                          .equals(second.layout()))
           .forEach(second -> steps.add(MisplacedTable.withLayoutBehind(name, second.name())));
     }
     return steps;
   }
 
-  /** When the cluster has gained slices, small old tables are not rewritten for a new one's sake. */
+  /**
+   * When the cluster has gained slices, small old tables are not rewritten for a new one's sake.
+   */
   private boolean isWideEnough(Member member, Member leader, List<Member> group) {
-    return member.slices().group().spansCluster()
-        && leader.slices().group().spansCluster()
+    return member.slices().group().hasClustersSlices()
+        && leader.slices().group().hasClustersSlices()
         && !widths.isTooNarrow(member.width(), group.getFirst().bytes());
   }
 
   /** The largest table of each width. Old tables span the cluster only if they are large enough. */
   private List<Member> leadersOf(List<Member> group) {
-    boolean fillsCluster = widths.widthFor(group.getFirst().bytes()) == widths.widest();
+    boolean fillsCluster = widths.widthFor(group.getFirst().bytes()) >= widths.clusterSlices();
     Set<Member> leaders = new TreeSet<>(WIDEST_FIRST);
-    group.stream().filter(member -> fillsCluster || !member.slices().group().equals(ColocationGroup.CLUSTER)).forEachOrdered(leaders::add);
+    group.stream()
+        .filter(member -> fillsCluster || !member.slices().group().equals(ColocationGroup.CLUSTER))
+        .forEachOrdered(leaders::add);
     return List.copyOf(leaders);
   }
 
@@ -153,21 +181,33 @@ public final class MisplacedTableFinder {
     for (LayoutUsage.GroupCrossing crossing : crossings) {
       Member table = byName.get(crossing.table());
       Member partner = byName.get(crossing.partner());
-      if (table != null && partner != null
+      if (table != null
+          && partner != null
           && table.groupId() != partner.groupId()
           && table.table().layoutVersion() == crossing.layoutVersion()
           && !widths.isTooWide(partner.width(), table.bytes())) {
         moved.merge(
             Stream.of(table.groupId(), partner.groupId())
-                .sorted(Comparator.comparingDouble((Long id) -> membersOf(id).getFirst().bytes()).thenComparing(Comparator.naturalOrder()))
+                .sorted(
+                    Comparator.comparingDouble((Long id) -> membersOf(id).getFirst().bytes())
+                        .thenComparing(Comparator.naturalOrder()))
                 .toList(),
             crossing.bytes(),
             Long::sum);
       }
     }
     return moved.entrySet().stream()
-        .filter(pair -> pair.getValue() > membersOf(pair.getKey().getFirst()).stream().mapToDouble(member -> member.bytes() + JOB_BYTES).sum())
-        .map(pair -> moveAll(membersOf(pair.getKey().getFirst()), leadersOf(membersOf(pair.getKey().getLast()))))
+        .filter(
+            pair ->
+                pair.getValue()
+                    > membersOf(pair.getKey().getFirst()).stream()
+                        .mapToDouble(member -> member.bytes() + JOB_BYTES)
+                        .sum())
+        .map(
+            pair ->
+                moveAll(
+                    membersOf(pair.getKey().getFirst()),
+                    leadersOf(membersOf(pair.getKey().getLast()))))
         .filter(steps -> !steps.isEmpty())
         .findFirst()
         .orElse(List.of());
@@ -175,7 +215,13 @@ public final class MisplacedTableFinder {
 
   private List<MisplacedTable> moveAll(List<Member> members, List<Member> leaders) {
     return members.stream()
-        .flatMap(member -> leaderFor(member, leaders).map(leader -> MisplacedTable.joining(member.table().name(), leader.table().name())).stream())
+        .flatMap(
+            member ->
+                leaderFor(member, leaders)
+                    .map(
+                        leader ->
+                            MisplacedTable.joining(member.table().name(), leader.table().name()))
+                    .stream())
         .toList();
   }
 
@@ -189,12 +235,19 @@ public final class MisplacedTableFinder {
       return Optional.empty();
     }
     Set<WorkerId> own =
-        topology.placement().homesOf(largest.slices().group()).stream().flatMap(home -> home.members().stream()).collect(Collectors.toSet());
+        topology.placement().homesOf(largest.slices().group()).stream()
+            .flatMap(home -> home.members().stream())
+            .collect(Collectors.toSet());
     if (2 * Sets.intersection(own, busy).size() <= own.size()) {
       return Optional.empty();
     }
-    int idle = Sets.difference(topology.liveMachines(topology.workers().keySet()), topology.liveMachines(Sets.union(own, busy))).size();
-    return Optional.of(MisplacedTable.resizing(largest.table().name(), width)).filter(_ -> idle >= topology.liveMachines(own).size());
+    int idle =
+        Sets.difference(
+                topology.liveMachines(topology.workers().keySet()),
+                topology.liveMachines(Sets.union(own, busy)))
+            .size();
+    return Optional.of(MisplacedTable.resizing(largest.table().name(), width))
+        .filter(_ -> idle >= topology.liveMachines(own).size());
   }
 
   private List<Member> membersOf(long group) {

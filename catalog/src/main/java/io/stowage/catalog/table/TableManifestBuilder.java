@@ -34,7 +34,9 @@ final class TableManifestBuilder {
     Table table = current.table();
     boolean closes = !append.layout().equals(table.layout());
     require(
-        !closes || closes(append.layout(), table.layout()) || regroupsEmpty(append.layout(), current),
+        !closes
+            || closes(append.layout(), table.layout())
+            || regroupsEmpty(append.layout(), current),
         table.name(),
         "the rows were written in another layout");
     require(
@@ -77,7 +79,10 @@ final class TableManifestBuilder {
     return current.files().isEmpty()
         && current.table().statistics().files() == 0
         && declared.partitioning() instanceof TablePartitioning.Partitioned old
-        && written.slices().map(slices -> declared.withPartitioning(old.in(slices.group(), slices.partitions()))).equals(Optional.of(written));
+        && written
+            .slices()
+            .map(slices -> declared.withPartitioning(old.in(slices.group(), slices.partitions())))
+            .equals(Optional.of(written));
   }
 
   static TableManifest rewritten(TableManifest current, TableChange.Rewrite rewrite, long version) {

@@ -106,7 +106,13 @@ public final class AdaptivePlanRunner {
         new MidQueryReplanner(
             plan,
             data,
-            new ClusterShape(cluster.workers(), cluster.sliceBounds(), thresholds.workerMemory(), cluster.group(), cluster.widths()), settings,
+            new ClusterShape(
+                cluster.workers(),
+                cluster.sliceBounds(),
+                thresholds.workerMemory(),
+                cluster.group(),
+                cluster.widths()),
+            settings,
             context.clock());
   }
 

@@ -1,9 +1,7 @@
 package io.stowage.coordinator.dispatch;
 
-import io.stowage.model.layout.ColocationGroup;
 import com.google.common.collect.Lists;
 import io.stowage.catalog.node.RegisteredWorker;
-import io.stowage.catalog.placement.ClusterPlacement;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.Copyset;
 import io.stowage.coordinator.external.ExternalData;
@@ -12,7 +10,7 @@ import io.stowage.coordinator.external.ExternalTable;
 import io.stowage.coordinator.taskplanning.AssignedInput;
 import io.stowage.coordinator.taskplanning.DataLocations;
 import io.stowage.model.external.ExternalFile;
-import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.layout.ColocationGroup;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.stage.TaskOutput;
 import io.stowage.model.table.DataFile;
@@ -22,7 +20,6 @@ import io.stowage.model.table.TableLookup;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.TablePart;
 import io.stowage.model.table.WorkerId;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -45,7 +42,7 @@ public final class AttemptDataTracker implements DataLocations {
 
   private final Map<String, TableManifest> manifests;
   private final ExternalData external;
-private final ColocationGroup group;
+  private final ColocationGroup group;
   private final Map<Scan, List<ExternalFile>> externalFiles = new HashMap<>();
   private final Map<String, TableManifest> storedJoins = new HashMap<>();
   private final Supplier<ClusterTopology> topologies;
@@ -70,8 +67,10 @@ private final ColocationGroup group;
    */
   public AttemptDataTracker(
       Map<String, TableManifest> manifests,
-      ExternalData external, ColocationGroup group, Supplier<ClusterTopology> topologies) {
- this.group = group;
+      ExternalData external,
+      ColocationGroup group,
+      Supplier<ClusterTopology> topologies) {
+    this.group = group;
     this.manifests = new HashMap<>(manifests);
     this.external = external;
     external

@@ -1,10 +1,8 @@
 package io.stowage.coordinator.dispatch;
 
-import io.stowage.coordinator.taskplanning.SliceLeaders;
-import io.stowage.catalog.placement.ClusterPlacement;
 import io.stowage.coordinator.taskplanning.AssignedInput;
-import io.stowage.coordinator.taskplanning.CopysetLoadBalancer;
 import io.stowage.coordinator.taskplanning.ExchangeRelayPlan;
+import io.stowage.coordinator.taskplanning.SliceLeaders;
 import io.stowage.coordinator.taskplanning.TaskPlacement;
 import io.stowage.coordinator.taskplanning.WorkersUnavailableException;
 import io.stowage.model.error.SqlState;
@@ -94,7 +92,8 @@ public final class TaskDispatcher {
     this.attempt = attempt;
     this.execution = execution;
     this.data = data;
-    this.leaders = new SliceLeaders(data, worker -> execution.clusterLoad().tasksPerCore(worker), attempt);
+    this.leaders =
+        new SliceLeaders(data, worker -> execution.clusterLoad().tasksPerCore(worker), attempt);
     this.requests = requests;
     this.clock = clock;
     this.listener = listener;

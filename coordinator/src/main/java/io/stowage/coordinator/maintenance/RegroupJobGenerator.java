@@ -1,21 +1,21 @@
 package io.stowage.coordinator.maintenance;
 
-import java.util.Set;
-import io.stowage.catalog.placement.ClusterTopology;
-import java.util.Map;
-import java.util.function.ToDoubleFunction;
-import io.stowage.catalog.client.Catalog;
-import io.stowage.catalog.reply.MisplacedTable;
-import java.util.stream.Collectors;
-import java.util.function.Supplier;
-import io.stowage.catalog.request.CatalogQuery;
-import java.util.List;
-import io.stowage.model.table.SqlIdentifiers;
-import java.util.HashMap;
-import io.stowage.model.table.WorkerId;
-import io.stowage.coordinator.workload.WorkloadProfileUpdater;
 import com.google.common.collect.Comparators;
+import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.catalog.reply.MisplacedTable;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.coordinator.workload.WorkloadProfileUpdater;
+import io.stowage.model.table.SqlIdentifiers;
+import io.stowage.model.table.WorkerId;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 
 /** Schedules the steps by which co-location groups widen, move and merge. For one thread. */
 public final class RegroupJobGenerator implements MaintenanceJobGenerator {
@@ -42,7 +42,12 @@ public final class RegroupJobGenerator implements MaintenanceJobGenerator {
    *
    * @param queue each worker's unfinished tasks for each core
    */
-  public RegroupJobGenerator(Catalog catalog, Supplier<ClusterTopology> topology, WorkloadProfileUpdater history, ToDoubleFunction<WorkerId> queue, Supplier<Duration> clock) {
+  public RegroupJobGenerator(
+      Catalog catalog,
+      Supplier<ClusterTopology> topology,
+      WorkloadProfileUpdater history,
+      ToDoubleFunction<WorkerId> queue,
+      Supplier<Duration> clock) {
     this.catalog = catalog;
     this.topology = topology;
     this.history = history;
@@ -57,23 +62,40 @@ public final class RegroupJobGenerator implements MaintenanceJobGenerator {
     if (clock.get().compareTo(nextSearch) < 0) {
       return List.of();
     }
-    var query = new CatalogQuery.FindMisplacedTables(history.profile().crossings(CatalogQuery.MAX_PAGE), busy);
+    var query =
+        new CatalogQuery.FindMisplacedTables(
+            history.profile().crossings(CatalogQuery.MAX_PAGE), busy);
     Duration start = clock.get();
     List<MisplacedTable> misplaced = catalog.call(query);
-    Duration pause = Comparators.min(clock.get().minus(start).multipliedBy(PAUSE_FOR_EACH_SEARCH), LONGEST_PAUSE);
+    Duration pause =
+        Comparators.min(
+            clock.get().minus(start).multipliedBy(PAUSE_FOR_EACH_SEARCH), LONGEST_PAUSE);
     nextSearch = start.plus(pause);
-    return misplaced.stream().map(table -> MaintenanceJob.alterTable(table.table(), actionFor(table))).toList();
+    return misplaced.stream()
+        .map(table -> MaintenanceJob.alterTable(table.table(), actionFor(table)))
+        .toList();
   }
 
   private List<WorkerId> longBusyWorkers(Duration now) {
-    Set<WorkerId> busy = topology.get().workers().keySet().stream().filter(worker -> queue.applyAsDouble(worker) > BUSY_TASKS_PER_CORE).collect(Collectors.toSet());
+    Set<WorkerId> busy =
+        topology.get().workers().keySet().stream()
+            .filter(worker -> queue.applyAsDouble(worker) > BUSY_TASKS_PER_CORE)
+            .collect(Collectors.toSet());
     busySince.keySet().retainAll(busy);
-    return busy.stream().filter(worker -> now.minus(busySince.computeIfAbsent(worker, _ -> now)).compareTo(LASTING_LOAD) >= 0).sorted().toList();
+    return busy.stream()
+        .filter(
+            worker ->
+                now.minus(busySince.computeIfAbsent(worker, _ -> now)).compareTo(LASTING_LOAD) >= 0)
+        .sorted()
+        .toList();
   }
 
   private static String actionFor(MisplacedTable table) {
-    return table.partner().map(partner -> "REGROUP WITH " + SqlIdentifiers.quoteTable(partner))
+    return table
+        .partner()
+        .map(partner -> "REGROUP WITH " + SqlIdentifiers.quoteTable(partner))
         .or(() -> table.slices().map(slices -> "REGROUP SLICES " + slices))
-        .orElseGet(() -> "REFRESH LAYOUT " + SqlIdentifiers.quote(table.secondLayout().orElseThrow()));
+        .orElseGet(
+            () -> "REFRESH LAYOUT " + SqlIdentifiers.quote(table.secondLayout().orElseThrow()));
   }
 }

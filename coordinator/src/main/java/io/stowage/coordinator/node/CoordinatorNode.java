@@ -1,6 +1,5 @@
 package io.stowage.coordinator.node;
 
-import io.stowage.coordinator.maintenance.RegroupJobGenerator;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.RemoteCatalog;
@@ -14,6 +13,7 @@ import io.stowage.coordinator.maintenance.CompactionJobGenerator;
 import io.stowage.coordinator.maintenance.MaintenanceJobGenerator;
 import io.stowage.coordinator.maintenance.MaintenanceRunner;
 import io.stowage.coordinator.maintenance.RangeGrowthJobGenerator;
+import io.stowage.coordinator.maintenance.RegroupJobGenerator;
 import io.stowage.coordinator.maintenance.SecondLayoutJobGenerator;
 import io.stowage.coordinator.maintenance.ViewRebinder;
 import io.stowage.coordinator.membership.ClusterMembership;
@@ -275,8 +275,13 @@ public final class CoordinatorNode implements AutoCloseable {
         "splitting range partitions",
         new RangeGrowthJobGenerator(catalog, () -> Duration.ofNanos(System.nanoTime())),
         "regrouping tables",
-new RegroupJobGenerator(catalog, membership.view()::topology, jobs.workload(), membership.loadMonitor()::tasksPerCore, () -> Duration.ofNanos(System.nanoTime())),
-"choosing second layouts",
+        new RegroupJobGenerator(
+            catalog,
+            membership.view()::topology,
+            jobs.workload(),
+            membership.loadMonitor()::tasksPerCore,
+            () -> Duration.ofNanos(System.nanoTime())),
+        "choosing second layouts",
         new SecondLayoutJobGenerator(
             catalog, membership.view(), jobs.workload(), config.layoutBudgetPercent()));
   }

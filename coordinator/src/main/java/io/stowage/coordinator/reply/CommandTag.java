@@ -37,7 +37,8 @@ public record CommandTag(String command, OptionalLong rows) {
       case SqlStatement.SetLayout _,
           SqlStatement.SplitPartition _,
           SqlStatement.ReplaceSubpartition _,
-          SqlStatement.SplitLargePartitions _, SqlStatement.Regroup _,
+          SqlStatement.SplitLargePartitions _,
+          SqlStatement.Regroup _,
           SqlStatement.AlterColumns _,
           SqlStatement.CompactTable _,
           SqlStatement.ChangeSecondLayout _ ->

@@ -424,7 +424,8 @@ public final class ClientSession implements AutoCloseable {
           SqlStatement.Administer _,
           SqlStatement.CompactTable _,
           SqlStatement.ReplaceSubpartition _,
-          SqlStatement.SplitLargePartitions _, SqlStatement.Regroup _,
+          SqlStatement.SplitLargePartitions _,
+          SqlStatement.Regroup _,
           SqlStatement.AlterColumns _,
           SqlStatement.ChangeSecondLayout _,
           SqlStatement.SplitPartition _ -> {

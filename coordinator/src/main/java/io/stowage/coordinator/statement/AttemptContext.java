@@ -246,7 +246,8 @@ public final class AttemptContext implements AutoCloseable {
       int firstTask,
       FinishedStageListener listener)
       throws InterruptedException {
-    AttemptDataTracker data = new AttemptDataTracker(manifests, plan.external(), plan.group(), topologies);
+    AttemptDataTracker data =
+        new AttemptDataTracker(manifests, plan.external(), plan.group(), topologies);
     sink = plan.external().sink();
     try {
       ExecutedPlan executed =

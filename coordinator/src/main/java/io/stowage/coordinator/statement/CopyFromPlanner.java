@@ -40,7 +40,11 @@ record CopyFromPlanner(
         attemptContext -> {
           CopyInputLoader loader = attemptContext.load(spool, fields);
           TableManifest loaded = loader.run();
-          PlanningSnapshot with = new JobGroupChooser(targets.catalog(), snapshot).forOutput(write, loaded.table().statistics()::bytes).orElse(snapshot).with(loaded.table());
+          PlanningSnapshot with =
+              new JobGroupChooser(targets.catalog(), snapshot)
+                  .forOutput(write, loaded.table().statistics()::bytes)
+                  .orElse(snapshot)
+                  .with(loaded.table());
           LogicalQuery query =
               attemptContext
                   .metrics()

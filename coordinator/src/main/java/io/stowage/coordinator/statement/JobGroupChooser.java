@@ -1,24 +1,24 @@
 package io.stowage.coordinator.statement;
 
-import io.stowage.model.layout.TablePartitioning;
-import java.util.Comparator;
-import java.util.Optional;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.placement.GroupCopysetChooser;
-import java.util.List;
-import io.stowage.model.layout.GroupWidthPolicy;
-import io.stowage.model.layout.ColocationGroup;
-import io.stowage.sql.statement.SqlStatement;
-import io.stowage.model.table.Table;
 import io.stowage.catalog.reply.GroupFamily;
 import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.model.layout.ColocationGroup;
+import io.stowage.model.layout.GroupWidthPolicy;
 import io.stowage.model.layout.Scheme;
+import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.table.Table;
+import io.stowage.sql.statement.SqlStatement;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 
 /**
  * Chooses the co-location group that a job runs in and writes to. That is the group of its largest
- * partitioned table, so outputs stay with their inputs. A job without one, such as a load, takes the
- * group of its user's other tables in the schema, and widens it if the new table needs that.
+ * partitioned table, so outputs stay with their inputs. A job without one, such as a load, takes
+ * the group of its user's other tables in the schema, and widens it if the new table needs that.
  */
 record JobGroupChooser(Catalog catalog, PlanningSnapshot snapshot) {
   /** The snapshot in the group that suits the statement's inputs. */
@@ -26,8 +26,10 @@ record JobGroupChooser(Catalog catalog, PlanningSnapshot snapshot) {
     List<Table> inputs = inputsOf(statement);
     Optional<Table> largest = inputs.stream().filter(JobGroupChooser::isSpread).findFirst();
     long bytes = largest.map(table -> table.statistics().bytes()).orElse(0L);
-    Optional<ColocationGroup> inherited = groupOf(inputs).filter(group -> !widths().overwhelms(widthOf(group), (double) bytes));
-    Optional<String> target = subjectOf(statement).writes().filter(_ -> !(statement instanceof SqlStatement.DropTable));
+    Optional<ColocationGroup> inherited =
+        groupOf(inputs).filter(group -> !widths().overwhelms(widthOf(group), (double) bytes));
+    Optional<String> target =
+        subjectOf(statement).writes().filter(_ -> !(statement instanceof SqlStatement.DropTable));
     if (inherited.isPresent() || !widths().isDivided() || target.isEmpty()) {
       return snapshot.in(inherited.orElse(ColocationGroup.CLUSTER));
     }
@@ -35,8 +37,9 @@ record JobGroupChooser(Catalog catalog, PlanningSnapshot snapshot) {
   }
 
   /**
-   * The snapshot in another group, if the one for the inputs does not suit what is written. Estimates
-   * for a load are good. Those for a query are not, so its output leaves only if it seems far too large.
+   * The snapshot in another group, if the one for the inputs does not suit what is written.
+   * Estimates for a load are good. Those for a query are not, so its output leaves only if it seems
+   * far too large.
    *
    * @param estimate gives the bytes of the output
    */
@@ -44,7 +47,8 @@ record JobGroupChooser(Catalog catalog, PlanningSnapshot snapshot) {
     if (!widths().isDivided()) {
       return Optional.empty();
     }
-    if (statement instanceof SqlStatement.Insert insert && !insert.reads().contains(insert.table())) {
+    if (statement instanceof SqlStatement.Insert insert
+        && !insert.reads().contains(insert.table())) {
       return forFirstRows(snapshot.tables().get(insert.table()), estimate);
     }
     if (!(statement instanceof SqlStatement.CreateTableAs create)) {
@@ -55,7 +59,11 @@ record JobGroupChooser(Catalog catalog, PlanningSnapshot snapshot) {
           .filter(group -> !group.equals(snapshot.group()))
           .map(snapshot::in);
     }
-    return create.layout().partitioning().flatMap(_ -> ifOverwhelmed(snapshot.group(), estimate.getAsLong())).map(snapshot::in);
+    return create
+        .layout()
+        .partitioning()
+        .flatMap(_ -> ifOverwhelmed(snapshot.group(), estimate.getAsLong()))
+        .map(snapshot::in);
   }
 
   private Optional<PlanningSnapshot> forFirstRows(Table target, LongSupplier estimate) {
@@ -65,11 +73,19 @@ record JobGroupChooser(Catalog catalog, PlanningSnapshot snapshot) {
       return Optional.empty();
     }
     return ifOverwhelmed(old.slices().group(), estimate.getAsLong())
-        .map(group -> snapshot.in(group).with(target.with(target.layout().withPartitioning(old.in(group, widthOf(group))))));
+        .map(
+            group ->
+                snapshot
+                    .in(group)
+                    .with(
+                        target.with(
+                            target.layout().withPartitioning(old.in(group, widthOf(group))))));
   }
 
   private Optional<ColocationGroup> ifOverwhelmed(ColocationGroup group, long bytes) {
-    return Optional.of(group).filter(_ -> widths().overwhelms(widthOf(group), (double) bytes)).map(_ -> resized(group, bytes));
+    return Optional.of(group)
+        .filter(_ -> widths().overwhelms(widthOf(group), (double) bytes))
+        .map(_ -> resized(group, bytes));
   }
 
   /** A table that is loaded anew stays in its group, which may have been merged with another. */
@@ -78,9 +94,13 @@ record JobGroupChooser(Catalog catalog, PlanningSnapshot snapshot) {
         catalog.call(
             input
                 .map(table -> new CatalogQuery.FindGroupFamily(table.name(), Optional.empty()))
-                .orElseGet(() -> new CatalogQuery.FindGroupFamily(target, Optional.of(snapshot.user().name()))));
+                .orElseGet(
+                    () ->
+                        new CatalogQuery.FindGroupFamily(
+                            target, Optional.of(snapshot.user().name()))));
     return groupOf(snapshot.stored())
-        .filter(replaced -> input.isEmpty() && replaced.id() != family.id() && !replaced.spansCluster())
+        .filter(
+            replaced -> input.isEmpty() && replaced.id() != family.id() && !replaced.spansCluster())
         .map(replaced -> new GroupFamily(replaced.id(), List.of(replaced)))
         .orElse(family);
   }
@@ -89,22 +109,37 @@ record JobGroupChooser(Catalog catalog, PlanningSnapshot snapshot) {
     return family.versions().stream()
         .filter(group -> !widths().isTooWide(widthOf(group), (double) bytes))
         .max(Comparator.comparingInt(this::widthOf))
-        .map(group -> widths().isTooNarrow(widthOf(group), (double) bytes) ? resized(group, bytes) : group)
-        .orElseGet(() -> GroupCopysetChooser.create(snapshot.topology(), family.id(), widths().widthFor((double) bytes)));
+        .map(
+            group ->
+                widths().isTooNarrow(widthOf(group), (double) bytes)
+                    ? resized(group, bytes)
+                    : group)
+        .orElseGet(
+            () ->
+                GroupCopysetChooser.create(
+                    snapshot.topology(), family.id(), widths().widthFor((double) bytes)));
   }
 
   private ColocationGroup resized(ColocationGroup group, long bytes) {
-    return GroupCopysetChooser.resized(snapshot.topology(), group, widths().widthFor((double) bytes));
+    return GroupCopysetChooser.resized(
+        snapshot.topology(), group, widths().widthFor((double) bytes));
   }
 
-  /** The stored tables that it reads or changes, the largest first, but not one that it only replaces. */
+  /**
+   * The stored tables that it reads or changes, the largest first, but not one that it only
+   * replaces.
+   */
   private List<Table> inputsOf(SqlStatement statement) {
     SqlStatement subject = subjectOf(statement);
     Optional<String> replaced =
-        TableChangeBuilder.ifExists(subject).flatMap(_ -> subject.writes()).filter(name -> !subject.reads().contains(name));
+        TableChangeBuilder.ifExists(subject)
+            .flatMap(_ -> subject.writes())
+            .filter(name -> !subject.reads().contains(name));
     return snapshot.stored().stream()
         .filter(table -> !replaced.equals(Optional.of(table.name())))
-        .sorted(Comparator.comparingLong((Table table) -> -table.statistics().bytes()).thenComparing(Table::name))
+        .sorted(
+            Comparator.comparingLong((Table table) -> -table.statistics().bytes())
+                .thenComparing(Table::name))
         .toList();
   }
 
@@ -113,7 +148,10 @@ record JobGroupChooser(Catalog catalog, PlanningSnapshot snapshot) {
   }
 
   private static Optional<ColocationGroup> groupOf(List<Table> tables) {
-    return tables.stream().flatMap(table -> table.layout().slices().stream()).map(Scheme::group).findFirst();
+    return tables.stream()
+        .flatMap(table -> table.layout().slices().stream())
+        .map(Scheme::group)
+        .findFirst();
   }
 
   private static boolean isSpread(Table table) {
@@ -121,7 +159,7 @@ record JobGroupChooser(Catalog catalog, PlanningSnapshot snapshot) {
   }
 
   private int widthOf(ColocationGroup group) {
-    return group.width(widths().widest());
+    return group.width(widths().clusterSlices());
   }
 
   private GroupWidthPolicy widths() {

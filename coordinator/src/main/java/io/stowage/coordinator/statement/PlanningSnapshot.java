@@ -1,6 +1,5 @@
 package io.stowage.coordinator.statement;
 
-import io.stowage.model.layout.ColocationGroup;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.JobPurpose;
@@ -20,6 +19,7 @@ import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.ClusterShape;
+import io.stowage.model.layout.ColocationGroup;
 import io.stowage.model.limit.PlanningClock;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.schema.NameResolution;
@@ -66,7 +66,9 @@ public record PlanningSnapshot(
     List<View> views,
     List<String> closed,
     List<String> hiddenBounds,
-    Optional<ClaimedTarget> claimed, List<Table> stored, ClusterShape cluster) {
+    Optional<ClaimedTarget> claimed,
+    List<Table> stored,
+    ClusterShape cluster) {
   /** How many jobs a plan expects to share a worker's memory with, itself included. */
   private static final int JOBS_SHARING_A_WORKER = 4;
 
@@ -113,7 +115,10 @@ public record PlanningSnapshot(
         external,
         read.views(),
         read.closed(),
-        hiddenBounds(read), claimed, read.tables(), topology.cluster(JOBS_SHARING_A_WORKER, ColocationGroup.CLUSTER));
+        hiddenBounds(read),
+        claimed,
+        read.tables(),
+        topology.cluster(JOBS_SHARING_A_WORKER, ColocationGroup.CLUSTER));
   }
 
   /** A stored join may be divided at values of its partner, which may be closed. */
@@ -199,7 +204,20 @@ public record PlanningSnapshot(
 
   /** The same, for a job that runs in this group. */
   PlanningSnapshot in(ColocationGroup group) {
-    return group.equals(group()) ? this : new PlanningSnapshot(tables, topology, now, user, external, views, closed, hiddenBounds, claimed, stored, topology.cluster(JOBS_SHARING_A_WORKER, group));
+    return group.equals(group())
+        ? this
+        : new PlanningSnapshot(
+            tables,
+            topology,
+            now,
+            user,
+            external,
+            views,
+            closed,
+            hiddenBounds,
+            claimed,
+            stored,
+            topology.cluster(JOBS_SHARING_A_WORKER, group));
   }
 
   /** The same, with this table in place of any of its name. */
@@ -214,7 +232,10 @@ public record PlanningSnapshot(
         external,
         views,
         closed,
-        hiddenBounds, claimed, stored, cluster);
+        hiddenBounds,
+        claimed,
+        stored,
+        cluster);
   }
 
   /** A plan holds values and counts of the rows of its tables, whichever a view leaves out. */
@@ -232,14 +253,15 @@ public record PlanningSnapshot(
         wanted
             .withHiddenBounds(withRanges(Stream.concat(closed.stream(), hiddenBounds.stream())))
             .withClosedTables(Set.copyOf(closed));
-    
+
     PlanSizeLimit.check(query, cluster);
     external.prepareFor(query);
     return new PlanWithReplanSettings(
         PlanningClock.timed(() -> new Optimizer(tables, cluster, settings).plan(query)),
         settings,
         AdaptiveThresholds.of(cluster.workerMemory()),
-        new ExternalData(external.opened(), Optional.empty()), group());
+        new ExternalData(external.opened(), Optional.empty()),
+        group());
   }
 
   /** Those of these tables that have a range layout. */

@@ -1,50 +1,59 @@
 package io.stowage.coordinator.statement;
 
-import io.stowage.model.layout.KeyHash;
-import java.util.Optional;
-import io.stowage.model.table.TableVersionAssumption;
-import io.stowage.model.table.Table;
-import io.stowage.model.error.StowageException;
-import io.stowage.model.layout.Scheme;
 import io.stowage.catalog.client.Catalog;
-import io.stowage.model.layout.TablePartitioning;
-import io.stowage.model.layout.ColocationGroup;
-import io.stowage.catalog.placement.GroupCopysetChooser;
-import io.stowage.sql.statement.SqlStatement;
-import io.stowage.optimizer.OptimizerSettings;
-import java.util.List;
-import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.catalog.placement.ClusterPlacement;
+import io.stowage.catalog.placement.GroupCopysetChooser;
+import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.layout.ColocationGroup;
 import io.stowage.model.layout.IcebergBucketHash;
+import io.stowage.model.layout.KeyHash;
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.table.DataFile;
+import io.stowage.model.table.Table;
+import io.stowage.model.table.TableVersionAssumption;
+import io.stowage.optimizer.OptimizerSettings;
+import io.stowage.sql.statement.SqlStatement;
+import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
-import io.stowage.catalog.job.JobReadWriteSet;
 
 /**
- * Plans ALTER TABLE ... REGROUP, the one step by which groups widen, move and merge: a table gets the
- * slices of another {@link ColocationGroup}, as a new layout version.
+ * Plans ALTER TABLE ... REGROUP, the one step by which groups widen, move and merge: a table gets
+ * the slices of another {@link ColocationGroup}, as a new layout version.
  *
  * <p>If its bounds change, its files are written again. Otherwise they are kept, and repair brings
  * them to their new workers while jobs read them where they are.
  */
-record RegroupPlanner(Catalog catalog, PlanningSnapshot snapshot, OptimizerSettings settings, SqlStatement.Regroup statement) {
+record RegroupPlanner(
+    Catalog catalog,
+    PlanningSnapshot snapshot,
+    OptimizerSettings settings,
+    SqlStatement.Regroup statement) {
   PlannedStatement planStatement() {
     Table table = snapshot.tables().get(statement.table());
     TablePartitioning.Partitioned old = partitioningOf(table.name());
     snapshot.requireTwoMachines(table.name());
     TablePartitioning.Partitioned next =
-        statement.partner().map(partner -> beside(partner, old)).orElseGet(() -> resized(old, table.layoutVersion()));
+        statement
+            .partner()
+            .map(partner -> beside(partner, old))
+            .orElseGet(() -> resized(old, table.layoutVersion()));
     if (next.equals(old)) {
       return PlannedStatement.withKnownResult(Optional.empty(), AttemptResult.NOTHING);
     }
-    var assumption = new TableVersionAssumption(table.name(), table.layoutVersion(), OptionalLong.empty());
+    var assumption =
+        new TableVersionAssumption(table.name(), table.layoutVersion(), OptionalLong.empty());
     boolean recut = !next.slices().bounds().equals(old.slices().bounds());
     return new PlannedStatement(
         new JobReadWriteSet(List.of(assumption), statement.writes()),
         context -> {
-          var rewriter = new PartitionRewriter(snapshot.in(next.slices().group()), settings, table, context);
+          var rewriter =
+              new PartitionRewriter(snapshot.in(next.slices().group()), settings, table, context);
           List<DataFile> replaced = rewriter.filesWhere(_ -> recut);
           return AttemptResult.of(rewriter.rewrite(next, replaced, rewriter.write(replaced, next)));
         });
@@ -53,7 +62,7 @@ record RegroupPlanner(Catalog catalog, PlanningSnapshot snapshot, OptimizerSetti
   private TablePartitioning.Partitioned beside(String partner, TablePartitioning.Partitioned old) {
     Scheme slices = partitioningOf(partner).slices();
     return old.in(
-        new ColocationGroup(idOf(slices.group(), partner), slices.group().points()), placement().widthOf(slices));
+        slices.group().withId(idOf(slices.group(), partner)), placement().widthOf(slices));
   }
 
   /**
@@ -63,19 +72,25 @@ record RegroupPlanner(Catalog catalog, PlanningSnapshot snapshot, OptimizerSetti
   private TablePartitioning.Partitioned resized(TablePartitioning.Partitioned old, long version) {
     ColocationGroup group = old.slices().group();
     int before = placement().widthOf(old.slices());
-    int width = Math.min(statement.slices().orElse(group.width(placement().slices())), placement().slices());
+    int width =
+        Math.min(
+            statement.slices().orElse(group.width(placement().slices())),
+            snapshot.cluster().widths().widest());
     if (width < placement().slices() && Integer.bitCount(width) != 1) {
       throw new StowageException(
           SqlState.INVALID_TABLE_DEFINITION,
-          "table \"%s\" cannot have %d slices; give a power of two, or at least the cluster's %d".formatted(statement.table(), width, placement().slices()));
+          "table \"%s\" cannot have %d slices; give a power of two, or at least the cluster's %d"
+              .formatted(statement.table(), width, placement().slices()));
     }
     boolean stays =
         snapshot.user().equals(UserIdentity.SYSTEM)
             || (snapshot.user().equals(UserIdentity.ADMIN) && width > before);
     return old.in(
         stays
-            ? GroupCopysetChooser.resized(snapshot.topology(), new ColocationGroup(idOf(group, statement.table()), group.points()), width)
-            : GroupCopysetChooser.create(snapshot.topology(), KeyHash.combine(group.id(), version) | 1, width),
+            ? GroupCopysetChooser.resized(
+                snapshot.topology(), group.withId(idOf(group, statement.table())), width)
+            : GroupCopysetChooser.create(
+                snapshot.topology(), KeyHash.combine(group.id(), version) | 1, width),
         width);
   }
 
@@ -87,13 +102,15 @@ record RegroupPlanner(Catalog catalog, PlanningSnapshot snapshot, OptimizerSetti
   }
 
   private TablePartitioning.Partitioned partitioningOf(String table) {
-    if (snapshot.tables().get(table).layout().partitioning() instanceof TablePartitioning.Partitioned partitioned
+    if (snapshot.tables().get(table).layout().partitioning()
+            instanceof TablePartitioning.Partitioned partitioned
         && IcebergBucketHash.of(partitioned.scheme().routing()).isEmpty()) {
       return partitioned;
     }
     throw new StowageException(
         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-        "table \"%s\" is in no group, because it is not partitioned by HASH or RANGE".formatted(table));
+        "table \"%s\" is in no group, because it is not partitioned by HASH or RANGE"
+            .formatted(table));
   }
 
   private ClusterPlacement placement() {

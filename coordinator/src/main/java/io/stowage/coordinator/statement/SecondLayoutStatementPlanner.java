@@ -1,6 +1,5 @@
 package io.stowage.coordinator.statement;
 
-import io.stowage.model.layout.Layout;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.JobPurpose;
 import io.stowage.catalog.job.JobReadWriteSet;
@@ -13,6 +12,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
+import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.LogicalQuery;
@@ -104,10 +104,19 @@ record SecondLayoutStatementPlanner(
   }
 
   /** A layout whose table has gone to another group is built again there. */
-private PlannedStatement refresh(Table table, SecondLayout stored) {
- Layout wanted = table.layout().slices().map(slices -> stored.layout().following(slices.group(), snapshot.topology().placement().widthOf(slices))).orElse(stored.layout());
- boolean moves = !wanted.equals(stored.layout());
- SecondLayout layout = moves ? stored.retyped(wanted, stored.join()) : stored;
+  private PlannedStatement refresh(Table table, SecondLayout stored) {
+    Layout wanted =
+        table
+            .layout()
+            .slices()
+            .map(
+                slices ->
+                    stored
+                        .layout()
+                        .following(slices.group(), snapshot.topology().placement().widthOf(slices)))
+            .orElse(stored.layout());
+    boolean moves = !wanted.equals(stored.layout());
+    SecondLayout layout = moves ? stored.retyped(wanted, stored.join()) : stored;
     if (layout.isJoin()) {
       return storedJoins().refresh(new NamedStoredJoin(table, layout));
     }
@@ -118,7 +127,8 @@ private PlannedStatement refresh(Table table, SecondLayout stored) {
         table,
         layout,
         Map.of(layout.name(), layout.version()),
-        context -> moves || needsRebuild(context.input(table.name()).table(), layout.name())
+        context ->
+            moves || needsRebuild(context.input(table.name()).table(), layout.name())
                 ? build(layout, OptionalLong.of(layout.version()), context, table)
                 : extend(layout, context, table));
   }

@@ -43,9 +43,9 @@ public final class StatementPlanner {
   private final Catalog catalog;
   private final WorkloadProfileUpdater workload;
   private final ClusterActivity activity;
-  
+
   private final OptimizerSettings settings;
-  
+
   private final SystemTableReadLimiter.Reader reader;
 
   /** These two change when the job's group is chosen. */
@@ -99,7 +99,8 @@ public final class StatementPlanner {
       snapshot.requireRightToSeePlan();
     }
     planAgainst(new JobGroupChooser(catalog, snapshot).forInputs(statement));
-return switch (statement) { case SqlStatement.ChangeRows change ->
+    return switch (statement) {
+      case SqlStatement.ChangeRows change ->
           changePlanner(change, request).planStatement(_ -> StatementRows.NONE);
       case SqlStatement.Explain explain
           when explain.statement() instanceof SqlStatement.ChangeRows change ->
@@ -119,8 +120,9 @@ return switch (statement) { case SqlStatement.ChangeRows change ->
           new AlterColumnsPlanner(catalog, snapshot, settings, alter).planStatement();
       case SqlStatement.SplitLargePartitions split ->
           new SplitLargePartitionsPlanner(catalog, snapshot, settings, split).planStatement();
-      case SqlStatement.Regroup regroup -> new RegroupPlanner(catalog, snapshot, settings, regroup).planStatement();
-case SqlStatement.ReplaceSubpartition replace ->
+      case SqlStatement.Regroup regroup ->
+          new RegroupPlanner(catalog, snapshot, settings, regroup).planStatement();
+      case SqlStatement.ReplaceSubpartition replace ->
           new ReplaceSubpartitionPlanner(snapshot, replace)
               .plan(
                   replace.newRows().map(insert -> snapshot.plan(bind(insert, request), settings)));
@@ -159,7 +161,8 @@ case SqlStatement.ReplaceSubpartition replace ->
   private LogicalQuery bind(SqlStatement.Planned statement, StatementRequest request) {
     LogicalQuery query = bindInGroup(statement, request);
     Optional<PlanningSnapshot> regrouped =
-        new JobGroupChooser(catalog, snapshot).forOutput(statement, () -> optimize(statement, query).outputBytes());
+        new JobGroupChooser(catalog, snapshot)
+            .forOutput(statement, () -> optimize(statement, query).outputBytes());
     regrouped.ifPresent(this::planAgainst);
     return regrouped.isEmpty() ? query : bindInGroup(statement, request);
   }

@@ -148,7 +148,7 @@ record TableChangeBuilder(Catalog catalog, PlanningSnapshot snapshot) {
       List<TablePartitioning.Partitioned> others =
           readableLayoutsLike(new Layout(own, List.of())).stream()
               .map(layout -> (TablePartitioning.Partitioned) layout.partitioning())
-.map(other -> other.in(own.slices().group(), snapshot.cluster().slices()))
+              .map(other -> other.in(own.slices().group(), snapshot.cluster().slices()))
               .toList();
       return new TablePartitioning.Partitioned(
           own.scheme(),

@@ -71,7 +71,9 @@ final class ClusterSystemTables {
               bigint("files", listed -> listed.table().statistics().files()),
               text("owner", listed -> listed.summary().owner()),
               bigint("pending_copy_bytes", listed -> listed.summary().pendingCopyBytes()),
-nullableText("colocation_group", listed -> listed.table().layout().slices().map(slices -> slices.group().name()))),
+              nullableText(
+                  "colocation_group",
+                  listed -> listed.table().layout().slices().map(slices -> slices.group().name()))),
           ClusterSystemTables::tables);
 
   static final SystemTable<PartitionRow> PARTITIONS =

@@ -1,6 +1,5 @@
 package io.stowage.coordinator.taskplanning;
 
-import io.stowage.catalog.placement.ClusterPlacement;
 import io.stowage.catalog.placement.Copyset;
 import io.stowage.model.table.WorkerId;
 import java.util.ArrayDeque;
@@ -76,13 +75,21 @@ public final class CopysetLoadBalancer {
    * @param queue each worker's unfinished tasks for each core
    */
   public CopysetLoadBalancer(
-      List<Copyset> copysets, Predicate<WorkerId> usable,
+      List<Copyset> copysets,
+      Predicate<WorkerId> usable,
       ToDoubleFunction<WorkerId> queue,
       long attempt) {
     this.queue = queue;
     random = new SplittableRandom(attempt);
     this.copysets = copysets;
-    Set<WorkerId> relieved = chooseRelieved(copysets.stream().flatMap(home -> home.members().stream()).distinct().sorted().filter(usable).toList());
+    Set<WorkerId> relieved =
+        chooseRelieved(
+            copysets.stream()
+                .flatMap(home -> home.members().stream())
+                .distinct()
+                .sorted()
+                .filter(usable)
+                .toList());
     Predicate<WorkerId> available = usable.and(worker -> !relieved.contains(worker));
     eligible =
         copysets.stream()
@@ -123,7 +130,10 @@ public final class CopysetLoadBalancer {
   }
 
   /** The copysets, each starting with the member that should run its tasks. */
-List<Copyset> copysets() { return IntStream.range(0, copysets.size()).mapToObj(home -> copysets.get(home).ledBy(leaders.get(home))).toList();
+  List<Copyset> copysets() {
+    return IntStream.range(0, copysets.size())
+        .mapToObj(home -> copysets.get(home).ledBy(leaders.get(home)))
+        .toList();
   }
 
   /**

@@ -1,15 +1,15 @@
 package io.stowage.coordinator.taskplanning;
 
-import io.stowage.model.layout.ColocationGroup;
-import java.util.Collection;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.coordinator.external.ExternalTable;
 import io.stowage.model.external.ExternalFile;
+import io.stowage.model.layout.ColocationGroup;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.stage.TaskOutput;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.WorkerId;
+import java.util.Collection;
 import java.util.List;
 
 /** The current locations of an attempt's input files and task outputs. */

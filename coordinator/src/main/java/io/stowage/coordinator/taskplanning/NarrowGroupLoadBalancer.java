@@ -1,18 +1,19 @@
 package io.stowage.coordinator.taskplanning;
 
 import io.stowage.catalog.placement.Copyset;
-import java.util.function.Predicate;
-import java.util.List;
-import java.util.function.ToDoubleFunction;
-import java.util.SplittableRandom;
 import io.stowage.model.table.WorkerId;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 
 /**
  * Chooses, for one attempt, which member of each copyset of a narrow group computes on its files.
  *
  * <p>In a group that spans the cluster, every worker leads some copyset already. In a narrow one,
  * two of three would be idle. So while the first member has a core free, it does all the work, from
- * a warm cache. Once it is busy, all members share the work, and the group has three times the cores.
+ * a warm cache. Once it is busy, all members share the work, and the group has three times the
+ * cores.
  */
 final class NarrowGroupLoadBalancer {
   private static final double BUSY_TASKS_PER_CORE = 1;
@@ -22,7 +23,8 @@ final class NarrowGroupLoadBalancer {
   private final SplittableRandom random;
 
   /** {@code queue} gives each worker's unfinished tasks for each core. */
-  NarrowGroupLoadBalancer(Predicate<WorkerId> usable, ToDoubleFunction<WorkerId> queue, long attempt) {
+  NarrowGroupLoadBalancer(
+      Predicate<WorkerId> usable, ToDoubleFunction<WorkerId> queue, long attempt) {
     this.usable = usable;
     this.queue = queue;
     this.random = new SplittableRandom(attempt);
@@ -33,7 +35,10 @@ final class NarrowGroupLoadBalancer {
     return copysets.stream().map(copyset -> copyset.ledBy(leaderOf(copyset))).toList();
   }
 
-  /** Queues are known only from heartbeats, so always taking the shortest would send every job there. */
+  /**
+   * Queues are known only from heartbeats, so always taking the shortest would send every job
+   * there.
+   */
   private WorkerId leaderOf(Copyset copyset) {
     List<WorkerId> members = copyset.members().stream().filter(usable).toList();
     WorkerId leader = members.isEmpty() ? copyset.first() : members.getFirst();

@@ -1,14 +1,13 @@
 package io.stowage.coordinator.taskplanning;
 
-import java.util.function.Function;
-import io.stowage.catalog.node.WorkerState;
-import io.stowage.model.layout.ColocationGroup;
 import com.google.common.base.Suppliers;
 import io.stowage.catalog.node.RegisteredWorker;
+import io.stowage.catalog.node.WorkerState;
 import io.stowage.catalog.placement.ClusterPlacement;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.Copyset;
 import io.stowage.model.error.SqlState;
+import io.stowage.model.layout.ColocationGroup;
 import io.stowage.model.layout.KeyHash;
 import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.layout.Scheme;
@@ -24,6 +23,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -39,8 +39,8 @@ public final class TaskPlacement {
   private final ClusterTopology topology;
   private final ClusterPlacement placement;
   private final ColocationGroup group;
-private final Function<ColocationGroup, List<Copyset>> leaders;
-private final Supplier<List<WorkerId>> up;
+  private final Function<ColocationGroup, List<Copyset>> leaders;
+  private final Supplier<List<WorkerId>> up;
   private final Supplier<List<WorkerId>> workerOfEachCore = Suppliers.memoize(this::dealCores);
   private final Supplier<Map<WorkerId, Copyset>> homesOfWorkers;
 
@@ -48,7 +48,13 @@ private final Supplier<List<WorkerId>> up;
   private final int start;
 
   /** For a job in {@code group}. {@code leaders} is as {@link SliceLeaders#of}. */
-public TaskPlacement(ClusterTopology topology, ColocationGroup group, Function<ColocationGroup, List<Copyset>> leaders, long attempt) { this.group = group; this.leaders = leaders;
+  public TaskPlacement(
+      ClusterTopology topology,
+      ColocationGroup group,
+      Function<ColocationGroup, List<Copyset>> leaders,
+      long attempt) {
+    this.group = group;
+    this.leaders = leaders;
     this.topology = topology;
     this.placement = topology.placement();
     this.homesOfWorkers = Suppliers.memoize(placement::homesOfWorkers);
@@ -98,7 +104,9 @@ public TaskPlacement(ClusterTopology topology, ColocationGroup group, Function<C
    */
   List<WorkerId> anywhere(int index, int count) {
     if (!group.spansCluster() && count <= group.width(placement.slices())) {
-      return evenlySpaced(leaders.apply(group), index, count).members().stream().filter(this::takesNewWork).toList();
+      return evenlySpaced(leaders.apply(group), index, count).members().stream()
+          .filter(this::takesNewWork)
+          .toList();
     }
     return up.get().isEmpty() ? List.of() : List.of(evenlySpaced(up.get(), index, count));
   }
@@ -151,10 +159,7 @@ public TaskPlacement(ClusterTopology topology, ColocationGroup group, Function<C
       case TablePartitioning.Unpartitioned _ when write.write().partitioning().isEmpty() ->
           List.of(replicaChooser.destination(RoutingInterval.ALL, index, 1, near(writer)));
       case TablePartitioning.Unpartitioned(int partitions) -> {
-        List<WorkerId> home =
-            partitions == 1
-                ? homeOfOnlyPartition(write)
-                : near(writer);
+        List<WorkerId> home = partitions == 1 ? homeOfOnlyPartition(write) : near(writer);
         int first = (int) ((long) index * partitions / assignments.size());
         int end = Math.max(first + 1, (int) ((index + 1L) * partitions / assignments.size()));
         yield List.of(replicaChooser.destination(RoutingInterval.ALL, first, end - first, home));
@@ -174,8 +179,12 @@ public TaskPlacement(ClusterTopology topology, ColocationGroup group, Function<C
   }
 
   private List<WorkerId> near(WorkerId writer) {
-    return Stream.of(group).filter(narrow -> !narrow.spansCluster()).flatMap(narrow -> placement.homesOf(narrow).stream())
- .filter(home -> home.members().contains(writer)).findFirst().or(() -> Optional.ofNullable(homesOfWorkers.get().get(writer)))
+    return Stream.of(group)
+        .filter(narrow -> !narrow.spansCluster())
+        .flatMap(narrow -> placement.homesOf(narrow).stream())
+        .filter(home -> home.members().contains(writer))
+        .findFirst()
+        .or(() -> Optional.ofNullable(homesOfWorkers.get().get(writer)))
         .map(Copyset::members)
         .orElseGet(() -> topology.spares(List.of(writer), SPARES));
   }
@@ -250,7 +259,8 @@ public TaskPlacement(ClusterTopology topology, ColocationGroup group, Function<C
      */
     private List<WorkerId> anotherRackFirst(List<WorkerId> members) {
       Stream<WorkerId> candidates =
-          Stream.concat(members.stream(), Stream.of(up).map(Supplier::get).flatMap(this::usableAfterWriter));
+          Stream.concat(
+              members.stream(), Stream.of(up).map(Supplier::get).flatMap(this::usableAfterWriter));
       return rackOf(writer).isEmpty()
           ? members
           : Stream.concat(

@@ -184,7 +184,13 @@ public final class TaskPlanner {
       int count =
           Math.clamp(
               Math.ceilDiv(series.count(), SERIES_ROWS_PER_TASK),
-              1, Math.max(locations.slices(), locations.topology().groupWidths().widthFor((double) series.count() * Long.BYTES)));
+              1,
+              Math.max(
+                  locations.slices(),
+                  locations
+                      .topology()
+                      .groupWidths()
+                      .widthFor((double) series.count() * Long.BYTES)));
       return IntStream.range(0, count)
           .mapToObj(
               i ->

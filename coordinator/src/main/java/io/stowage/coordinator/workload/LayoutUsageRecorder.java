@@ -1,14 +1,9 @@
 package io.stowage.coordinator.workload;
 
-import java.util.function.Predicate;
-import java.util.Set;
-import java.util.Collections;
-import io.stowage.model.layout.Scheme;
-import io.stowage.model.layout.ColocationGroup;
-import io.stowage.model.property.Distribution;
 import io.stowage.catalog.job.LayoutUsage;
 import io.stowage.coordinator.adaptive.ExecutedPlan;
 import io.stowage.coordinator.taskplanning.NaiveExchangePointFinder;
+import io.stowage.model.layout.Scheme;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.HashAggregate;
@@ -19,6 +14,7 @@ import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.StreamAggregate;
 import io.stowage.model.plan.TableScan;
 import io.stowage.model.plan.UnionAll;
+import io.stowage.model.property.Distribution;
 import io.stowage.model.stage.NaiveShuffleMeteringPoints;
 import io.stowage.model.table.NamedStoredJoin;
 import io.stowage.model.table.Table;
@@ -29,10 +25,13 @@ import io.stowage.optimizer.advice.LayoutProposal;
 import io.stowage.optimizer.advice.SecondLayoutCandidate;
 import io.stowage.optimizer.advice.SecondLayoutCandidateFinder;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Derives a job's {@link LayoutUsage} from its plan as it was executed. */
@@ -68,7 +67,8 @@ public final class LayoutUsageRecorder {
   public static Optional<LayoutUsage> of(
       ExecutedPlan executed, Optional<LogicalQuery> query, TableLookup tables, int slices) {
     LayoutUsageRecorder recorder = new LayoutUsageRecorder(executed, tables, slices);
-    return Optional.of(new LayoutUsage(recorder.exchanges(query), recorder.reads(), recorder.crossings()))
+    return Optional.of(
+            new LayoutUsage(recorder.exchanges(query), recorder.reads(), recorder.crossings()))
         .filter(usage -> !usage.equals(LayoutUsage.NONE));
   }
 
@@ -97,10 +97,18 @@ public final class LayoutUsageRecorder {
   }
 
   private List<LayoutUsage.GroupCrossing> crossings() {
-    return executed.plan().nodes().flatMap(node -> crossing(node).stream()).filter(crossing -> crossing.bytes() > 0).limit(MOST_ENTRIES).toList();
+    return executed
+        .plan()
+        .nodes()
+        .flatMap(node -> crossing(node).stream())
+        .filter(crossing -> crossing.bytes() > 0)
+        .limit(MOST_ENTRIES)
+        .toList();
   }
 
-  /** An exchange that changes neither the routing nor the keys of its rows, but only their group. */
+  /**
+   * An exchange that changes neither the routing nor the keys of its rows, but only their group.
+   */
   private Optional<LayoutUsage.GroupCrossing> crossing(PhysicalPlan node) {
     if (!(node.operator() instanceof Exchange)
         || !(node.distribution() instanceof Distribution.Partitioned to)
@@ -109,25 +117,47 @@ public final class LayoutUsageRecorder {
         || !from.scheme().routing().equals(to.scheme().routing())) {
       return Optional.empty();
     }
-    ColocationGroup group = to.scheme().group();
-    return firstScanned(inPlaceBelow(node), slices -> !slices.group().liesWith(group))
-        .flatMap(moved -> firstScanned(executed.plan().nodes(), to.scheme()::equals)
-            .map(partner -> new LayoutUsage.GroupCrossing(moved.name(), moved.layoutVersion(), partner.name(), sizeOf(node).bytes())));
+    PhysicalPlan meeting = node;
+    while (meeting.inputs().size() == 1 && readers.containsKey(meeting)) {
+      meeting = readers.get(meeting).getFirst();
+    }
+    Optional<Table> partner = firstScanned(inPlaceBelow(meeting), _ -> true);
+    return partner
+        .flatMap(table -> table.layout().slices())
+        .flatMap(
+            staying ->
+                firstScanned(
+                    inPlaceBelow(node),
+                    slices -> !slices.liesIn(staying.group(), staying.partitions())))
+        .map(
+            moved ->
+                new LayoutUsage.GroupCrossing(
+                    moved.name(),
+                    moved.layoutVersion(),
+                    partner.orElseThrow().name(),
+                    sizeOf(node).bytes()));
   }
 
-  private Stream<PhysicalPlan> inPlaceBelow(PhysicalPlan exchange) {
+  private Stream<PhysicalPlan> inPlaceBelow(PhysicalPlan node) {
     Set<PhysicalPlan> seen = Collections.newSetFromMap(new IdentityHashMap<>());
-    List<PhysicalPlan> below = new ArrayList<>(inputsOf(exchange));
+    List<PhysicalPlan> below = new ArrayList<>(inputsOf(node));
     for (int next = 0; next < below.size(); next++) {
-      inputsOf(below.get(next)).stream().filter(input -> !(input.operator() instanceof Exchange) && seen.add(input)).forEach(below::add);
+      inputsOf(below.get(next)).stream()
+          .filter(input -> !(input.operator() instanceof Exchange) && seen.add(input))
+          .forEach(below::add);
     }
     return below.stream();
   }
 
   private Optional<Table> firstScanned(Stream<PhysicalPlan> nodes, Predicate<Scheme> withSlices) {
     return nodes
-        .flatMap(node -> node.operator() instanceof TableScan scan ? tables.find(scan.scan().table()).stream() : Stream.empty())
-        .filter(table -> !table.isExternal() && table.layout().slices().filter(withSlices).isPresent())
+        .flatMap(
+            node ->
+                node.operator() instanceof TableScan scan
+                    ? tables.find(scan.scan().table()).stream()
+                    : Stream.empty())
+        .filter(
+            table -> !table.isExternal() && table.layout().slices().filter(withSlices).isPresent())
         .findFirst();
   }
 

@@ -30,7 +30,7 @@ public final class WorkloadLayoutProfile {
   private final SequencedMap<LayoutKey, SecondLayoutCostBenefit> accounts = new LinkedHashMap<>();
   private final SequencedMap<Integer, Map<List<Integer>, Long>> readerKeys = new LinkedHashMap<>();
   private final SequencedMap<LayoutUsage.GroupCrossing, Long> crossings = new LinkedHashMap<>();
-private long jobs;
+  private long jobs;
   private long shuffledBytes;
   private long netSavedBytes;
 
@@ -39,10 +39,10 @@ private long jobs;
     jobs++;
     shuffledBytes += shuffled;
     usage.exchanges().forEach(this::addExchange);
-for (LayoutUsage.GroupCrossing crossing : usage.crossings()) {
-  LayoutUsage.GroupCrossing key = crossing.withBytes(0);
-  putNewest(crossings, key, crossings.getOrDefault(key, 0L) + crossing.bytes());
-}
+    for (LayoutUsage.GroupCrossing crossing : usage.crossings()) {
+      LayoutUsage.GroupCrossing key = crossing.withBytes(0);
+      putNewest(crossings, key, crossings.getOrDefault(key, 0L) + crossing.bytes());
+    }
     for (LayoutUsage.LayoutRead read : usage.reads()) {
       netSavedBytes += read.savedBytes();
       update(read.table(), read.layout(), account -> account.read(jobs, read));
@@ -89,7 +89,10 @@ for (LayoutUsage.GroupCrossing crossing : usage.crossings()) {
 
   /** What has moved between groups, summed for each of the latest pairs of tables. */
   public synchronized List<LayoutUsage.GroupCrossing> crossings(int pairs) {
-    return crossings.reversed().entrySet().stream().limit(pairs).map(sum -> sum.getKey().withBytes(sum.getValue())).toList();
+    return crossings.reversed().entrySet().stream()
+        .limit(pairs)
+        .map(sum -> sum.getKey().withBytes(sum.getValue()))
+        .toList();
   }
 
   public synchronized SecondLayoutCostBenefit account(String table, String layout) {

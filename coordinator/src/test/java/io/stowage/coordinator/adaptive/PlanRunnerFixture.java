@@ -1,6 +1,5 @@
 package io.stowage.coordinator.adaptive;
 
-import io.stowage.model.layout.ColocationGroup;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.node.WorkerSpec;
@@ -12,6 +11,7 @@ import io.stowage.coordinator.dispatch.DispatchClock;
 import io.stowage.coordinator.dispatch.ExchangeRequestBudget;
 import io.stowage.coordinator.membership.WorkerLoadMonitor;
 import io.stowage.coordinator.reply.RowPageCodec;
+import io.stowage.model.layout.ColocationGroup;
 import io.stowage.model.plan.JobPlan;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.LogicalWrite;
@@ -112,7 +112,10 @@ final class PlanRunnerFixture implements AutoCloseable {
     LogicalQuery query =
         new StatementBinder(tables, topology.cluster(1, ColocationGroup.CLUSTER), Instant.EPOCH)
             .bind((SqlStatement.Planned) StatementParser.parseOne(sql));
-    JobPlan plan = new Optimizer(tables, topology.cluster(1, ColocationGroup.CLUSTER), settings).plan(query).plan();
+    JobPlan plan =
+        new Optimizer(tables, topology.cluster(1, ColocationGroup.CLUSTER), settings)
+            .plan(query)
+            .plan();
     try (AttemptExecution execution = intercepted(engine.open(++attempts))) {
       ExecutedPlan executed =
           AdaptivePlanRunner.run(

@@ -1,24 +1,25 @@
 package io.stowage.coordinator.lifecycle;
 
-import io.stowage.coordinator.maintenance.MaintenanceRunner;
-import io.stowage.model.table.WorkerId;
-import io.stowage.model.access.BuiltInUsers;
-import io.stowage.coordinator.maintenance.RegroupJobGenerator;
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
-import java.util.Set;
-import io.stowage.coordinator.workload.WorkloadProfileUpdater;
-import io.stowage.model.layout.Scheme;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import java.time.Duration;
-
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.coordinator.maintenance.MaintenanceRunner;
+import io.stowage.coordinator.maintenance.RegroupJobGenerator;
+import io.stowage.coordinator.workload.WorkloadProfileUpdater;
+import io.stowage.model.access.BuiltInUsers;
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.table.WorkerId;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 /** On a cluster that is large enough to be divided into groups. */
 class ColocationGroupsTest extends InMemoryClusterTestBase {
   private static final String BY_KEY = "PARTITIONED BY HASH (k) SORTED BY (k)";
-  private static final String JOIN = "SET broadcast = off; SELECT count(*), sum(a.v + b.v) FROM a JOIN b USING (k)";
+  private static final String JOIN =
+      "SET broadcast = off; SELECT count(*), sum(a.v + b.v) FROM a JOIN b USING (k)";
   private static final String JOINED = "20000|180000";
 
   private Duration now = Duration.ZERO;
@@ -29,7 +30,8 @@ class ColocationGroupsTest extends InMemoryClusterTestBase {
   }
 
   private static String load(String table, String layout) {
-    return "CREATE TABLE %s %s AS SELECT i AS k, i %% 10 AS v FROM generate_series(1, 20000) g(i)".formatted(table, layout);
+    return "CREATE TABLE %s %s AS SELECT i AS k, i %% 10 AS v FROM generate_series(1, 20000) g(i)"
+        .formatted(table, layout);
   }
 
   private Scheme slices(String table) {
@@ -50,13 +52,20 @@ class ColocationGroupsTest extends InMemoryClusterTestBase {
     InMemoryTestCluster.TestCoordinator first = cluster.first();
     var history = new WorkloadProfileUpdater(first);
     var _ = history.catchUp();
-    var generator = new RegroupJobGenerator(first, first.view::topology, history, worker -> busy.contains(worker) ? 9 : 0, () -> now);
+    var generator =
+        new RegroupJobGenerator(
+            first,
+            first.view::topology,
+            history,
+            worker -> busy.contains(worker) ? 9 : 0,
+            () -> now);
     var runner = new MaintenanceRunner(first, first.view, first.jobs, () -> now);
-    InMemoryTestCluster.eventually(() -> {
-      var _ = runner.step(generator);
-      now = now.plus(RegroupJobGenerator.LASTING_LOAD);
-      return generator.plan().isEmpty();
-    });
+    InMemoryTestCluster.eventually(
+        () -> {
+          var _ = runner.step(generator);
+          now = now.plus(RegroupJobGenerator.LASTING_LOAD);
+          return generator.plan().isEmpty();
+        });
     cluster.repair();
   }
 
@@ -69,7 +78,10 @@ class ColocationGroupsTest extends InMemoryClusterTestBase {
 
     cluster.first().connect("bob").run("CREATE TABLE c PARTITIONED BY HASH (v) AS TABLE a");
     assertThat(slices("c").group()).isEqualTo(slices("a").group());
-    assertThat(client.run("SELECT partitions, right(colocation_group, 2) FROM system.tables WHERE name < 'c' ORDER BY name")).isEqualTo("4|/4\n7|/4");
+    assertThat(
+            client.run(
+                "SELECT partitions, right(colocation_group, 2) FROM system.tables WHERE name < 'c' ORDER BY name"))
+        .isEqualTo("4|/4\n7|/4");
   }
 
   @Test
@@ -98,9 +110,12 @@ class ColocationGroupsTest extends InMemoryClusterTestBase {
 
     regroup(Set.of());
     assertJoinsInPlace();
-    assertThat(client.run("SELECT partitions FROM system.tables ORDER BY name")).isEqualTo("16\n4\n3");
-    assertThat(client.run("SELECT count(DISTINCT colocation_group) FROM system.tables")).isEqualTo("1");
-    assertThat(cluster.manifest("b").table().secondLayout("sorted").layout().slices()).contains(slices("a"));
+    assertThat(client.run("SELECT partitions FROM system.tables ORDER BY name"))
+        .isEqualTo("16\n4\n3");
+    assertThat(client.run("SELECT count(DISTINCT colocation_group) FROM system.tables"))
+        .isEqualTo("1");
+    assertThat(cluster.manifest("b").table().secondLayout("sorted").layout().slices())
+        .contains(slices("a"));
   }
 
   @Test
@@ -126,7 +141,10 @@ class ColocationGroupsTest extends InMemoryClusterTestBase {
     regroup(Set.copyOf(cluster.engine().workers()));
     assertThat(slices("b").partitions()).isEqualTo(4);
 
-    regroup(cluster.manifest("a").files().stream().flatMap(file -> file.holders().stream()).collect(Collectors.toSet()));
+    regroup(
+        cluster.manifest("a").files().stream()
+            .flatMap(file -> file.holders().stream())
+            .collect(Collectors.toSet()));
     assertThat(slices("b").partitions()).isEqualTo(8);
     assertJoinsInPlace();
   }
@@ -134,8 +152,9 @@ class ColocationGroupsTest extends InMemoryClusterTestBase {
   @Test
   void aLargeFirstInsertIsPlannedForTheWholeCluster() {
     client.run("CREATE TABLE a (k BIGINT) " + BY_KEY);
-    int all = cluster.catalog().topology().placement().slices();
-    assertThat(client.run("EXPLAIN INSERT INTO a SELECT * FROM generate_series(1, 10000000000)")).contains("hash(k)/" + all);
+    int all = cluster.catalog().topology().groupWidths().widest();
+    assertThat(client.run("EXPLAIN INSERT INTO a SELECT * FROM generate_series(1, 100000000000)"))
+        .contains("hash(k)/" + all);
   }
 
   @Test

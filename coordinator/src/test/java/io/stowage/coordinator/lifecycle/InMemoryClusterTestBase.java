@@ -29,9 +29,13 @@ abstract class InMemoryClusterTestBase {
 
   @BeforeEach
   void start(@TempDir Path folder) {
-    cluster = new InMemoryTestCluster(folder, workers()); client = cluster.connect(); }
+    cluster = new InMemoryTestCluster(folder, workers());
+    client = cluster.connect();
+  }
 
-int workers() { return 4; }
+  int workers() {
+    return 4;
+  }
 
   @AfterEach
   void stop() {

@@ -1,18 +1,17 @@
 package io.stowage.coordinator.lifecycle;
 
-import io.stowage.catalog.reply.ReplicaRepairList;
-import io.stowage.coordinator.statement.AttemptContext;
-import io.stowage.catalog.request.ReplicaReport;
-import io.stowage.catalog.request.ReplicaCatalogCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.InMemoryCatalog;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.node.WorkerSpec;
+import io.stowage.catalog.reply.ReplicaRepairList;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.CatalogRequest;
 import io.stowage.catalog.request.MembershipCatalogCommand;
+import io.stowage.catalog.request.ReplicaCatalogCommand;
+import io.stowage.catalog.request.ReplicaReport;
 import io.stowage.catalog.state.CatalogImage;
 import io.stowage.coordinator.engine.ForwardingAttemptExecution;
 import io.stowage.coordinator.membership.ClusterView;
@@ -20,6 +19,7 @@ import io.stowage.coordinator.request.JobSettings;
 import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.coordinator.request.StatementExecutor;
 import io.stowage.coordinator.session.ClientSession;
+import io.stowage.coordinator.statement.AttemptContext;
 import io.stowage.model.access.BuiltInUsers;
 import io.stowage.model.stage.TaskOutput;
 import io.stowage.model.table.DataFile;
@@ -269,7 +269,11 @@ public final class InMemoryTestCluster implements AutoCloseable {
         for (WorkerId target : repair.targets()) {
           if (copies.copy(repair.file(), repair.file().holders().getFirst(), target).join()) {
             long incarnation = catalog.topology().worker(target).orElseThrow().incarnation();
-            catalog.call(new ReplicaCatalogCommand.AddReplicas(List.of(new ReplicaReport(target, incarnation, wanted.asOf(), List.of(repair.file().id())))));
+            catalog.call(
+                new ReplicaCatalogCommand.AddReplicas(
+                    List.of(
+                        new ReplicaReport(
+                            target, incarnation, wanted.asOf(), List.of(repair.file().id())))));
           }
         }
       }

@@ -30,9 +30,11 @@ class CopysetLoadBalancerTest {
 
   @Test
   void whileAllAreUpEachComputesOnItsOwnHomeAndTakesTheSecondCopiesOfOneOther() {
-    CopysetLoadBalancer assignment = new CopysetLoadBalancer(placement.homes(), _ -> true, _ -> 1, 7);
+    CopysetLoadBalancer assignment =
+        new CopysetLoadBalancer(placement.homes(), _ -> true, _ -> 1, 7);
 
-    assertThat(IntStream.range(0, WORKERS).mapToObj(home -> assignment.copysets().get(home).members()))
+    assertThat(
+            IntStream.range(0, WORKERS).mapToObj(home -> assignment.copysets().get(home).members()))
         .isEqualTo(placement.homes().stream().map(Copyset::members).toList());
     assertThat(placement.homes().stream().map(home -> home.members().get(1)))
         .doesNotHaveDuplicates();
@@ -62,7 +64,8 @@ class CopysetLoadBalancerTest {
     return IntStream.range(0, ATTEMPTS)
         .mapToObj(
             attempt ->
-                new CopysetLoadBalancer(placement.homes(), _ -> true, it -> it.equals(slow) ? queue : 1, attempt))
+                new CopysetLoadBalancer(
+                    placement.homes(), _ -> true, it -> it.equals(slow) ? queue : 1, attempt))
         .filter(assignment -> assignment.copysets().get(0).members().getFirst().equals(slow))
         .count();
   }

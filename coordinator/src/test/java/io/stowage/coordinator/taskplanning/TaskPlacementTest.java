@@ -1,6 +1,5 @@
 package io.stowage.coordinator.taskplanning;
 
-import io.stowage.model.layout.ColocationGroup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.catalog.node.RegisteredWorker;
@@ -8,6 +7,7 @@ import io.stowage.catalog.node.WorkerSpec;
 import io.stowage.catalog.node.WorkerState;
 import io.stowage.catalog.placement.ClusterPlacement;
 import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.model.layout.ColocationGroup;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.plan.LogicalWrite;
@@ -59,7 +59,8 @@ final class TaskPlacementTest {
         ClusterPlacement.over(workers.values().stream().map(RegisteredWorker::spec).toList());
     return new TaskPlacement(
         new ClusterTopology(1, workers, List.of(), placement, 1),
-        ColocationGroup.CLUSTER, placement::homesOf,
+        ColocationGroup.CLUSTER,
+        placement::homesOf,
         0);
   }
 }

@@ -1,7 +1,7 @@
 package io.stowage.model.layout;
 
-import java.util.List;
 import io.stowage.model.type.DataType;
+import java.util.List;
 
 /**
  * The part of the cluster that a job runs on, as far as planning needs to know it.
@@ -12,14 +12,23 @@ import io.stowage.model.type.DataType;
  * @param widths the widths that groups have on this cluster
  */
 public record ClusterShape(
-    int workers, List<RoutingPoint> sliceBounds, long workerMemory, ColocationGroup group, GroupWidthPolicy widths) {
+    int workers,
+    List<RoutingPoint> sliceBounds,
+    long workerMemory,
+    ColocationGroup group,
+    GroupWidthPolicy widths) {
   public ClusterShape {
     sliceBounds = HashBounds.of(sliceBounds);
   }
 
   /** A whole cluster that is one group. */
   public ClusterShape(int workers, List<RoutingPoint> sliceBounds, long workerMemory) {
-    this(workers, sliceBounds, workerMemory, ColocationGroup.CLUSTER, GroupWidthPolicy.undivided(sliceBounds.size() + 1));
+    this(
+        workers,
+        sliceBounds,
+        workerMemory,
+        ColocationGroup.CLUSTER,
+        GroupWidthPolicy.undivided(sliceBounds.size() + 1));
   }
 
   public static ClusterShape even(int workers, int slices, long workerMemory) {

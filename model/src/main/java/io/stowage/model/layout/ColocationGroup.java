@@ -7,7 +7,8 @@ import java.util.List;
  * slices, and names a copyset for each by a point on the cluster's ring of copysets. A slice with
  * its copyset is a <em>placement group</em>.
  *
- * <p>Widths are powers of two. When a group widens, the first half of each slice stays where it is:
+ * <p>Widths are powers of two until the group spans the cluster. When a group widens, the first
+ * half of each slice stays where it is:
  *
  * <pre>
  *   width 2   | a             | b             |
@@ -20,8 +21,10 @@ import java.util.List;
  *
  * @param points the upper halves of the points. None if the group spans the cluster: each slice
  *     then lies at its own position on the ring.
+ * @param fineSlices the width of a group that spans the cluster and has more slices than it;
+ *     otherwise 0
  */
-public record ColocationGroup(long id, List<Integer> points) {
+public record ColocationGroup(long id, List<Integer> points, int fineSlices) {
   /** The group of all tables of a small cluster, and of those from before cluster version 6. */
   public static final ColocationGroup CLUSTER = new ColocationGroup(0, List.of());
 
@@ -33,13 +36,26 @@ public record ColocationGroup(long id, List<Integer> points) {
     }
   }
 
+  public ColocationGroup(long id, List<Integer> points) {
+    this(id, points, 0);
+  }
+
+  public ColocationGroup withId(long other) {
+    return new ColocationGroup(other, points, fineSlices);
+  }
+
   public boolean spansCluster() {
     return points.isEmpty();
   }
 
+  /** Whether its new tables get whatever slices the cluster has by then. */
+  public boolean hasClustersSlices() {
+    return spansCluster() && fineSlices == 0;
+  }
+
   /** How many slices it has, on a cluster of so many. */
   public int width(int clusterSlices) {
-    return spansCluster() ? clusterSlices : points.size();
+    return spansCluster() ? Math.max(clusterSlices, fineSlices) : points.size();
   }
 
   /** The point on the ring of the copyset of one of its slices. */
@@ -54,6 +70,6 @@ public record ColocationGroup(long id, List<Integer> points) {
 
   /** As users see it: its id and its width, such as {@code 5f3a9c01/16}. */
   public String name() {
-    return spansCluster() ? "cluster" : "%08x/%d".formatted(id >>> Integer.SIZE, points.size());
+    return hasClustersSlices() ? "cluster" : "%08x/%d".formatted(id >>> Integer.SIZE, width(0));
   }
 }

@@ -81,9 +81,13 @@ public record Layout(
         : Optional.empty();
   }
 
-  /** This layout in a group of this width, unless it is on that group's workers and at least as wide. */
+  /**
+   * This layout in a group of this width, unless it is on that group's workers and at least as
+   * wide.
+   */
   public Layout following(ColocationGroup group, int width) {
-    return partitioning instanceof TablePartitioning.Partitioned own && !own.slices().liesIn(group, Math.max(width, own.slices().partitions()))
+    return partitioning instanceof TablePartitioning.Partitioned own
+            && !own.slices().liesIn(group, Math.max(width, own.slices().partitions()))
         ? withPartitioning(own.in(group, width))
         : this;
   }

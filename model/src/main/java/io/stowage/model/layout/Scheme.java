@@ -40,8 +40,12 @@ public final class Scheme {
   }
 
   private Scheme(
-      Routing routing, List<RoutingPoint> bounds, int partitions, @Nullable Scheme original, ColocationGroup group) {
- this.group = group;
+      Routing routing,
+      List<RoutingPoint> bounds,
+      int partitions,
+      @Nullable Scheme original,
+      ColocationGroup group) {
+    this.group = group;
     this.original = original;
     this.routing = routing;
     this.bounds = routing instanceof Routing.Hash ? HashBounds.of(bounds) : List.copyOf(bounds);
@@ -106,7 +110,8 @@ public final class Scheme {
   public Scheme in(ColocationGroup other) {
     return group.equals(other)
         ? this
-        : new Scheme(routing, bounds, partitions, original == null ? null : original.in(other), other);
+        : new Scheme(
+            routing, bounds, partitions, original == null ? null : original.in(other), other);
   }
 
   /** Whether slices like these are on the workers of a group of this width. */
@@ -214,7 +219,8 @@ public final class Scheme {
         && hashCode == that.hashCode
         && partitions == that.partitions
         && routing.equals(that.routing)
-        && bounds.equals(that.bounds) && group.equals(that.group)
+        && bounds.equals(that.bounds)
+        && group.equals(that.group)
         && Objects.equals(original, that.original);
   }
 

@@ -37,16 +37,17 @@ public sealed interface TablePartitioning {
     }
 
     /**
-     * The same partitioning in a group of this width. Hash partitions follow the slices unless their
-     * number was declared, in which case they name no group. Range bounds never change, and Iceberg's
-     * buckets belong to no group.
+     * The same partitioning in a group of this width. Hash partitions follow the slices unless
+     * their number was declared, in which case they name no group. Range bounds never change, and
+     * Iceberg's buckets belong to no group.
      */
     public Partitioned in(ColocationGroup group, int width) {
       return switch (scheme.routing()) {
         case Routing.Hash(IcebergBucketHash _, var _) -> this;
         case Routing.Hash hash -> {
           Scheme next = Scheme.of(hash, Scheme.evenHashBounds(width)).in(group);
-          boolean follows = scheme.equals(slices) && !scheme.group().equals(ColocationGroup.CLUSTER);
+          boolean follows =
+              scheme.equals(slices) && !scheme.group().equals(ColocationGroup.CLUSTER);
           yield new Partitioned(follows ? next : scheme.in(ColocationGroup.CLUSTER), keys, next);
         }
         case Routing.Range _ -> new Partitioned(scheme.in(group), keys, slices.in(group));

@@ -1,10 +1,10 @@
 package io.stowage.optimizer.cost;
 
-import io.stowage.model.layout.RoutingPoint;
-import io.stowage.model.layout.ColocationGroup;
 import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.layout.ClusterShape;
+import io.stowage.model.layout.ColocationGroup;
 import io.stowage.model.layout.Routing;
+import io.stowage.model.layout.RoutingPoint;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.table.Table;
@@ -126,13 +126,13 @@ public final class CostModel {
   }
 
   /**
-   * The scheme for a new exchange of this many bytes. Its bounds are a subset of its group's
-   * slice bounds.
+   * The scheme for a new exchange of this many bytes. Its bounds are a subset of its group's slice
+   * bounds.
    */
   public Scheme freshScheme(List<? extends ColumnOrLiteral> keys, double bytes) {
     Routing routing = Routing.hash(keys.stream().map(ColumnOrLiteral::type).toList());
     ColocationGroup group = groupFor(bytes);
-    int slices = group.width(cluster.widths().widest());
+    int slices = group.width(cluster.widths().clusterSlices());
     int width = widths.forHashes(bytes, slices, cluster.widths().narrowest());
     List<RoutingPoint> bounds =
         slices == cluster.slices() ? cluster.sliceBounds() : Scheme.evenHashBounds(slices);
@@ -140,15 +140,20 @@ public final class CostModel {
         List.of(routing, width, slices),
         _ ->
             Scheme.of(
-                routing,
-                width == slices
-                    ? bounds
-                    : IntStream.range(1, width).mapToObj(i -> bounds.get(i * slices / width - 1)).toList()).in(group));
+                    routing,
+                    width == slices
+                        ? bounds
+                        : IntStream.range(1, width)
+                            .mapToObj(i -> bounds.get(i * slices / width - 1))
+                            .toList())
+                .in(group));
   }
 
   /** The group whose workers receive an exchange: the job's, unless it is far too small. */
   public ColocationGroup groupFor(double bytes) {
-    return cluster.widths().overwhelms(cluster.slices(), bytes) ? ColocationGroup.CLUSTER : cluster.group();
+    return cluster.widths().overwhelms(cluster.slices(), bytes)
+        ? ColocationGroup.CLUSTER
+        : cluster.group();
   }
 
   /**
@@ -160,6 +165,6 @@ public final class CostModel {
 
   /** The number of range partitions in which to sort this many bytes. */
   public int ranges(double bytes) {
-    return widths.forRanges(bytes, groupFor(bytes).width(cluster.widths().widest()));
+    return widths.forRanges(bytes, groupFor(bytes).width(cluster.widths().clusterSlices()));
   }
 }

@@ -36,7 +36,8 @@ public record OfferedPartitioning(
     }
     Routing routing = Routing.hash(kept.stream().map(ColumnOrLiteral::type).toList());
     return Optional.of(
-        new OfferedPartitioning(Scheme.of(routing, scheme.bounds()).in(scheme.group()), kept, false, bytes));
+        new OfferedPartitioning(
+            Scheme.of(routing, scheme.bounds()).in(scheme.group()), kept, false, bytes));
   }
 
   public RequiredDistribution.Routed asRequirement(boolean nullsTogether) {

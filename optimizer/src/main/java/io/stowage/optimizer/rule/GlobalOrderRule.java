@@ -65,7 +65,7 @@ final class GlobalOrderRule {
 
   private static RequiredDistribution sampled(
       List<SortKey> order, double bytes, CostModel costs, ImplementationRulePolicy policy) {
- int partitions = costs.ranges(bytes);
+    int partitions = costs.ranges(bytes);
     if (order.isEmpty() || partitions == 1) {
       return RequiredDistribution.SINGLE;
     }

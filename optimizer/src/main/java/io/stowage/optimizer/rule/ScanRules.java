@@ -1,8 +1,8 @@
 package io.stowage.optimizer.rule;
 
-import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.RoutingInterval;
+import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.plan.GenerateSeries;
 import io.stowage.model.plan.MaterializedScan;

@@ -1,8 +1,8 @@
 package io.stowage.protocol.wire;
 
-import io.stowage.model.layout.ColocationGroup;
 import static io.stowage.protocol.wire.ValueMessageCodec.each;
 
+import io.stowage.model.layout.ColocationGroup;
 import io.stowage.model.layout.HashFunction;
 import io.stowage.model.layout.IcebergBucketHash;
 import io.stowage.model.layout.Layout;
@@ -84,7 +84,11 @@ public final class LayoutMessageCodec {
   public static ModelProto.Scheme encode(Scheme scheme) {
     var message = encodeOriginal(scheme.original());
     if (!scheme.group().equals(ColocationGroup.CLUSTER)) {
-      message.getGroupBuilder().setId(scheme.group().id()).addAllPoints(scheme.group().points());
+      message
+          .getGroupBuilder()
+          .setId(scheme.group().id())
+          .addAllPoints(scheme.group().points())
+          .setFineSlices(scheme.group().fineSlices());
     }
     if (scheme.partitions() > scheme.original().partitions()) {
       IntStream.range(1, scheme.partitions())
@@ -109,7 +113,13 @@ public final class LayoutMessageCodec {
   }
 
   public static Scheme decode(ModelProto.Scheme message) {
-    Scheme original = decodeOriginal(message).in(new ColocationGroup(message.getGroup().getId(), message.getGroup().getPointsList()));
+    Scheme original =
+        decodeOriginal(message)
+            .in(
+                new ColocationGroup(
+                    message.getGroup().getId(),
+                    message.getGroup().getPointsList(),
+                    message.getGroup().getFineSlices()));
     return message.getAddedBoundsCount() == 0
         ? original
         : original.grownAt(each(message.getAddedBoundsList(), LayoutMessageCodec::decode));

@@ -92,8 +92,11 @@ record LayoutBinder(
   private TablePartitioning hash(LayoutClauses.Hash clause) {
     List<Integer> keys = positions(clause.keys());
     Scheme slices = cluster.slicesFor(types(keys));
-Scheme scheme = clause.partitions().isPresent() ? Scheme.hash(types(keys), clause.partitions().getAsInt()) : slices;
-return new TablePartitioning.Partitioned(scheme, keys, slices);
+    Scheme scheme =
+        clause.partitions().isPresent()
+            ? Scheme.hash(types(keys), clause.partitions().getAsInt())
+            : slices;
+    return new TablePartitioning.Partitioned(scheme, keys, slices);
   }
 
   /**
@@ -132,7 +135,8 @@ return new TablePartitioning.Partitioned(scheme, keys, slices);
         bounds.isEmpty()
             ? Scheme.open(routing, clause.partitions().orElse(cluster.slices()))
             : Scheme.of(routing, bounds);
-return new TablePartitioning.Partitioned(scheme, keys, scheme).in(cluster.group(), cluster.slices());
+    return new TablePartitioning.Partitioned(scheme, keys, scheme)
+        .in(cluster.group(), cluster.slices());
   }
 
   private static RoutingPoint bound(List<UntypedConstant> written, List<DataType> types) {

@@ -60,7 +60,9 @@ public record LayoutRetyper(
       return Routing.hash(types).equals(old.scheme().routing())
           ? old
           : new TablePartitioning.Partitioned(
-              Scheme.hash(types, old.partitions()).in(old.scheme().group()), keys, cluster.slicesFor(types));
+              Scheme.hash(types, old.partitions()).in(old.scheme().group()),
+              keys,
+              cluster.slicesFor(types));
     }
     if (!IcebergBucketHash.accepts(types.getFirst())) {
       throw new StowageException(
@@ -105,7 +107,8 @@ public record LayoutRetyper(
 
   private static Scheme converted(Scheme old, Routing routing) {
     return Scheme.through(
-        routing, old.bounds().stream().map(bound -> converted(bound, old.routing(), routing))).in(old.group());
+            routing, old.bounds().stream().map(bound -> converted(bound, old.routing(), routing)))
+        .in(old.group());
   }
 
   private static RoutingPoint converted(RoutingPoint bound, Routing from, Routing to) {

@@ -168,7 +168,8 @@ public sealed interface SqlStatement {
   record SplitPartition(String text, String table, int partition) implements SqlStatement {}
 
   /** ALTER TABLE ... REGROUP [WITH partner | SLICES n]. */
-  record Regroup(String text, String table, Optional<String> partner, OptionalInt slices) implements SqlStatement {}
+  record Regroup(String text, String table, Optional<String> partner, OptionalInt slices)
+      implements SqlStatement {}
 
   /** ALTER TABLE ... SPLIT LARGE PARTITIONS [TARGET n ROWS]. */
   record SplitLargePartitions(String text, String table, OptionalInt targetRows)
@@ -292,7 +293,7 @@ public sealed interface SqlStatement {
       case SplitLargePartitions alter -> Optional.of(alter.table());
       case ReplaceSubpartition alter -> Optional.of(alter.table());
       case SplitPartition alter -> Optional.of(alter.table());
-case Regroup alter -> Optional.of(alter.table());
+      case Regroup alter -> Optional.of(alter.table());
       case CompactTable alter -> Optional.of(alter.table());
       case ChangeSecondLayout alter -> Optional.of(alter.table());
       case CopyToLocation _, WriteToIceberg _ -> Optional.empty();
@@ -337,7 +338,8 @@ case Regroup alter -> Optional.of(alter.table());
       case ReplaceSubpartition alter ->
           Sets.union(Set.of(alter.table()), alter.newRows().map(Insert::reads).orElse(Set.of()));
       case SplitPartition alter -> Set.of(alter.table());
-case Regroup alter -> Set.copyOf(List.of(alter.table(), alter.partner().orElse(alter.table())));
+      case Regroup alter ->
+          Set.copyOf(List.of(alter.table(), alter.partner().orElse(alter.table())));
       case CompactTable alter -> Set.of(alter.table());
       case AddLayout add when add.join().isPresent() ->
           Set.copyOf(List.of(add.table(), add.join().get().partner()));

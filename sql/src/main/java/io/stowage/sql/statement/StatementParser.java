@@ -257,10 +257,14 @@ public final class StatementParser {
       return new SqlStatement.SplitLargePartitions(text, table, targetRows());
     }
     if (tokens.accept("regroup", "with")) {
-      return new SqlStatement.Regroup(text, table, Optional.of(target(tokens)), OptionalInt.empty());
+      return new SqlStatement.Regroup(
+          text, table, Optional.of(target(tokens)), OptionalInt.empty());
     }
     if (tokens.accept("regroup")) {
-      OptionalInt slices = tokens.accept("slices") ? OptionalInt.of(tokens.integer("the number of slices", 1, Integer.MAX_VALUE)) : OptionalInt.empty();
+      OptionalInt slices =
+          tokens.accept("slices")
+              ? OptionalInt.of(tokens.integer("the number of slices", 1, Integer.MAX_VALUE))
+              : OptionalInt.empty();
       return new SqlStatement.Regroup(text, table, Optional.empty(), slices);
     }
     if (tokens.accept("drop", "subpartition", "(")) {

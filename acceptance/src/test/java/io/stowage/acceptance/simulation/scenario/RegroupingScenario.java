@@ -1,20 +1,20 @@
 package io.stowage.acceptance.simulation.scenario;
 
-import io.stowage.model.access.BuiltInUsers;
-import java.util.List;
-import java.util.Optional;
-import io.stowage.optimizer.PlannerMode;
-import java.util.stream.Stream;
+import io.stowage.acceptance.simulation.SimulationResult;
 import io.stowage.acceptance.simulation.machine.SimulatedProcess;
 import io.stowage.acceptance.simulation.machine.SimulationEventLoop;
-import io.stowage.acceptance.simulation.SimulationResult;
+import io.stowage.model.access.BuiltInUsers;
+import io.stowage.optimizer.PlannerMode;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.function.BiFunction;
-import java.time.Duration;
+import java.util.stream.Stream;
 
 /**
- * Runs one seed in which two tables that are joined leave their co-location group, widen it, move it
- * and merge it again, while clients insert, query and alter them and faults are injected. The
+ * Runs one seed in which two tables that are joined leave their co-location group, widen it, move
+ * it and merge it again, while clients insert, query and alter them and faults are injected. The
  * background jobs that make a table follow the other race with all of that.
  */
 public final class RegroupingScenario implements BiFunction<Long, Boolean, SimulationResult> {
@@ -32,14 +32,22 @@ public final class RegroupingScenario implements BiFunction<Long, Boolean, Simul
     var checker = new SimulationInvariantChecker(simulation, cluster);
     var workload = new SimulationWorkload(simulation);
     var process = new SimulatedProcess(simulation, cluster.network, "clients", Optional.empty());
-    var admin = new SimulatedSqlClient(simulation, cluster, BuiltInUsers.ADMIN, PlannerMode.values());
+    var admin =
+        new SimulatedSqlClient(simulation, cluster, BuiltInUsers.ADMIN, PlannerMode.values());
     cluster.coordinators.forEach(cluster::startCoordinator);
     cluster.hosts.forEach(cluster::startWorker);
-    SimulationScenario.finish(simulation, List.of(SimulationScenario.start(process, () -> workload.prepare(admin))));
+    SimulationScenario.finish(
+        simulation, List.of(SimulationScenario.start(process, () -> prepare(workload, admin))));
 
     List<Future<?>> clients =
-        Stream.<SimulationScenario.ClientTask>of(() -> regroup(simulation, admin), () -> workload.step(admin), () -> workload.read(admin))
-            .<Future<?>>map(step -> SimulationScenario.start(process, () -> SimulationScenario.repeat(STEPS, admin, step)))
+        Stream.<SimulationScenario.ClientTask>of(
+                () -> regroup(simulation, admin),
+                () -> workload.step(admin),
+                () -> workload.read(admin))
+            .<Future<?>>map(
+                step ->
+                    SimulationScenario.start(
+                        process, () -> SimulationScenario.repeat(STEPS, admin, step)))
             .toList();
     new SimulatedFaultInjector(simulation, cluster).start();
     simulation.runUntil(() -> clients.stream().allMatch(Future::isDone), LONGEST_FAULT_PHASE);
@@ -47,11 +55,23 @@ public final class RegroupingScenario implements BiFunction<Long, Boolean, Simul
     SimulationScenario.finish(simulation, clients);
     simulation.runFor(AFTERMATH);
     SimulationScenario.heal(simulation, checker);
-    SimulationScenario.finish(simulation, List.of(SimulationScenario.start(process, () -> workload.verify(admin))));
+    SimulationScenario.finish(
+        simulation, List.of(SimulationScenario.start(process, () -> workload.verify(admin))));
   }
 
-  private static void regroup(SimulationEventLoop simulation, SimulatedSqlClient admin) throws InterruptedException {
-    List<String> tables = simulation.anyOf(List.of(List.of("entries", "weights"), List.of("weights", "entries")));
+  /** The workload sometimes replicates a table, which is then in no group. */
+  private static void prepare(SimulationWorkload workload, SimulatedSqlClient admin)
+      throws InterruptedException {
+    workload.prepare(admin);
+    while (!admin.write("ALTER TABLE weights SET PARTITIONED BY HASH (k) SORTED BY (k)")) {
+      admin.pause();
+    }
+  }
+
+  private static void regroup(SimulationEventLoop simulation, SimulatedSqlClient admin)
+      throws InterruptedException {
+    List<String> tables =
+        simulation.anyOf(List.of(List.of("entries", "weights"), List.of("weights", "entries")));
     String alter = "ALTER TABLE " + tables.getFirst() + " REGROUP";
     if (admin.write(alter + " SLICES " + simulation.anyOf(List.of(1, 2, 4, 1024)))) {
       simulation.count("group resized");
@@ -59,7 +79,9 @@ public final class RegroupingScenario implements BiFunction<Long, Boolean, Simul
     if (simulation.chance(0.3) && admin.write(alter)) {
       simulation.count("group moved");
     }
-    if (simulation.chance(0.5) && admin.write("ALTER TABLE %s REGROUP WITH %s".formatted(tables.getLast(), tables.getFirst()))) {
+    if (simulation.chance(0.5)
+        && admin.write(
+            "ALTER TABLE %s REGROUP WITH %s".formatted(tables.getLast(), tables.getFirst()))) {
       simulation.count("groups merged");
     }
   }

@@ -84,7 +84,9 @@ final class SimulationWorkload {
                   .formatted(simulation.anyOf(List.of("entries", "weights"))));
       case 5 -> store(client);
       case 6, 7 -> increment(client);
-      default -> read(client); } }
+      default -> read(client);
+    }
+  }
 
   void read(SimulatedSqlClient client) throws InterruptedException {
     query(client, DIGEST);

@@ -3,7 +3,7 @@ package io.stowage.columns.row;
 import org.jspecify.annotations.Nullable;
 
 /** Some bits of one word of a packed row. A field without bits is always zero. */
-record BitField(int word, int shift, int bits) {
+public record BitField(int word, int shift, int bits) {
   static final BitField NONE = new BitField(0, 0, 0);
 
   long mask() {

@@ -3,14 +3,14 @@ package io.stowage.columns.row;
 import java.util.Arrays;
 
 /** Lays out a row: each field goes to the first word that has room for it. */
-final class BitFieldAllocator {
+public final class BitFieldAllocator {
   /** Only this many of the last words are tried, so that very wide rows take linear time. */
   private static final int OPEN_WORDS = 16;
 
   private int[] used = new int[4];
   private int words = 1;
 
-  BitField allocate(int bits) {
+  public BitField allocate(int bits) {
     if (bits == 0) {
       return BitField.NONE;
     }
@@ -27,7 +27,7 @@ final class BitFieldAllocator {
   }
 
   /** The words of a row. There is always one, even if no field has bits. */
-  int words() {
+  public int words() {
     return words;
   }
 }

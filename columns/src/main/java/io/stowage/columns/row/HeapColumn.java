@@ -1,5 +1,6 @@
 package io.stowage.columns.row;
 
+import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.NullMasks;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
@@ -49,6 +50,13 @@ record HeapColumn(Vector values) implements PackedColumn {
 
   @Override
   public void pack(Vector part, long[][] words) {}
+
+  long bytes(int from, int to) {
+    if (values instanceof TextVector text && text.codes() == null) {
+      return (long) text.entries().offsets()[to] - text.entries().offsets()[from];
+    }
+    return Batch.of(to - from, values.slice(from, to)).expandedBytes();
+  }
 
   Vector slice(RowRange rows) {
     return values.slice(rows.first(), rows.first() + rows.count());

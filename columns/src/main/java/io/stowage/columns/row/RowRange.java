@@ -10,6 +10,15 @@ record RowRange(long[] words, int width, PackedColumn[] columns, int first, int 
     return first * width;
   }
 
+  /** About what these rows take as vectors. */
+  long expandedBytes(int from, int to) {
+    long bytes = (long) Long.BYTES * Math.max(width, columns.length) * (to - from);
+    for (PackedColumn column : columns) {
+      bytes += column instanceof HeapColumn heap ? heap.bytes(first + from, first + to) : 0;
+    }
+    return bytes;
+  }
+
   RowRange slice(int from, int to) {
     Objects.checkFromToIndex(from, to, count);
     return new RowRange(words, width, columns, first + from, to - from);

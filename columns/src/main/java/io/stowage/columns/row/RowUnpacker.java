@@ -21,6 +21,7 @@ public final class RowUnpacker {
   private final @Nullable TextDictionaryMerger[] dictionaries;
   private final List<RowRange> ranges = new ArrayList<>();
   private int rows;
+  private long bytes;
 
   public RowUnpacker(List<DataType> types) {
     this.types = List.copyOf(types);
@@ -33,6 +34,26 @@ public final class RowUnpacker {
       ranges.add(page.range().slice(from, to));
       rows += to - from;
     }
+  }
+
+  /**
+   * Adds rows from {@code from} on, but none from {@code to} on, and only until the next batch is
+   * full. Returns where it stopped, which is after at least one row if there is any.
+   */
+  public int fill(RowPage page, int from, int to) {
+    int end = Math.min(to, from + Math.max(1, Batch.TARGET_ROWS - rows));
+    RowRange all = page.range();
+    while (end - from > 1 && bytes + all.expandedBytes(from, end) > 2 * Batch.TARGET_BYTES) {
+      end = (from + end) >>> 1;
+    }
+    bytes += all.expandedBytes(from, end);
+    add(page, from, end);
+    return end;
+  }
+
+  /** Whether {@link #fill} has collected a whole batch. */
+  public boolean isFull() {
+    return rows >= Batch.TARGET_ROWS || bytes >= Batch.TARGET_BYTES;
   }
 
   /** The rows that the next batch has so far. */
@@ -49,6 +70,7 @@ public final class RowUnpacker {
     Arrays.setAll(vectors, c -> column(c, arena));
     Batch batch = Batch.of(rows, vectors);
     ranges.clear();
+    bytes = 0;
     rows = 0;
     return batch;
   }

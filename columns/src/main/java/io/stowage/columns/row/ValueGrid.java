@@ -98,7 +98,7 @@ public final class ValueGrid {
   }
 
   /** Includes every whole number between the bounds, and returns this grid. */
-  ValueGrid fillGaps() {
+  public ValueGrid fillGaps() {
     step = 1;
     return this;
   }

@@ -1,6 +1,7 @@
 package io.stowage.execution.aggregate;
 
 import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.model.expr.AggregateCall;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.NumericType;
@@ -84,6 +85,11 @@ public abstract sealed class AggregateAccumulator
 
   /** The results so far of the groups from {@code from} up to {@code to}. */
   public abstract Vector results(int from, int to);
+
+  /** As {@link #results(int, int)}, with arrays that may come from an arena. */
+  Vector results(int from, int to, VectorArena arena) {
+    return results(from, to);
+  }
 
   public abstract long bytes();
 

@@ -2,6 +2,7 @@ package io.stowage.execution.aggregate;
 
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.operator.BatchSizeLimiter;
 import io.stowage.execution.operator.ColumnPositions;
@@ -124,7 +125,11 @@ final class AggregateAccumulatorSet {
   }
 
   Batch results(int from, int to) {
-    return Batch.of(to - from, accumulators.stream().map(a -> a.results(from, to)).toList());
+    return results(from, to, VectorArena.HEAP);
+  }
+
+  Batch results(int from, int to, VectorArena arena) {
+    return Batch.of(to - from, accumulators.stream().map(a -> a.results(from, to, arena)).toList());
   }
 
   Batch states(int from, int to) {

@@ -2,7 +2,7 @@ package io.stowage.execution.aggregate;
 
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.Vector;
-import java.util.Arrays;
+import io.stowage.columns.vector.VectorArena;
 
 /** The accumulator of COUNT, which counts the values that are not NULL. */
 final class CountAccumulator extends FixedWidthAccumulator {
@@ -15,8 +15,14 @@ final class CountAccumulator extends FixedWidthAccumulator {
     long[] counts = cells;
     boolean[] nulls = values.nulls();
     int rows = values.size();
-    for (int row = 0; row < rows; row++) {
-      counts[groups[row]] += nulls != null && nulls[row] ? 0 : 1;
+    if (nulls == null) {
+      for (int row = 0; row < rows; row++) {
+        counts[groups[row]]++;
+      }
+    } else {
+      for (int row = 0; row < rows; row++) {
+        counts[groups[row]] += 1 - (nulls[row] ? 1 : 0);
+      }
     }
   }
 
@@ -39,7 +45,12 @@ final class CountAccumulator extends FixedWidthAccumulator {
 
   @Override
   public Vector results(int from, int to) {
-    return LongVector.of(Arrays.copyOfRange(cells, from, to));
+    return results(from, to, VectorArena.HEAP);
+  }
+
+  @Override
+  Vector results(int from, int to, VectorArena arena) {
+    return firstCells(from, to, null, arena);
   }
 
   @Override

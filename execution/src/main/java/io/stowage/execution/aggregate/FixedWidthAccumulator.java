@@ -1,6 +1,8 @@
 package io.stowage.execution.aggregate;
 
+import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.NullMasks;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.execution.hash.CachePrefetcher;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -52,12 +54,36 @@ abstract sealed class FixedWidthAccumulator extends AggregateAccumulator
     return (long) stateWidth * groups;
   }
 
-  /** NULL flags for groups whose last cell is zero. */
   final boolean @Nullable [] emptyGroups(int from, int to) {
-    boolean[] empty = new boolean[to - from];
+    return emptyGroups(from, to, VectorArena.HEAP);
+  }
+
+  /** NULL flags for groups whose last cell is zero. */
+  final boolean @Nullable [] emptyGroups(int from, int to, VectorArena arena) {
+    boolean[] empty = arena.flags(to - from);
     for (int group = from; group < to; group++) {
       empty[group - from] = cells[cellsPerGroup * (group + 1) - 1] == 0;
     }
-    return NullMasks.ifAny(empty, empty.length);
+    return NullMasks.ifAny(empty, to - from);
+  }
+
+  /** The groups' first cells, as narrow codes if all are small and none is negative. */
+  final LongVector firstCells(int from, int to, boolean @Nullable [] nulls, VectorArena arena) {
+    int count = to - from;
+    int[] codes = arena.ints(count);
+    long bits = 0;
+    for (int i = 0; i < count; i++) {
+      long cell = cells[cellsPerGroup * (from + i)];
+      bits |= cell;
+      codes[i] = (int) cell;
+    }
+    if (bits >= 0 && bits <= Integer.MAX_VALUE) {
+      return LongVector.coded(codes, 0, 1, (int) bits, nulls, count, arena);
+    }
+    long[] values = arena.longs(count);
+    for (int i = 0; i < count; i++) {
+      values[i] = cells[cellsPerGroup * (from + i)];
+    }
+    return new LongVector(values, nulls, count, arena);
   }
 }

@@ -5,6 +5,7 @@ import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.BatchBuilder;
 import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.execution.hash.GroupIdHashTable;
 import io.stowage.execution.operator.ColumnPositions;
 import io.stowage.model.expr.Column;
@@ -133,8 +134,13 @@ final class GroupByKeyTable {
     return table.size();
   }
 
-  Batch keys(int from, int to) {
-    Batch determinants = table.keys(from, to);
+  /** See {@link GroupIdHashTable#keysPerBatch}. */
+  int keysPerBatch(long otherBytes) {
+    return table.keysPerBatch(otherBytes + (long) Long.BYTES * dependent.length);
+  }
+
+  Batch keys(int from, int to, VectorArena arena) {
+    Batch determinants = table.keys(from, to, arena);
     Batch keys =
         dependent.length == 0
             ? determinants

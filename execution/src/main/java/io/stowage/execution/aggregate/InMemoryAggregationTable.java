@@ -1,6 +1,7 @@
 package io.stowage.execution.aggregate;
 
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.execution.operator.ColumnPositions;
 import io.stowage.model.expr.Column;
 import io.stowage.model.plan.Aggregate;
@@ -56,12 +57,11 @@ final class InMemoryAggregationTable {
 
   /** Where a batch of groups that starts at {@code from} ends. */
   int endOfBatch(int from) {
-    long rowBytes = 1 + (long) Long.BYTES * keys.length + accumulators.widestResults();
-    return Math.min(from + Math.clamp(Batch.TARGET_BYTES / rowBytes, 1, Batch.TARGET_ROWS), size());
+    return Math.min(from + table.keysPerBatch(accumulators.widestResults()), size());
   }
 
   Batch keys(int from, int to) {
-    return table.keys(from, to);
+    return table.keys(from, to, VectorArena.HEAP);
   }
 
   /** See {@link GroupKeyScales#widenedBytes}. */
@@ -73,8 +73,8 @@ final class InMemoryAggregationTable {
     return accumulators.states(from, to);
   }
 
-  Batch results(int from, int to) {
-    return keys(from, to).beside(accumulators.results(from, to));
+  Batch results(int from, int to, VectorArena arena) {
+    return table.keys(from, to, arena).beside(accumulators.results(from, to, arena));
   }
 
   /** About how much memory the groups will take with this many more rows. */

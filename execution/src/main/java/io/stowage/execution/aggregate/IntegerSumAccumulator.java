@@ -4,6 +4,7 @@ import io.stowage.columns.compare.NumericOrder;
 import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.type.DataType;
@@ -53,10 +54,15 @@ final class IntegerSumAccumulator extends FixedWidthAccumulator {
     boolean[] nulls = values.nulls();
     long[] sums = cells;
     int rows = values.size();
-    for (int row = 0; row < rows; row++) {
-      if (nulls == null || !nulls[row]) {
+    if (nulls == null) {
+      for (int row = 0; row < rows; row++) {
         addTo(sums, groups[row], longs[row]);
       }
+      return;
+    }
+    for (int row = 0; row < rows; row++) {
+      long present = (nulls[row] ? 1 : 0) - 1L;
+      addTo(sums, groups[row], longs[row] & present, PRESENT & present);
     }
   }
 
@@ -91,10 +97,14 @@ final class IntegerSumAccumulator extends FixedWidthAccumulator {
   }
 
   private static void addTo(long[] sums, int group, long value) {
+    addTo(sums, group, value, PRESENT);
+  }
+
+  private static void addTo(long[] sums, int group, long value, long present) {
     long before = sums[2 * group];
     long after = before + value;
     sums[2 * group] = after;
-    sums[2 * group + 1] |= PRESENT;
+    sums[2 * group + 1] |= present;
     if (((before ^ after) & (value ^ after)) < 0) {
       sums[2 * group + 1] += value < 0 ? -2 : 2;
     }
@@ -140,7 +150,12 @@ final class IntegerSumAccumulator extends FixedWidthAccumulator {
   /** A sum, and also a state, must fit the type. */
   @Override
   public Vector results(int from, int to) {
-    if (!(sumsOf128Bits(from, to).orElse(null) instanceof LongVector sums)) {
+    return results(from, to, VectorArena.HEAP);
+  }
+
+  @Override
+  Vector results(int from, int to, VectorArena arena) {
+    if (!(sumsOf128Bits(from, to, arena).orElse(null) instanceof LongVector sums)) {
       throw outOfRange(type);
     }
     int bits = Byte.SIZE * type.width();
@@ -159,16 +174,15 @@ final class IntegerSumAccumulator extends FixedWidthAccumulator {
   }
 
   /** The sums, as longs if they all fit. Empty if one may need more than 128 bits. */
-  Optional<Vector> sumsOf128Bits(int from, int to) {
-    long[] low = new long[to - from];
-    boolean narrow = upper == null;
+  Optional<Vector> sumsOf128Bits(int from, int to, VectorArena arena) {
+    long anyWraps = 0;
     for (int group = from; group < to; group++) {
-      low[group - from] = cells[2 * group];
-      narrow &= wraps(group) == 0;
+      anyWraps |= wraps(group);
     }
-    if (narrow) {
-      return Optional.of(new LongVector(low, emptyGroups(from, to), low.length));
+    if (upper == null && anyWraps == 0) {
+      return Optional.of(firstCells(from, to, emptyGroups(from, to, arena), arena));
     }
+    long[] low = firstCells(from, to, null, VectorArena.HEAP).values();
     long[] high = new long[low.length];
     for (int group = from; group < to; group++) {
       long carried = wraps(group) + (cells[2 * group] >> 63);

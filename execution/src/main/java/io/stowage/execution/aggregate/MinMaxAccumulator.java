@@ -1,8 +1,11 @@
 package io.stowage.execution.aggregate;
 
+import io.stowage.columns.row.ExactDivisor;
+import io.stowage.columns.row.ValueGrid;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.model.type.DataType;
 import java.util.Arrays;
 
@@ -16,6 +19,11 @@ final class MinMaxAccumulator extends FixedWidthAccumulator {
 
   /** XORed with each value: all ones for MIN, which reverses the order, and zero for MAX. */
   private final long flip;
+
+  /** Includes all whole numbers that were added, unless some came by {@link #addRange}. */
+  private final ValueGrid offered = new ValueGrid();
+
+  private boolean readsRanges;
 
   MinMaxAccumulator(DataType type, boolean greatest) {
     super(2, type.width());
@@ -35,17 +43,32 @@ final class MinMaxAccumulator extends FixedWidthAccumulator {
       }
       return;
     }
-    long[] longs = ((LongVector) values).values();
-    for (int row = 0; row < rows; row++) {
-      if (nulls == null || !nulls[row]) {
+    if (values.isAllNull()) {
+      return;
+    }
+    LongVector wholes = (LongVector) values;
+    offered.include(wholes.min(), wholes.max(), wholes.step());
+    long[] longs = wholes.values();
+    if (nulls == null) {
+      for (int row = 0; row < rows; row++) {
         offer(groups[row], longs[row] ^ flip);
       }
+      return;
+    }
+    for (int row = 0; row < rows; row++) {
+      // A NULL is offered as the least rank, so that no branch depends on it.
+      long present = (nulls[row] ? 1 : 0) - 1L;
+      long rank = ((longs[row] ^ flip ^ Long.MIN_VALUE) & present) ^ Long.MIN_VALUE;
+      int group = groups[row];
+      cells[2 * group] = Math.max(best(group), rank) ^ Long.MIN_VALUE;
+      cells[2 * group + 1] |= -present;
     }
   }
 
   @Override
   public void addRange(Vector values, int from, int to, int group) {
     boolean[] nulls = values.nulls();
+    readsRanges = true;
     long best = Long.MIN_VALUE;
     boolean present = false;
     for (int row = from; row < to; row++) {
@@ -72,16 +95,44 @@ final class MinMaxAccumulator extends FixedWidthAccumulator {
 
   @Override
   public Vector results(int from, int to) {
-    long[] longs = new long[to - from];
+    return results(from, to, VectorArena.HEAP);
+  }
+
+  @Override
+  Vector results(int from, int to, VectorArena arena) {
+    if (!real && !readsRanges && !offered.isEmpty() && offered.bits() < Integer.SIZE) {
+      return codedResults(from, to, arena);
+    }
+    int count = to - from;
+    long[] longs = arena.longs(count);
     for (int group = from; group < to; group++) {
       longs[group - from] = best(group) ^ flip;
     }
     if (!real) {
-      return new LongVector(longs, emptyGroups(from, to), longs.length);
+      return new LongVector(longs, emptyGroups(from, to, arena), count, arena);
     }
-    double[] doubles = new double[longs.length];
+    double[] doubles = new double[count];
     Arrays.setAll(doubles, i -> Double.longBitsToDouble(mirrorNegatives(longs[i])));
     return new DoubleVector(doubles, emptyGroups(from, to), doubles.length);
+  }
+
+  private Vector codedResults(int from, int to, VectorArena arena) {
+    int count = to - from;
+    int[] codes = arena.ints(count);
+    long base = offered.min();
+    ExactDivisor step = ExactDivisor.of(offered.step());
+    for (int i = 0; i < count; i++) {
+      long code = step.quotient((best(from + i) ^ flip) - base);
+      codes[i] = (int) (code & -cells[2 * (from + i) + 1]);
+    }
+    return LongVector.coded(
+        codes,
+        base,
+        offered.step(),
+        (int) offered.maxCode(),
+        emptyGroups(from, to, arena),
+        count,
+        arena);
   }
 
   private void offer(int group, long rank) {

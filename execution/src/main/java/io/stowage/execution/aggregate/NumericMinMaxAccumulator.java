@@ -6,6 +6,7 @@ import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.NumericVectorBuilder;
 import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.columns.vector.VectorBuilder;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.NumericType;
@@ -162,8 +163,13 @@ final class NumericMinMaxAccumulator extends AggregateAccumulator {
 
   @Override
   public Vector results(int from, int to) {
+    return results(from, to, VectorArena.HEAP);
+  }
+
+  @Override
+  Vector results(int from, int to, VectorArena arena) {
     if (cells.length == 0 && exceptions.isEmpty() && usualScale != UNSET) {
-      return NumericVector.of(usual.results(from, to), usualScale);
+      return NumericVector.of(usual.results(from, to, arena), usualScale);
     }
     LongVector ofUsual = (LongVector) usual.results(from, to);
     NumericVectorBuilder results = (NumericVectorBuilder) VectorBuilder.of(type, to - from);

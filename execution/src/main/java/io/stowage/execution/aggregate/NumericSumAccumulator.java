@@ -3,6 +3,7 @@ package io.stowage.execution.aggregate;
 import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.NumericVectorBuilder;
 import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.columns.vector.VectorBuilder;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.NumericType;
@@ -140,7 +141,12 @@ final class NumericSumAccumulator extends AggregateAccumulator {
 
   @Override
   public Vector results(int from, int to) {
-    NumericVector sums = states(from, to);
+    return results(from, to, VectorArena.HEAP);
+  }
+
+  @Override
+  Vector results(int from, int to, VectorArena arena) {
+    NumericVector sums = sums(from, to, arena);
     if (type.declared().isPresent() && !sums.hasAtMostDigits(type.precision())) {
       throw IntegerSumAccumulator.outOfRange(type);
     }
@@ -150,9 +156,13 @@ final class NumericSumAccumulator extends AggregateAccumulator {
   /** A state may have more digits than its type, since later rows may bring the sum back. */
   @Override
   NumericVector states(int from, int to) {
+    return sums(from, to, VectorArena.HEAP);
+  }
+
+  private NumericVector sums(int from, int to, VectorArena arena) {
     if (parts.size() == 1 && others.isEmpty()) {
       SumOfScale only = parts.getFirst();
-      Optional<Vector> unscaled = only.sums().sumsOf128Bits(from, to);
+      Optional<Vector> unscaled = only.sums().sumsOf128Bits(from, to, arena);
       if (unscaled.isPresent()) {
         return NumericVector.of(unscaled.get(), only.scale());
       }

@@ -61,6 +61,11 @@ public final class PartialAggregateOperator extends SingleInputOperator {
   }
 
   @Override
+  public void allowReuse() {
+    input.allowReuse();
+  }
+
+  @Override
   public @Nullable Batch next() {
     if (!output.hasNext()) {
       release();

@@ -97,6 +97,7 @@ final class PartlySortedAggregateOperator extends SingleInputOperator {
   @Override
   public void allowReuse() {
     arena = VectorArena.reusing();
+    aggregation.allowReuse();
   }
 
   @Override

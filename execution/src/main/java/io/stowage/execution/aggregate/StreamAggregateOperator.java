@@ -2,13 +2,17 @@ package io.stowage.execution.aggregate;
 
 import io.stowage.columns.vector.Batch;
 import io.stowage.execution.operator.BatchOperator;
+import io.stowage.execution.operator.BucketCursor;
 import io.stowage.execution.operator.CoalesceBatchesOperator;
 import io.stowage.execution.operator.SingleInputOperator;
 import io.stowage.execution.operator.TaskContext;
 import io.stowage.execution.operator.WholeRunsOperator;
+import io.stowage.model.expr.Column;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.HashAggregate;
 import io.stowage.model.plan.StreamAggregate;
+import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Aggregates input that is grouped already, by all the keys or by some. */
@@ -37,6 +41,11 @@ public final class StreamAggregateOperator extends SingleInputOperator {
   @Override
   public void allowReuse() {
     input.allowReuse();
+  }
+
+  @Override
+  public Optional<BucketCursor> inBuckets(List<Column> keys) {
+    return input.inBuckets(keys);
   }
 
   @Override

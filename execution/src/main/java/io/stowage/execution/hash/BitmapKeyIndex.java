@@ -32,7 +32,7 @@ final class BitmapKeyIndex implements PackedKeyIndex {
   }
 
   @Override
-  public void find(long[][] words, int rows, int[] ids) {
+  public void find(long[][] words, int rows, int[] ids, long[][] stored) {
     long[] keys = words[0];
     for (int row = 0; row < rows; row++) {
       ids[row] = (int) (keys[row] >>> 6);

@@ -10,12 +10,15 @@ final class DirectArrayKeyIndex implements PackedKeyIndex {
   /** Each id plus one, so that a fresh array is empty. */
   private final int[] slots;
 
+  /** Whether the last batch had so many new keys that a branch for them would be mispredicted. */
+  private boolean oftenNew = true;
+
   DirectArrayKeyIndex(int bits) {
     slots = new int[1 << bits];
   }
 
   @Override
-  public void find(long[][] words, int rows, int[] ids) {
+  public void find(long[][] words, int rows, int[] ids, long[][] stored) {
     long[] keys = words[0];
     int mask = slots.length - 1;
     for (int row = 0; row < rows; row++) {
@@ -25,9 +28,33 @@ final class DirectArrayKeyIndex implements PackedKeyIndex {
 
   @Override
   public int insert(long[][] words, int rows, int[] ids, long[][] stored, int size) {
+    int after =
+        oftenNew
+            ? insertWithoutBranches(words[0], rows, ids, stored[0], size)
+            : insertFewNew(words, rows, ids, stored, size);
+    oftenNew = after - size > rows / 32;
+    return after;
+  }
+
+  private int insertWithoutBranches(long[] keys, int rows, int[] ids, long[] known, int size) {
+    int mask = slots.length - 1;
+    for (int row = 0; row < rows; row++) {
+      int slot = (int) keys[row] & mask;
+      int id = slots[slot] - 1;
+      int isNew = id >>> 31;
+      known[size] = slot;
+      size += isNew;
+      id += -isNew & size;
+      slots[slot] = id + 1;
+      ids[row] = id;
+    }
+    return size;
+  }
+
+  private int insertFewNew(long[][] words, int rows, int[] ids, long[][] stored, int size) {
     long[] keys = words[0];
     int mask = slots.length - 1;
-    find(words, rows, ids);
+    find(words, rows, ids, stored);
     for (int row = 0; row < rows; row++) {
       if (ids[row] == ABSENT) {
         int slot = (int) keys[row] & mask;

@@ -1,21 +1,19 @@
 package io.stowage.execution.hash;
 
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.model.type.DataType;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 
 /**
- * Encodes keys of any types as lanes, which are arrays with one long per row. Each key column has a
- * few lanes, and two rows agree in all lanes exactly when their keys are equal. NULL equals NULL.
+ * Encodes keys of any types as lanes, which are vectors of whole numbers. Each key column has a few
+ * lanes, and two rows agree in all lanes exactly when their keys are equal. NULL equals NULL.
  */
 final class HashKeyEncoder {
-  /** Stands for a lane of zeros, however long. */
-  static final long[] ZERO = new long[0];
-
   private final List<KeyColumnEncoder> columns;
 
   private HashKeyEncoder(List<KeyColumnEncoder> columns) {
@@ -26,15 +24,6 @@ final class HashKeyEncoder {
     return new HashKeyEncoder(types.stream().map(KeyColumnEncoder::of).toList());
   }
 
-  static boolean isZero(long[] lane) {
-    return lane.length == 0;
-  }
-
-  /** A lane with its zeros written out. */
-  static long[] values(long[] lane, int rows) {
-    return isZero(lane) ? new long[rows] : lane;
-  }
-
   /**
    * Returns an encoder for one thread that encodes known keys as this one does, but does not
    * remember new strings.
@@ -43,19 +32,19 @@ final class HashKeyEncoder {
     return new HashKeyEncoder(columns.stream().map(KeyColumnEncoder::reader).toList());
   }
 
-  long[][] encode(Batch keys) {
-    List<long[]> lanes = new ArrayList<>();
+  List<LongVector> encode(Batch keys, VectorArena arena) {
+    List<LongVector> lanes = new ArrayList<>();
     for (int c = 0; c < columns.size(); c++) {
-      columns.get(c).encode(keys.column(c), lanes);
+      columns.get(c).encode(keys.column(c), lanes, arena);
     }
-    return lanes.toArray(long[][]::new);
+    return lanes;
   }
 
-  Batch decode(long[][] lanes, int rows) {
-    Iterator<long[]> remaining = Arrays.asList(lanes).iterator();
+  Batch decode(List<LongVector> lanes, int rows, VectorArena arena) {
+    Iterator<LongVector> remaining = lanes.iterator();
     List<Vector> vectors = new ArrayList<>();
     for (KeyColumnEncoder column : columns) {
-      vectors.add(column.decode(remaining, rows));
+      vectors.add(column.decode(remaining, arena));
     }
     return Batch.of(rows, vectors);
   }
@@ -63,6 +52,11 @@ final class HashKeyEncoder {
   /** See {@link KeyColumnEncoder#clear}. */
   void clear() {
     columns.forEach(KeyColumnEncoder::clear);
+  }
+
+  /** See {@link KeyColumnEncoder#widestDecoded}. */
+  long widestDecoded() {
+    return columns.stream().mapToLong(KeyColumnEncoder::widestDecoded).sum();
   }
 
   long bytes() {

@@ -16,6 +16,30 @@ final class HashMixer {
     return mixed ^ (mixed >>> 32);
   }
 
+  /** Writes the masked hash of all the words of each row in a range. */
+  static void mix(long[][] words, int from, int to, int mask, int[] hashes) {
+    long[] first = words[0];
+    if (words.length == 1) {
+      for (int row = from; row < to; row++) {
+        hashes[row] = (int) mix(first[row]) & mask;
+      }
+      return;
+    }
+    long[] second = words[1];
+    for (int row = from; row < to; row++) {
+      hashes[row] = (int) mix(Long.rotateLeft(first[row] * ODD, 31) + second[row]);
+    }
+    for (int word = 2; word < words.length; word++) {
+      long[] more = words[word];
+      for (int row = from; row < to; row++) {
+        hashes[row] = (int) mix(hashes[row] * ODD + more[row]);
+      }
+    }
+    for (int row = from; row < to; row++) {
+      hashes[row] &= mask;
+    }
+  }
+
   /** A hash of all the words of each row in a range. */
   static long[] mix(long[][] words, int from, int to) {
     long[] hashes = new long[to - from];

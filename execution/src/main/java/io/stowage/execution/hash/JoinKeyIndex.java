@@ -1,9 +1,12 @@
 package io.stowage.execution.hash;
 
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.model.type.DataType;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +33,7 @@ public final class JoinKeyIndex {
   private final PackedKeyIndex index;
   private final @Nullable JoinKeyBloomFilter filter;
   private final int size;
+  private final long[][] stored;
 
   /**
    * Indexes at least one row.
@@ -39,18 +43,21 @@ public final class JoinKeyIndex {
   public JoinKeyIndex(List<DataType> types, Batch keys, int[] ids) {
     int rows = keys.rows();
     lanes = HashKeyEncoder.of(types);
-    long[][] values = lanes.encode(keys);
-    KeyMinMaxRange[] ranges =
-        Arrays.stream(values)
-            .map(lane -> KeyMinMaxRange.of(lane, rows))
-            .toArray(KeyMinMaxRange[]::new);
-    int[] bits = Arrays.stream(ranges).mapToInt(KeyMinMaxRange::bits).toArray();
-    packer = new KeyBitPacker(ranges, bits, false);
+    List<LongVector> values = lanes.encode(keys, VectorArena.HEAP);
+    List<KeyLaneRange> ranges = new ArrayList<>();
+    for (LongVector lane : values) {
+      ranges.add(new KeyLaneRange());
+      ranges.getLast().include(lane);
+    }
+    packer = new KeyBitPacker(ranges, false);
     long[][] words = new long[packer.words()][rows];
-    packer.pack(values, rows, words);
-    index = indexFor(Arrays.stream(bits).sum(), words, rows);
+    packer.pack(values, rows, words, VectorArena.HEAP);
+    index = indexFor(KeyBitPacker.bitsOf(ranges), words, rows);
     size = index.insert(words, rows, ids, words, 0);
     filter = index instanceof LinearProbingIndex ? new JoinKeyBloomFilter(words, size) : null;
+    int kept = filter == null ? 0 : size;
+    Arrays.setAll(words, word -> kept < rows / 2 ? Arrays.copyOf(words[word], kept) : words[word]);
+    stored = words;
   }
 
   private static PackedKeyIndex indexFor(int bits, long[][] words, int rows) {
@@ -60,7 +67,7 @@ public final class JoinKeyIndex {
     }
     return slotsPerRow <= BITMAP_BITS_PER_ROW
         ? new BitmapKeyIndex(bits, words[0], rows)
-        : LinearProbingIndex.of(Math.max(rows, Math.min(4 * rows, 8 * LEAST_ROWS)), words.length);
+        : new LinearProbingIndex(Math.max(rows + rows / 2, Math.min(4 * rows, 16 * LEAST_ROWS)));
   }
 
   /** About how much memory it takes to index these keys. */
@@ -78,7 +85,10 @@ public final class JoinKeyIndex {
   }
 
   public long bytes() {
-    return index.bytes() + lanes.bytes() + (filter == null ? 0 : filter.bytes());
+    return (long) Long.BYTES * stored.length * stored[0].length
+        + index.bytes()
+        + lanes.bytes()
+        + (filter == null ? 0 : filter.bytes());
   }
 
   public Lookup lookup() {
@@ -96,6 +106,7 @@ public final class JoinKeyIndex {
   /** Looks keys up in the index. It has scratch arrays, so each thread needs its own. */
   public final class Lookup {
     private final HashKeyEncoder reader = lanes.reader();
+    private final VectorArena scratch = VectorArena.reusing();
     private long[][] words = new long[1][0];
 
     /**
@@ -109,17 +120,18 @@ public final class JoinKeyIndex {
     /** Writes the id of each row's key, or {@link #ABSENT}. */
     public void find(Batch keys, int[] ids) {
       int rows = keys.rows();
-      long[][] values = reader.encode(keys);
+      scratch.recycle();
+      List<LongVector> values = reader.encode(keys, scratch);
       words = packer.allocateWords(words, rows);
-      boolean allFit = packer.pack(values, rows, words);
+      boolean allFit = packer.pack(values, rows, words, scratch);
       if (filter != null && mostlyAbsent) {
-        filter.find(index, words, rows, ids);
+        filter.find(index, words, rows, ids, stored);
       } else {
-        index.find(words, rows, ids);
+        index.find(words, rows, ids, stored);
       }
       mostlyAbsent = filter != null && 2 * countAbsent(ids, rows) > rows;
       if (!allFit) {
-        packer.rejectOutOfRange(values, rows, ids);
+        packer.rejectOutOfRange(values, rows, ids, scratch);
       }
     }
   }

@@ -1,52 +1,59 @@
 package io.stowage.execution.hash;
 
+import io.stowage.columns.row.BitField;
+import io.stowage.columns.row.BitFieldAllocator;
+import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.VectorArena;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
- * Packs {@link HashKeyEncoder} into as few words as their ranges allow. Three keys that span a
- * thousand values each become one number below 2^30, and a NULL flag that is never set takes no
- * bits.
+ * Packs the lanes of {@link HashKeyEncoder} into as few words as their ranges allow. Three keys of
+ * a thousand values each become one number below 2^30, and a constant lane takes no bits.
  */
 final class KeyBitPacker {
-  /**
-   * Where a lane is stored: its value minus {@code base} occupies the bits {@code mask << shift} of
-   * the given word.
-   */
-  private record BitField(int word, int shift, long mask, long base) {}
+  private static final int MOST_SPARE_BITS = 3;
 
-  private final BitField[] fields;
+  private final KeyField[] fields;
   private final int words;
 
   /**
-   * Assigns each lane a bit field, with its range centred so that it has room to grow in both
-   * directions.
+   * Assigns each lane a field.
    *
-   * @param bits for each lane, at least what its range needs
-   * @param roomy whether fields share out the bits that their words have to spare
+   * @param roomy whether fields take a few of the bits that their words have to spare
    */
-  KeyBitPacker(KeyMinMaxRange[] ranges, int[] bits, boolean roomy) {
-    int[] wordOf = new int[bits.length];
-    int[] used = new int[bits.length + 1];
-    int[] sharers = new int[bits.length + 1];
-    for (int lane = 0; lane < bits.length; lane++) {
-      while (used[wordOf[lane]] + bits[lane] > Long.SIZE) {
-        wordOf[lane]++;
-      }
-      used[wordOf[lane]] += bits[lane];
-      sharers[wordOf[lane]] += Integer.signum(bits[lane]);
-    }
-    words = Arrays.stream(wordOf).max().orElse(0) + 1;
-    fields = new BitField[bits.length];
+  KeyBitPacker(List<KeyLaneRange> ranges, boolean roomy) {
+    BitFieldAllocator allocator = new BitFieldAllocator();
+    List<BitField> values = ranges.stream().map(r -> allocator.allocate(r.valueBits())).toList();
+    List<BitField> flags =
+        ranges.stream().map(range -> allocator.allocate(range.isNullable() ? 1 : 0)).toList();
+    words = allocator.words();
+    int[] used = new int[words];
+    int[] sharers = new int[words];
+    Stream.concat(values.stream(), flags.stream()).forEach(f -> used[f.word()] += f.bits());
+    values.forEach(value -> sharers[value.word()] += value.bits() > 1 ? 1 : 0);
     int[] shifts = new int[words];
-    for (int lane = 0; lane < bits.length; lane++) {
-      int word = wordOf[lane];
-      int spare = roomy && bits[lane] > 0 ? (Long.SIZE - used[word]) / sharers[word] : 0;
-      int width = bits[lane] + spare;
-      long mask = width == Long.SIZE ? -1 : (1L << width) - 1;
-      long base = ranges[lane].min() - ((mask - ranges[lane].span()) >>> 1);
-      fields[lane] = new BitField(word, shifts[word], mask, base);
+    fields = new KeyField[ranges.size()];
+    for (int lane = 0; lane < fields.length; lane++) {
+      int word = values.get(lane).word();
+      int width = values.get(lane).bits();
+      if (roomy && width > 1) {
+        int wider = width + Math.min(MOST_SPARE_BITS, (Long.SIZE - used[word]) / sharers[word]);
+        width = width < Integer.SIZE ? Math.min(wider, Integer.SIZE - 1) : wider;
+      }
+      BitField flag = flags.get(lane);
+      long nullBit = (long) flag.bits() << shifts[flag.word()];
+      shifts[flag.word()] += flag.bits();
+      fields[lane] = ranges.get(lane).field(word, shifts[word], width, flag.word(), nullBit);
       shifts[word] += width;
     }
+  }
+
+  /** The bits of a key without spare ones. */
+  static int bitsOf(List<KeyLaneRange> ranges) {
+    return ranges.stream().mapToInt(r -> r.valueBits() + (r.isNullable() ? 1 : 0)).sum();
   }
 
   int words() {
@@ -67,77 +74,31 @@ final class KeyBitPacker {
    * Packs the lanes, and returns whether every value fit its field. The words of a row that did not
    * fit are meaningless.
    */
-  boolean pack(long[][] lanes, int rows, long[][] packed) {
+  boolean pack(List<LongVector> lanes, int rows, long[][] packed, VectorArena scratch) {
     for (long[] word : packed) {
       Arrays.fill(word, 0, rows, 0);
     }
-    long seen = 0;
+    long[] codes = scratch.longs(rows);
+    boolean fits = true;
     for (int lane = 0; lane < fields.length; lane++) {
-      BitField field = fields[lane];
-      if (!isIdle(lane, lanes)) {
-        seen |=
-            pack(field, HashKeyEncoder.values(lanes[lane], rows), rows, packed[field.word])
-                & ~field.mask;
-      }
+      fits &= fields[lane].pack(lanes.get(lane), packed, codes);
     }
-    return seen == 0;
-  }
-
-  private static long pack(BitField field, long[] values, int rows, long[] word) {
-    long base = field.base;
-    long mask = field.mask;
-    int shift = field.shift;
-    long seen = 0;
-    for (int row = 0; row < rows; row++) {
-      long code = values[row] - base;
-      seen |= code;
-      word[row] |= (code & mask) << shift;
-    }
-    return seen;
-  }
-
-  /** Whether all of a lane's values fit its field. */
-  boolean fits(int lane, KeyMinMaxRange range) {
-    BitField field = fields[lane];
-    long first = range.min() - field.base;
-    return field.mask == -1
-        || ((first & ~field.mask) == 0
-            && Long.compareUnsigned(range.span(), field.mask - first) <= 0);
+    return fits;
   }
 
   /** Makes the id of each row that did not fit {@link PackedKeyIndex#ABSENT}. */
-  void rejectOutOfRange(long[][] lanes, int rows, int[] ids) {
+  void rejectOutOfRange(List<LongVector> lanes, int rows, int[] ids, VectorArena scratch) {
+    long[] codes = scratch.longs(rows);
     for (int lane = 0; lane < fields.length; lane++) {
-      if (!isIdle(lane, lanes)) {
-        long[] values = HashKeyEncoder.values(lanes[lane], rows);
-        long base = fields[lane].base;
-        long outside = ~fields[lane].mask;
-        for (int row = 0; row < rows; row++) {
-          long excess = (values[row] - base) & outside;
-          ids[row] |= (int) ((excess | -excess) >> 63);
-        }
-      }
+      fields[lane].rejectMisfits(lanes.get(lane), codes, ids);
     }
   }
 
-  long[][] unpack(long[][] packed, int from, int to) {
-    long[][] lanes = new long[fields.length][];
-    Arrays.setAll(lanes, lane -> unpack(fields[lane], packed[fields[lane].word], from, to));
+  List<LongVector> unpack(long[][] packed, int from, int to, VectorArena arena) {
+    List<LongVector> lanes = new ArrayList<>(fields.length);
+    for (KeyField field : fields) {
+      lanes.add(field.unpack(packed, from, to, arena));
+    }
     return lanes;
-  }
-
-  private static long[] unpack(BitField field, long[] word, int from, int to) {
-    if (field.mask == 0 && field.base == 0) {
-      return HashKeyEncoder.ZERO;
-    }
-    long[] values = new long[to - from];
-    for (int row = 0; row < values.length; row++) {
-      values[row] = ((word[from + row] >>> field.shift) & field.mask) + field.base;
-    }
-    return values;
-  }
-
-  private boolean isIdle(int lane, long[][] lanes) {
-    return HashKeyEncoder.isZero(lanes[lane]) && fields[lane].base == 0;
   }
 }

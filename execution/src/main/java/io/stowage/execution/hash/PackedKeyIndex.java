@@ -8,12 +8,13 @@ sealed interface PackedKeyIndex permits DirectArrayKeyIndex, BitmapKeyIndex, Lin
   int ABSENT = -1;
 
   /** Looks keys up without changing anything, and so may run on several threads at once. */
-  void find(long[][] words, int rows, int[] ids);
+  void find(long[][] words, int rows, int[] ids, long[][] stored);
 
   /**
    * Adds keys in row order. A new key gets the id {@code size}, the next {@code size + 1}, and so
-   * on, and its words are written under that id to {@code stored}. While the index is empty, that
-   * may be {@code words} itself: no id is then greater than its row.
+   * on, and its words are written under that id to {@code stored}. That must have room for {@code
+   * size + rows} keys. While the index is empty, that may be {@code words} itself: no id is then
+   * greater than its row.
    *
    * @return the new size
    */

@@ -1,13 +1,16 @@
 package io.stowage.execution.hash;
 
 import io.stowage.columns.vector.Int128Vector;
+import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.NumericVectorBuilder;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.UnscaledRegister;
 import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.model.type.NumericType;
 import io.stowage.model.type.Value;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 
@@ -27,35 +30,30 @@ import java.util.List;
 final class ScaledKeyEncoder implements KeyColumnEncoder {
   private static final int UNSET = -1;
 
-  private final KeyColumnEncoder unscaled;
   private final StringInternTable longNumbers;
   private final boolean insertsNewKeys;
   private int usualScale;
 
   ScaledKeyEncoder() {
-    this(new NumericKeyEncoder(false), new StringInternTable(), true, UNSET);
+    this(new StringInternTable(), true, UNSET);
   }
 
-  private ScaledKeyEncoder(
-      KeyColumnEncoder unscaled,
-      StringInternTable longNumbers,
-      boolean insertsNewKeys,
-      int usualScale) {
-    this.unscaled = unscaled;
+  private ScaledKeyEncoder(StringInternTable longNumbers, boolean insertsNewKeys, int usualScale) {
+
     this.longNumbers = longNumbers;
     this.insertsNewKeys = insertsNewKeys;
     this.usualScale = usualScale;
   }
 
   @Override
-  public void encode(Vector keys, List<long[]> lanes) {
+  public void encode(Vector keys, List<LongVector> lanes, VectorArena arena) {
     NumericVector numbers = (NumericVector) keys;
     for (int row = 0; usualScale == UNSET && row < numbers.size(); row++) {
       usualScale = numbers.isNull(row) ? UNSET : Math.max(numbers.scale(row), 0);
     }
     if (usualScale == UNSET || (numbers.hasOneScale() && numbers.scale() == usualScale)) {
-      unscaled.encode(numbers.unscaled(), lanes);
-      lanes.add(HashKeyEncoder.ZERO);
+      encodeUnscaled(numbers.unscaled(), lanes);
+      lanes.add(LongVector.constant(0, numbers.size()));
       return;
     }
     int rows = numbers.size();
@@ -70,8 +68,37 @@ final class ScaledKeyEncoder implements KeyColumnEncoder {
         low[row] = value.low();
       }
     }
-    unscaled.encode(new Int128Vector(high, low, numbers.nulls(), rows).narrow(), lanes);
-    lanes.add(forms);
+    encodeUnscaled(new Int128Vector(high, low, numbers.nulls(), rows).narrow(), lanes);
+    lanes.add(LongVector.of(forms));
+  }
+
+  /** The low 64 bits, and how the high ones differ from their sign, which is usually not at all. */
+  private static void encodeUnscaled(Vector unscaled, List<LongVector> lanes) {
+    int rows = unscaled.size();
+    if (unscaled instanceof Int128Vector wide) {
+      lanes.add(new LongVector(wide.low(), wide.nulls(), rows));
+      lanes.add(
+          LongVector.generate(
+              rows, row -> wide.isNull(row) ? 0 : wide.high()[row] ^ (wide.low()[row] >> 63)));
+    } else {
+      lanes.add((LongVector) unscaled);
+      lanes.add(LongVector.constant(0, rows));
+    }
+  }
+
+  private static Vector decodeUnscaled(LongVector low, LongVector excess) {
+    if (isZero(excess)) {
+      return low;
+    }
+    long[] high = new long[low.size()];
+    Arrays.setAll(high, row -> excess.get(row) ^ (low.get(row) >> 63));
+    return new Int128Vector(
+            high, Arrays.copyOf(low.values(), high.length), low.compact().nulls(), high.length)
+        .narrow();
+  }
+
+  private static boolean isZero(LongVector lane) {
+    return lane.isConstant() && lane.min() == 0;
   }
 
   /** Loads the unscaled value of a number that has none at the usual scale, and gives its form. */
@@ -93,12 +120,15 @@ final class ScaledKeyEncoder implements KeyColumnEncoder {
   }
 
   @Override
-  public Vector decode(Iterator<long[]> lanes, int rows) {
-    NumericVector usual = NumericVector.of(unscaled.decode(lanes, rows), Math.max(usualScale, 0));
-    long[] forms = lanes.next();
-    if (HashKeyEncoder.isZero(forms)) {
+  public Vector decode(Iterator<LongVector> lanes, VectorArena arena) {
+    NumericVector usual =
+        NumericVector.of(decodeUnscaled(lanes.next(), lanes.next()), Math.max(usualScale, 0));
+    LongVector formLane = lanes.next();
+    if (isZero(formLane)) {
       return usual;
     }
+    long[] forms = formLane.values();
+    int rows = usual.size();
     NumericVectorBuilder numbers = new NumericVectorBuilder(rows);
     for (int row = 0; row < rows; row++) {
       if (forms[row] == 0) {
@@ -116,7 +146,7 @@ final class ScaledKeyEncoder implements KeyColumnEncoder {
 
   @Override
   public KeyColumnEncoder reader() {
-    return new ScaledKeyEncoder(unscaled.reader(), longNumbers, false, usualScale);
+    return new ScaledKeyEncoder(longNumbers, false, usualScale);
   }
 
   @Override

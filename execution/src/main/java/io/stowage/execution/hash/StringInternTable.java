@@ -22,6 +22,7 @@ final class StringInternTable {
 
   private int[] offsets = new int[16];
   private int count = 1;
+  private int longest;
 
   static int hash(TextVector text, int row) {
     return (int) KeyHash.word(text.bytes(), text.start(row), text.end(row));
@@ -100,6 +101,7 @@ final class StringInternTable {
     }
     System.arraycopy(source, from, bytes, used, length);
     offsets[++count] = used + length;
+    longest = Math.max(longest, length);
   }
 
   private void rehash() {
@@ -117,8 +119,21 @@ final class StringInternTable {
     }
   }
 
+  int lastId() {
+    return count - 1;
+  }
+
+  /** The length of the longest string. */
+  int longest() {
+    return longest;
+  }
+
   /** Forgets every string. Their bytes are left to the vectors that still refer to them. */
   void clear() {
+    if (count == 1) {
+      return;
+    }
+    longest = 0;
     Arrays.fill(slots, 0);
     bytes = new byte[offsets[count] + offsets[count] / 8 + 1];
     offsets = new int[count + count / 8 + 1];

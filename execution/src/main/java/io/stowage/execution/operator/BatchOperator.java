@@ -6,6 +6,7 @@ import io.stowage.model.type.DataType;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,14 +31,22 @@ public interface BatchOperator extends CloseableResource {
    */
   default void allowReuse() {}
 
+  /** Reads all batches, for a consumer that keeps nothing of them without copying it. */
+  default void forEachLent(Consumer<Batch> consumer) {
+    allowReuse();
+    for (Batch batch = next(); batch != null; batch = next()) {
+      consumer.accept(batch);
+    }
+  }
+
   default List<DataType> types() {
     return ColumnPositions.types(columns());
   }
 
   /**
    * Asks for the rows bucket by bucket: all rows with equal values of these keys are in one bucket,
-   * and no batch spans two. It is called at most once, before the first {@link #next}. The result
-   * is empty if the rows do not lie that way already.
+   * and no batch spans two. It is called before the first {@link #next}. The result is empty if the
+   * rows do not lie that way already, and only then may it be called again, with other keys.
    */
   default Optional<BucketCursor> inBuckets(List<Column> keys) {
     return Optional.empty();

@@ -2,8 +2,11 @@ package io.stowage.execution.operator;
 
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.BatchSplitter;
+import io.stowage.model.expr.Column;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +35,11 @@ public final class BatchSizeLimiter extends SingleInputOperator {
   @Override
   public void allowReuse() {
     input.allowReuse();
+  }
+
+  @Override
+  public Optional<BucketCursor> inBuckets(List<Column> keys) {
+    return input.inBuckets(keys);
   }
 
   @Override

@@ -1,8 +1,10 @@
 package io.stowage.execution.operator;
 
 import io.stowage.columns.vector.Batch;
+import io.stowage.model.expr.Column;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Joins small batches into larger ones, keeping their order. Large ones pass without a copy. */
@@ -11,6 +13,7 @@ public final class CoalesceBatchesOperator extends SingleInputOperator {
   private static final int SMALL_BYTES = Batch.TARGET_BYTES / 4;
 
   private @Nullable Batch waiting;
+  private boolean keepsBuckets;
 
   public CoalesceBatchesOperator(BatchOperator input) {
     super(input);
@@ -22,10 +25,17 @@ public final class CoalesceBatchesOperator extends SingleInputOperator {
   }
 
   @Override
+  public Optional<BucketCursor> inBuckets(List<Column> keys) {
+    Optional<BucketCursor> buckets = input.inBuckets(keys);
+    keepsBuckets = buckets.isPresent();
+    return buckets;
+  }
+
+  @Override
   public @Nullable Batch next() {
     Batch first = waiting != null ? waiting : input.next();
     waiting = null;
-    if (first == null || isLarge(first)) {
+    if (first == null || keepsBuckets || isLarge(first)) {
       return first;
     }
     List<Batch> parts = new ArrayList<>();

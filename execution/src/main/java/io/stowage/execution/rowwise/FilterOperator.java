@@ -3,8 +3,12 @@ package io.stowage.execution.rowwise;
 import io.stowage.columns.expression.CompiledFilter;
 import io.stowage.columns.vector.Batch;
 import io.stowage.execution.operator.BatchOperator;
+import io.stowage.execution.operator.BucketCursor;
 import io.stowage.execution.operator.SingleInputOperator;
+import io.stowage.model.expr.Column;
 import io.stowage.model.plan.Filter;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +29,11 @@ public final class FilterOperator extends SingleInputOperator {
   @Override
   public void allowReuse() {
     input.allowReuse();
+  }
+
+  @Override
+  public Optional<BucketCursor> inBuckets(List<Column> keys) {
+    return input.inBuckets(keys);
   }
 
   @Override

@@ -4,13 +4,16 @@ import io.stowage.columns.vector.Batch;
 import io.stowage.execution.memory.MemoryReservation;
 import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.operator.BatchSizeLimiter;
+import io.stowage.execution.operator.BucketCursor;
 import io.stowage.execution.operator.SingleInputOperator;
 import io.stowage.execution.operator.TaskCheckpoint;
+import io.stowage.model.expr.Column;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.type.DataSize;
 import io.stowage.model.type.DataType;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +47,11 @@ final class OperatorMetrics {
       @Override
       public void allowReuse() {
         input.allowReuse();
+      }
+
+      @Override
+      public Optional<BucketCursor> inBuckets(List<Column> keys) {
+        return input.inBuckets(keys);
       }
 
       @Override
@@ -88,7 +96,8 @@ final class OperatorMetrics {
     System.arraycopy(measured.toArray(), 0, measures, subtree.number(), measured.size());
   }
 
-  private void add(NumberedPlanNode node, DataSize measure) {
+  /** Counts rows of a node. */
+  void add(NumberedPlanNode node, DataSize measure) {
     measures[node.number()] = measures[node.number()].plus(measure);
   }
 }

@@ -1,5 +1,6 @@
 package io.stowage.execution.task;
 
+import io.stowage.execution.aggregate.DistinctAggregateFusion;
 import io.stowage.execution.aggregate.HashAggregateOperator;
 import io.stowage.execution.aggregate.PartialAggregateOperator;
 import io.stowage.execution.aggregate.StreamAggregateOperator;
@@ -56,6 +57,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
@@ -84,7 +86,22 @@ final class OperatorTreeBuilder {
   }
 
   BatchOperator build(NumberedPlanNode node) {
-    return filters.over(node, metrics.meter(node, operator(node)));
+    return filters.over(
+        node, metrics.meter(node, fusedAggregates(node).orElseGet(() -> operator(node))));
+  }
+
+  /** Both aggregates of a DISTINCT as one, unless the lower seems to drop most rows anyway. */
+  private Optional<BatchOperator> fusedAggregates(NumberedPlanNode node) {
+    if (node.inputs().size() != 1 || node.input().inputs().size() != 1) {
+      return Optional.empty();
+    }
+    NumberedPlanNode lower = node.input();
+    if (lower.plan().estimate().rows() < lower.input().plan().estimate().rows() / SPARSE_ONE_IN
+        || filters.hasMandatoryAt(lower)) {
+      return Optional.empty();
+    }
+    return DistinctAggregateFusion.of(node.plan().operator(), lower.plan().operator())
+        .map(fusion -> fusion.over(context, input(lower), size -> metrics.add(lower, size)));
   }
 
   private BatchOperator operator(NumberedPlanNode node) {

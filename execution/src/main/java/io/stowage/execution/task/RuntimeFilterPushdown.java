@@ -51,6 +51,10 @@ final class RuntimeFilterPushdown {
     return filtered;
   }
 
+  boolean hasMandatoryAt(NumberedPlanNode node) {
+    return at(node).stream().anyMatch(RuntimeJoinFilter::isMandatory);
+  }
+
   private void pushDown(NumberedPlanNode node, RuntimeJoinFilter filter) {
     PhysicalOperator operator = node.plan().operator();
     if (operator instanceof UnionAll union) {

@@ -168,7 +168,7 @@ class AggregateOperatorsTest {
 
   @Test
   void manyGroupsAreRightWhetherBucketsHoldThemOrSpillOrGiveUp() {
-    int groups = 4 * AggregateInputPartitioner.FEWEST_ROWS;
+    int groups = 2 * SpillingHashAggregation.CACHED_GROUPS;
     for (int repeats : List.of(1, 2, 8)) {
       for (long memory : List.of(4L << 20, TestOperatorStreams.PLENTY)) {
         try (TestTaskContext scratch = new TestTaskContext(memory)) {
@@ -258,6 +258,37 @@ class AggregateOperatorsTest {
           .hasSize(20_000)
           .isSortedAccordingTo(Value::compare);
       assertThat(scratch.context().counters().spilledBytes()).isPositive();
+    }
+  }
+
+  @Property(tries = 300)
+  void bucketsOfTheInputAreAggregatedOneByOne(@ForAll long seed) {
+    RandomVectors samples = new RandomVectors(seed);
+    RandomAggregateCase job = RandomAggregateCase.draw(samples);
+    try (TestTaskContext scratch = new TestTaskContext(samples.pick(MEMORIES))) {
+      BatchOperator input = TestOperatorStreams.inBuckets(samples, job.columns(), job.rows());
+      BatchOperator groups =
+          new HashAggregateOperator(scratch.context(), new HashAggregate(job.aggregate()), input);
+      assertThat(TestOperatorStreams.multiset(TestOperatorStreams.rows(groups)))
+          .isEqualTo(TestOperatorStreams.multiset(job.expected()));
+    }
+  }
+
+  @Test
+  void rowsInBucketsAreReducedOnceKeysProveToRepeat() {
+    int groups = 3 * SpillingHashAggregation.CACHED_GROUPS / 2;
+    try (TestTaskContext scratch = new TestTaskContext(32 << 20)) {
+      BatchOperator input =
+          TestOperatorStreams.series(COLUMNS, 40 * groups, _ -> 7, i -> i % groups * 1001, i -> i);
+      List<List<Value>> rows =
+          TestOperatorStreams.rows(
+              new HashAggregateOperator(scratch.context(), new HashAggregate(SUM_BY_KEYS), input));
+      assertThat(rows).hasSize(groups);
+      for (List<Value> row : rows) {
+        long sum = 40 * (((Value.Whole) row.get(1)).value() / 1001) + 780L * groups;
+        assertThat(row.getLast()).isEqualTo(new Value.Exact(BigDecimal.valueOf(sum)));
+      }
+      assertThat(scratch.context().spilledBytes()).isZero();
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.RandomVectors;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.execution.sample.TestOperatorStreams;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
@@ -31,7 +32,9 @@ class KeyTablesTest {
       int[] ids = table.insert(samples.batch(types, rows));
       assertThat(Arrays.copyOf(ids, rows.size())).isEqualTo(number(rows, expected));
     }
-    assertThat(table.keys(0, table.size()).toRows(types).stream().map(TestOperatorStreams::key))
+    assertThat(
+            table.keys(0, table.size(), VectorArena.HEAP).toRows(types).stream()
+                .map(TestOperatorStreams::key))
         .isEqualTo(List.copyOf(expected.keySet()));
   }
 

@@ -8,14 +8,18 @@ import io.stowage.columns.vector.RandomVectors;
 import io.stowage.columns.vector.VectorArena;
 import io.stowage.columns.vector.VectorForms;
 import io.stowage.execution.operator.BatchOperator;
+import io.stowage.execution.operator.BucketCursor;
 import io.stowage.execution.operator.ColumnPositions;
 import io.stowage.execution.operator.SingleInputOperator;
 import io.stowage.model.expr.Column;
 import io.stowage.model.type.Value;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
@@ -57,6 +61,39 @@ public final class TestOperatorStreams {
         arena.recycle();
         Batch batch = input.next();
         return batch != null && arena.lends() ? VectorForms.vary(batch, forms, arena) : batch;
+      }
+    };
+  }
+
+  /** As {@link #source}, in buckets of the first column, as an exchange returns rows. */
+  public static BatchOperator inBuckets(
+      RandomVectors samples, List<Column> columns, List<List<Value>> rows) {
+    Deque<BatchOperator> buckets = new ArrayDeque<>();
+    rows.stream()
+        .collect(Collectors.groupingBy(row -> key(row.subList(0, 1)).toString().hashCode() % 3))
+        .values()
+        .forEach(bucket -> buckets.add(source(samples, columns, bucket)));
+    return new SingleInputOperator(BatchOperator.of(columns, List.of())) {
+      @Override
+      public void allowReuse() {
+        buckets.forEach(BatchOperator::allowReuse);
+      }
+
+      @Override
+      public Optional<BucketCursor> inBuckets(List<Column> keys) {
+        return Optional.<BucketCursor>of(buckets::size)
+            .filter(_ -> keys.contains(columns.getFirst()));
+      }
+
+      @Override
+      public @Nullable Batch next() {
+        for (; !buckets.isEmpty(); buckets.removeFirst()) {
+          Batch batch = buckets.getFirst().next();
+          if (batch != null) {
+            return batch;
+          }
+        }
+        return null;
       }
     };
   }

@@ -12,6 +12,8 @@ import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.CopyInputChunk;
 import io.stowage.protocol.engine.ResultRowFormat;
+import io.stowage.protocol.engine.StartedTasks;
+import io.stowage.protocol.engine.SurrenderedTasks;
 import io.stowage.protocol.engine.TaskFault;
 import io.stowage.protocol.engine.TaskOutcome;
 import io.stowage.protocol.link.FileTransferChunk;
@@ -111,6 +113,22 @@ final class StubWorker implements WorkerApi, WorkerFileInventory {
   @Override
   public CompletableFuture<Void> release(long attempt, List<Integer> tasks) {
     return CompletableFuture.allOf();
+  }
+
+  @Override
+  public CompletableFuture<SurrenderedTasks> surrender(
+      long attempt, List<Integer> tasks, int atLeast) {
+    return noRows();
+  }
+
+  @Override
+  public CompletableFuture<List<StartedTasks>> stopOrphan(long attempt) {
+    return noRows();
+  }
+
+  @Override
+  public CompletableFuture<List<Integer>> adopt(long former, List<Integer> tasks, long attempt) {
+    return noRows();
   }
 
   @Override

@@ -43,7 +43,8 @@ import java.util.stream.IntStream;
 /**
  * Runs the plan of one attempt, in waves. A wave runs every stage whose inputs are ready, and
  * leaves each stage's output on the workers that produced it. Those outputs are then measured, and
- * the rest of the job is planned and checked again before any of their bytes move.
+ * the rest of the job is planned and checked again before any of their bytes move. A stage that
+ * takes much longer than the others of its wave runs on beside the next.
  */
 public final class AdaptivePlanRunner {
   private static final int MOST_STEPS = 10_000;
@@ -66,6 +67,7 @@ public final class AdaptivePlanRunner {
   private final MidQueryReplanner replanner;
   private final PlanProgress progress;
   private TaskCounters counters = TaskCounters.ZERO;
+  private final List<StageExecution> running = new ArrayList<>();
   private long excessBytes;
   private int nextCountId = FIRST_COUNT_ID;
 
@@ -125,7 +127,12 @@ public final class AdaptivePlanRunner {
   public static ExecutedPlan run(
       JobPlan plan, Context context, FinishedStageListener listener, PlanProgress progress)
       throws InterruptedException {
-    return new AdaptivePlanRunner(plan, context, progress).run(listener);
+    var runner = new AdaptivePlanRunner(plan, context, progress);
+    try {
+      return runner.run(listener);
+    } finally {
+      runner.dispatcher.stop();
+    }
   }
 
   /** Runs a plan whose progress nobody follows. */
@@ -139,12 +146,17 @@ public final class AdaptivePlanRunner {
 
   private ExecutedPlan run(FinishedStageListener listener) throws InterruptedException {
     for (int step = 0; step < MOST_STEPS; step++) {
-      List<StageExecution> wave = nextWave();
-      if (wave.isEmpty()) {
+      List<ReadyFragmentFinder.Fragment> ready = readyFragments();
+      List<StageExecution> next = nextWave(ready);
+      if (next.isEmpty() && (!ready.isEmpty() || running.isEmpty())) {
         continue;
       }
-      progress.waveStarted(replanner.plan(), wave.size());
-      dispatcher.run(wave, thresholds.relayLimits());
+      running.addAll(next);
+      progress.waveStarted(replanner.plan(), running.size());
+      next.forEach(stage -> stage.payFrom(bytes -> budget.tryGrant(stage.plan(), bytes)));
+      dispatcher.start(next, thresholds.relayLimits());
+      List<StageExecution> wave = dispatcher.awaitStages();
+      running.removeAll(wave);
       excessBytes += budget.charge(wave);
       for (StageExecution stage : wave) {
         count(stage);
@@ -158,7 +170,7 @@ public final class AdaptivePlanRunner {
       if (ReadyFragmentFinder.isSame(wave.getLast().plan(), replanner.plan().root())) {
         return finish(wave.getLast());
       }
-      replanner.advance(wave, thresholds.replanning());
+      replanner.advance(wave, running, thresholds.replanning());
       dispatcher.releaseAllBut(
           ReadyFragmentFinder.stillRead(replanner.plan(), replanner.finished()),
           thresholds.workerMemory() / LINGERING_OUTPUTS);
@@ -168,11 +180,21 @@ public final class AdaptivePlanRunner {
         "the job was re-planned %d times without coming to an end".formatted(MOST_STEPS));
   }
 
+  private List<ReadyFragmentFinder.Fragment> readyFragments() {
+    return ReadyFragmentFinder.ready(
+            replanner.plan(), replanner.finished(), newAdapter()::isInputReady)
+        .stream()
+        .filter(
+            fragment ->
+                running.stream()
+                    .flatMap(stage -> stage.plan().nodes())
+                    .noneMatch(node -> ReadyFragmentFinder.isSame(node, fragment.plan())))
+        .toList();
+  }
+
   /** The stages that may run now; none if the plan had to change first. */
-  private List<StageExecution> nextWave() throws InterruptedException {
-    AdaptiveFragmentDecider before = newAdapter();
-    List<ReadyFragmentFinder.Fragment> ready =
-        ReadyFragmentFinder.ready(replanner.plan(), replanner.finished(), before::isInputReady);
+  private List<StageExecution> nextWave(List<ReadyFragmentFinder.Fragment> ready)
+      throws InterruptedException {
     dispatcher.recomputeLostOutputs(
         ready.stream()
             .flatMap(fragment -> ReadyFragmentFinder.materializedInputs(fragment.plan()).stream())

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Holds the current plan of a running job, and plans its remainder again from what has been
@@ -41,6 +42,7 @@ final class MidQueryReplanner {
   private final ClusterShape cluster;
   private final DispatchClock clock;
   private final Map<Integer, DataSize> measured = new HashMap<>();
+  private final Set<Integer> finished = new HashSet<>();
   private final Set<Integer> unbroadcastable = new HashSet<>();
   private final Set<String> ordinary = new HashSet<>();
   private Optional<Scheme> bounds = Optional.empty();
@@ -68,7 +70,7 @@ final class MidQueryReplanner {
   }
 
   Set<Integer> finished() {
-    return measured.keySet();
+    return finished;
   }
 
   /** How many re-plans changed an algorithm, an exchange or its width. */
@@ -100,12 +102,17 @@ final class MidQueryReplanner {
    * Replaces finished stages by their measured outputs, and plans the rest again. Once re-planning
    * has taken {@code enough} time in total, the job keeps the plan that it has. A very large job
    * keeps its plan from the start.
+   *
+   * @param running stages that cannot change either, and whose estimates stand in for measurements
    */
-  void advance(List<StageExecution> stages, Duration enough) {
-    for (StageExecution stage : stages) {
+  void advance(List<StageExecution> stages, List<StageExecution> running, Duration enough) {
+    stages.forEach(stage -> finished.add(stage.id()));
+    for (StageExecution stage : Stream.concat(stages.stream(), running.stream()).toList()) {
       plan =
-          ReadyFragmentFinder.materialize(plan, stage.plan(), stage.id(), stage.plan(), finished());
-      measured.put(stage.id(), stage.output());
+          ReadyFragmentFinder.materialize(
+              plan, stage.plan(), stage.id(), stage.plan(), measured.keySet());
+      measured.put(
+          stage.id(), finished.contains(stage.id()) ? stage.output() : stage.plan().estimate());
     }
     if (time().compareTo(enough) < 0 && !isVeryLarge()) {
       replan(Optional.empty());

@@ -55,8 +55,11 @@ final class ShuffleBudget {
   private long naiveBytes;
   private long shuffledBytes;
 
-  /** The least that the stages now running will save; negative if they spend earlier savings. */
-  private long reservedSavings;
+  /** The least that each running stage will save; negative if it spends earlier savings. */
+  private final IdentityHashMap<PhysicalPlan, Long> reservedSavings = new IdentityHashMap<>();
+
+  /** What each running stage has been granted beyond that, to move tasks to idle workers. */
+  private final IdentityHashMap<PhysicalPlan, Long> granted = new IdentityHashMap<>();
 
   ShuffleBudget(AttemptDataTracker data) {
     this.data = data;
@@ -67,11 +70,28 @@ final class ShuffleBudget {
    * may run.
    */
   long shortfall(PhysicalPlan stage, List<TaskAssignment> assignments) {
-    return -(naiveBytes - shuffledBytes + reservedSavings + saving(stage, assignments));
+    return -(balance() + saving(stage, assignments));
   }
 
   void reserve(PhysicalPlan stage, List<TaskAssignment> assignments) {
-    reservedSavings += saving(stage, assignments);
+    reservedSavings.put(stage, saving(stage, assignments));
+  }
+
+  /** Lets a running stage move further bytes, if that leaves most of the balance to later ones. */
+  boolean tryGrant(PhysicalPlan stage, long bytes) {
+    long total = granted.getOrDefault(stage, 0L) + bytes;
+    if (total > balance() - bytes) {
+      return false;
+    }
+    granted.put(stage, total);
+    return true;
+  }
+
+  private long balance() {
+    return naiveBytes
+        - shuffledBytes
+        + reservedSavings.values().stream().reduce(0L, Long::sum)
+        - granted.values().stream().reduce(0L, Long::sum);
   }
 
   /**
@@ -82,13 +102,15 @@ final class ShuffleBudget {
    *     elsewhere
    */
   long charge(List<StageExecution> stages) {
-    reservedSavings = 0;
     long excess = 0;
     for (StageExecution stage : stages) {
       record(stage);
       long charged = moved(stage.plan(), stage.assignments());
       long counted =
           stage.reports().stream().mapToLong(report -> report.counters().shuffledBytes()).sum();
+      charged += Math.clamp(counted - charged, 0L, granted.getOrDefault(stage.plan(), 0L));
+      reservedSavings.remove(stage.plan());
+      granted.remove(stage.plan());
       if (counted > charged && !stage.hadRetries()) {
         throw new StowageException(
             SqlState.INTERNAL_ERROR,

@@ -3,6 +3,7 @@ package io.stowage.coordinator.catalogclient;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.CommitSender;
 import io.stowage.catalog.client.ManifestReader;
+import io.stowage.catalog.job.JobAttempt;
 import io.stowage.catalog.job.JobFailure;
 import io.stowage.catalog.job.JobFilter;
 import io.stowage.catalog.job.JobMetrics;
@@ -56,6 +57,7 @@ public final class JobCatalogClient {
   private boolean sent;
   private int turn;
   private boolean suspect;
+  private Optional<JobAttempt> orphaned = Optional.empty();
   private boolean isolated;
 
   /** The publication that may have been started, until it is known what became of it. */
@@ -79,6 +81,7 @@ public final class JobCatalogClient {
     owner = job.owner();
     id = OptionalLong.of(job.id());
     sent = true;
+    orphaned = job.attempt();
     suspect = job.crashHistory().needsIsolation();
     turn = job.attempt().map(latest -> latest.turn() + 1).orElse(0);
     unsettled =
@@ -389,5 +392,12 @@ public final class JobCatalogClient {
           throw new CatalogUnreachableException(
               SqlState.ADMIN_SHUTDOWN, "the cluster keeps declaring this coordinator dead");
     };
+  }
+
+  /** The attempt that was running when the job was taken over. Only the first call returns it. */
+  public Optional<JobAttempt> takeOrphanedAttempt() {
+    Optional<JobAttempt> taken = orphaned;
+    orphaned = Optional.empty();
+    return taken;
   }
 }

@@ -53,6 +53,7 @@ public final class AttemptDataTracker implements DataLocations {
   private final Set<WorkerId> usable = new HashSet<>();
   private final BrokenLinks links = new BrokenLinks(this::usableWorkers);
   private ClusterTopology topology;
+  private InheritedTasks inherited = InheritedTasks.none();
 
   /** One worker's copy of a file. */
   public record FileReplica(FileId file, WorkerId worker) {}
@@ -173,11 +174,32 @@ public final class AttemptDataTracker implements DataLocations {
     };
   }
 
+  /** Adds the work of the job's previous attempt. */
+  public void inherit(InheritedTasks tasks) {
+    inherited = tasks;
+  }
+
+  InheritedTasks inherited() {
+    return inherited;
+  }
+
+  /** The output counts as lost, though its worker is not. */
+  void markDropped(WorkerId holder, int task) {
+    stages.values().stream()
+        .flatMap(stage -> stage.runs().stream())
+        .filter(
+            run ->
+                run.isReported()
+                    && run.output().task() == task
+                    && run.output().worker().equals(holder))
+        .forEach(TaskExecution::release);
+  }
+
   BrokenLinks links() {
     return links;
   }
 
-  List<WorkerId> usableWorkers() {
+  public List<WorkerId> usableWorkers() {
     return topology.workers().keySet().stream().filter(this::isUsable).toList();
   }
 

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
 /** One stage of an attempt: its task assignments, and the state of each. */
@@ -33,6 +34,8 @@ public final class StageExecution {
   private PhysicalPlan planAsSent;
   private List<TaskOutput> taskOutputs = List.of();
   private boolean retried;
+  private boolean onlyForwards;
+  private LongPredicate budget = _ -> false;
 
   public StageExecution(
       int id,
@@ -86,6 +89,25 @@ public final class StageExecution {
   /** Whether any task ran elsewhere than planned, or more than once. */
   public boolean hadRetries() {
     return retried;
+  }
+
+  /** Lets tasks move to other workers although that costs bytes, as long as those are granted. */
+  public void payFrom(LongPredicate grants) {
+    budget = grants;
+  }
+
+  boolean tryMoveMore(long bytes) {
+    return bytes == 0 || budget.test(bytes);
+  }
+
+  /** Whether every task has reported once. */
+  boolean isFinished() {
+    return runs.stream().allMatch(TaskExecution::isReported);
+  }
+
+  /** Whether each task is to copy an output to just the worker that it prefers. */
+  boolean onlyForwards() {
+    return onlyForwards;
   }
 
   /** Whether its tasks download rows or send copies of files. */
@@ -148,23 +170,26 @@ public final class StageExecution {
     DeliveredProperties any = new DeliveredProperties(Distribution.SCATTERED, List.of());
     PhysicalPlan scan =
         new PhysicalPlan(MaterializedScan.whole(id, columns), List.of(), any, DataSize.ZERO);
-    return new StageExecution(
-        forwardingId,
-        new PhysicalPlan(
-            new Exchange(new ExchangeKind.Gather()), List.of(scan), any, DataSize.ZERO),
-        Optional.empty(),
-        forwards.stream()
-            .map(
-                forward ->
-                    new TaskAssignment(
-                        Optional.empty(),
-                        0,
-                        Map.of(
+    var stage =
+        new StageExecution(
+            forwardingId,
+            new PhysicalPlan(
+                new Exchange(new ExchangeKind.Gather()), List.of(scan), any, DataSize.ZERO),
+            Optional.empty(),
+            forwards.stream()
+                .map(
+                    forward ->
+                        new TaskAssignment(
+                            Optional.empty(),
                             0,
-                            new AssignedInput.SomeSenders(
-                                id, List.of(forward.output().index()), false)),
-                        List.of(forward.target())))
-            .toList());
+                            Map.of(
+                                0,
+                                new AssignedInput.SomeSenders(
+                                    id, List.of(forward.output().index()), false)),
+                            List.of(forward.target())))
+                .toList());
+    stage.onlyForwards = true;
+    return stage;
   }
 
   List<TaskExecution> runs() {

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /**
@@ -29,8 +30,9 @@ final class StragglerDetector {
   private static final int ENDED_FOR_EACH_STRAGGLER = 20;
 
   private final long attempt;
-  private final Map<StageExecution, List<Long>> durations = new HashMap<>();
+  private final Map<StageExecution, Map<WorkerId, Long>> durations = new HashMap<>();
   private Map<WorkerTaskBatch, Long> computingNanos = Map.of();
+  private Map<WorkerTaskBatch, Long> diskWaitNanos = Map.of();
   private OptionalLong sampledAt = OptionalLong.empty();
 
   /** For how long each batch has now made no progress. */
@@ -47,17 +49,32 @@ final class StragglerDetector {
     }
     Map<WorkerTaskBatch, Long> updated = new HashMap<>();
     Map<WorkerTaskBatch, Long> stalled = new HashMap<>();
+    Map<WorkerTaskBatch, Long> waited = new HashMap<>();
     for (WorkerTaskBatch batch : running) {
       long elapsed = Math.min(now - sampledAt.orElse(now), now - batch.startedAt());
       long added = mayWaitForNetwork(batch, load, now) ? 0 : elapsed;
       updated.put(batch, computingNanos.getOrDefault(batch, 0L) + added);
+      waited.put(batch, diskWaitOf(batch, load));
       if (isStalled(batch, load)) {
         stalled.put(batch, stalledNanos.getOrDefault(batch, 0L) + elapsed);
       }
     }
     stalledNanos = stalled;
+    diskWaitNanos = waited;
     computingNanos = updated;
     sampledAt = OptionalLong.of(now);
+  }
+
+  /** A busy disk is no reason to read the same bytes from another, unless it has stopped. */
+  private long diskWaitOf(WorkerTaskBatch batch, ClusterLoad load) {
+    return load.activity(batch.worker()).stages().stream()
+        .filter(
+            stage ->
+                stage.attempt() == attempt
+                    && stage.stage() == batch.stage().id()
+                    && !stage.stalled())
+        .mapToLong(stage -> TimeUnit.MILLISECONDS.toNanos(stage.diskWaitMillis()))
+        .sum();
   }
 
   boolean isHung(WorkerTaskBatch batch) {
@@ -76,7 +93,9 @@ final class StragglerDetector {
   }
 
   void ended(WorkerTaskBatch batch, long now) {
-    durations.computeIfAbsent(batch.stage(), _ -> new ArrayList<>()).add(now - batch.startedAt());
+    durations
+        .computeIfAbsent(batch.stage(), _ -> new HashMap<>())
+        .merge(batch.worker(), now - batch.startedAt(), Long::sum);
   }
 
   List<WorkerTaskBatch> findStragglers(Collection<WorkerTaskBatch> running) {
@@ -87,11 +106,15 @@ final class StragglerDetector {
         .forEach(
             (stage, calls) -> {
               List<Long> ended =
-                  durations.getOrDefault(stage, List.of()).stream().sorted().toList();
+                  durations.getOrDefault(stage, Map.of()).values().stream().sorted().toList();
               if (areFew(calls.size(), ended.size())) {
                 long limit = GRACE.toNanos() + TIMES_THE_MEDIAN * ended.get(ended.size() / 2);
                 calls.stream()
-                    .filter(batch -> computingNanos.getOrDefault(batch, 0L) > limit)
+                    .filter(
+                        batch ->
+                            computingNanos.getOrDefault(batch, 0L)
+                                    - diskWaitNanos.getOrDefault(batch, 0L)
+                                > limit)
                     .forEach(late::add);
               }
             });

@@ -21,6 +21,7 @@ import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.AttemptExecution;
 import io.stowage.protocol.engine.TaskFault;
 import io.stowage.protocol.engine.TaskOutcome;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -34,9 +35,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -54,6 +57,9 @@ public final class TaskDispatcher {
    */
   private static final int FIRST_RELAY_ID = 1 << 21;
 
+  /** A finished stage waits this long for the others, so that one new plan can follow them all. */
+  private static final Duration WAVE_PATIENCE = Duration.ofSeconds(2);
+
   private final long attempt;
   private final AttemptExecution execution;
   private final AttemptDataTracker data;
@@ -63,21 +69,25 @@ public final class TaskDispatcher {
   private final TaskMessageBuilder messages;
   private final TaskRouter router;
   private final StragglerDetector stragglers;
+  private final TaskStealer stealer;
   private final Set<WorkerTaskBatch> running = new LinkedHashSet<>();
 
   /** For each task that forwards an output, the task that made the output. */
   private final Map<TaskExecution, TaskExecution> originals = new HashMap<>();
 
   /** Holds at most one entry for each running call. */
-  private final BlockingQueue<WorkerTaskBatch> ended = new LinkedBlockingQueue<>();
+  private final BlockingQueue<DispatchEvent> ended = new LinkedBlockingQueue<>();
 
   private WorkersUnavailableException lastRefusal = WorkersUnavailableException.noWorker();
-  private List<StageExecution> wave = List.of();
+
+  /** The stages that have been started, and not yet been returned as finished. */
+  private final List<StageExecution> wave = new ArrayList<>();
+
+  private final Map<ExchangeRequestBudget.Claim, List<StageExecution>> claims = new HashMap<>();
   private int nextRelayId = FIRST_RELAY_ID;
   private TaskCounters relayed = TaskCounters.ZERO;
   private final Set<WorkerId> usedWorkers = new HashSet<>();
   private long repeatedBytes;
-  private int retries;
   private final SliceLeaders leaders;
 
   /** A dispatcher that numbers its tasks from {@code firstTask}. */
@@ -98,6 +108,7 @@ public final class TaskDispatcher {
     this.clock = clock;
     this.listener = listener;
     this.messages = new TaskMessageBuilder(attempt, data, firstTask);
+    this.stealer = new TaskStealer(execution, data);
     this.router = new TaskRouter(data);
     this.stragglers = new StragglerDetector(attempt);
     data.avoid(execution.clusterLoad().recentlyUnreachable(data::incarnationOf));
@@ -106,29 +117,66 @@ public final class TaskDispatcher {
   /** Runs these stages concurrently until every task has reported. */
   public void run(List<StageExecution> stages, ExchangeRelayPlan.Limits limits)
       throws InterruptedException {
-    wave = stages;
+    start(stages, limits);
+    try {
+      complete(List.of(), _ -> true, () -> stages.stream().allMatch(StageExecution::isFinished));
+    } finally {
+      forget(stages);
+    }
+  }
+
+  /** Adds stages to those that run whenever this dispatcher is called to wait. */
+  public void start(List<StageExecution> stages, ExchangeRelayPlan.Limits limits)
+      throws InterruptedException {
     ExchangeRelayPlan.Limits each =
         limits.sharedBy(stages.stream().mapToInt(stage -> stage.receivers().size()).sum());
     int coordinators = data.topology().liveCoordinators().size();
-    try (var claim = requests.claim(limits.requestsOfAllJobs(coordinators))) {
-      List<StageExecution> relays =
-          stages.stream().flatMap(stage -> relaysFor(stage, each, claim).stream()).toList();
-      run(relays);
-      relayed =
-          relays.stream()
-              .flatMap(stage -> stage.reports().stream())
-              .map(TaskReport::counters)
-              .reduce(relayed, TaskCounters::plus);
-      run(stages);
-    }
-    wave = List.of();
+    var claim = requests.claim(limits.requestsOfAllJobs(coordinators));
+    claims.put(claim, stages);
+    List<StageExecution> relays =
+        stages.stream().flatMap(stage -> relaysFor(stage, each, claim).stream()).toList();
+    relays.forEach(data::add);
+    complete(
+        relays.stream().flatMap(stage -> stage.runs().stream()).toList(),
+        TaskExecution::isReported);
+    relayed =
+        relays.stream()
+            .flatMap(stage -> stage.reports().stream())
+            .map(TaskReport::counters)
+            .reduce(relayed, TaskCounters::plus);
+    stages.forEach(data::add);
+    wave.addAll(stages);
   }
 
-  private void run(List<StageExecution> stages) throws InterruptedException {
-    stages.forEach(data::add);
+  /** Waits until some of the started stages have finished, and returns those. The others run on. */
+  public List<StageExecution> awaitStages() throws InterruptedException {
+    complete(List.of(), _ -> true, () -> wave.stream().anyMatch(StageExecution::isFinished));
+    long first = clock.nanos();
     complete(
-        stages.stream().flatMap(stage -> stage.runs().stream()).toList(),
-        TaskExecution::isReported);
+        List.of(),
+        _ -> true,
+        () ->
+            wave.stream().allMatch(StageExecution::isFinished)
+                || clock.nanos() - first >= WAVE_PATIENCE.toNanos());
+    List<StageExecution> finished = wave.stream().filter(StageExecution::isFinished).toList();
+    forget(finished);
+    return finished;
+  }
+
+  /** Gives up the stages that have not finished. */
+  public void stop() {
+    forget(List.copyOf(wave));
+    List.copyOf(running).forEach(this::abandon);
+  }
+
+  private void forget(List<StageExecution> stages) {
+    wave.removeAll(stages);
+    for (var claim : List.copyOf(claims.entrySet())) {
+      if (Collections.disjoint(claim.getValue(), wave)) {
+        claim.getKey().close();
+        claims.remove(claim.getKey());
+      }
+    }
   }
 
   /** Reroutes those exchanges of a stage that need relays, and returns a stage of them for each. */
@@ -211,12 +259,16 @@ public final class TaskDispatcher {
 
   /** The shuffled bytes of tasks whose work had been done before. */
   public long repeatedBytes() {
-    return repeatedBytes;
+    return repeatedBytes + data.inherited().wastedBytes();
   }
 
   /** How many tasks were started more than once, counting each repeat. */
   public int retries() {
-    return retries;
+    return data.stages().stream()
+            .flatMap(stage -> stage.runs().stream())
+            .mapToInt(run -> Math.max(0, run.launches() - 1))
+            .sum()
+        + data.inherited().wastedTasks();
   }
 
   /** How many workers were given a task. */
@@ -226,18 +278,34 @@ public final class TaskDispatcher {
 
   private void complete(List<TaskExecution> targets, Predicate<TaskExecution> isDone)
       throws InterruptedException {
+    complete(targets, isDone, () -> targets.stream().allMatch(isDone));
+  }
+
+  /** Runs the targets, and the tasks of all started stages, until that is enough. */
+  private void complete(
+      List<TaskExecution> targets, Predicate<TaskExecution> isDone, BooleanSupplier isEnough)
+      throws InterruptedException {
     try {
       boolean nothingNewToStart = false;
       long progressAt = clock.nanos();
-      while (!targets.stream().allMatch(isDone)) {
+      while (!isEnough.getAsBoolean()) {
         if (!nothingNewToStart || running.isEmpty()) {
-          List<TaskExecution> wanted = targets.stream().filter(isDone.negate()).toList();
-          if (!launchNeeded(startable(wanted, run -> run.runners() == 0))) {
+          List<TaskExecution> wanted =
+              Stream.concat(
+                      targets.stream().filter(isDone.negate()),
+                      wave.stream()
+                          .flatMap(stage -> stage.runs().stream())
+                          .filter(run -> !run.isReported()))
+                  .toList();
+          if (!launchNeeded(startable(wanted, run -> run.runners() == 0)) || running.isEmpty()) {
             nothingNewToStart = false;
             continue;
           }
         }
-        Optional<WorkerTaskBatch> call = clock.await(ended, StragglerDetector.SAMPLE_INTERVAL);
+        for (TaskStealer.Theft theft : stealer.start(running, usedWorkers, clock.nanos())) {
+          var _ = theft.answer().thenRun(() -> ended.add(theft));
+        }
+        Optional<DispatchEvent> call = clock.await(ended, StragglerDetector.SAMPLE_INTERVAL);
         stragglers.sample(running, execution.clusterLoad(), clock.nanos());
         nothingNewToStart = call.isPresent() ? receive(call.get()) : checkRunningTasks();
         if (clock.nanos() - progressAt >= StragglerDetector.SAMPLE_INTERVAL.toNanos()) {
@@ -246,9 +314,15 @@ public final class TaskDispatcher {
         }
       }
       data.links().poorCallers().forEach(this::reportUnreachable);
-    } finally {
-      List.copyOf(running).forEach(this::abandon);
+    } catch (InterruptedException | RuntimeException | Error e) {
+      stop();
+      throw e;
     }
+    boolean isOver = wave.stream().allMatch(StageExecution::isFinished);
+    running.stream()
+        .filter(batch -> isOver || batch.tasks().stream().allMatch(run -> run.isAvailable(data)))
+        .toList()
+        .forEach(this::abandon);
   }
 
   /**
@@ -394,34 +468,57 @@ public final class TaskDispatcher {
 
   private void send(
       Stage stage, WorkerId worker, List<TaskExecution> runs, TaskPlacement taskPlacement) {
-    List<Task> tasks = runs.stream().map(run -> messages.task(run, worker, taskPlacement)).toList();
+    Function<Task, Optional<InheritedTasks.Entry>> former = data.inherited().of(stage);
+    List<Task> tasks = new ArrayList<>();
+    SequencedMap<Integer, TaskExecution> byId = new LinkedHashMap<>();
     for (TaskExecution run : runs) {
-      retries += run.launches() > 0 ? 1 : 0;
+      Task task = messages.task(run, worker, taskPlacement);
+      if (run.launches() == 0 && !run.stage().onlyForwards()) {
+        former.apply(task).ifPresent(run::inherit);
+        if (run.isReported()) {
+          usedWorkers.add(run.output().worker());
+          continue;
+        }
+      }
       run.started(worker);
+      tasks.add(task);
+      byId.put(task.id(), run);
+    }
+    if (tasks.isEmpty()) {
+      return;
     }
     WorkerTaskBatch batch =
-        new WorkerTaskBatch(worker, runs, clock.nanos(), execution.run(stage, tasks));
+        new WorkerTaskBatch(worker, byId, clock.nanos(), execution.run(stage, tasks));
     running.add(batch);
     usedWorkers.add(worker);
     var _ = batch.outcomes().whenComplete((_, _) -> ended.add(batch));
   }
 
-  /** Records the outcomes of a batch. Returns true if they make no further task ready to start. */
-  private boolean receive(WorkerTaskBatch batch) {
+  /** Records a worker's answer. Returns true if it makes no further task ready to start. */
+  private boolean receive(DispatchEvent event) {
+    return switch (event) {
+      case WorkerTaskBatch batch -> receiveOutcomes(batch);
+      case TaskStealer.Theft theft -> {
+        repeatedBytes += stealer.finish(theft, running.contains(theft.batch()));
+        yield theft.answer().join().tasks().isEmpty();
+      }
+    };
+  }
+
+  private boolean receiveOutcomes(WorkerTaskBatch batch) {
     if (!running.remove(batch)) {
       return true;
     }
     stragglers.ended(batch, clock.nanos());
-    List<TaskOutcome> outcomes = batch.outcomes().join();
     boolean nothingNewToStart = true;
-    for (int i = 0; i < outcomes.size(); i++) {
-      TaskExecution run = batch.tasks().get(i);
+    for (var answer : batch.outcomesByTask().entrySet()) {
+      TaskExecution run = answer.getKey();
       run.ended(batch.worker());
       nothingNewToStart &=
           !run.isReported()
               && !originals.containsKey(run)
-              && outcomes.get(i) instanceof TaskOutcome.Done;
-      switch (outcomes.get(i)) {
+              && answer.getValue() instanceof TaskOutcome.Done;
+      switch (answer.getValue()) {
         case TaskOutcome.Done(TaskReport report) -> accept(run, report, batch.worker());
         case TaskOutcome.Failed(TaskFault fault) -> handleFault(fault, run, batch.worker());
       }
@@ -431,7 +528,7 @@ public final class TaskDispatcher {
 
   private void accept(TaskExecution run, TaskReport report, WorkerId worker) {
     TaskExecution original = originals.get(run);
-    if (run.isReported() || original != null) {
+    if (run.isReported() || run.launches() > 1 || original != null) {
       repeatedBytes += report.counters().shuffledBytes();
     }
     if (original != null) {
@@ -452,6 +549,8 @@ public final class TaskDispatcher {
           giveUp(holder);
         }
       }
+      case TaskFault.OutputDropped(WorkerId holder, int task) -> data.markDropped(holder, task);
+      case TaskFault.Surrendered _ -> run.surrenderedBy(worker);
       case TaskFault.BadReplica(FileId file, String reason) -> {
         data.markDamaged(file, worker);
         listener.tasksRepeated("%s has a bad copy of a file: %s".formatted(worker, reason));

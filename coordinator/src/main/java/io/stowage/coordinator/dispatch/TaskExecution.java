@@ -162,6 +162,21 @@ final class TaskExecution {
     running.remove(worker);
   }
 
+  /** A launch whose task never started does not count. */
+  void surrenderedBy(WorkerId worker) {
+    running.remove(worker);
+    launches--;
+    stage.markRetried();
+  }
+
+  /** Takes on what the job's previous attempt did of this task. */
+  void inherit(InheritedTasks.Entry former) {
+    launches++;
+    stage.markRetried();
+    former.report().ifPresent(done -> accept(done, former.worker()));
+    released = !former.hasOutput();
+  }
+
   /** The one worker that has declined it, unless several have, or none. */
   Optional<WorkerId> soleDecliner() {
     return declined.stream().findFirst().filter(_ -> declined.size() == 1);

@@ -2,16 +2,77 @@ package io.stowage.coordinator.dispatch;
 
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.TaskOutcome;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 
 /** The tasks of one stage that were sent to one worker in one message. */
-record WorkerTaskBatch(
-    WorkerId worker,
-    List<TaskExecution> tasks,
-    long startedAt,
-    CompletableFuture<List<TaskOutcome>> outcomes) {
+final class WorkerTaskBatch implements DispatchEvent {
+  private final WorkerId worker;
+  private final StageExecution stage;
+  private final List<Integer> sent;
+  private final Map<Integer, TaskExecution> kept;
+  private final long startedAt;
+  private final CompletableFuture<List<TaskOutcome>> outcomes;
+
+  /** The keys of {@code tasks} are the ids under which they were sent. */
+  WorkerTaskBatch(
+      WorkerId worker,
+      SequencedMap<Integer, TaskExecution> tasks,
+      long startedAt,
+      CompletableFuture<List<TaskOutcome>> outcomes) {
+    this.worker = worker;
+    this.stage = tasks.sequencedValues().getFirst().stage();
+    this.sent = List.copyOf(tasks.keySet());
+    this.kept = tasks;
+    this.startedAt = startedAt;
+    this.outcomes = outcomes;
+  }
+
+  WorkerId worker() {
+    return worker;
+  }
+
   StageExecution stage() {
-    return tasks.getFirst().stage();
+    return stage;
+  }
+
+  long startedAt() {
+    return startedAt;
+  }
+
+  CompletableFuture<List<TaskOutcome>> outcomes() {
+    return outcomes;
+  }
+
+  /** Those that the worker is not known to have surrendered. The first is never asked for. */
+  List<TaskExecution> tasks() {
+    return List.copyOf(kept.values());
+  }
+
+  /** The same by id, in order. */
+  Map<Integer, TaskExecution> tasksById() {
+    return Collections.unmodifiableMap(kept);
+  }
+
+  Optional<TaskExecution> remove(int id) {
+    return Optional.ofNullable(kept.remove(id));
+  }
+
+  /** The outcome of each of its {@link #tasks}, once the worker has answered. */
+  Map<TaskExecution, TaskOutcome> outcomesByTask() {
+    List<TaskOutcome> all = outcomes.join();
+    Map<TaskExecution, TaskOutcome> byTask = new LinkedHashMap<>();
+    for (int i = 0; i < all.size(); i++) {
+      TaskExecution run = kept.get(sent.get(i));
+      if (run != null) {
+        byTask.put(run, all.get(i));
+      }
+    }
+    return byTask;
   }
 }

@@ -12,6 +12,8 @@ import io.stowage.protocol.engine.ClusterLoad;
 import io.stowage.protocol.engine.CopyInputChunk;
 import io.stowage.protocol.engine.EncodedResultRows;
 import io.stowage.protocol.engine.ResultRowFormat;
+import io.stowage.protocol.engine.StartedTasks;
+import io.stowage.protocol.engine.SurrenderedTasks;
 import io.stowage.protocol.engine.TaskOutcome;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -55,6 +57,22 @@ public abstract class ForwardingAttemptExecution implements AttemptExecution {
   @Override
   public CompletableFuture<Boolean> ping(WorkerId worker) {
     return execution.ping(worker);
+  }
+
+  @Override
+  public CompletableFuture<SurrenderedTasks> surrender(
+      WorkerId worker, List<Integer> tasks, int atLeast) {
+    return execution.surrender(worker, tasks, atLeast);
+  }
+
+  @Override
+  public CompletableFuture<List<StartedTasks>> stopOrphan(WorkerId worker, long former) {
+    return execution.stopOrphan(worker, former);
+  }
+
+  @Override
+  public CompletableFuture<List<Integer>> adopt(WorkerId worker, long former, List<Integer> tasks) {
+    return execution.adopt(worker, former, tasks);
   }
 
   @Override

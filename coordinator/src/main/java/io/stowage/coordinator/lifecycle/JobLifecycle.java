@@ -274,6 +274,7 @@ final class JobLifecycle {
             isJob() ? begun.attempt() : AttemptContext.unlistedAttempt(),
             begun.inputs(),
             metrics);
+    jobClient.takeOrphanedAttempt().ifPresent(attemptContext::succeed);
     try {
       AttemptResult result =
           cancellation.polled(() -> cancellation.during(() -> planned.body().run(attemptContext)));

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.statement;
 
+import io.stowage.catalog.job.JobAttempt;
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.placement.ClusterTopology;
@@ -14,6 +15,7 @@ import io.stowage.coordinator.copyin.CopyInputSpool;
 import io.stowage.coordinator.dispatch.AttemptDataTracker;
 import io.stowage.coordinator.dispatch.DispatchClock;
 import io.stowage.coordinator.dispatch.ExchangeRequestBudget;
+import io.stowage.coordinator.dispatch.InheritedTasks;
 import io.stowage.coordinator.dispatch.StageExecution;
 import io.stowage.coordinator.dispatch.TaskDispatcher;
 import io.stowage.coordinator.external.ExternalSink;
@@ -56,6 +58,12 @@ import java.util.stream.Stream;
  * execution engine.
  */
 public final class AttemptContext implements AutoCloseable {
+  /** Adopted outputs keep their ids, so each attempt that adopts has a range of its own. */
+  private static final int TASK_IDS_PER_TURN = 1 << 24;
+
+  private static final int MOST_TURNS_ADOPTED = 100;
+
+  private Optional<JobAttempt> orphaned = Optional.empty();
   private final long attempt;
   private final Map<String, TableManifest> inputs;
   private final ExecutionEngine engine;
@@ -89,6 +97,14 @@ public final class AttemptContext implements AutoCloseable {
   public static long unlistedAttempt() {
     return ThreadLocalRandom.current()
         .nextLong(ExecutionEngine.FIRST_UNLISTED_ATTEMPT, Long.MAX_VALUE);
+  }
+
+  /**
+   * Makes this the successor of an attempt whose coordinator died. Its first plan adopts that work.
+   */
+  public void succeed(JobAttempt former) {
+    metrics.retried();
+    orphaned = Optional.of(former).filter(_ -> former.turn() < MOST_TURNS_ADOPTED);
   }
 
   public long attempt() {
@@ -249,6 +265,12 @@ public final class AttemptContext implements AutoCloseable {
     AttemptDataTracker data =
         new AttemptDataTracker(manifests, plan.external(), plan.group(), topologies);
     sink = plan.external().sink();
+    int firstId = firstTask;
+    if (orphaned.isPresent() && number == attempt && firstTask == 0) {
+      firstId = (orphaned.get().turn() + 1) * TASK_IDS_PER_TURN;
+      data.inherit(InheritedTasks.collect(on, orphaned.get().number(), data.usableWorkers()));
+      orphaned = Optional.empty();
+    }
     try {
       ExecutedPlan executed =
           AdaptivePlanRunner.run(
@@ -261,7 +283,7 @@ public final class AttemptContext implements AutoCloseable {
                   plan.thresholds(),
                   requests,
                   DispatchClock.REAL,
-                  firstTask),
+                  firstId),
               listener,
               metrics.startRun(plan.checked().plan(), data.tables()));
       metrics.ran(executed.metrics());

@@ -9,6 +9,7 @@ import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.coordinator.dispatch.AttemptDataTracker;
 import io.stowage.coordinator.dispatch.DispatchClock;
 import io.stowage.coordinator.dispatch.ExchangeRequestBudget;
+import io.stowage.coordinator.dispatch.InheritedTasks;
 import io.stowage.coordinator.membership.WorkerLoadMonitor;
 import io.stowage.coordinator.reply.RowPageCodec;
 import io.stowage.model.layout.ColocationGroup;
@@ -39,6 +40,7 @@ import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.sql.bind.StatementBinder;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
+import io.stowage.worker.core.OperatorObserverFactory;
 import io.stowage.worker.local.InProcessEngine;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
@@ -47,10 +49,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -67,6 +71,7 @@ final class PlanRunnerFixture implements AutoCloseable {
   final Map<String, TableManifest> manifests = new HashMap<>();
   OptimizerSettings settings = OptimizerSettings.DEFAULT;
   AdaptiveThresholds limits = AdaptiveThresholds.of(MEMORY);
+  volatile Consumer<Task> onTaskStart = _ -> {};
   DispatchClock clock = DispatchClock.REAL;
   Interceptor interceptor = (_, _, send) -> send.get();
 
@@ -75,6 +80,12 @@ final class PlanRunnerFixture implements AutoCloseable {
 
   /** The number of the latest attempt. */
   long attempts;
+
+  /** An attempt whose work the next jobs adopt. */
+  OptionalLong orphaned = OptionalLong.empty();
+
+  /** Whether workers are not told that an attempt has ended, as when its coordinator dies. */
+  boolean leavesOrphans;
 
   private final ClusterTopology topology;
 
@@ -96,6 +107,11 @@ final class PlanRunnerFixture implements AutoCloseable {
 
   PlanRunnerFixture(Path folder, int workers, int cores) {
     engine = new InProcessEngine(folder, workers, cores, MEMORY);
+    engine.observe(
+        (stage, task) -> {
+          onTaskStart.accept(task);
+          return OperatorObserverFactory.NONE.of(stage, task);
+        });
     List<WorkerSpec> specs =
         engine.workers().stream()
             .map(id -> new WorkerSpec(id, NodeAddress.loopback(1), id.name(), "", cores, MEMORY))
@@ -117,18 +133,22 @@ final class PlanRunnerFixture implements AutoCloseable {
             .plan(query)
             .plan();
     try (AttemptExecution execution = intercepted(engine.open(++attempts))) {
+      var data = new AttemptDataTracker(manifests, () -> topology);
+      if (orphaned.isPresent()) {
+        data.inherit(InheritedTasks.collect(execution, orphaned.getAsLong(), data.usableWorkers()));
+      }
       ExecutedPlan executed =
           AdaptivePlanRunner.run(
               plan,
               new AdaptivePlanRunner.Context(
                   attempts,
                   execution,
-                  new AttemptDataTracker(manifests, () -> topology),
+                  data,
                   settings,
                   limits,
                   requests,
                   clock,
-                  0));
+                  orphaned.isPresent() ? 1 << 24 : 0));
       return switch (executed.output()) {
         case ExecutedPlanOutput.Rows rows -> new FinishedJob(plan, executed, read(rows, execution));
         case ExecutedPlanOutput.ExternalFiles _ -> throw new AssertionError("no sink was given");
@@ -243,7 +263,9 @@ final class PlanRunnerFixture implements AutoCloseable {
                         () -> real.run(stage, (List<Task>) arguments[1]))
                     : method.getName().equals("clusterLoad")
                         ? load
-                        : method.invoke(real, arguments));
+                        : leavesOrphans && method.getName().equals("close")
+                            ? null
+                            : method.invoke(real, arguments));
   }
 
   @Override

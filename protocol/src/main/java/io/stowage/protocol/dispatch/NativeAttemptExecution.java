@@ -14,6 +14,8 @@ import io.stowage.protocol.engine.ClusterLoad;
 import io.stowage.protocol.engine.CopyInputChunk;
 import io.stowage.protocol.engine.EncodedResultRows;
 import io.stowage.protocol.engine.ResultRowFormat;
+import io.stowage.protocol.engine.StartedTasks;
+import io.stowage.protocol.engine.SurrenderedTasks;
 import io.stowage.protocol.engine.TaskOutcome;
 import io.stowage.protocol.link.PendingFutures;
 import io.stowage.protocol.link.TaskFaultClassifier;
@@ -141,6 +143,25 @@ final class NativeAttemptExecution implements AttemptExecution {
   @Override
   public CompletableFuture<Boolean> ping(WorkerId worker) {
     return workers.link(worker).renew(List.of()).handle((_, failure) -> failure == null);
+  }
+
+  @Override
+  public CompletableFuture<SurrenderedTasks> surrender(
+      WorkerId worker, List<Integer> tasks, int atLeast) {
+    return workers
+        .link(worker)
+        .surrender(attempt, tasks, atLeast)
+        .exceptionally(_ -> SurrenderedTasks.NONE);
+  }
+
+  @Override
+  public CompletableFuture<List<StartedTasks>> stopOrphan(WorkerId worker, long former) {
+    return workers.link(worker).stopOrphan(former).exceptionally(_ -> List.of());
+  }
+
+  @Override
+  public CompletableFuture<List<Integer>> adopt(WorkerId worker, long former, List<Integer> tasks) {
+    return call(worker, link -> link.adopt(former, tasks, attempt), _ -> {}, _ -> List.of());
   }
 
   @Override

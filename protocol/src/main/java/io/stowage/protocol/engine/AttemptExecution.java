@@ -52,6 +52,15 @@ public interface AttemptExecution extends AutoCloseable {
   /** Whether a worker answers. */
   CompletableFuture<Boolean> ping(WorkerId worker);
 
+  /** As {@link io.stowage.protocol.link.WorkerApi#surrender}. A worker that fails gives nothing. */
+  CompletableFuture<SurrenderedTasks> surrender(WorkerId worker, List<Integer> tasks, int atLeast);
+
+  /** Stops a worker's tasks of an earlier attempt at this job, and lists those that had started. */
+  CompletableFuture<List<StartedTasks>> stopOrphan(WorkerId worker, long former);
+
+  /** Makes outputs of that attempt this one's, and names those for which that has succeeded. */
+  CompletableFuture<List<Integer>> adopt(WorkerId worker, long former, List<Integer> tasks);
+
   ClusterLoad clusterLoad();
 
   /** Frees task outputs that nothing will read again, without waiting. */

@@ -21,6 +21,12 @@ public sealed interface TaskFault {
    */
   record Declined(SqlState state, String reason) implements TaskFault {}
 
+  /** A worker that is otherwise well has dropped an output that had been read, to make room. */
+  record OutputDropped(WorkerId holder, int task) implements TaskFault {}
+
+  /** The task had not started, and was given up on request so that another worker can run it. */
+  record Surrendered() implements TaskFault {}
+
   /** The job itself is at fault, as with a division by zero: no other worker would do better. */
   record JobError(SqlState state, String message) implements TaskFault {}
 }

@@ -31,6 +31,14 @@ public final class TaskFaultException extends StowageException {
         cause);
   }
 
+  public static TaskFaultException surrendered() {
+    return new TaskFaultException(
+        new TaskFault.Surrendered(),
+        SqlState.QUERY_CANCELED,
+        "the task went to another worker",
+        null);
+  }
+
   public TaskFault fault() {
     return fault;
   }

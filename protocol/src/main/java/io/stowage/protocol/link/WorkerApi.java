@@ -10,6 +10,8 @@ import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.AttemptExecution;
 import io.stowage.protocol.engine.CopyInputChunk;
 import io.stowage.protocol.engine.ResultRowFormat;
+import io.stowage.protocol.engine.StartedTasks;
+import io.stowage.protocol.engine.SurrenderedTasks;
 import io.stowage.protocol.engine.TaskFault;
 import io.stowage.protocol.engine.TaskOutcome;
 import java.nio.ByteBuffer;
@@ -73,6 +75,20 @@ public interface WorkerApi {
 
   /** Frees the outputs of these tasks. */
   CompletableFuture<Void> release(long attempt, List<Integer> tasks);
+
+  /**
+   * Gives up the last of these tasks that have not started: a quarter of them, or {@code atLeast}
+   * if there are so many. Their outcomes will be {@link TaskFault.Surrendered}.
+   */
+  CompletableFuture<SurrenderedTasks> surrender(long attempt, List<Integer> tasks, int atLeast);
+
+  /**
+   * Stops the tasks of an attempt that has lost its coordinator, and lists all that had started.
+   */
+  CompletableFuture<List<StartedTasks>> stopOrphan(long attempt);
+
+  /** Moves these tasks' outputs to a later attempt, and names those that were still there. */
+  CompletableFuture<List<Integer>> adopt(long former, List<Integer> tasks, long attempt);
 
   /** Starts the {@link #LEASE} of these attempts afresh. With none, this is a ping. */
   CompletableFuture<Void> renew(List<Long> attempts);

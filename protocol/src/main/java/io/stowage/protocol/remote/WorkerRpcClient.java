@@ -10,6 +10,8 @@ import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.CopyInputChunk;
 import io.stowage.protocol.engine.ResultRowFormat;
+import io.stowage.protocol.engine.StartedTasks;
+import io.stowage.protocol.engine.SurrenderedTasks;
 import io.stowage.protocol.engine.TaskFault;
 import io.stowage.protocol.engine.TaskOutcome;
 import io.stowage.protocol.link.FileTransferChunk;
@@ -28,6 +30,7 @@ import io.stowage.protocol.wire.PlanProto;
 import io.stowage.protocol.wire.ResultRowMessageCodec;
 import io.stowage.protocol.wire.ShuffleMessageCodec;
 import io.stowage.protocol.wire.StageMessageCodec;
+import io.stowage.protocol.wire.StartedTasksCodec;
 import io.stowage.protocol.wire.TaskOutcomeCodec;
 import io.stowage.protocol.wire.WorkerProto;
 import java.nio.ByteBuffer;
@@ -151,6 +154,37 @@ record WorkerRpcClient(
   @Override
   public CompletableFuture<Void> release(long attempt, List<Integer> tasks) {
     return tell(NOTICE, WorkerRpcMethods.RELEASE, taskIds(attempt, tasks));
+  }
+
+  @Override
+  public CompletableFuture<SurrenderedTasks> surrender(
+      long attempt, List<Integer> tasks, int atLeast) {
+    var request =
+        WorkerProto.SurrenderRequest.newBuilder()
+            .setOffered(taskIds(attempt, tasks))
+            .setAtLeast(atLeast);
+    return connection.call(
+        LONG_CALL,
+        WorkerRpcMethods.SURRENDER,
+        request.build(),
+        it -> new SurrenderedTasks(it.getTasksList(), it.getFetchedBytes()));
+  }
+
+  @Override
+  public CompletableFuture<List<StartedTasks>> stopOrphan(long attempt) {
+    return connection.call(
+        NOTICE,
+        WorkerRpcMethods.STOP_ORPHAN,
+        WorkerProto.Attempt.newBuilder().setAttempt(attempt).build(),
+        StartedTasksCodec::decode);
+  }
+
+  @Override
+  public CompletableFuture<List<Integer>> adopt(long former, List<Integer> tasks, long attempt) {
+    var request =
+        WorkerProto.AdoptRequest.newBuilder().setFormer(taskIds(former, tasks)).setAttempt(attempt);
+    return connection.call(
+        LONG_CALL, WorkerRpcMethods.ADOPT, request.build(), WorkerProto.TaskIds::getTasksList);
   }
 
   @Override

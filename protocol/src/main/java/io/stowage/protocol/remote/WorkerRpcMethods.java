@@ -32,6 +32,15 @@ final class WorkerRpcMethods {
       method("finish copies", WorkerProto.TaskIds.parser(), WorkerProto.Files.parser());
   static final RpcMethod<WorkerProto.TaskIds, Nothing> RELEASE =
       method("release", WorkerProto.TaskIds.parser(), Nothing.parser());
+  static final RpcMethod<WorkerProto.SurrenderRequest, WorkerProto.SurrenderedTasks> SURRENDER =
+      method(
+          "surrender",
+          WorkerProto.SurrenderRequest.parser(),
+          WorkerProto.SurrenderedTasks.parser());
+  static final RpcMethod<WorkerProto.Attempt, WorkerProto.StartedTasks> STOP_ORPHAN =
+      method("stop orphan", WorkerProto.Attempt.parser(), WorkerProto.StartedTasks.parser());
+  static final RpcMethod<WorkerProto.AdoptRequest, WorkerProto.TaskIds> ADOPT =
+      method("adopt", WorkerProto.AdoptRequest.parser(), WorkerProto.TaskIds.parser());
   static final RpcMethod<WorkerProto.Attempts, Nothing> RENEW =
       method("renew", WorkerProto.Attempts.parser(), Nothing.parser());
   static final RpcMethod<WorkerProto.Attempt, Nothing> END =

@@ -16,6 +16,7 @@ import io.stowage.protocol.wire.ResultRowMessageCodec;
 import io.stowage.protocol.wire.ShuffleMessageCodec;
 import io.stowage.protocol.wire.StageMessageCodec;
 import io.stowage.protocol.wire.StageProto;
+import io.stowage.protocol.wire.StartedTasksCodec;
 import io.stowage.protocol.wire.TableMessageCodec;
 import io.stowage.protocol.wire.TaskOutcomeCodec;
 import io.stowage.protocol.wire.WorkerProto;
@@ -75,6 +76,26 @@ public final class WorkerRpcService {
             WorkerRpcMethods.RELEASE,
             it -> worker.release(it.getAttempt(), it.getTasksList()),
             nothing)
+        .starts(
+            WorkerRpcMethods.SURRENDER,
+            it ->
+                worker.surrender(
+                    it.getOffered().getAttempt(), it.getOffered().getTasksList(), it.getAtLeast()),
+            it ->
+                WorkerProto.SurrenderedTasks.newBuilder()
+                    .addAllTasks(it.tasks())
+                    .setFetchedBytes(it.fetchedBytes())
+                    .build())
+        .starts(
+            WorkerRpcMethods.STOP_ORPHAN,
+            it -> worker.stopOrphan(it.getAttempt()),
+            StartedTasksCodec::encode)
+        .starts(
+            WorkerRpcMethods.ADOPT,
+            it ->
+                worker.adopt(
+                    it.getFormer().getAttempt(), it.getFormer().getTasksList(), it.getAttempt()),
+            it -> WorkerProto.TaskIds.newBuilder().addAllTasks(it).build())
         .starts(WorkerRpcMethods.RENEW, it -> worker.renew(it.getAttemptsList()), nothing)
         .starts(WorkerRpcMethods.END, it -> worker.end(it.getAttempt()), nothing);
   }

@@ -45,6 +45,9 @@ public final class TaskOutcomeCodec {
     var message = StageProto.TaskFault.newBuilder();
     switch (fault) {
       case TaskFault.WorkerLost(WorkerId worker) -> message.setWorkerLost(worker.name());
+      case TaskFault.OutputDropped(WorkerId holder, int task) ->
+          message.setOutputDropped(holder.name()).setDroppedTask(task);
+      case TaskFault.Surrendered _ -> message.setSurrendered(true);
       case TaskFault.BadReplica(FileId file, String reason) ->
           message.setBadReplica(TableMessageCodec.encode(file)).setReason(reason);
       case TaskFault.Declined(SqlState state, String reason) ->
@@ -59,6 +62,10 @@ public final class TaskOutcomeCodec {
     String reason = message.getReason();
     return switch (message.getKindCase()) {
       case WORKER_LOST -> new TaskFault.WorkerLost(new WorkerId(message.getWorkerLost()));
+      case OUTPUT_DROPPED ->
+          new TaskFault.OutputDropped(
+              new WorkerId(message.getOutputDropped()), message.getDroppedTask());
+      case SURRENDERED -> new TaskFault.Surrendered();
       case BAD_REPLICA ->
           new TaskFault.BadReplica(TableMessageCodec.decode(message.getBadReplica()), reason);
       case DECLINED -> new TaskFault.Declined(SqlState.ofCode(message.getDeclined()), reason);

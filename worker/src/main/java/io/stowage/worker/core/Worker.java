@@ -18,6 +18,8 @@ import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.disk.DiskCapacity;
 import io.stowage.protocol.engine.CopyInputChunk;
 import io.stowage.protocol.engine.ResultRowFormat;
+import io.stowage.protocol.engine.StartedTasks;
+import io.stowage.protocol.engine.SurrenderedTasks;
 import io.stowage.protocol.engine.TaskFault;
 import io.stowage.protocol.engine.TaskOutcome;
 import io.stowage.protocol.engine.WorkerActivity;
@@ -320,6 +322,38 @@ public final class Worker implements WorkerApi, AutoCloseable {
   public CompletableFuture<Void> release(long attempt, List<Integer> tasks) {
     return answerNow(
         () -> attempts.find(attempt).ifPresent(found -> tasks.forEach(found.outputs()::release)));
+  }
+
+  @Override
+  public CompletableFuture<SurrenderedTasks> surrender(
+      long attempt, List<Integer> tasks, int atLeast) {
+    return answer(
+        () ->
+            CompletableFuture.completedFuture(
+                runningStages.stream()
+                    .filter(stage -> stage.has(attempt, tasks))
+                    .findAny()
+                    .map(stage -> stage.surrender(tasks, atLeast))
+                    .orElse(SurrenderedTasks.NONE)));
+  }
+
+  @Override
+  public CompletableFuture<List<StartedTasks>> stopOrphan(long attempt) {
+    return answer(
+        () ->
+            CompletableFuture.completedFuture(
+                attempts.find(attempt).map(WorkerAttemptState::stopTasks).orElse(List.of())));
+  }
+
+  @Override
+  public CompletableFuture<List<Integer>> adopt(long former, List<Integer> tasks, long attempt) {
+    return answer(
+        () ->
+            CompletableFuture.completedFuture(
+                attempts
+                    .find(former)
+                    .map(found -> found.bequeath(tasks, attempts.join(attempt)))
+                    .orElse(List.of())));
   }
 
   @Override

@@ -6,11 +6,13 @@ import io.stowage.execution.operator.CloseableResource;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.scheduling.SchedulingClass;
+import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.TaskCounters;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.ExecutionEngine;
+import io.stowage.protocol.engine.StartedTasks;
 import io.stowage.protocol.link.PendingFutures;
 import io.stowage.storage.store.LocalDataFileStore;
 import io.stowage.worker.exchange.PartialDownloadCache;
@@ -21,8 +23,10 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -35,6 +39,7 @@ final class WorkerAttemptState implements CloseableResource {
   static final String NO_USER = "";
 
   private final long number;
+  private final Queue<TaskBatchRecord> batches = new ConcurrentLinkedQueue<>();
   private final MemoryPool memory;
   private final AtomicLong unreportedCpuNanos = new AtomicLong();
   private final TaskOutputStore outputs;
@@ -101,6 +106,24 @@ final class WorkerAttemptState implements CloseableResource {
   TaskCounters takeUsage() {
     return TaskCounters.ofUsage(
         TimeUnit.NANOSECONDS.toMicros(unreportedCpuNanos.getAndSet(0)), memory.peak());
+  }
+
+  TaskBatchRecord newBatch(Stage stage) {
+    var batch = new TaskBatchRecord(stage);
+    batches.add(batch);
+    return batch;
+  }
+
+  /** Stops what is running, and lists all that has started. Task outputs stay. */
+  List<StartedTasks> stopTasks() {
+    runs.failAll(ended(number));
+    return batches.stream().map(TaskBatchRecord::describe).toList();
+  }
+
+  /** Returns those of the tasks whose outputs were still here, and now belong to the heir. */
+  List<Integer> bequeath(List<Integer> tasks, WorkerAttemptState heir) {
+    heir.batches.addAll(batches);
+    return tasks.stream().filter(task -> outputs.moveTo(heir.outputs, task)).toList();
   }
 
   /** Is cancelled when the attempt ends. */

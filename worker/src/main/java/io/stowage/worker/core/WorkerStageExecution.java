@@ -10,6 +10,8 @@ import io.stowage.execution.task.TaskInputOutput;
 import io.stowage.execution.task.TaskResult;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.Task;
+import io.stowage.model.stage.TaskReport;
+import io.stowage.protocol.engine.SurrenderedTasks;
 import io.stowage.protocol.engine.TaskFault;
 import io.stowage.protocol.engine.TaskOutcome;
 import io.stowage.protocol.engine.WorkerActivity;
@@ -27,6 +29,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +43,7 @@ final class WorkerStageExecution {
   private final WorkerAttemptState attempt;
   private final Stage stage;
   private final List<Task> tasks;
+  private final TaskBatchRecord batch;
   private final CancellationToken cancellation = new CancellationToken();
   private final StageShuffleInputs inputs;
   private final StageTaskRunner runner;
@@ -63,6 +67,7 @@ final class WorkerStageExecution {
     this.attempt = attempt;
     this.stage = stage;
     this.tasks = tasks;
+    this.batch = attempt.newBatch(stage);
     this.inputs =
         new StageShuffleInputs(
             stage,
@@ -118,6 +123,31 @@ final class WorkerStageExecution {
     return attempt.watch(result);
   }
 
+  boolean has(long attemptNumber, List<Integer> ids) {
+    return stage.attempt() == attemptNumber
+        && tasks.stream().anyMatch(task -> ids.contains(task.id()));
+  }
+
+  /** A task whose input is still on its way is kept, since that would have to be sent twice. */
+  SurrenderedTasks surrender(List<Integer> ids, int atLeast) {
+    Set<Integer> offered = Set.copyOf(ids);
+    List<Task> given =
+        batch.surrender(
+            tasks.stream()
+                .filter(
+                    task ->
+                        offered.contains(task.id())
+                            && inputs.arrival(task).state() == Future.State.SUCCESS)
+                .toList(),
+            atLeast);
+    return new SurrenderedTasks(
+        given.stream().map(Task::id).toList(),
+        given.stream()
+            .map(inputs::charge)
+            .mapToLong(it -> it.wireBytes() - it.localWireBytes())
+            .sum());
+  }
+
   WorkerActivity.StageProgress progress(TaskScheduler.Stalls stalls) {
     return new WorkerActivity.StageProgress(
         stage.attempt(),
@@ -129,6 +159,7 @@ final class WorkerStageExecution {
   }
 
   private TaskResult compute(Task task, TaskCheckpoint checkpoint) {
+    batch.start(task);
     started.add(checkpoint);
     TaskOutputBuffer output =
         new TaskOutputBuffer(ColumnPositions.types(stage.plan().columns()), services.space());
@@ -149,8 +180,11 @@ final class WorkerStageExecution {
         held = true;
       }
       computedTasks.incrementAndGet();
-      return new TaskResult(
-          result.report().plus(inputs.charge(task)).plus(attempt.takeUsage()), result.written());
+      TaskReport report = result.report().plus(inputs.charge(task)).plus(attempt.takeUsage());
+      if (held) {
+        batch.madeOutput(report);
+      }
+      return new TaskResult(report, result.written());
     } finally {
       if (!held) {
         output.close();

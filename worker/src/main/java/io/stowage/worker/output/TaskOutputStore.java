@@ -96,6 +96,15 @@ public final class TaskOutputStore implements CloseableResource {
     return output(task).partitioned(readSpec, executor);
   }
 
+  /** Gives an output to another attempt. Returns false if it is no longer here. */
+  public boolean moveTo(TaskOutputStore other, int task) {
+    TaskOutputBuffer output = outputs.remove(task);
+    if (output != null) {
+      other.add(task, output);
+    }
+    return output != null;
+  }
+
   public void release(int task) {
     TaskOutputBuffer output = outputs.remove(task);
     if (output != null) {

@@ -12,6 +12,7 @@ import io.stowage.bench.loading.LoadScalingCommand;
 import io.stowage.bench.multinight.MultiNightBenchmarkCommand;
 import io.stowage.bench.planning.PlanningBenchmark;
 import io.stowage.bench.scheduling.LateFaultCommand;
+import io.stowage.bench.scheduling.SharesCommand;
 import io.stowage.bench.scheduling.SmallBesideLargeCommand;
 import io.stowage.bench.scoreboard.ScoreboardCommand;
 import io.stowage.bench.skew.SkewedKeyWorkload;
@@ -35,6 +36,7 @@ import picocli.CommandLine.ScopeType;
       ScoreboardCommand.class,
       SmallBesideLargeCommand.class,
       LateFaultCommand.class,
+      SharesCommand.class,
       MultiNightBenchmarkCommand.class,
       JobArrivalsBenchmarkCommand.class,
       ReferenceChecksumsCommand.class,

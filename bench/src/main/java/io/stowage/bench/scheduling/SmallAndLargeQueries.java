@@ -3,7 +3,13 @@ package io.stowage.bench.scheduling;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.hash.Hashing;
+import io.stowage.bench.runner.ParallelTableLoader;
+import io.stowage.bench.systems.SimulatedUsers;
+import io.stowage.bench.systems.StowageSystemUnderTest;
+import io.stowage.bench.systems.ThirdCopyWaiter;
 import io.stowage.bench.workload.WorkloadTable;
+import java.io.IOException;
+import java.sql.SQLException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -26,6 +32,14 @@ record SmallAndLargeQueries(long keys) {
 
   static SmallAndLargeQueries atScale(double scale) {
     return new SmallAndLargeQueries(Math.max(1, Math.round(KEYS_AT_SCALE_ONE * scale)));
+  }
+
+  /** Makes the tables, for all users to read. */
+  void load(StowageSystemUnderTest admin) throws SQLException, IOException, InterruptedException {
+    admin.submit("CREATE SCHEMA " + SCHEMA);
+    ParallelTableLoader.loadAll(tables(), admin::load);
+    SimulatedUsers.share(admin, SCHEMA);
+    new ThirdCopyWaiter(admin).await();
   }
 
   List<WorkloadTable> tables() {

@@ -4,14 +4,12 @@ import io.stowage.bench.reference.JdbcResultRows;
 import io.stowage.bench.reference.TemporaryFolder;
 import io.stowage.bench.runner.BenchmarkJobStatistics.Percentiles;
 import io.stowage.bench.runner.NamedFigures;
-import io.stowage.bench.runner.ParallelTableLoader;
 import io.stowage.bench.systems.ConcurrentSteps;
 import io.stowage.bench.systems.LocalClusterController;
 import io.stowage.bench.systems.NoNaiveFallbackAssertion;
 import io.stowage.bench.systems.ProcessCpuTime;
 import io.stowage.bench.systems.SimulatedUsers;
 import io.stowage.bench.systems.StowageSystemUnderTest;
-import io.stowage.bench.systems.ThirdCopyWaiter;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -78,7 +76,8 @@ public final class SmallBesideLargeCommand implements Callable<Integer> {
           StowageSystemUnderTest admin = cluster.admin();
           SimulatedUsers users =
               SimulatedUsers.create(admin, cluster.urls(), SMALL_USERS + largeJobs, "aware")) {
-        load(admin);
+        options.progress("Loading the tables");
+        queries().load(admin);
         warmUp(users);
         cluster.pinWorkers();
         figures = measure(cluster, admin, users);
@@ -89,15 +88,6 @@ public final class SmallBesideLargeCommand implements Callable<Integer> {
 
   private SmallAndLargeQueries queries() {
     return SmallAndLargeQueries.atScale(options.scale);
-  }
-
-  private void load(StowageSystemUnderTest admin)
-      throws SQLException, IOException, InterruptedException {
-    options.progress("Loading the tables");
-    admin.submit("CREATE SCHEMA " + SmallAndLargeQueries.SCHEMA);
-    ParallelTableLoader.loadAll(queries().tables(), admin::load);
-    SimulatedUsers.share(admin, SmallAndLargeQueries.SCHEMA);
-    new ThirdCopyWaiter(admin).await();
   }
 
   private void warmUp(SimulatedUsers users) throws IOException, InterruptedException {

@@ -61,6 +61,10 @@ public final class SimulatedUsers implements AutoCloseable {
     admin.submit("GRANT SELECT ON ALL TABLES IN SCHEMA %s TO PUBLIC".formatted(schema));
   }
 
+  public String nameOf(int user) {
+    return users.get(user).name;
+  }
+
   /** The cluster as the user with this number, from 0, reaches it. */
   public StowageSystemUnderTest session(int user) throws SQLException {
     return users.get(user).session();

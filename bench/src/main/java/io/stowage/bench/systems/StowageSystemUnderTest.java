@@ -227,6 +227,17 @@ public final class StowageSystemUnderTest implements SystemUnderTest {
     return rows;
   }
 
+  /** Runs a query once, after statements that change its connection's settings. */
+  public JdbcResultRows queryAfter(String settings, String sql) throws SQLException {
+    return connections.borrow(
+        connection -> {
+          try (Statement statement = connection.createStatement()) {
+            statement.execute(settings);
+            return JdbcResultRows.read(statement.executeQuery(sql));
+          }
+        });
+  }
+
   /** An older release lacks some columns. */
   private static Set<JobCostMetric> costsAmong(ResultSetMetaData described) throws SQLException {
     Set<String> columns = new HashSet<>();

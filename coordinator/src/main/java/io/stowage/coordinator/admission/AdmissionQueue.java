@@ -19,6 +19,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * A fair queue that bounds how many jobs run at once and how many wait. The next job to run belongs
@@ -28,10 +29,14 @@ import java.util.function.Predicate;
  * so a flood from one user never displaces another's jobs. A user who has jobs at n coordinators
  * gets a turn here in every n-th round.
  *
- * <p>Long jobs may hold every place for hours. So in a queue {@linkplain #ofJobs of jobs}, a job
- * whose user runs none that is as urgent starts beyond the capacity while few of the running jobs
- * are short. The workers then let that job pass the long ones. If it is long too, the next must
- * wait a little longer, so the surplus grows ever more slowly.
+ * <p>A job whose plan shows it to be large goes back into the queue if large jobs hold three
+ * quarters of the places, unless its user has none of them.
+ *
+ * <p>Estimates can be wrong, so long jobs may still hold every place for hours. So in a queue
+ * {@linkplain #ofJobs of jobs}, a job whose user runs none that is as urgent starts beyond the
+ * capacity while few of the running jobs are short. The workers then let that job pass the long
+ * ones. If it is long too, the next must wait a little longer, so the surplus grows ever more
+ * slowly.
  */
 public final class AdmissionQueue {
   /** The weight of the latest job in the moving average of job durations. */
@@ -62,6 +67,7 @@ public final class AdmissionQueue {
 
   private PoolDirectory pools = new PoolDirectory(List.of(), "", false);
   private int overtakings;
+  private int largeJobs;
   private final int maxQueued;
   private final PlaceRule placeRule;
   private final LongSupplier nanoClock;
@@ -138,7 +144,8 @@ public final class AdmissionQueue {
    */
   public final class Ticket implements AutoCloseable {
     private final UserQueue userQueue;
-    private final CountDownLatch decided = new CountDownLatch(1);
+    private boolean isLarge;
+    private volatile CountDownLatch decided = new CountDownLatch(1);
     private final JobUrgency urgency;
     private final Instant arrival;
     private final long enteredAt = nanoClock.getAsLong();
@@ -155,6 +162,23 @@ public final class AdmissionQueue {
     public ResourcePool pool() {
       synchronized (AdmissionQueue.this) {
         return pools.poolOf(userQueue.user);
+      }
+    }
+
+    /** Says that the running job is large. Returns false if it must now wait again. */
+    public boolean tryRunAsLarge() {
+      synchronized (AdmissionQueue.this) {
+        boolean runs = isLarge || queued >= maxQueued || mayStartLarge(userQueue);
+        if (!runs) {
+          stopRunning(this);
+          decided = new CountDownLatch(1);
+        }
+        largeJobs += runs && !isLarge ? 1 : 0;
+        isLarge = true;
+        if (!runs) {
+          startWaiting(this);
+        }
+        return runs;
       }
     }
 
@@ -234,12 +258,7 @@ public final class AdmissionQueue {
       leave(longest.waiting.getLast());
     }
     Ticket ticket = new Ticket(queueOf(user), urgency, now);
-    ticket.userQueue.waiting.add(ticket);
-    if (urgency.deadline().isPresent()) {
-      withDeadlines.add(ticket);
-    }
-    queued++;
-    admit();
+    startWaiting(ticket);
     return ticket;
   }
 
@@ -333,6 +352,7 @@ public final class AdmissionQueue {
     Predicate<Ticket> mayStart =
         ticket ->
             busy.getOrDefault(ticket.pool(), 0) < pools.placesOf(ticket.pool())
+                && (!ticket.isLarge || mayStartLarge(ticket.userQueue))
                 && placeRule.mayTake(ticket.userQueue.started.size(), running)
                 && (running < capacity || ticket.outranksOwnJobs());
     Comparator<Ticket> byPool =
@@ -345,8 +365,7 @@ public final class AdmissionQueue {
             .thenComparingLong(own -> own.lastTurn);
     Optional<Ticket> inTurn =
         userQueues.values().stream()
-            .filter(own -> !own.waiting.isEmpty())
-            .map(own -> own.waiting.getFirst())
+            .flatMap(this::firstWaitingOf)
             .filter(mayStart)
             .min(byPool.thenComparing(ticket -> ticket.userQueue, byUser));
     Optional<Ticket> atRisk =
@@ -372,6 +391,33 @@ public final class AdmissionQueue {
     return busy;
   }
 
+  private boolean mayStartLarge(UserQueue own) {
+    return largeJobs < capacity - capacity / 4
+        || own.started.stream().noneMatch(job -> job.isLarge);
+  }
+
+  private Stream<Ticket> firstWaitingOf(UserQueue own) {
+    boolean anySize = own.waiting.isEmpty() || mayStartLarge(own);
+    return own.waiting.stream().filter(ticket -> anySize || !ticket.isLarge).limit(1);
+  }
+
+  private void startWaiting(Ticket ticket) {
+    ticket.state = TicketState.WAITING;
+    ticket.userQueue.waiting.add(ticket);
+    if (ticket.urgency.deadline().isPresent()) {
+      withDeadlines.add(ticket);
+    }
+    queued++;
+    admit();
+  }
+
+  private void stopRunning(Ticket ticket) {
+    running--;
+    largeJobs -= ticket.isLarge ? 1 : 0;
+    ticket.userQueue.started.remove(ticket);
+    started.remove(ticket);
+  }
+
   private void stopWaiting(Ticket ticket) {
     ticket.userQueue.waiting.remove(ticket);
     withDeadlines.remove(ticket);
@@ -380,6 +426,7 @@ public final class AdmissionQueue {
 
   private void start(Ticket ticket) {
     running++;
+    largeJobs += ticket.isLarge ? 1 : 0;
     ticket.userQueue.started.add(ticket);
     ticket.userQueue.lastTurn = turns++;
     round = Math.max(round, ticket.userQueue.nextRound);
@@ -395,10 +442,8 @@ public final class AdmissionQueue {
     switch (ticket.state) {
       case WAITING -> stopWaiting(ticket);
       case RUNNING -> {
-        running--;
-        userQueue.started.remove(ticket);
+        stopRunning(ticket);
         pools.jobEnded(userQueue.user);
-        started.remove(ticket);
         typicalNanos += RECENT_WEIGHT * (nanoClock.getAsLong() - ticket.startedAt - typicalNanos);
       }
       case GONE -> {}

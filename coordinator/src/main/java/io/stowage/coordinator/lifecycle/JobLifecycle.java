@@ -9,6 +9,7 @@ import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.job.KeptResult;
 import io.stowage.catalog.reply.BeginReply;
 import io.stowage.coordinator.admission.AdmissionQueue;
+import io.stowage.coordinator.admission.JobDemand;
 import io.stowage.coordinator.admission.MemoryAdmissionController;
 import io.stowage.coordinator.catalogclient.CatalogUnreachableException;
 import io.stowage.coordinator.catalogclient.JobCatalogClient;
@@ -35,6 +36,7 @@ import io.stowage.protocol.engine.ExecutionEngine;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -87,12 +89,10 @@ final class JobLifecycle {
     context.activity().local().watch(monitor);
     try (ticket) {
       if (!ticket.mayRun()) {
-        Optional<JobRecord> first =
-            ticket.isFarBack() ? jobClient.submitBatched() : jobClient.submit();
+        Optional<JobRecord> first = awaitTurn(ticket, Runnable::run);
         if (first.isPresent()) {
           return new AttemptOutcome.Recorded(first.get());
         }
-        monitor.waiting(ticket::describeWait, () -> cancellation.during(ticket::await));
       }
       metrics.admitted();
       scheduling = SchedulingClass.of(ticket.pool(), request.jobSettings().urgency(), now);
@@ -103,7 +103,7 @@ final class JobLifecycle {
                   monitor,
                   cancellation,
                   jobClient::isBehindOlderWriter)
-              .run(this::attempt);
+              .run(settings -> attempt(settings, ticket));
       if (outcome instanceof AttemptOutcome.Recorded recorded) {
         count(recorded.job());
       }
@@ -146,14 +146,32 @@ final class JobLifecycle {
         : error;
   }
 
-  private AttemptOutcome attempt(OptimizerSettings settings) {
+  /** Records the job and waits, unless its key turns out to belong to the job that is returned. */
+  private Optional<JobRecord> awaitTurn(AdmissionQueue.Ticket ticket, Consumer<Runnable> timer) {
+    Optional<JobRecord> first = ticket.isFarBack() ? jobClient.submitBatched() : jobClient.submit();
+    if (first.isEmpty()) {
+      timer.accept(
+          () -> monitor.waiting(ticket::describeWait, () -> cancellation.during(ticket::await)));
+    }
+    return first;
+  }
+
+  private AttemptOutcome attempt(OptimizerSettings settings, AdmissionQueue.Ticket ticket) {
+    Optional<JobRecord> first =
+        ticket.mayRun() ? Optional.empty() : awaitTurn(ticket, metrics::queueing);
+    if (first.isPresent()) {
+      return new AttemptOutcome.Recorded(first.get());
+    }
     try (SystemTableReadLimiter.Reader reader =
         context.largeReads().newReader(request.jobSettings().user().name())) {
-      return attempt(settings, reader);
+      return attempt(settings, ticket, reader);
     }
   }
 
-  private AttemptOutcome attempt(OptimizerSettings settings, SystemTableReadLimiter.Reader reader) {
+  private AttemptOutcome attempt(
+      OptimizerSettings settings,
+      AdmissionQueue.Ticket ticket,
+      SystemTableReadLimiter.Reader reader) {
     if (poisonDetector.needIsolation() || jobClient.isSuspect()) {
       Optional<JobRecord> ended =
           monitor.waiting(
@@ -188,7 +206,13 @@ final class JobLifecycle {
     // A claim by maintenance could make a user's job wait. Its operators spill like any others.
     // So do those of a query of system tables, which must itself wait for no job.
     boolean claims = !request.jobSettings().isMaintenance() && isJob();
-    long memoryEstimate = claims ? planned.memoryEstimate() : 0;
+    JobDemand demand = claims ? planned.demand() : JobDemand.NONE;
+    if (!jobClient.hasBegun()
+        && demand.isLarge(context.clusterView().topology().up(), context.activity().workerLoad())
+        && !ticket.tryRunAsLarge()) {
+      return new AttemptOutcome.Requeued();
+    }
+    long memoryEstimate = demand.memoryBytes();
     String user = request.jobSettings().user().name();
     // Other jobs may wait for a second attempt to commit, so it must not wait for their memory.
     try (MemoryAdmissionController.MemoryClaim memory =

@@ -65,6 +65,7 @@ final class JobRetryLoop {
             return last;
           }
           case AttemptOutcome.StalePlan(List<String> tables) -> replan(tables);
+          case AttemptOutcome.Requeued _ -> {}
           case AttemptOutcome.NeedsIsolation _ -> {
             monitor.log("is tried again in isolation, because workers crashed while it ran");
             metrics.retried();

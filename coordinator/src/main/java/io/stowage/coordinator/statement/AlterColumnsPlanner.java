@@ -5,7 +5,7 @@ import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.job.TableChange.ConvertFields.RetypedLayout;
 import io.stowage.coordinator.adaptive.ExecutedPlanOutput;
-import io.stowage.coordinator.admission.JobMemoryEstimator;
+import io.stowage.coordinator.admission.JobDemand;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.table.Field;
@@ -66,7 +66,7 @@ record AlterColumnsPlanner(
     return new PlannedStatement(
         new JobReadWriteSet(
             plan.checked().assumptions(), statement.writes(), snapshot.purpose(false)),
-        new JobMemoryEstimator(snapshot.cluster().workers()).of(plan.checked().plan()),
+        JobDemand.of(plan.checked().plan(), snapshot.cluster().workers()),
         context -> {
           var written = (ExecutedPlanOutput.Files) context.run(plan).output();
           return AttemptResult.of(

@@ -2,7 +2,7 @@ package io.stowage.coordinator.statement;
 
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.JobReadWriteSet;
-import io.stowage.coordinator.admission.JobMemoryEstimator;
+import io.stowage.coordinator.admission.JobDemand;
 import io.stowage.coordinator.catalogclient.CatalogUnreachableException;
 import io.stowage.coordinator.external.CancellableIo;
 import io.stowage.coordinator.external.IcebergSink;
@@ -60,7 +60,7 @@ final class IcebergWritePlanner {
     PlanWithReplanSettings plan = snapshot.plan(layout.query(), settings);
     return new PlannedStatement(
         new JobReadWriteSet(plan.checked().assumptions(), Optional.empty()),
-        new JobMemoryEstimator(snapshot.cluster().workers()).of(plan.checked().plan()),
+        JobDemand.of(plan.checked().plan(), snapshot.cluster().workers()),
         attemptContext -> {
           IcebergWrite write = CancellableIo.call(() -> begin(layout.query()));
           var _ =

@@ -1,19 +1,16 @@
 package io.stowage.coordinator.statement;
 
 import io.stowage.catalog.job.JobReadWriteSet;
+import io.stowage.coordinator.admission.JobDemand;
 import io.stowage.model.table.View;
 import java.util.List;
 import java.util.Optional;
 
-/**
- * A statement that has been planned against one state of the catalog.
- *
- * @param memoryEstimate the memory that it is expected to use at each worker
- */
-public record PlannedStatement(JobReadWriteSet readWriteSet, long memoryEstimate, Body body) {
-  /** A statement that is planned only as it runs, and so has no memory estimate. */
+/** A statement that has been planned against one state of the catalog. */
+public record PlannedStatement(JobReadWriteSet readWriteSet, JobDemand demand, Body body) {
+  /** A statement that is planned only as it runs, and so has no estimate. */
   PlannedStatement(JobReadWriteSet readWriteSet, Body body) {
-    this(readWriteSet, 0, body);
+    this(readWriteSet, JobDemand.NONE, body);
   }
 
   /** What runs once Begin has verified the plan's assumptions. It publishes nothing itself. */
@@ -23,7 +20,7 @@ public record PlannedStatement(JobReadWriteSet readWriteSet, long memoryEstimate
 
   /** The same, with Begin verifying the views that the plan was made from. */
   public PlannedStatement through(List<View> views) {
-    return new PlannedStatement(readWriteSet.through(views), memoryEstimate, body);
+    return new PlannedStatement(readWriteSet.through(views), demand, body);
   }
 
   /**
@@ -36,7 +33,7 @@ public record PlannedStatement(JobReadWriteSet readWriteSet, long memoryEstimate
 
   /** The same without its body, which holds the rows of system tables. */
   PlannedStatement provisional() {
-    return new PlannedStatement(readWriteSet, memoryEstimate, new Provisional());
+    return new PlannedStatement(readWriteSet, demand, new Provisional());
   }
 
   private record Provisional() implements Body {
@@ -48,6 +45,7 @@ public record PlannedStatement(JobReadWriteSet readWriteSet, long memoryEstimate
 
   /** A statement that reads no table, and whose result is known already. */
   static PlannedStatement withKnownResult(Optional<String> target, AttemptResult result) {
-    return new PlannedStatement(new JobReadWriteSet(List.of(), target), 0, _ -> result);
+    return new PlannedStatement(
+        new JobReadWriteSet(List.of(), target), JobDemand.NONE, _ -> result);
   }
 }

@@ -3,7 +3,7 @@ package io.stowage.coordinator.statement;
 import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.coordinator.adaptive.ExecutedPlanOutput;
-import io.stowage.coordinator.admission.JobMemoryEstimator;
+import io.stowage.coordinator.admission.JobDemand;
 import io.stowage.model.access.Privilege;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -49,10 +49,8 @@ record ReplaceSubpartitionPlanner(
     return new PlannedStatement(
         new JobReadWriteSet(assumptions, statement.writes()),
         insert
-            .map(
-                plan ->
-                    new JobMemoryEstimator(snapshot.cluster().workers()).of(plan.checked().plan()))
-            .orElse(0L),
+            .map(plan -> JobDemand.of(plan.checked().plan(), snapshot.cluster().workers()))
+            .orElse(JobDemand.NONE),
         context -> run(named, insert, context));
   }
 

@@ -4,7 +4,7 @@ import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.coordinator.adaptive.ExecutedPlan;
 import io.stowage.coordinator.adaptive.ExecutedPlanOutput;
-import io.stowage.coordinator.admission.JobMemoryEstimator;
+import io.stowage.coordinator.admission.JobDemand;
 import io.stowage.coordinator.taskplanning.SubpartitionPruning;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.table.DataFile;
@@ -75,7 +75,7 @@ final class RowChangePlanner {
     snapshot.requireTwoMachines(statement.table());
     return new PlannedStatement(
         new JobReadWriteSet(assumptions(), statement.writes()),
-        new JobMemoryEstimator(snapshot.cluster().workers()).of(checked().plan()),
+        JobDemand.of(checked().plan(), snapshot.cluster().workers()),
         context -> run(context, answer));
   }
 

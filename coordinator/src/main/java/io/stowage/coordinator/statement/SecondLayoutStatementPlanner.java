@@ -6,6 +6,7 @@ import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.coordinator.adaptive.ExecutedPlan;
 import io.stowage.coordinator.adaptive.ExecutedPlanOutput;
+import io.stowage.coordinator.admission.JobDemand;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -153,7 +154,7 @@ record SecondLayoutStatementPlanner(
             table.name(), table.layoutVersion(), OptionalLong.empty(), layoutVersions);
     return new PlannedStatement(
         JobReadWriteSet.forMaintenance(assumption, JobPurpose.SECOND_LAYOUT),
-        remainderBytes(table, layout) / snapshot.cluster().workers(),
+        JobDemand.ofExchange(remainderBytes(table, layout), snapshot.cluster().workers()),
         body);
   }
 

@@ -6,7 +6,7 @@ import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.coordinator.activity.ClusterActivity;
 import io.stowage.coordinator.adaptive.ExecutedPlan;
 import io.stowage.coordinator.adaptive.ExecutedPlanOutput;
-import io.stowage.coordinator.admission.JobMemoryEstimator;
+import io.stowage.coordinator.admission.JobDemand;
 import io.stowage.coordinator.copyin.CopyInputSpool;
 import io.stowage.coordinator.external.ExternalSink;
 import io.stowage.coordinator.progress.PlanReport;
@@ -314,7 +314,7 @@ public final class StatementPlanner {
             && !snapshot.withRanges(inputs.stream().map(TableVersionAssumption::table)).isEmpty();
     return new PlannedStatement(
         new JobReadWriteSet(inputs, statement.writes(), snapshot.purpose(mayInheritBounds)),
-        new JobMemoryEstimator(snapshot.cluster().workers()).of(plan.checked().plan()),
+        JobDemand.of(plan.checked().plan(), snapshot.cluster().workers()),
         attemptContext -> {
           ExecutedPlan executed = attemptContext.run(plan);
 

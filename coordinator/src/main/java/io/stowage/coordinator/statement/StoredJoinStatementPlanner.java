@@ -7,6 +7,7 @@ import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.coordinator.adaptive.ExecutedPlan;
+import io.stowage.coordinator.admission.JobDemand;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
@@ -107,7 +108,7 @@ record StoredJoinStatementPlanner(
     return new PlannedStatement(
         new JobReadWriteSet(
             sameFields, Optional.of(joined.table().name()), JobPurpose.SECOND_LAYOUT),
-        bytes / snapshot.cluster().workers(),
+        JobDemand.ofExchange(bytes, snapshot.cluster().workers()),
         context -> {
           JoinedTables pinned =
               new JoinedTables(

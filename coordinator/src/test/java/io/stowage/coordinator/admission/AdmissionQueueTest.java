@@ -37,6 +37,25 @@ class AdmissionQueueTest {
   }
 
   @Test
+  void largeJobsLeaveAQuarterOfThePlacesToTheirUsersSmallOnes() {
+    AdmissionQueue queue = gate(4, 100);
+    List<AdmissionQueue.Ticket> large = Stream.generate(() -> queue.enter("a")).limit(6).toList();
+    AdmissionQueue.Ticket small = queue.enter("a");
+    assertThat(large)
+        .map(AdmissionQueue.Ticket::tryRunAsLarge)
+        .containsExactly(true, true, true, false, false, false);
+    assertThat(small.mayRun()).isTrue();
+    small.close();
+    try (AdmissionQueue.Ticket others = queue.enter("b")) {
+      assertThat(others.tryRunAsLarge()).isTrue();
+    }
+    large.getFirst().close();
+    assertThat(large)
+        .map(AdmissionQueue.Ticket::mayRun)
+        .containsExactly(false, true, true, true, false, false);
+  }
+
+  @Test
   void placesGoToPoolsByTheirShares() {
     AdmissionQueue queue = gate(0, 100);
     queue.setPools(new PoolDirectory(List.of(pool(3, UserLimit.UNLIMITED, 0, "a")), "here", true));

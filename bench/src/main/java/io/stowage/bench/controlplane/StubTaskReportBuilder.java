@@ -89,7 +89,7 @@ record StubTaskReportBuilder(Stage stage, Task task) {
     return switch (source) {
       case TaskInput.External _ ->
           throw new IllegalArgumentException("a stub reads no external files");
-      case TaskInput.Files(List<DataFile> files, TaskInput.Portion portion, _) ->
+      case TaskInput.Files(List<DataFile> files, TaskInput.Portion portion, _, _) ->
           files.stream().mapToLong(DataFile::rows).sum() / portion.count();
       case TaskInput.TaskOutputs(List<TaskOutput> pieces) -> rowsOf(pieces);
       case TaskInput.Portion portion -> Math.ceilDiv(node.estimate().rows(), portion.count());

@@ -144,7 +144,7 @@ record AdaptiveFragmentDecider(
 
   private FragmentDecision planTasks(
       PhysicalPlan subtree, PhysicalPlan stage, Optional<Exchange> reader) {
-    return switch (TaskPlanner.plan(stage, data, taskPlacement)) {
+    return switch (TaskPlanner.plan(stage, data, taskPlacement, thresholds.splitRows())) {
       case TaskPlanningResult.MissingReplica(String table) ->
           new FragmentDecision.TreatAsUnreplicated(table);
       case TaskPlanningResult.NotColocated(PhysicalPlan input) when isMeasured(input) -> {

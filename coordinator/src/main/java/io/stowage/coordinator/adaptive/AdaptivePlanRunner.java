@@ -249,7 +249,7 @@ public final class AdaptivePlanRunner {
   private void countFirstRows(PhysicalPlan input, long bytes) throws InterruptedException {
     DataSize shown = DataSize.ZERO;
     PhysicalPlan any = limited(input, 1);
-    if (TaskPlanner.plan(any, data, dispatcher.taskPlacement())
+    if (TaskPlanner.plan(any, data, dispatcher.taskPlacement(), Long.MAX_VALUE)
             instanceof TaskPlanningResult.Planned(List<TaskAssignment> assignments)
         && !assignments.isEmpty()) {
       double rowBytes = (double) input.estimate().bytes() / input.estimate().rows();

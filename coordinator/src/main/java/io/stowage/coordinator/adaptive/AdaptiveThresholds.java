@@ -1,5 +1,6 @@
 package io.stowage.coordinator.adaptive;
 
+import com.google.common.math.LongMath;
 import io.stowage.coordinator.taskplanning.ExchangeRelayPlan;
 import java.time.Duration;
 
@@ -28,5 +29,10 @@ public record AdaptiveThresholds(
 
   public ExchangeRelayPlan.Limits relayLimits() {
     return ExchangeRelayPlan.Limits.of(maxExchangePeers, workerMemory);
+  }
+
+  /** The rows that one split of a large task reads. By default that takes under a second. */
+  public long splitRows() {
+    return LongMath.saturatedMultiply(4, hotKeyRows);
   }
 }

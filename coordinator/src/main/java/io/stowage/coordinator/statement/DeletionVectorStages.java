@@ -150,7 +150,8 @@ final class DeletionVectorStages implements FinishedStageListener {
             new Filter(FunctionCall.predicate(ScalarFunction.IS_NOT_NULL, ROW_ID)),
             node(new MaterializedScan(all.id(), List.of(ROW_ID), List.of(query.rowIdPosition()))));
     var planned =
-        (TaskPlanningResult.Planned) TaskPlanner.plan(plan, data, dispatcher.taskPlacement());
+        (TaskPlanningResult.Planned)
+            TaskPlanner.plan(plan, data, dispatcher.taskPlacement(), Long.MAX_VALUE);
     StageExecution stage =
         new StageExecution(ROW_IDS_STAGE, plan, Optional.empty(), planned.assignments());
     run(stage, dispatcher, thresholds);

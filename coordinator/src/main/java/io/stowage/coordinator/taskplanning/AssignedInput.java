@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
@@ -18,10 +19,23 @@ import java.util.stream.Stream;
 public sealed interface AssignedInput {
   /** As {@link TaskInput.Files}. */
   record Files(
-      String table, List<DataFile> files, TaskInput.Portion stretch, List<Long> firstRowIds)
+      String table,
+      List<DataFile> files,
+      TaskInput.Portion stretch,
+      List<Long> firstRowIds,
+      OptionalInt keysOf)
       implements AssignedInput {
     public Files(String table, List<DataFile> files, TaskInput.Portion stretch) {
       this(table, files, stretch, List.of());
+    }
+
+    public Files(
+        String table, List<DataFile> files, TaskInput.Portion stretch, List<Long> firstRowIds) {
+      this(table, files, stretch, firstRowIds, OptionalInt.empty());
+    }
+
+    long rows() {
+      return files.stream().mapToLong(DataFile::rows).sum();
     }
   }
 
@@ -85,7 +99,8 @@ public sealed interface AssignedInput {
   /** What a task is told to read, given where it finds the outputs of each stage. */
   default TaskInput source(IntFunction<List<TaskOutput>> outputsOfStage) {
     return switch (this) {
-      case Files files -> new TaskInput.Files(files.files(), files.stretch(), files.firstRowIds());
+      case Files files ->
+          new TaskInput.Files(files.files(), files.stretch(), files.firstRowIds(), files.keysOf());
       case LocalOutputs(int stageId, List<Integer> outputs) ->
           new TaskInput.TaskOutputs(
               outputs.stream().map(outputsOfStage.apply(stageId)::get).toList());

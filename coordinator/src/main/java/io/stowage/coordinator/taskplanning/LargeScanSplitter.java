@@ -10,12 +10,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
+import java.util.function.LongToIntFunction;
 import java.util.stream.Stream;
 
 /**
  * Splits a task that would scan far more than its share of a table into several, one for each core
- * of its worker. This is only valid where rows are processed independently. The tasks read
- * consecutive stretches, since the sequence of the files may be the order of the table.
+ * of its worker, and any large one as the {@link SplitPolicy} says. This is only valid where rows
+ * are processed independently. The tasks read consecutive stretches, since the sequence of the
+ * files may be the order of the table.
  */
 final class LargeScanSplitter {
   /** Two row groups. */
@@ -24,30 +26,47 @@ final class LargeScanSplitter {
   private LargeScanSplitter() {}
 
   static List<TaskAssignment> split(
-      StageLeaf leaf, List<TaskAssignment> assignments, DataLocations locations) {
+      StageLeaf leaf,
+      List<TaskAssignment> assignments,
+      DataLocations locations,
+      SplitPolicy policy) {
     long rows = leaf.items().stream().mapToLong(StageLeaf.StoredItem::rows).sum();
     long rowsPerTask = Math.max(FEWEST_ROWS, rows / locations.slices());
     return NaiveExchangePointFinder.isReplicated(leaf.node())
         ? assignments
         : assignments.stream()
-            .flatMap(assignment -> split(leaf, assignment, rowsPerTask, locations))
+            .flatMap(
+                assignment ->
+                    split(
+                        leaf,
+                        assignment,
+                        rowsPerTask,
+                        locations,
+                        own -> policy.splitsOf(own, assignments.size())))
             .toList();
   }
 
   private static Stream<TaskAssignment> split(
-      StageLeaf leaf, TaskAssignment assignment, long rowsPerTask, DataLocations locations) {
+      StageLeaf leaf,
+      TaskAssignment assignment,
+      long rowsPerTask,
+      DataLocations locations,
+      LongToIntFunction splitsOf) {
     if (!(assignment.inputs().get(leaf.number()) instanceof AssignedInput.Files files)) {
       return Stream.of(assignment);
     }
-    long wanted = files.files().stream().mapToLong(DataFile::rows).sum() / rowsPerTask;
+    long wanted = files.rows() / rowsPerTask;
+    int splits = splitsOf.applyAsInt(files.rows());
     Optional<WorkerId> candidate =
-        wanted < 2 ? Optional.empty() : assignment.candidateWorkers(locations, _ -> 0).findFirst();
+        Math.max(wanted, splits) < 2
+            ? Optional.empty()
+            : assignment.candidateWorkers(locations, _ -> 0).findFirst();
     if (candidate.isEmpty()) {
       return Stream.of(assignment);
     }
     int cores =
         Objects.requireNonNull(locations.topology().workers().get(candidate.get())).spec().cores();
-    int count = Math.clamp(wanted, 1, cores);
+    int count = Math.max(splits, Math.clamp(wanted, 1, cores));
     // A later stage may rely on all outputs of one partition being on one worker.
     TaskAssignment placed =
         leaf.node().distribution() instanceof Distribution.Scattered

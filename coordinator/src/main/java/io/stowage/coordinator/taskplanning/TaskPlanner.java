@@ -49,13 +49,16 @@ public final class TaskPlanner {
   private final PhysicalPlan stage;
   private final DataLocations locations;
   private final TaskPlacement taskPlacement;
+  private final SplitPolicy splits;
   private final IdentityHashMap<PhysicalPlan, StageLeaf> leaves = new IdentityHashMap<>();
   private Optional<TaskPlanningResult> obstacle = Optional.empty();
 
-  private TaskPlanner(PhysicalPlan stage, DataLocations locations, TaskPlacement taskPlacement) {
+  private TaskPlanner(
+      PhysicalPlan stage, DataLocations locations, TaskPlacement taskPlacement, long splitRows) {
     this.stage = stage;
     this.locations = locations;
     this.taskPlacement = taskPlacement;
+    this.splits = new SplitPolicy(stage, splitRows);
     List<PhysicalPlan> nodes = stage.nodes().toList();
     IdentityHashMap<PhysicalPlan, Integer> numbers = new IdentityHashMap<>();
     nodes.forEach(node -> numbers.put(node, numbers.size()));
@@ -68,9 +71,10 @@ public final class TaskPlanner {
                         node, Objects.requireNonNull(numbers.get(node)), stage, locations)));
   }
 
+  /** Large tasks are cut into splits of about {@code splitRows} rows. */
   public static TaskPlanningResult plan(
-      PhysicalPlan stage, DataLocations locations, TaskPlacement taskPlacement) {
-    return new TaskPlanner(stage, locations, taskPlacement).plan();
+      PhysicalPlan stage, DataLocations locations, TaskPlacement taskPlacement, long splitRows) {
+    return new TaskPlanner(stage, locations, taskPlacement, splitRows).plan();
   }
 
   private TaskPlanningResult plan() {
@@ -117,7 +121,7 @@ public final class TaskPlanner {
       return colocated(node);
     }
     if (StageLeaf.isLeaf(node)) {
-      return LargeScanSplitter.split(leaf(node), forSingleLeaf(leaf(node)), locations);
+      return LargeScanSplitter.split(leaf(node), forSingleLeaf(leaf(node)), locations, splits);
     }
     if (node.operator() instanceof UnionAll
         && !(node.distribution() instanceof Distribution.Scattered)) {
@@ -139,7 +143,7 @@ public final class TaskPlanner {
                     .flatMap(assignment -> inputToFetch(node, assignment).stream())
                     .findFirst()
                     .map(TaskPlanningResult.NotColocated::new));
-    return assignments;
+    return new SortKeySplitter(locations, splits).split(node, spreadLeaves(node), assignments);
   }
 
   /** One task for each partition that has any rows. It reads that partition of every leaf. */
@@ -152,7 +156,9 @@ public final class TaskPlanner {
       return List.of(
           newAssignment(Optional.empty(), 0, assignedInputs, taskPlacement.ofSingle(stage)));
     }
-    Scheme cuts = TaskBoundaryChooser.of(partitioned.scheme(), spread);
+    Scheme cuts =
+        new ExchangeSplitter(locations, splits)
+            .refine(TaskBoundaryChooser.of(partitioned.scheme(), spread), spread);
     List<List<List<StageLeaf.StoredItem>>> items =
         spread.stream().map(leaf -> leaf.byPartition(cuts)).toList();
     boolean receives = spread.stream().anyMatch(StageLeaf::receives);

@@ -8,10 +8,13 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.ColumnOrLiteral;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.Literal;
 import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.Scan;
+import io.stowage.model.plan.TableScan;
 import io.stowage.model.property.Distribution;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.Task;
@@ -23,9 +26,12 @@ import io.stowage.storage.read.DataFileScanFactory;
 import io.stowage.storage.read.PreparedScan;
 import io.stowage.storage.read.PushdownPredicate;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Creates the operators that one task reads at the leaves of its plan, restricted to the task's
@@ -61,8 +67,57 @@ final class LeafOperatorFactory {
     if (source(node, TaskInput.class) instanceof TaskInput.External external) {
       return externalScans.splits(context, node, scan, external, predicates);
     }
-    Stage.FieldsAndLayout shape =
-        Objects.requireNonNull(stage.tables().get(scan.table()), "the stage lacks a table's shape");
+    return storedFiles(
+        context, node, withinSplit(context, scan, source(node, TaskInput.Files.class)), predicates);
+  }
+
+  /** The scan of only the task's range of the sort key, if it has one. */
+  private Scan withinSplit(TaskContext context, Scan scan, TaskInput.Files source) {
+    if (source.keysOf().isEmpty()) {
+      return scan;
+    }
+    int guide = source.keysOf().getAsInt();
+    Scan guiding =
+        ((TableScan) stage.plan().nodes().skip(guide).findFirst().orElseThrow().operator()).scan();
+    DataFile file =
+        Collections.max(
+            ((TaskInput.Files) Objects.requireNonNull(task.sources().get(guide))).files(),
+            Comparator.comparingLong(DataFile::rows));
+    Column key = sortKeyOf(guiding);
+    Scan keys =
+        new Scan(
+            guiding.table(),
+            List.of(key),
+            List.of(guiding.fields().get(guiding.columns().indexOf(key))),
+            Literal.TRUE);
+    SortKeyRange range =
+        SortKeyRange.of(
+            source.portion(),
+            file,
+            portion ->
+                new FileScanOperator(
+                    context,
+                    keys,
+                    () -> reader.open(new PreparedScan(shapeOf(keys), keys), file, portion, 0)));
+    return scan.withFilter(
+        Expr.and(
+            Stream.of(range.containing(sortKeyOf(scan)), scan.filter())
+                .flatMap(condition -> condition.conjuncts().stream())
+                .toList()));
+  }
+
+  private Column sortKeyOf(Scan scan) {
+    return scan.columnOf(shapeOf(scan).layout().order().getFirst().field()).orElseThrow();
+  }
+
+  private Stage.FieldsAndLayout shapeOf(Scan scan) {
+    return Objects.requireNonNull(
+        stage.tables().get(scan.table()), "the stage lacks a table's shape");
+  }
+
+  private List<BatchOperator> storedFiles(
+      TaskContext context, NumberedPlanNode node, Scan scan, List<PushdownPredicate> predicates) {
+    Stage.FieldsAndLayout shape = shapeOf(scan);
     PreparedScan spec = new PreparedScan(shape, scan, predicates);
     List<BatchOperator> streams = new ArrayList<>();
     TaskInput.Files source = source(node, TaskInput.Files.class);
@@ -78,13 +133,13 @@ final class LeafOperatorFactory {
         PreparedScan withKeys = new PreparedScan(shape, wider, predicates);
         BatchOperator all =
             new FileScanOperator(
-                context, wider, () -> reader.open(withKeys, file, source.portion(), firstRowId));
+                context, wider, () -> reader.open(withKeys, file, source.rowGroups(), firstRowId));
         Distribution.Partitioned routed = new Distribution.Partitioned(spread.scheme(), keys, true);
         streams.add(ProjectOperator.keeping(scan.columns(), inside(routed, file.interval(), all)));
       } else {
         streams.add(
             new FileScanOperator(
-                context, scan, () -> reader.open(spec, file, source.portion(), firstRowId)));
+                context, scan, () -> reader.open(spec, file, source.rowGroups(), firstRowId)));
       }
     }
     return streams;

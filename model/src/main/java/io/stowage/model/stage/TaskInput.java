@@ -5,6 +5,7 @@ import io.stowage.model.external.ExternalSplit;
 import io.stowage.model.table.DataFile;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 
 /** What one leaf of a stage reads in one task. */
 public sealed interface TaskInput {
@@ -14,19 +15,27 @@ public sealed interface TaskInput {
    * the same way.
    *
    * @param firstRowIds one for each file if row ids are needed, and otherwise none
+   * @param keysOf if present, the portion is instead one of the values of the first sort key, as
+   *     the largest file of the scan with this node number divides them
    */
-  record Files(List<DataFile> files, Portion portion, List<Long> firstRowIds) implements TaskInput {
+  record Files(List<DataFile> files, Portion portion, List<Long> firstRowIds, OptionalInt keysOf)
+      implements TaskInput {
     public Files {
       files = List.copyOf(files);
       firstRowIds = List.copyOf(firstRowIds);
     }
 
     public Files(List<DataFile> files, Portion portion) {
-      this(files, portion, List.of());
+      this(files, portion, List.of(), OptionalInt.empty());
     }
 
     public Files(List<DataFile> files) {
       this(files, Portion.WHOLE);
+    }
+
+    /** The row groups to read of each file. */
+    public Portion rowGroups() {
+      return keysOf.isPresent() ? Portion.WHOLE : portion;
     }
   }
 

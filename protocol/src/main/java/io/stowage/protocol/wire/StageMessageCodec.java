@@ -25,6 +25,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
@@ -213,9 +214,11 @@ public final class StageMessageCodec {
       case TaskInput.Files(
               List<DataFile> files,
               TaskInput.Portion portion,
-              List<Long> firstRowIds) -> {
+              List<Long> firstRowIds,
+              OptionalInt keysOf) -> {
         var read = message.getFilesBuilder().addAllFirstRowIds(firstRowIds);
         addFiles(files, read);
+        keysOf.ifPresent(read::setKeysOf);
         if (!portion.equals(TaskInput.Portion.WHOLE)) {
           read.setPortion(encode(portion));
         }
@@ -273,7 +276,10 @@ public final class StageMessageCodec {
               message.getFiles().hasPortion()
                   ? decode(message.getFiles().getPortion())
                   : TaskInput.Portion.WHOLE,
-              message.getFiles().getFirstRowIdsList());
+              message.getFiles().getFirstRowIdsList(),
+              message.getFiles().hasKeysOf()
+                  ? OptionalInt.of(message.getFiles().getKeysOf())
+                  : OptionalInt.empty());
       case OUTPUTS -> new TaskInput.TaskOutputs(decode(message.getOutputs(), workers));
       case EXTERNAL -> ExternalMessageCodec.decode(message.getExternal());
       case PORTION -> decode(message.getPortion());

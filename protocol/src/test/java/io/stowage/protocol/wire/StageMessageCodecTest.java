@@ -79,9 +79,13 @@ class StageMessageCodecTest {
         (_, source) ->
             source
                     instanceof
-                    TaskInput.Files(List<DataFile> files, TaskInput.Portion portion, var ids)
+                    TaskInput.Files(
+                        List<DataFile> files,
+                        TaskInput.Portion portion,
+                        var ids,
+                        var keysOf)
                 ? new TaskInput.Files(
-                    files.stream().map(DataFile::withoutHolders).toList(), portion, ids)
+                    files.stream().map(DataFile::withoutHolders).toList(), portion, ids, keysOf)
                 : source);
     return new Task(
         task.id(),

@@ -1,0 +1,95 @@
+package io.stowage.execution.task;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.execution.operator.BatchOperator;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.FunctionCall;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.stage.TaskInput;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.type.Value;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * The values of the first sort key that one split of a partition reads, from all its tables. They
+ * ascend with NULLs last, and the last split has the NULLs.
+ *
+ * <p>The bounds are keys at evenly spaced places of one file. Every copy of it is the same, so
+ * neighbouring splits agree on the bound between them wherever and however often they run.
+ *
+ * @param from inclusive; empty for the first split. NULL stands for a bound beyond all values.
+ * @param to exclusive; empty for the last split. Likewise.
+ */
+record SortKeyRange(Optional<Value> from, Optional<Value> to) {
+  /** No row group has more rows, so portions of this size start at different ones. */
+  private static final long ROWS_OF_A_ROW_GROUP = 1 << 20;
+
+  /** {@code keys} opens the key column of a portion of the file's row groups. */
+  static SortKeyRange of(
+      TaskInput.Portion split, DataFile file, Function<TaskInput.Portion, BatchOperator> keys) {
+    return new SortKeyRange(
+        bound(split.index(), split.count(), file, keys),
+        bound(split.index() + 1, split.count(), file, keys));
+  }
+
+  private static Optional<Value> bound(
+      int index, int count, DataFile file, Function<TaskInput.Portion, BatchOperator> keys) {
+    if (index == 0 || index == count) {
+      return Optional.empty();
+    }
+    if (file.rows() < count * ROWS_OF_A_ROW_GROUP) {
+      return keyAt(keys.apply(TaskInput.Portion.WHOLE), file.rows() * index / count)
+          .or(() -> Optional.of(Value.NULL));
+    }
+    // All rows of a portion may have been deleted.
+    for (int portion = index; portion < count; portion++) {
+      Optional<Value> first = keyAt(keys.apply(new TaskInput.Portion(portion, count)), 0);
+      if (first.isPresent()) {
+        return first;
+      }
+    }
+    return Optional.of(Value.NULL);
+  }
+
+  private static Optional<Value> keyAt(BatchOperator keys, long row) {
+    try (keys) {
+      long left = row;
+      for (Batch batch = keys.next(); batch != null; batch = keys.next()) {
+        if (left < batch.rows()) {
+          return Optional.of(batch.row((int) left, keys.types()).getFirst());
+        }
+        left -= batch.rows();
+      }
+      return Optional.empty();
+    }
+  }
+
+  /** The condition that the rows of this range pass. */
+  Expr containing(Column key) {
+    Expr isNull = FunctionCall.predicate(ScalarFunction.IS_NULL, key);
+    if (from.equals(Optional.of(Value.NULL))) {
+      return to.isEmpty() ? isNull : Literal.FALSE;
+    }
+    List<Expr> conditions = new ArrayList<>();
+    from.ifPresent(
+        bound ->
+            conditions.add(
+                FunctionCall.predicate(
+                    ScalarFunction.GREATER_OR_EQUAL, key, new Literal(bound, key.type()))));
+    to.ifPresent(
+        bound ->
+            conditions.add(
+                bound.equals(Value.NULL)
+                    ? FunctionCall.predicate(ScalarFunction.NOT, isNull)
+                    : FunctionCall.predicate(
+                        ScalarFunction.LESS, key, new Literal(bound, key.type()))));
+    return to.isEmpty()
+        ? FunctionCall.predicate(ScalarFunction.OR, Expr.and(conditions), isNull)
+        : Expr.and(conditions);
+  }
+}

@@ -31,14 +31,14 @@ final class FreightTables {
           Map.entry("tracking_views", "viewed_at"));
 
   private final double scale;
-  private final RandomSqlExpressions draws;
+  private final RandomSqlExpressions draws; private final FreightValues values;
   private final Map<String, String> facts =
       SqlFileSection.readAll("facts.sql").stream()
           .collect(Collectors.toMap(SqlFileSection::name, SqlFileSection::sql));
 
-  FreightTables(double scale, long seed) {
+  FreightTables(double scale, long seed, boolean wideValues) {
     this.scale = scale;
-    this.draws = new RandomSqlExpressions(seed);
+    this.draws = new RandomSqlExpressions(seed); this.values = new FreightValues(wideValues, draws);
   }
 
   List<WorkloadTable> all() {
@@ -76,6 +76,12 @@ final class FreightTables {
       case "heavy" -> draws.heavy(placeholder.text(0), placeholder.text(1), placeholder.number(2));
       case "zipf" -> draws.zipf(placeholder.text(0), placeholder.text(1), placeholder.number(2));
       case "one_of" -> draws.oneOf(placeholder.text(0), placeholder.text(1), placeholder.words(2));
+      case "id" -> values.id(placeholder.arguments());
+      case "text" -> values.text(placeholder.arguments());
+      case "own_text" -> values.ownText(placeholder.text(0), afterKey(placeholder));
+      case "moment" -> values.moment(placeholder.text(0), timestamp(afterKey(placeholder)));
+      case "cost" -> values.cost(placeholder.text(0), afterKey(placeholder));
+      case "present" -> Long.toString(values.present(placeholder.number(0)));
       case "scaled" -> Long.toString(Math.max(1, Math.round(placeholder.number(0) * scale)));
       case "rows" ->
           rows(
@@ -89,6 +95,11 @@ final class FreightTables {
       default ->
           Optional.ofNullable(facts.get(placeholder.name())).orElseThrow(placeholder::unknown);
     };
+  }
+
+  /** All but the first argument, as one expression that may have commas. */
+  private static String afterKey(SqlTemplatePlaceholder placeholder) {
+    return placeholder.arguments().split(",", 2)[1].strip();
   }
 
   /** The cast is for PostgreSQL, whose series of small numbers is one of INTEGERs. */

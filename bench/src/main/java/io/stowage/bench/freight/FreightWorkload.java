@@ -18,8 +18,9 @@ import java.util.regex.Pattern;
  *
  * @param scale 1 makes about 20 million rows
  * @param dataSeed decides the tables' rows
+ * @param wideValues whether the tables have {@linkplain FreightValues values that pack badly}
  */
-public record FreightWorkload(double scale, long dataSeed) implements Workload {
+public record FreightWorkload(double scale, long dataSeed, boolean wideValues) implements Workload {
   /**
    * Adding this to a template's quantile in each round spreads its job sizes evenly, so that all
    * nights are about equally heavy.
@@ -28,9 +29,10 @@ public record FreightWorkload(double scale, long dataSeed) implements Workload {
 
   private static final Pattern DATE_LITERAL = Pattern.compile("DATE '(.*?)'");
 
-  @Override
-  public List<WorkloadTable> tables() {
-    return new FreightTables(scale, dataSeed).all();
+  public FreightWorkload(double scale, long dataSeed) { this(scale, dataSeed, false); }
+
+@Override public List<WorkloadTable> tables() {
+    return new FreightTables(scale, dataSeed, wideValues).all();
   }
 
   @Override
@@ -50,7 +52,7 @@ public record FreightWorkload(double scale, long dataSeed) implements Workload {
 
   @Override
   public Map<String, String> rowAges() {
-    return new FreightTables(scale, dataSeed).rowAges();
+    return new FreightTables(scale, dataSeed, wideValues).rowAges();
   }
 
   @Override

@@ -31,6 +31,11 @@ record RandomSqlExpressions(long seed) {
             linear(key, random, FIRST_MODULUS), linear(key, random, SECOND_MODULUS), RANGE, bound);
   }
 
+  /** A number of up to 63 bits. Those of keys below three billion all differ. */
+  String scattered(String name, String key) {
+    return "(%s * %s + %s)".formatted(uniform(name, key, SECOND_MODULUS), FIRST_MODULUS, linear(key, new Random(seed), FIRST_MODULUS));
+  }
+
   /** True for {@code percent} of the keys. */
   String chance(String name, String key, long percent) {
     return "(%s < %s)".formatted(uniform(name, key, 100), percent);

@@ -1,5 +1,6 @@
 -- A year of a freight company: about 20 million rows at scale 1.
 -- A table with several rows for each parent deals a fixed number of slots to each, and keeps some of them.
+-- The placeholders id, text, own_text, moment, cost and present mark what differs in the wide variant: see FreightValues.java.
 
 -- table regions
 -- layout: REPLICATED SORTED BY (region_id)
@@ -52,7 +53,7 @@ FROM ${rows(500, 5)};
 
 -- table customers
 -- layout: PARTITIONED BY HASH (customer_id) SORTED BY (customer_id)
-SELECT customer_id,
+SELECT ${id(customer_id)} AS customer_id,
        'Shipper ' || UPPER(SUBSTR(MD5(CAST(customer_id AS VARCHAR)), 1, 10)) AS customer_name,
        ${one_of(segment, customer_id, retail retail retail wholesale wholesale industry health public)} AS segment,
        CAST(${home_depot} AS INTEGER) AS home_depot_id,
@@ -64,7 +65,7 @@ FROM (SELECT i AS customer_id FROM ${rows(${customers})}) AS ids;
 
 -- table contracts
 -- layout: PARTITIONED BY HASH (customer_id) PARTITIONS ${partitions(8)} SORTED BY (customer_id, valid_from)
-SELECT i / 4 AS customer_id,
+SELECT ${id(i / 4)} AS customer_id,
        ${date(i % 4 * 92 * 1440)} AS valid_from,
        CASE WHEN i % 4 < 3 THEN ${date((i % 4 + 1) * 92 * 1440)} END AS valid_until,
        CAST(${uniform(discount, i, 25)} * 0.01 AS DECIMAL(4, 2)) AS discount,
@@ -84,7 +85,7 @@ FROM (SELECT vehicle_id, ${vehicle_kind} AS kind FROM (SELECT i AS vehicle_id FR
 
 -- table drivers
 -- layout: UNPARTITIONED
-SELECT i AS driver_id,
+SELECT ${id(i)} AS driver_id,
        'Driver ' || UPPER(SUBSTR(MD5('driver' || CAST(i AS VARCHAR)), 1, 8)) AS driver_name,
        CAST(${zipf(driver_base, i, ${depots})} AS INTEGER) AS base_depot_id,
        CAST((1600 + ${uniform(wage, i, 1400)}) * 0.01 AS DECIMAL(6, 2)) AS hourly_wage,
@@ -95,13 +96,13 @@ FROM ${rows(${drivers})};
 -- layout: PARTITIONED BY HASH (shipment_id) SORTED BY (shipment_id)
 WITH ids AS (SELECT i AS shipment_id FROM ${rows(${shipments})}),
      booked AS (SELECT shipment_id, ${booking} FROM ids)
-SELECT shipment_id,
-       customer_id,
+SELECT ${id(shipment_id)} AS shipment_id,
+       ${id(customer_id)} AS customer_id,
        CAST(service_id AS SMALLINT) AS service_id,
        CAST(${origin} AS INTEGER) AS origin_id,
        CAST(destination_id AS INTEGER) AS destination_id,
-       CAST(10000 + destination_id * 300 + ${heavy(postcode, shipment_id, 300)} AS VARCHAR) AS postcode,
-       ${timestamp(booked_minute)} AS booked_at,
+       ${text(CAST(10000 + destination_id * 300 + ${heavy(postcode, shipment_id, 300)} AS VARCHAR))} AS postcode,
+       ${moment(shipment_id, booked_minute)} AS booked_at,
        ${timestamp(booked_minute + 240 + leg_count * ${pace})} AS promised_at,
        CAST(${price_cents} * 0.01 AS DECIMAL(12, 2)) AS price,
        CASE WHEN ${chance(insured, shipment_id, 30)}
@@ -118,13 +119,13 @@ FROM booked;
 -- One label in a hundred repeats the barcode of another parcel.
 WITH slots AS (SELECT i, i / 3 AS shipment_id, i % 3 + 1 AS parcel_no FROM ${rows(${shipments}, 3)}),
      booked AS (SELECT i, shipment_id, parcel_no, ${booking} FROM slots)
-SELECT shipment_id,
+SELECT ${id(shipment_id)} AS shipment_id,
        CAST(parcel_no AS SMALLINT) AS parcel_no,
-       SUBSTR(MD5(CAST(CASE WHEN ${chance(reused, i, 1)} THEN i + 3 * ${heavy(label, i, 9000)} ELSE i END AS VARCHAR)), 1, 14) AS barcode,
+       ${text(SUBSTR(MD5(CAST(CASE WHEN ${chance(reused, i, 1)} THEN i + 3 * ${heavy(label, i, 9000)} ELSE i END AS VARCHAR)), 1, 14))} AS barcode,
        CAST(CASE WHEN ${chance(usual_goods, i, 80)} THEN ${zipf(trade, customer_id, 96)}
                  ELSE ${uniform(goods, i, 96)} END AS INTEGER) AS commodity_id,
        CAST((grams + ${uniform(packing, i, 400)}) * 0.001 AS DECIMAL(9, 3)) AS weight_kg,
-       CASE WHEN ${chance(measured, i, 90)}
+       CASE WHEN ${chance(measured, i, ${present(90)})}
             THEN CAST(1 + grams * (2 + ${uniform(bulk, i, 6)}) / 1000 AS INTEGER) END AS volume_litres
 FROM booked
 WHERE parcel_no <= parcel_count;
@@ -139,20 +140,20 @@ WITH slots AS (SELECT i, i / 4 AS shipment_id, i % 4 + 1 AS leg_no FROM ${rows($
               booked_minute + 90 + (leg_no - 1) * ${pace} + ${uniform(loading, i, 60)} AS departed_minute,
               60 + ${uniform(driving, i, 1000)} * (${pace} - 120) / 1000 AS driving_minutes,
               ${heavy(delay, i, 600)} AS delay_minutes,
-              CASE WHEN ${chance(own_fleet, i, 92)} THEN ${zipf(vehicle, i, ${vehicles})} END AS vehicle_id
+              CASE WHEN ${chance(own_fleet, i, ${present(92)})} THEN ${zipf(vehicle, i, ${vehicles})} END AS vehicle_id
        FROM booked
        WHERE leg_no <= leg_count)
-SELECT shipment_id,
+SELECT ${id(shipment_id)} AS shipment_id,
        CAST(leg_no AS SMALLINT) AS leg_no,
        CAST(CASE WHEN leg_no = 1 THEN ${origin} ELSE ${zipf(hub, i, ${depots})} END AS INTEGER) AS from_depot_id,
        CAST(CASE WHEN leg_no = leg_count THEN destination_id ELSE ${zipf(hub, i + 1, ${depots})} END AS INTEGER) AS to_depot_id,
        CAST(vehicle_id AS INTEGER) AS vehicle_id,
-       LEAST(39, departed_minute / ${tour_minutes}) * ${vehicles} + vehicle_id AS trip_id,
-       ${timestamp(departed_minute)} AS departed_at,
-       ${timestamp(departed_minute + driving_minutes + delay_minutes)} AS arrived_at,
+       ${id(LEAST(39, departed_minute / ${tour_minutes}) * ${vehicles} + vehicle_id)} AS trip_id,
+       ${moment(i, departed_minute)} AS departed_at,
+       ${moment(i, departed_minute + driving_minutes + delay_minutes)} AS arrived_at,
        CAST(driving_minutes * (50 + ${uniform(road, i, 30)}) / 60 AS INTEGER) AS distance_km,
        CAST(delay_minutes AS INTEGER) AS delay_minutes,
-       CAST((50 + driving_minutes / 4 + grams / 200) * 0.01 AS DECIMAL(10, 2)) AS leg_cost
+       ${cost(i, CAST((50 + driving_minutes / 4 + grams / 200) * 0.01 AS DECIMAL(10, 2)))} AS leg_cost
 FROM planned;
 
 -- table scans
@@ -171,18 +172,18 @@ WITH slots AS (SELECT i, i / 11 AS shipment_id, i % 11 + 1 AS scan_no FROM ${row
                 + CASE WHEN scan_no = scan_count THEN ${heavy(lateness, shipment_id, 2000)} ELSE 0 END AS elapsed_minutes,
               CASE WHEN scan_no = 1 THEN ${origin}
                    WHEN scan_no = scan_count THEN destination_id
-                   WHEN ${chance(at_depot, i, 94)} THEN ${zipf(scan_hub, i, ${depots})} END AS depot_id
+                   WHEN ${chance(at_depot, i, ${present(94)})} THEN ${zipf(scan_hub, i, ${depots})} END AS depot_id
        FROM counted
        WHERE scan_no <= scan_count)
-SELECT shipment_id,
-       ${timestamp(booked_minute + elapsed_minutes)} AS scanned_at,
+SELECT ${id(shipment_id)} AS shipment_id,
+       ${moment(i, booked_minute + elapsed_minutes)} AS scanned_at,
        CAST(elapsed_minutes AS INTEGER) AS elapsed_minutes,
        CASE WHEN scan_no = 1 THEN 'collected'
             WHEN scan_no < scan_count THEN ${one_of(status, i, arrived arrived arrived sorted sorted departed departed departed exception)}
             WHEN ${chance(delivered, shipment_id, 94)} THEN 'delivered'
             ELSE ${one_of(failure, shipment_id, held held returned)} END AS status,
        CAST(depot_id AS INTEGER) AS depot_id,
-       ${heavy(scanner, i, ${scaled(200)})} * ${depots} + depot_id AS scanner_id
+       ${id(${heavy(scanner, i, ${scaled(200)})} * ${depots} + depot_id)} AS scanner_id
 FROM placed;
 
 -- table trips
@@ -191,14 +192,14 @@ FROM placed;
 WITH ids AS (SELECT i AS trip_id FROM ${rows(${vehicles}, 40)}),
      driven AS (SELECT trip_id, ${trip} FROM ids)
 SELECT CAST(vehicle_id AS INTEGER) AS vehicle_id,
-       trip_id,
-       CASE WHEN ${chance(regular, trip_id, 75)} THEN ${uniform(regular_driver, vehicle_id, ${drivers})}
-            ELSE ${zipf(relief_driver, trip_id, ${drivers})} END AS driver_id,
+       ${id(trip_id)} AS trip_id,
+       ${id(CASE WHEN ${chance(regular, trip_id, 75)} THEN ${uniform(regular_driver, vehicle_id, ${drivers})}
+            ELSE ${zipf(relief_driver, trip_id, ${drivers})} END)} AS driver_id,
        ${timestamp(departed_minute)} AS departed_at,
        ${timestamp(departed_minute + trip_minutes)} AS returned_at,
        CAST(trip_km AS INTEGER) AS distance_km,
        CASE WHEN ${chance(tolled, trip_id, 70)}
-            THEN CAST(trip_km * (5 + ${uniform(toll, trip_id, 12)}) * 0.01 AS DECIMAL(10, 2)) END AS tolls
+            THEN ${cost(trip_id, CAST(trip_km * (5 + ${uniform(toll, trip_id, 12)}) * 0.01 AS DECIMAL(10, 2)))} END AS tolls
 FROM driven;
 
 -- table readings
@@ -210,11 +211,11 @@ WITH slots AS (SELECT i, i / 24 AS trip_id, i % 24 AS reading_no FROM ${rows(${v
        SELECT driven.*, CASE ${vehicle_kind} WHEN 'reefer' THEN 24 WHEN 'truck' THEN 6 ELSE 4 END AS reading_count
        FROM driven)
 SELECT CAST(vehicle_id AS INTEGER) AS vehicle_id,
-       ${timestamp(departed_minute + reading_no * trip_minutes / reading_count + ${uniform(read_time, i, 60)})} AS read_at,
-       trip_id,
+       ${moment(i, departed_minute + reading_no * trip_minutes / reading_count + ${uniform(read_time, i, 60)})} AS read_at,
+       ${id(trip_id)} AS trip_id,
        CAST(trip_no * 5000 + reading_no * trip_km / reading_count AS INTEGER) AS odometer_km,
        CAST(CASE WHEN ${chance(parked, i, 30)} THEN 0 ELSE 30 + ${uniform(speed, i, 75)} END AS SMALLINT) AS speed_kmh,
-       CASE WHEN ${chance(gauge, i, 97)}
+       CASE WHEN ${chance(gauge, i, ${present(97)})}
             THEN CAST(400 + ${uniform(fuel, i, 6000)} AS DOUBLE PRECISION) / 64 END AS fuel_percent,
        CASE WHEN reading_count = 24
             THEN CAST((20 + ${uniform(temperature, i, 35)}
@@ -238,9 +239,9 @@ FROM filled;
 -- layout: PARTITIONED BY RANGE (shift_date) BOUNDS (${day_bounds(24)}) SORTED BY (shift_date, driver_id)
 -- One shift in each ten days is audited, and only those are kept.
 SELECT ${date((i / ${drivers} * 10 + ${uniform(audited, i, 10)}) * 1440)} AS shift_date,
-       i % ${drivers} AS driver_id,
+       ${id(i % ${drivers})} AS driver_id,
        CAST(300 + ${uniform(worked, i, 360)} AS INTEGER) AS worked_minutes,
-       CASE WHEN ${chance(rested, i, 88)} THEN CAST(15 + ${uniform(rest, i, 60)} AS INTEGER) END AS break_minutes
+       CASE WHEN ${chance(rested, i, ${present(88)})} THEN CAST(15 + ${uniform(rest, i, 60)} AS INTEGER) END AS break_minutes
 FROM ${rows(${drivers}, 37)}
 WHERE ${chance(on_duty, i, 75)};
 
@@ -249,10 +250,10 @@ WHERE ${chance(on_duty, i, 75)};
 -- The partitioning key is skewed. A few invoices differ from the price that was booked.
 WITH ids AS (SELECT i AS shipment_id FROM ${rows(${shipments})}),
      booked AS (SELECT shipment_id, ${booking} FROM ids WHERE ${invoiced})
-SELECT customer_id,
+SELECT ${id(customer_id)} AS customer_id,
        ${date(booked_minute + 2880)} AS issued_on,
-       ${invoice_number} AS invoice_id,
-       shipment_id,
+       ${id(${invoice_number})} AS invoice_id,
+       ${id(shipment_id)} AS shipment_id,
        ${date(booked_minute + 1440 * (16 + 15 * ${uniform(terms, customer_id, 3)}))} AS due_on,
        ${currency} AS currency,
        CAST((${price_cents} + CASE WHEN ${chance(misbilled, shipment_id, 6)}
@@ -263,7 +264,7 @@ FROM booked;
 -- layout: PARTITIONED BY HASH (invoice_id) PARTITIONS ${partitions(20)} SORTED BY (invoice_id, line_no)
 WITH slots AS (SELECT i, i / 3 AS shipment_id, i % 3 + 1 AS line_no FROM ${rows(${shipments}, 3)}),
      booked AS (SELECT i, shipment_id, line_no, ${booking} FROM slots WHERE ${invoiced})
-SELECT ${invoice_number} AS invoice_id,
+SELECT ${id(${invoice_number})} AS invoice_id,
        CAST(line_no AS SMALLINT) AS line_no,
        ${date(booked_minute + 2880)} AS posted_on,
        CASE WHEN line_no = 1 THEN 'carriage' ELSE ${one_of(charge, i, fuel fuel fuel toll handling customs waiting)} END AS charge,
@@ -285,8 +286,8 @@ WITH slots AS (SELECT i, i / 2 AS shipment_id, i % 2 AS instalment FROM ${rows($
        FROM booked)
 SELECT ${date(paid_minute)} AS paid_on,
        i AS payment_id,
-       customer_id,
-       CASE WHEN ${chance(referenced, i, 97)} THEN ${invoice_number} END AS invoice_id,
+       ${id(customer_id)} AS customer_id,
+       CASE WHEN ${chance(referenced, i, ${present(97)})} THEN ${id(${invoice_number})} END AS invoice_id,
        ${one_of(paid_by, customer_id, transfer transfer transfer debit card)} AS paid_by,
        ${currency} AS currency,
        CAST(${price_cents} / instalments * 0.01 AS DECIMAL(12, 2)) AS amount
@@ -298,8 +299,8 @@ WHERE instalment < instalments AND paid_minute < 527040 AND ${chance(honoured, i
 WITH ids AS (SELECT i, i * 20 + ${uniform(claimed, i, 20)} AS shipment_id FROM ${rows(${scaled(50000)})}),
      booked AS (SELECT i, shipment_id, ${booking} FROM ids WHERE shipment_id < ${shipments})
 SELECT i AS claim_id,
-       shipment_id,
-       customer_id,
+       ${id(shipment_id)} AS shipment_id,
+       ${id(customer_id)} AS customer_id,
        ${date(booked_minute + 1440 * (4 + ${heavy(filing, i, 60)}))} AS filed_on,
        ${one_of(reason, i, damaged damaged late late late lost spoiled)} AS reason,
        CAST(${price_cents} * (1 + ${heavy(damages, i, 40)}) * 0.01 AS DECIMAL(12, 2)) AS claimed,
@@ -311,11 +312,11 @@ FROM booked;
 -- The web log. A few visitors are robots, and some views name no shipment.
 WITH seen AS (SELECT i, i / 3 AS visit, i / 3 * 3 * 527040 / ${scaled(900000)} AS visit_minute FROM ${rows(${scaled(900000)})})
 SELECT i AS view_id,
-       ${timestamp(visit_minute + ${heavy(browsing, i, 240)})} AS viewed_at,
-       SUBSTR(MD5(CAST(${zipf(visitor, visit, ${scaled(200000)})} AS VARCHAR)), 1, 16) AS visitor,
-       CASE WHEN ${chance(found, i, 91)}
-            THEN GREATEST(0, visit_minute * ${shipments} / 527040 - ${heavy(age, visit, ${scaled(16000)})}) END AS shipment_id,
+       ${moment(i, visit_minute + ${heavy(browsing, i, 240)})} AS viewed_at,
+       ${text(SUBSTR(MD5(CAST(${zipf(visitor, visit, ${scaled(200000)})} AS VARCHAR)), 1, 16))} AS visitor,
+       CASE WHEN ${chance(found, i, ${present(91)})}
+            THEN ${id(GREATEST(0, visit_minute * ${shipments} / 527040 - ${heavy(age, visit, ${scaled(16000)})}))} END AS shipment_id,
        ${one_of(device, visit, phone phone phone desktop desktop tablet)} AS device,
-       '/track/' || ${one_of(page, i, status status status map eta proof redirect)}
-         || '?lang=' || ${one_of(lang, visit, en de fr pl sv)} AS url
+       ${own_text(i, '/track/' || ${one_of(page, i, status status status map eta proof redirect)}
+         || '?lang=' || ${one_of(lang, visit, en de fr pl sv)})} AS url
 FROM seen;

@@ -1,5 +1,6 @@
 package io.stowage.sql.rewrite;
 
+import io.stowage.sql.rewrite.column.GroupByTimeDifference;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.sql.rewrite.column.DropDuplicateKeys;
 import io.stowage.sql.rewrite.column.DropUnusedColumns;
@@ -65,7 +66,7 @@ public final class PlanNormalizer {
         everywhere(PushDownSemiJoins::apply),
         everywhere(node -> MergeProjects.apply(MoveProjectsOutOfJoinTrees.apply(node))),
         everywhere(DropDuplicateKeys::apply),
-        MergeAndReorderWindows::apply,
+        everywhere(new GroupByTimeDifference(fresh)::apply), MergeAndReorderWindows::apply,
         everywhere(new FlattenUnions(fresh)::apply),
         everywhere(MergeProjects::apply),
         RemoveColumnAliases::apply,

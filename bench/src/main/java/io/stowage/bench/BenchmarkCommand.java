@@ -82,8 +82,15 @@ public final class BenchmarkCommand {
               paramLabel = "N",
               description = "Jobs to time.")
           int jobs,
-      @Option(names = "--wide-values", description = "Gives the tables values that pack badly: random 63-bit ids, long distinct text, times to the microsecond, DOUBLEs and many NULLs.") boolean wideValues,
-      @Mixin BenchmarkOptions options) throws SQLException, IOException, InterruptedException { return options.measure("night", new FreightWorkload(options.scale, options.seed, wideValues), jobs);
+      @Option(
+              names = "--wide-values",
+              description =
+                  "Gives the tables values that pack badly: random 63-bit ids, long distinct text, times to the microsecond, DOUBLEs and many NULLs.")
+          boolean wideValues,
+      @Mixin BenchmarkOptions options)
+      throws SQLException, IOException, InterruptedException {
+    return options.measure(
+        "night", new FreightWorkload(options.scale, options.seed, wideValues), jobs);
   }
 
   @Command(

@@ -31,14 +31,16 @@ final class FreightTables {
           Map.entry("tracking_views", "viewed_at"));
 
   private final double scale;
-  private final RandomSqlExpressions draws; private final FreightValues values;
+  private final RandomSqlExpressions draws;
+  private final FreightValues values;
   private final Map<String, String> facts =
       SqlFileSection.readAll("facts.sql").stream()
           .collect(Collectors.toMap(SqlFileSection::name, SqlFileSection::sql));
 
   FreightTables(double scale, long seed, boolean wideValues) {
     this.scale = scale;
-    this.draws = new RandomSqlExpressions(seed); this.values = new FreightValues(wideValues, draws);
+    this.draws = new RandomSqlExpressions(seed);
+    this.values = new FreightValues(wideValues, draws);
   }
 
   List<WorkloadTable> all() {

@@ -22,16 +22,25 @@ record FreightValues(boolean wide, RandomSqlExpressions draws) {
 
   /** Texts of different keys differ. */
   String ownText(String key, String text) {
-    return wide ? "(%s || '/' || MD5(CAST(%2$s AS VARCHAR)) || UPPER(MD5(CAST(%2$s AS VARCHAR) || '.')))".formatted(text, key) : text;
+    return wide
+        ? "(%s || '/' || MD5(CAST(%2$s AS VARCHAR)) || UPPER(MD5(CAST(%2$s AS VARCHAR) || '.')))"
+            .formatted(text, key)
+        : text;
   }
 
   /** A time within the minute that starts at a timestamp. */
   String moment(String key, String timestamp) {
-    return wide ? "(%s + %s * INTERVAL '1 microsecond')".formatted(timestamp, draws.uniform("micros", key, MICROS_PER_MINUTE)) : timestamp;
+    return wide
+        ? "(%s + %s * INTERVAL '1 microsecond')"
+            .formatted(timestamp, draws.uniform("micros", key, MICROS_PER_MINUTE))
+        : timestamp;
   }
 
   String cost(String key, String decimal) {
-    return wide ? "(CAST(FLOOR(%s) * %s + %s AS DOUBLE PRECISION) / %2$s)".formatted(decimal, COST_STEPS, draws.uniform("fraction", key, COST_STEPS)) : decimal;
+    return wide
+        ? "(CAST(FLOOR(%s) * %s + %s AS DOUBLE PRECISION) / %2$s)"
+            .formatted(decimal, COST_STEPS, draws.uniform("fraction", key, COST_STEPS))
+        : decimal;
   }
 
   /** The percentage of rows that are not NULL. */

@@ -29,9 +29,12 @@ public record FreightWorkload(double scale, long dataSeed, boolean wideValues) i
 
   private static final Pattern DATE_LITERAL = Pattern.compile("DATE '(.*?)'");
 
-  public FreightWorkload(double scale, long dataSeed) { this(scale, dataSeed, false); }
+  public FreightWorkload(double scale, long dataSeed) {
+    this(scale, dataSeed, false);
+  }
 
-@Override public List<WorkloadTable> tables() {
+  @Override
+  public List<WorkloadTable> tables() {
     return new FreightTables(scale, dataSeed, wideValues).all();
   }
 

@@ -33,7 +33,11 @@ record RandomSqlExpressions(long seed) {
 
   /** A number of up to 63 bits. Those of keys below three billion all differ. */
   String scattered(String name, String key) {
-    return "(%s * %s + %s)".formatted(uniform(name, key, SECOND_MODULUS), FIRST_MODULUS, linear(key, new Random(seed), FIRST_MODULUS));
+    return "(%s * %s + %s)"
+        .formatted(
+            uniform(name, key, SECOND_MODULUS),
+            FIRST_MODULUS,
+            linear(key, new Random(seed), FIRST_MODULUS));
   }
 
   /** True for {@code percent} of the keys. */

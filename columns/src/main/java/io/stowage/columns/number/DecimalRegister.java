@@ -3,29 +3,22 @@ package io.stowage.columns.number;
 import io.stowage.columns.compare.ValueComparators;
 import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.NumericVectorBuilder;
+import io.stowage.columns.vector.UnscaledRegister;
 
 /**
  * One NUMERIC as a sign, a magnitude below 2^127 and a scale, which is changed in place so that a
  * loop over rows allocates nothing. Each operation returns false if its result is no such number.
  * The register is then spoiled, and the caller computes that row with {@link NumericMath}.
  */
-final class DecimalRegister {
+final class DecimalRegister extends UnscaledRegister {
   private static final long[] POWERS = UnscaledDecimalArithmetic.POWERS.low();
-  private static final int STEP = UnscaledDecimalArithmetic.LONG_DIGITS;
+  private static final int STEP = LONG_DIGITS;
 
-  private long high;
-  private long low;
-  private boolean negative;
   private int scale;
 
-  boolean load(NumericVector numbers, int row) {
-    high = numbers.high(row);
-    low = numbers.low(row);
+  boolean tryLoad(NumericVector numbers, int row) {
+    load(numbers, row);
     scale = numbers.scale(row);
-    negative = high < 0;
-    if (negative) {
-      complement();
-    }
     return scale != NumericVector.EXCEPTIONAL && high >= 0;
   }
 
@@ -33,20 +26,17 @@ final class DecimalRegister {
     if (scale > NumericVector.MAX_INLINE_SCALE) {
       return false;
     }
-    if (negative) {
-      complement();
-    }
-    out.append(high, low, scale);
+    out.append(high(), low(), scale);
     return true;
   }
 
   boolean negate() {
-    negative = !negative;
+    sign = ~sign;
     return true;
   }
 
   boolean abs() {
-    negative = false;
+    sign = 0;
     return true;
   }
 
@@ -55,7 +45,7 @@ final class DecimalRegister {
     if (!raiseScale(other.scale) || !other.raiseScale(scale)) {
       return false;
     }
-    if (negative == other.negative) {
+    if (sign == other.sign) {
       return addMagnitude(other.high, other.low);
     }
     boolean changesSign = ValueComparators.compare(high, low, other.high, other.low) < 0;
@@ -63,22 +53,22 @@ final class DecimalRegister {
     low -= other.low;
     if (changesSign) {
       complement();
-      negative = !negative;
+      sign = ~sign;
     }
     return true;
   }
 
   boolean multiply(DecimalRegister other) {
-    negative ^= other.negative;
+    sign ^= other.sign;
     scale += other.scale;
     if (other.fitsLong()) {
-      return multiplyBy(other.low);
+      return multiply(other.low);
     }
     long factor = low;
     boolean wasNarrow = fitsLong();
     high = other.high;
     low = other.low;
-    return wasNarrow && multiplyBy(factor);
+    return wasNarrow && multiply(factor);
   }
 
   /** Gives the quotient PostgreSQL's scale. The other register is spoiled. */
@@ -87,7 +77,7 @@ final class DecimalRegister {
     if (!other.fitsLong() || divisor == 0) {
       return false;
     }
-    negative ^= other.negative;
+    sign ^= other.sign;
     int divisorScale = other.scale;
     int divisorGroup = NumericScales.leadingGroup(divisor, divisorScale);
     int wanted =
@@ -96,13 +86,12 @@ final class DecimalRegister {
     int zeros = wanted + divisorScale - scale;
     int atOnce = Math.min(zeros, (leadingZeroBits() - 1) * 3 / 10);
     boolean fits = raiseScale(scale + atOnce);
-    long remainder = divideBy(divisor);
+    long remainder = divide(divisor);
     for (zeros -= atOnce; fits && zeros > 0; zeros -= STEP) {
       long unit = POWERS[Math.min(zeros, STEP)];
-      long digits =
-          Int128Arithmetic.divide(Math.multiplyHigh(remainder, unit), remainder * unit, divisor);
+      long digits = quotient(Math.multiplyHigh(remainder, unit), remainder * unit, divisor);
       remainder = remainder * unit - digits * divisor;
-      fits = multiplyBy(unit) && addMagnitude(0, digits);
+      fits = multiply(unit) && addMagnitude(0, digits);
     }
     scale = wanted;
     return fits && roundAfter(remainder, divisor, RoundingRule.HALF_AWAY);
@@ -122,7 +111,7 @@ final class DecimalRegister {
       int digits = (int) Math.min(scale - places, STEP);
       unit = POWERS[digits];
       // The digits that went before count as a half of the last one's unit.
-      remainder = 2 * divideBy(unit) + Long.signum(remainder);
+      remainder = 2 * divide(unit) + Long.signum(remainder);
       scale -= digits;
     }
     return roundAfter(remainder, 2 * unit, rounding) && raiseScale(0);
@@ -138,36 +127,25 @@ final class DecimalRegister {
     return true;
   }
 
-  private boolean divideExactly(long divisor) {
-    long highBefore = high;
-    long lowBefore = low;
-    if (divideBy(divisor) == 0) {
-      return true;
-    }
-    high = highBefore;
-    low = lowBefore;
-    return false;
-  }
-
   private int leadingGroup(DecimalRegister scratch) {
     scratch.high = high;
     scratch.low = low;
     int dropped = 0;
     for (; !scratch.fitsLong(); dropped += 12) {
-      scratch.divideBy(POWERS[12]);
+      scratch.divide(POWERS[12]);
     }
     return NumericScales.leadingGroup(scratch.low, scale - dropped);
   }
 
   private boolean roundAfter(long remainder, long divisor, RoundingRule rounding) {
-    return addMagnitude(0, rounding.goesAway(remainder, divisor, negative) ? 1 : 0);
+    return addMagnitude(0, rounding.goesAway(remainder, divisor, sign < 0) ? 1 : 0);
   }
 
   private boolean raiseScale(int atLeast) {
     while (scale < atLeast) {
       int digits = Math.min(atLeast - scale, STEP);
       scale += digits;
-      if (!multiplyBy(POWERS[digits])) {
+      if (!multiply(POWERS[digits])) {
         return false;
       }
     }
@@ -180,31 +158,9 @@ final class DecimalRegister {
     return high >= 0;
   }
 
-  private boolean multiplyBy(long factor) {
-    long upper = high * factor;
-    boolean fits = Math.multiplyHigh(high, factor) == 0 && upper >= 0;
-    high = upper + Math.unsignedMultiplyHigh(low, factor);
-    low *= factor;
-    return fits && high >= 0;
-  }
-
-  /** Truncates, and returns the remainder. */
-  private long divideBy(long divisor) {
-    long upper = high < divisor ? 0 : high / divisor;
-    long lower = Int128Arithmetic.divide(high - upper * divisor, low, divisor);
-    long remainder = low - lower * divisor;
-    high = upper;
-    low = lower;
-    return remainder;
-  }
-
   private void complement() {
     high = ~high + (low == 0 ? 1 : 0);
     low = -low;
-  }
-
-  private boolean fitsLong() {
-    return high == 0 && low >= 0;
   }
 
   private int leadingZeroBits() {

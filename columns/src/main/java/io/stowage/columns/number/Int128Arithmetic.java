@@ -1,12 +1,12 @@
 package io.stowage.columns.number;
 
 import io.stowage.columns.vector.Int128Vector;
+import io.stowage.columns.vector.UnscaledRegister;
 import io.stowage.columns.vector.Vector;
 import java.util.Optional;
 
 /** Arithmetic loops over 128-bit integers. Each returns an empty result if any row overflows. */
 final class Int128Arithmetic {
-  private static final long HALF_MASK = 0xFFFF_FFFFL;
 
   private final long[] high;
   private final long[] low;
@@ -80,7 +80,7 @@ final class Int128Arithmetic {
       long aHigh = magnitudeHigh(a, i);
       long aLow = magnitudeLow(a, i);
       long high = Long.divideUnsigned(aHigh, divisor);
-      long low = divide(aHigh - high * divisor, aLow, divisor);
+      long low = UnscaledRegister.quotient(aHigh - high * divisor, aLow, divisor);
       long sign = (a.high()[i] ^ b[i]) >> 63;
       if (rounding.goesAway(aLow - low * divisor, divisor, sign < 0)) {
         low++;
@@ -90,36 +90,6 @@ final class Int128Arithmetic {
       quotients.set(i, high, low, sign);
     }
     return quotients.unless(overflow < 0);
-  }
-
-  /** Unsigned long division in base 2^32, of a number whose high word is below the divisor. */
-  static long divide(long high, long low, long divisor) {
-    if (high == 0) {
-      return Long.divideUnsigned(low, divisor);
-    }
-    int shift = Long.numberOfLeadingZeros(divisor);
-    long normalized = divisor << shift;
-    long top = high << shift | low >>> 1 >>> (63 - shift);
-    long rest = low << shift;
-    long first = digit(top, rest >>> 32, normalized);
-    long remainder = (top << 32 | rest >>> 32) - first * normalized;
-    return first << 32 | digit(remainder, rest & HALF_MASK, normalized);
-  }
-
-  /**
-   * Computes one quotient digit. The first estimate uses only the divisor's top half, and is too
-   * large by at most two.
-   */
-  private static long digit(long top, long next, long divisor) {
-    long guess = Long.divideUnsigned(top, divisor >>> 32);
-    long rest = top - guess * (divisor >>> 32);
-    while (rest <= HALF_MASK
-        && (guess > HALF_MASK
-            || Long.compareUnsigned(guess * (divisor & HALF_MASK), rest << 32 | next) > 0)) {
-      guess--;
-      rest += divisor >>> 32;
-    }
-    return guess;
   }
 
   static long magnitudeHigh(Int128Vector values, int row) {

@@ -248,7 +248,7 @@ public final class NumericArithmetic {
     NumericVectorBuilder out = new NumericVectorBuilder(numbers.size());
     DecimalRegister x = new DecimalRegister();
     for (int row = 0; row < numbers.size(); row++) {
-      if (!(x.load(numbers, row) && quick.test(x) && x.appendTo(out))) {
+      if (!(x.tryLoad(numbers, row) && quick.test(x) && x.appendTo(out))) {
         out.append(general.apply(numbers.number(row)));
       }
     }
@@ -264,7 +264,7 @@ public final class NumericArithmetic {
     DecimalRegister x = new DecimalRegister();
     DecimalRegister y = new DecimalRegister();
     for (int row = 0; row < a.size(); row++) {
-      if (!(x.load(a, row) && y.load(b, row) && quick.test(x, y) && x.appendTo(out))) {
+      if (!(x.tryLoad(a, row) && y.tryLoad(b, row) && quick.test(x, y) && x.appendTo(out))) {
         out.append(general.apply(a.number(row), b.number(row)));
       }
     }

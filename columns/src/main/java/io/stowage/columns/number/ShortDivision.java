@@ -1,7 +1,9 @@
 package io.stowage.columns.number;
 
 import io.stowage.columns.vector.Int128Vector;
+import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.NumericVector;
+import io.stowage.columns.vector.VectorArena;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -17,6 +19,8 @@ final class ShortDivision {
   /** Up to this quotient, the second estimate is wrong by one at most. */
   private static final double LARGEST_QUOTIENT = 0x1p90;
 
+  private static final long LARGEST_DIVISOR = (1L << 61) - 1;
+
   private static final long[] WRAPPED_POWERS = UnscaledDecimalArithmetic.POWERS.low();
   private static final double[] POWERS =
       IntStream.range(0, UnscaledDecimalArithmetic.POWERS.size())
@@ -27,53 +31,74 @@ final class ShortDivision {
 
   /** Empty unless both vectors are narrow, and every row is within the limits. */
   static Optional<NumericVector> divide(NumericVector a, NumericVector b) {
-    if (!a.isNarrow() || !b.isNarrow()) {
+    if (!a.isNarrow()
+        || !b.isNarrow()
+        || UnscaledDecimalArithmetic.hasZero(b.unscaled())
+        || !Int64Arithmetic.within((LongVector) a.unscaled(), -Long.MAX_VALUE, Long.MAX_VALUE)
+        || !Int64Arithmetic.within((LongVector) b.unscaled(), -LARGEST_DIVISOR, LARGEST_DIVISOR)) {
       return Optional.empty();
     }
+    int size = a.size();
+    VectorArena arena = a.arena().or(b.arena());
     long[] dividends = a.low();
     long[] divisors = b.low();
-    int dividendScale = a.scale();
-    int divisorScale = b.scale();
-    long[] high = new long[a.size()];
-    long[] low = new long[a.size()];
-    byte[] scales = new byte[a.size()];
-    for (int row = 0; row < low.length; row++) {
-      long x = Math.abs(dividends[row]);
-      long y = Math.abs(divisors[row]);
-      if (x < 0 || y <= 0 || y >= 1L << 61) {
-        return Optional.empty();
-      }
-      int scale =
-          NumericScales.ofQuotient(
-              NumericScales.leadingGroup(x, dividendScale),
-              NumericScales.leadingGroup(y, divisorScale),
-              Math.max(dividendScale, divisorScale));
-      int zeros = scale + divisorScale - dividendScale;
-      if (zeros >= POWERS.length || scale > NumericVector.MAX_INLINE_SCALE) {
-        return Optional.empty();
-      }
-      double dividend = x * POWERS[zeros];
-      double reciprocal = 1.0 / y;
-      double estimate = dividend * reciprocal;
+    int[] scales = leadingGroups(dividends, a.scale(), size, arena);
+    int[] ofDivisors = leadingGroups(divisors, b.scale(), size, arena);
+    int operandScale = Math.max(a.scale(), b.scale());
+    int greatest = 0;
+    for (int row = 0; row < size; row++) {
+      scales[row] = NumericScales.ofQuotient(scales[row], ofDivisors[row], operandScale);
+      greatest = Math.max(greatest, scales[row]);
+    }
+    int moreZeros = b.scale() - a.scale();
+    if (greatest + moreZeros >= POWERS.length || greatest > NumericVector.MAX_INLINE_SCALE) {
+      return Optional.empty();
+    }
+    // Short loops let the processor work on many rows at once.
+    double[] reciprocals = arena.doubles(size);
+    for (int row = 0; row < size; row++) {
+      reciprocals[row] = 1 / Math.abs((double) divisors[row]);
+    }
+    // The quotient is upper * 2^32 + lower.
+    long[] upper = arena.longs(size);
+    long[] lower = arena.longs(size);
+    for (int row = 0; row < size; row++) {
+      double dividend = Math.abs((double) dividends[row]) * POWERS[scales[row] + moreZeros];
+      double estimate = dividend * reciprocals[row];
       if (dividend > LARGEST_DIVIDEND || estimate > LARGEST_QUOTIENT) {
         return Optional.empty();
       }
-      // The quotient is upper * 2^32 + lower.
-      long upper = (long) (estimate * 0x1p-32);
-      long lower = (long) (estimate - upper * 0x1p32);
-      long remainder = x * WRAPPED_POWERS[zeros] - ((upper << 32) + lower) * y;
-      long correction = (long) Math.rint(remainder * reciprocal);
+      double top = Math.floor(estimate * 0x1p-32);
+      upper[row] = (long) top;
+      lower[row] = (long) (estimate - top * 0x1p32);
+    }
+    for (int row = 0; row < size; row++) {
+      long y = Math.abs(divisors[row]);
+      long remainder =
+          Math.abs(dividends[row]) * WRAPPED_POWERS[scales[row] + moreZeros]
+              - ((upper[row] << 32) + lower[row]) * y;
+      long correction = (long) Math.rint(remainder * reciprocals[row]);
       long twiceTheRest = 2 * (remainder - correction * y);
-      lower += correction + ((y - 1 - twiceTheRest) >>> 63) - ((twiceTheRest + y) >>> 63);
-
+      lower[row] += correction + ((y - 1 - twiceTheRest) >>> 63) - ((twiceTheRest + y) >>> 63);
+    }
+    byte[] places = new byte[size];
+    for (int row = 0; row < size; row++) {
       long sign = (dividends[row] ^ divisors[row]) >> 63;
-      upper = (upper ^ sign) - sign;
-      lower = (lower ^ sign) - sign;
-      high[row] = (upper + (lower >> 32)) >> 32;
-      low[row] = (upper << 32) + lower;
-      scales[row] = (byte) scale;
+      long top = (upper[row] ^ sign) - sign;
+      long rest = (lower[row] ^ sign) - sign;
+      upper[row] = (top + (rest >> 32)) >> 32;
+      lower[row] = (top << 32) + rest;
+      places[row] = (byte) scales[row];
     }
     return Optional.of(
-        NumericVector.of(new Int128Vector(high, low, null, low.length).narrow(), scales));
+        NumericVector.of(new Int128Vector(upper, lower, null, size).narrow(), places));
+  }
+
+  private static int[] leadingGroups(long[] unscaled, int scale, int size, VectorArena arena) {
+    int[] groups = arena.ints(size);
+    for (int row = 0; row < size; row++) {
+      groups[row] = NumericScales.leadingGroup(Math.abs(unscaled[row]), scale);
+    }
+    return groups;
   }
 }

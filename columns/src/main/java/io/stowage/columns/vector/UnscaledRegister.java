@@ -3,12 +3,9 @@ package io.stowage.columns.vector;
 import java.util.stream.LongStream;
 
 /** One unscaled value of 128 bits, whose decimal point can be moved without allocating. */
-public final class UnscaledRegister {
+public class UnscaledRegister {
   /** The greatest power of ten that fits a long. */
   public static final int LONG_DIGITS = 18;
-
-  /** The greatest power of ten that fits an int. */
-  private static final int INT_DIGITS = 9;
 
   private static final long HALF_MASK = 0xFFFF_FFFFL;
 
@@ -16,9 +13,9 @@ public final class UnscaledRegister {
       LongStream.iterate(1, ten -> ten * 10).limit(LONG_DIGITS + 1).toArray();
 
   // The magnitude, which is unsigned, and all ones if the value is negative.
-  private long high;
-  private long low;
-  private long sign;
+  protected long high;
+  protected long low;
+  protected long sign;
 
   public static long powerOfTen(int exponent) {
     return TENS[exponent];
@@ -72,8 +69,8 @@ public final class UnscaledRegister {
         return false;
       }
     }
-    for (int left = -places; left > 0; left -= INT_DIGITS) {
-      if (divide(TENS[Math.min(left, INT_DIGITS)]) != 0) {
+    for (int left = -places; left > 0; left -= LONG_DIGITS) {
+      if (divide(TENS[Math.min(left, LONG_DIGITS)]) != 0) {
         return false;
       }
     }
@@ -82,33 +79,67 @@ public final class UnscaledRegister {
 
   /** Removes up to so many zeros from the end, and returns how many it removed. */
   public int stripZeros(int most) {
-    for (int stripped = 0; stripped < most; stripped++) {
-      long highBefore = high;
-      long lowBefore = low;
-      if ((low & 1) != 0 || divide(10) != 0) {
-        high = highBefore;
-        low = lowBefore;
-        return stripped;
-      }
+    int stripped = 0;
+    while (stripped < most && (low & 1) == 0 && divideExactly(10)) {
+      stripped++;
     }
-    return most;
+    return stripped;
   }
 
   /** Divides by a positive int, toward zero, and returns the magnitude of the remainder. */
   public long divide(long divisor) {
-    if (fitsLong()) {
-      long rest = low % divisor;
-      low /= divisor;
-      return rest;
-    }
-    long upper = Long.remainderUnsigned(high, divisor) << 32 | low >>> 32;
-    long lower = (upper % divisor) << 32 | (low & HALF_MASK);
-    high = Long.divideUnsigned(high, divisor);
-    low = (upper / divisor) << 32 | (lower / divisor);
-    return lower % divisor;
+    long upper = Long.compareUnsigned(high, divisor) < 0 ? 0 : Long.divideUnsigned(high, divisor);
+    long lower = quotient(high - upper * divisor, low, divisor);
+    long remainder = low - lower * divisor;
+    high = upper;
+    low = lower;
+    return remainder;
   }
 
-  private boolean multiply(long factor) {
+  /** Divides by a positive long if that leaves no remainder, and otherwise changes nothing. */
+  protected boolean divideExactly(long divisor) {
+    long highBefore = high;
+    long lowBefore = low;
+    if (divide(divisor) == 0) {
+      return true;
+    }
+    high = highBefore;
+    low = lowBefore;
+    return false;
+  }
+
+  /** Unsigned long division in base 2^32, of a number whose high word is below the divisor. */
+  public static long quotient(long high, long low, long divisor) {
+    if (high == 0) {
+      return Long.divideUnsigned(low, divisor);
+    }
+    int shift = Long.numberOfLeadingZeros(divisor);
+    long normalized = divisor << shift;
+    long top = high << shift | low >>> 1 >>> (63 - shift);
+    long rest = low << shift;
+    long first = digit(top, rest >>> 32, normalized);
+    long remainder = (top << 32 | rest >>> 32) - first * normalized;
+    return first << 32 | digit(remainder, rest & HALF_MASK, normalized);
+  }
+
+  /**
+   * Computes one quotient digit. The first estimate uses only the divisor's top half, and is too
+   * large by at most two.
+   */
+  private static long digit(long top, long next, long divisor) {
+    long guess = Long.divideUnsigned(top, divisor >>> 32);
+    long rest = top - guess * (divisor >>> 32);
+    while (rest <= HALF_MASK
+        && (guess > HALF_MASK
+            || Long.compareUnsigned(guess * (divisor & HALF_MASK), rest << 32 | next) > 0)) {
+      guess--;
+      rest += divisor >>> 32;
+    }
+    return guess;
+  }
+
+  /** Multiplies by a long that is not negative, and returns whether the product fits. */
+  protected boolean multiply(long factor) {
     long carried = Math.unsignedMultiplyHigh(low, factor);
     long upper = high * factor;
     boolean fits = Math.unsignedMultiplyHigh(high, factor) == 0 && (upper | (upper + carried)) >= 0;

@@ -1,10 +1,10 @@
 package io.stowage.sql.rewrite;
 
-import io.stowage.sql.rewrite.column.GroupByTimeDifference;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.sql.rewrite.column.DropDuplicateKeys;
 import io.stowage.sql.rewrite.column.DropUnusedColumns;
 import io.stowage.sql.rewrite.column.FlattenUnions;
+import io.stowage.sql.rewrite.column.GroupByTimeDifference;
 import io.stowage.sql.rewrite.column.MergeProjects;
 import io.stowage.sql.rewrite.column.PropagateConstants;
 import io.stowage.sql.rewrite.column.RemoveColumnAliases;
@@ -66,7 +66,8 @@ public final class PlanNormalizer {
         everywhere(PushDownSemiJoins::apply),
         everywhere(node -> MergeProjects.apply(MoveProjectsOutOfJoinTrees.apply(node))),
         everywhere(DropDuplicateKeys::apply),
-        everywhere(new GroupByTimeDifference(fresh)::apply), MergeAndReorderWindows::apply,
+        everywhere(new GroupByTimeDifference(fresh)::apply),
+        MergeAndReorderWindows::apply,
         everywhere(new FlattenUnions(fresh)::apply),
         everywhere(MergeProjects::apply),
         RemoveColumnAliases::apply,

@@ -1,16 +1,16 @@
 package io.stowage.sql.rewrite.column;
 
-import io.stowage.model.plan.Aggregate;
 import io.stowage.model.expr.AggregateCall;
-import java.util.ArrayList;
-import java.util.Collections;
 import io.stowage.model.expr.Column;
+import io.stowage.model.expr.FunctionCall;
+import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.plan.Aggregate;
+import io.stowage.model.plan.Project;
 import io.stowage.sql.rewrite.draft.DraftPlan;
 import io.stowage.sql.rewrite.draft.FreshColumnIdAllocator;
-import io.stowage.model.expr.FunctionCall;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import io.stowage.model.plan.Project;
-import io.stowage.model.expr.ScalarFunction;
 
 /**
  * Groups by a difference of timestamps in microseconds, and makes the INTERVAL, which is a string
@@ -24,7 +24,8 @@ import io.stowage.model.expr.ScalarFunction;
  */
 public record GroupByTimeDifference(FreshColumnIdAllocator ids) {
   public DraftPlan apply(DraftPlan node) {
-    if (!(node.operator() instanceof Aggregate aggregate && node.input().operator() instanceof Project project)) {
+    if (!(node.operator() instanceof Aggregate aggregate
+        && node.input().operator() instanceof Project project)) {
       return node;
     }
     List<Column> keys = new ArrayList<>(aggregate.keys());
@@ -38,12 +39,17 @@ public record GroupByTimeDifference(FreshColumnIdAllocator ids) {
         Column micros = ids.next(key.name(), call.argument(0).type());
         Collections.replaceAll(keys, key, micros);
         below.add(new Project.Assignment(micros, call.argument(0)));
-        above.add(new Project.Assignment(key, FunctionCall.of(call.function(), call.type(), micros)));
+        above.add(
+            new Project.Assignment(key, FunctionCall.of(call.function(), call.type(), micros)));
       } else {
         below.add(assignment);
       }
     }
-    return above.isEmpty() ? node
-        : DraftPlan.of(Aggregate.of(keys, aggregate.calls()), List.of(node.input().with(new Project(below)))).extended(above);
+    return above.isEmpty()
+        ? node
+        : DraftPlan.of(
+                Aggregate.of(keys, aggregate.calls()),
+                List.of(node.input().with(new Project(below))))
+            .extended(above);
   }
 }

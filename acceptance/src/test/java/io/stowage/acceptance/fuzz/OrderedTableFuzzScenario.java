@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 /**
  * Runs one seed of reads of a table that was made with ORDER BY, between random deletions and
  * compactions. Its partitions are large enough for their scans to be split. They have several
- * files, because a writer begins a new one when its timestamps stop being whole milliseconds.
+ * files, as those of a writer that was short of memory have.
  */
 final class OrderedTableFuzzScenario {
   static final String SEVERAL_FILES = "split scans of an ordered partition of several files";
@@ -55,17 +55,16 @@ final class OrderedTableFuzzScenario {
   private void run() {
     int rows = random.between(600_000, 1_300_000);
     live.set(1, rows + 1);
+    String layout =
+        random.oneOf(
+            "UNPARTITIONED PARTITIONS 1",
+            "PARTITIONED BY RANGE (at) BOUNDS ('2024-01-02', '2024-02-01')");
+    testbed.endFilesAt(random.between(100_000, rows - 10_000));
     write(
         """
-        CREATE TABLE t %s AS SELECT i AS n, timestamp '2024-01-01' + i * interval '1 second'
-          + CASE WHEN i > %d THEN 1 ELSE 0 END * interval '1 microsecond' AS at
+        CREATE TABLE t %s AS SELECT i AS n, timestamp '2024-01-01' + i * interval '1 second' AS at
         FROM generate_series(1, %d) g(i) ORDER BY at"""
-            .formatted(
-                random.oneOf(
-                    "UNPARTITIONED PARTITIONS 1",
-                    "PARTITIONED BY RANGE (at) BOUNDS ('2024-01-02', '2024-02-01')"),
-                random.between(100_000, rows - 10_000),
-                rows));
+            .formatted(layout, rows));
     for (int job = 0; job < LayoutFuzzScenario.JOBS; job++) {
       read();
       coverage.countJob();

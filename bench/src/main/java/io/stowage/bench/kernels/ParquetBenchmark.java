@@ -3,11 +3,8 @@ package io.stowage.bench.kernels;
 import io.stowage.bench.reference.DuckDbDatabase;
 import io.stowage.bench.reference.JdbcResultRows;
 import io.stowage.model.table.DataFile;
-import io.stowage.model.table.FileId;
 import io.stowage.storage.read.DataFileScanFactory;
 import io.stowage.storage.read.PreparedScan;
-import io.stowage.storage.store.LocalFileWriter;
-import io.stowage.storage.write.ParquetWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,11 +57,6 @@ public class ParquetBenchmark {
   }
 
   @Benchmark
-  public JdbcResultRows scanOursByDuckDb() throws SQLException {
-    return scanByDuckDb(parcels.store.pathOf(file.id()));
-  }
-
-  @Benchmark
   public JdbcResultRows scanItsOwnByDuckDb() throws SQLException {
     return scanByDuckDb(parcels.duckFile);
   }
@@ -77,16 +69,6 @@ public class ParquetBenchmark {
   @Benchmark
   public void writeTable() {
     parcels.store.delete(parcels.write(parcels.batches).id());
-  }
-
-  /** The same file but for the summaries, so the difference is what they cost. */
-  @Benchmark
-  public void writeWithoutSummaries() {
-    try (LocalFileWriter target = parcels.store.create(new FileId(2, 0, 0))) {
-      ParquetWriter writer = ParquetWriter.plain(parcels.shape.fields(), target::write);
-      parcels.batches.forEach(writer::write);
-      writer.finish();
-    }
   }
 
   @Benchmark

@@ -74,7 +74,7 @@ final class ParquetBenchmarkTable implements AutoCloseable {
 
   DataFile write(List<Batch> rows) {
     WriteDestination only = new WriteDestination(RoutingInterval.ALL, 0, List.of(), List.of());
-    try (TableWriter writer = new TableWriter(store, shape, List.of(only), 1, tasks++, true)) {
+    try (TableWriter writer = new TableWriter(store, shape, List.of(only), 1, tasks++)) {
       rows.forEach(writer::write);
       return writer.finish().files().getFirst().file();
     }

@@ -1,5 +1,7 @@
 package io.stowage.columns.codec;
 
+import java.util.List;
+
 /**
  * How much processor time an encoder spends on saving bytes. Each level includes those before it. A
  * page says how it was encoded, so a decoder needs no level.
@@ -16,6 +18,9 @@ public enum CodingLevel {
 
   /** Adds the prediction of one column from another. */
   PREDICTED;
+
+  /** In the order of their effort. */
+  public static final List<CodingLevel> ALL = List.of(values());
 
   public boolean includes(CodingLevel other) {
     return compareTo(other) >= 0;

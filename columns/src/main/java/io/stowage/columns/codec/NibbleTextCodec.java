@@ -33,7 +33,7 @@ final class NibbleTextCodec {
     return number(seen);
   }
 
-  static void write(Alphabet alphabet, byte[] text, int from, int length, BlockEncodeBuffer out) {
+  static void write(Alphabet alphabet, byte[] text, int from, int length, PageOutput out) {
     out.writeBytes(alphabet.symbols, 0, SYMBOLS);
     byte[] codes = alphabet.codes;
     byte[] bytes = out.reserve(Math.ceilDiv(length, 2));
@@ -49,7 +49,7 @@ final class NibbleTextCodec {
     out.advance(Math.ceilDiv(length, 2));
   }
 
-  static byte[] read(int length, BlockByteCursor in) {
+  static byte[] read(int length, PageInput in) {
     byte[] bytes = in.bytes();
     int symbols = in.take(SYMBOLS);
     int at = in.take(Math.ceilDiv(length, 2));

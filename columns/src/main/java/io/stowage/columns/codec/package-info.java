@@ -1,7 +1,4 @@
-/**
- * Serializes batches as compact, checksummed blocks, for exchanges and spill files. Tables are
- * stored as Parquet instead.
- */
+/** The one encoding of columns as pages, for stored files, spills and exchanges. */
 @NullMarked
 package io.stowage.columns.codec;
 

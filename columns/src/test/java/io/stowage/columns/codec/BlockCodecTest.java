@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Test;
 
 class BlockCodecTest {
   @Property(tries = 400)
-  void decodesWhatItEncoded(@ForAll long seed, @ForAll boolean sorted) {
+  void decodesWhatItEncoded(@ForAll long seed, @ForAll boolean sorted, @ForAll CodingLevel level) {
     RandomVectors samples = new RandomVectors(seed);
     List<DataType> types = samples.types(4);
     List<List<Value>> rows =
@@ -37,7 +37,7 @@ class BlockCodecTest {
       rows.sort(Comparator.comparing(List::getFirst, Value::compare));
     }
     BlockCodec codec = new BlockCodec(types);
-    byte[] block = codec.encode(samples.batch(types, rows));
+    byte[] block = codec.encode(samples.batch(types, rows), level);
     assertThat(codec.decode(block).toRows(types)).isEqualTo(rows);
 
     byte[] embedded = new byte[block.length + 20];
@@ -61,11 +61,13 @@ class BlockCodecTest {
   }
 
   @Property(tries = 2000)
-  void aForgedBlockIsRefusedOrSafeToRead(@ForAll long seed) {
+  void aForgedBlockIsRefusedOrSafeToRead(@ForAll long seed, @ForAll CodingLevel level) {
     RandomVectors samples = new RandomVectors(seed);
     List<DataType> types = samples.types(2);
     BlockCodec codec = new BlockCodec(types);
-    byte[] block = codec.encode(samples.batch(types, samples.rows(types, 40)));
+    byte[] block =
+        codec.encode(
+            samples.batch(types, samples.rows(types, samples.pick(List.of(40, 40, 400)))), level);
     int reach = samples.below(2) == 0 ? block.length : Math.min(block.length, 24);
     block[8 + samples.below(reach - 8)] = (byte) samples.below(256);
     CRC32C crc = new CRC32C();
@@ -93,7 +95,7 @@ class BlockCodecTest {
 
   /** Columns with divisors, runs, steps, outliers and NULLs, of every width and across frames. */
   @Property(tries = 3000)
-  void decodesNumbersOfEveryShape(@ForAll long seed) {
+  void decodesNumbersOfEveryShape(@ForAll long seed, @ForAll CodingLevel level) {
     Random random = new Random(seed);
     int rows = 1 + random.nextInt(1200);
     long divisor = random.nextBoolean() ? 1 : random.nextLong() >> random.nextInt(64);
@@ -116,7 +118,8 @@ class BlockCodecTest {
     List<DataType> types = List.of(DataType.BIGINT);
     Batch batch = Batch.of(rows, new LongVector(values, nulls, rows));
     BlockCodec codec = new BlockCodec(types);
-    assertThat(codec.decode(codec.encode(batch)).toRows(types)).isEqualTo(batch.toRows(types));
+    assertThat(codec.decode(codec.encode(batch, level)).toRows(types))
+        .isEqualTo(batch.toRows(types));
   }
 
   @Test

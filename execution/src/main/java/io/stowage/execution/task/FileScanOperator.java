@@ -1,6 +1,7 @@
 package io.stowage.execution.task;
 
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.execution.memory.MemoryReservation;
 import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.operator.TaskContext;
@@ -19,6 +20,7 @@ final class FileScanOperator implements BatchOperator {
   private final MemoryReservation memory;
   private @Nullable DataFileScanner open;
   private boolean closed;
+  private VectorArena arena = VectorArena.HEAP;
 
   FileScanOperator(TaskContext context, Scan scan, Supplier<DataFileScanner> opener) {
     this.context = context;
@@ -33,6 +35,11 @@ final class FileScanOperator implements BatchOperator {
   }
 
   @Override
+  public void allowReuse() {
+    arena = VectorArena.reusing();
+  }
+
+  @Override
   public @Nullable Batch next() {
     if (closed) {
       return null;
@@ -40,12 +47,13 @@ final class FileScanOperator implements BatchOperator {
     context.checkCancelled();
     if (open == null) {
       open = opener.get();
+      open.decodeInto(arena);
       context.own(this);
     }
     long scannedBefore = open.scannedRows();
     Batch batch = open.next();
     context.countScanned(open.scannedRows() - scannedBefore);
-    memory.resize(open.retainedBytes());
+    memory.resize(open.retainedBytes() + arena.retainedBytes());
     if (batch == null) {
       close();
     }
@@ -55,6 +63,7 @@ final class FileScanOperator implements BatchOperator {
   @Override
   public void close() {
     closed = true;
+    arena = VectorArena.HEAP;
     memory.close();
     if (open != null) {
       context.disown(this);

@@ -9,6 +9,8 @@ import io.stowage.model.limit.TempSpaceTracker;
 import io.stowage.storage.disk.TempFolders;
 import io.stowage.storage.read.DataFileScanFactory;
 import io.stowage.storage.store.LocalDataFileStore;
+import io.stowage.storage.write.FileWritePolicy;
+import java.util.function.Supplier;
 
 /**
  * The resources that all tasks on one worker share.
@@ -22,7 +24,8 @@ public record SharedWorkerResources(
     DataFileScanFactory reader,
     int rowBytes,
     TempSpaceTracker.UserAllowance tempAccount,
-    IdleCoreLender idleCores) {
+    IdleCoreLender idleCores,
+    Supplier<FileWritePolicy> writePolicy) {
   /**
    * A row may take only this fraction of a task's share of memory, because a task holds several
    * copies of it that no reservation counts: as read, as computed and as encoded.
@@ -41,18 +44,24 @@ public record SharedWorkerResources(
         new DataFileScanFactory(store),
         rowBytes(memory, cores),
         TempSpaceTracker.UserAllowance.UNLIMITED,
-        IdleCoreLender.NONE);
+        IdleCoreLender.NONE,
+        () -> FileWritePolicy.STANDARD);
   }
 
   public SharedWorkerResources withIdleCores(IdleCoreLender cores) {
     return new SharedWorkerResources(
-        memory, tempFolders, store, reader, rowBytes, tempAccount, cores);
+        memory, tempFolders, store, reader, rowBytes, tempAccount, cores, writePolicy);
+  }
+
+  public SharedWorkerResources withWritePolicy(Supplier<FileWritePolicy> policy) {
+    return new SharedWorkerResources(
+        memory, tempFolders, store, reader, rowBytes, tempAccount, idleCores, policy);
   }
 
   public SharedWorkerResources chargedTo(
       TempSpaceTracker.UserAllowance allowance, MemoryPool view) {
     return new SharedWorkerResources(
-        view, tempFolders, store, reader, rowBytes, allowance, idleCores);
+        view, tempFolders, store, reader, rowBytes, allowance, idleCores, writePolicy);
   }
 
   private static int rowBytes(MemoryPool memory, int cores) {

@@ -183,7 +183,8 @@ public final class StageTaskRunner implements CloseableResource {
     try (MemoryReservation memory = context.reserve();
         TableWriter writer =
             new TableWriter(
-                resources.store(), shape, task.destinations(), stage.attempt(), task.id(), true)) {
+                    resources.store(), shape, task.destinations(), stage.attempt(), task.id())
+                .following(resources.writePolicy().get())) {
       AsyncTaskOutputWriter.drain(
           rows,
           resources.idleCores(),

@@ -1,70 +1,14 @@
 package io.stowage.storage.encoding;
 
-import java.util.Arrays;
-
 /**
- * Parquet's DELTA_BINARY_PACKED encoding: the differences between neighbouring values, less their
- * minimum, are bit-packed.
+ * Decodes Parquet's DELTA_BINARY_PACKED encoding: the differences between neighbouring values, less
+ * their minimum, are bit-packed.
  */
 public final class DeltaBinaryPacking {
   private static final int MINIBLOCK = 128;
   private static final int MINIBLOCKS = 4;
 
-  /** The length of the scratch array that {@link #encode} needs. */
-  public static final int BLOCK = MINIBLOCK * MINIBLOCKS;
-
   private DeltaBinaryPacking() {}
-
-  /**
-   * Encodes values of a type of {@code typeBits} bits. Returns false and leaves {@code out}
-   * unchanged if the deltas are so large that packing would save almost nothing.
-   */
-  public static boolean encode(
-      long[] values, int count, int typeBits, long[] deltas, ByteSink out) {
-    int start = out.size();
-    out.putVarint(BLOCK);
-    out.putVarint(MINIBLOCKS);
-    out.putVarint(count);
-    out.putSignedVarint(count == 0 ? 0 : values[0]);
-    for (int from = 1; from < count; from += BLOCK) {
-      if (!encodeBlock(values, from, Math.min(BLOCK, count - from), typeBits, deltas, out)) {
-        out.truncate(start);
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private static boolean encodeBlock(
-      long[] values, int from, int count, int typeBits, long[] deltas, ByteSink out) {
-    long least = Long.MAX_VALUE;
-    for (int i = 0; i < count; i++) {
-      long delta = values[from + i] - values[from + i - 1];
-      deltas[i] = delta;
-      least = Math.min(least, delta);
-    }
-    if (typeBits == Integer.SIZE && least != (int) least) {
-      return false;
-    }
-    Arrays.fill(deltas, count, Math.ceilDiv(count, MINIBLOCK) * MINIBLOCK, least);
-    out.putSignedVarint(least);
-    int widths = out.size();
-    out.putInt(0);
-    for (int first = 0; first < count; first += MINIBLOCK) {
-      long anyBits = 0;
-      for (int i = first; i < first + MINIBLOCK; i++) {
-        deltas[i] -= least;
-        anyBits |= deltas[i];
-      }
-      int width = BitPacking.widthOf(anyBits);
-      if (width > Math.min(typeBits, BitPacking.MAX_WIDTH)) {
-        return false;
-      }
-      out.array()[widths + first / MINIBLOCK] = (byte) width;
-      BitPacking.pack(deltas, first, MINIBLOCK, width, out);
-    }
-    return true;
-  }
 
   /** Decodes into the start of {@code values}. */
   public static void decode(ByteSource in, long[] values) {

@@ -10,24 +10,29 @@ import io.stowage.storage.encoding.LittleEndianBytes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.zip.CRC32;
 
 /**
- * The index that our reader uses instead of Parquet's footer. It is stored just before that footer,
- * where other readers ignore it. Together with the row groups' directories it puts every byte that
- * we decode under a checksum:
+ * The end of a stored file. Together with the row groups' directories it puts every byte of the
+ * file under a checksum. docs/file-format.md has the details.
  *
  * <pre>
- * PAR1
  * for each row group:  pages of field 0, ..., pages of field n, directory
  * index, its length, CRC-32 of the index and of everything after the CRC
- * Parquet's footer, its length, PAR1
+ * STOW
  * </pre>
+ *
+ * <p>Clusters up to version 5 wrote Parquet, with this index before Parquet's footer.
+ *
+ * @param parquetColumns how each column is stored, if the file is such a one
  */
 public record DataFileIndex(
-    VerifiedFileLayout stamp, List<ColumnStorageType> columns, List<RowGroupDescriptor> groups) {
-  /** "PAR1", which starts and ends a file. */
-  public static final int MAGIC = 0x31524150;
+    VerifiedFileLayout stamp,
+    Optional<List<ColumnStorageType>> parquetColumns,
+    List<RowGroupDescriptor> groups) {
+  /** "STOW", which ends a file that is not Parquet. */
+  public static final int MAGIC = 0x574F5453;
 
   /**
    * The length of the two integers that follow the index, and of the two that follow the footer.
@@ -37,35 +42,30 @@ public record DataFileIndex(
   /** No index or footer is longer, so a damaged length cannot exhaust the memory of a reader. */
   public static final int MAX_PART_BYTES = 32 << 20;
 
+  /** The second version adds a byte for each column, which says whether it is narrow. */
   private static final int FIRST_VERSION = 1;
-
-  /** Adds a byte for each column. A file without narrow columns is written in the first version. */
-  private static final int VERSION_WITH_NARROW_COLUMNS = 2;
 
   /** Adds an id for each column. Only tables whose fields were altered have such files. */
   private static final int VERSION_WITH_FIELD_IDS = 3;
+
+  /** The first that is not Parquet. */
+  private static final int VERSION_WITH_OWN_PAGES = 4;
 
   public long rows() {
     return groups.stream().mapToLong(RowGroupDescriptor::rows).sum();
   }
 
-  /** Encodes the end of a file: this index, and then the standard Parquet {@code footer}. */
-  public byte[] tail(byte[] footer) {
+  /** Encodes the end of a file. */
+  public static byte[] encode(VerifiedFileLayout stamp, List<RowGroupDescriptor> groups) {
     ByteSink out = new ByteSink();
-    boolean anyNarrow = columns.stream().anyMatch(ColumnStorageType::narrow);
-    int withoutIds = anyNarrow ? VERSION_WITH_NARROW_COLUMNS : FIRST_VERSION;
-    int version = stamp.fieldIds().isEmpty() ? withoutIds : VERSION_WITH_FIELD_IDS;
-    out.putByte(version);
+    out.putByte(VERSION_WITH_OWN_PAGES);
+    out.putByte(stamp.fieldIds().isEmpty() ? 0 : 1);
     stamp.write(out);
-    if (version != FIRST_VERSION) {
-      columns.forEach(column -> column.write(out));
-    }
     out.putVarint(groups.size());
     groups.forEach(group -> group.write(stamp.types(), out));
     out.putInt(out.size());
     int checksum = out.claim(Integer.BYTES);
-    out.put(footer);
-    out.putInt(footer.length);
+
     out.putInt(MAGIC);
     LittleEndianBytes.putInt(
         out.array(), checksum, checksumOf(out.array(), 0, checksum, out.size()));
@@ -85,10 +85,14 @@ public record DataFileIndex(
 
   public static DataFileIndex read(FileId file, ByteSource in) {
     int version = in.takeByte();
-    if (version < FIRST_VERSION || version > VERSION_WITH_FIELD_IDS) {
+    if (version < FIRST_VERSION || version > VERSION_WITH_OWN_PAGES) {
       throw new StowageException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "file %s has format version %d; upgrade this worker to read it".formatted(file, version));
+    }
+    if (version == VERSION_WITH_OWN_PAGES) {
+      VerifiedFileLayout stamp = VerifiedFileLayout.read(in, in.takeByte() == 1);
+      return new DataFileIndex(stamp, Optional.empty(), readGroups(stamp, in));
     }
     VerifiedFileLayout stamp = VerifiedFileLayout.read(in, version >= VERSION_WITH_FIELD_IDS);
     List<ColumnStorageType> columns = new ArrayList<>();
@@ -98,8 +102,12 @@ public record DataFileIndex(
               ? ColumnStorageType.full(type)
               : ColumnStorageType.read(type, in));
     }
+    return new DataFileIndex(stamp, Optional.of(columns), readGroups(stamp, in));
+  }
+
+  private static List<RowGroupDescriptor> readGroups(VerifiedFileLayout stamp, ByteSource in) {
     RowGroupDescriptor[] groups = new RowGroupDescriptor[in.takeCount()];
     Arrays.setAll(groups, _ -> RowGroupDescriptor.read(stamp.types(), in));
-    return new DataFileIndex(stamp, columns, List.of(groups));
+    return List.of(groups);
   }
 }

@@ -1,13 +1,12 @@
 package io.stowage.storage.format;
 
 import io.stowage.model.type.DataType;
-import io.stowage.storage.encoding.ByteSink;
 import io.stowage.storage.encoding.ByteSource;
 import java.util.List;
 
 /**
- * Describes a page well enough to skip or decode it. Parquet's page header says much the same, but
- * no checksum covers it, so our reader never reads it.
+ * Describes a page of a Parquet file well enough to skip or decode it. Parquet's page header says
+ * much the same, but no checksum covers it, so our reader never reads it.
  *
  * @param body definition levels, which are never compressed, and then the values
  * @param expandedBytes the length of the values if they are compressed; otherwise zero
@@ -51,28 +50,6 @@ public record PageDescriptor(
   /** The length of the values as they lie in the file. */
   public int storedBytes() {
     return body.length() - levelBytes;
-  }
-
-  /** The length that the body would have without compression. */
-  public int rawBytes() {
-    return isCompressed() ? levelBytes + expandedBytes : body.length();
-  }
-
-  public PageDescriptor at(long position) {
-    return new PageDescriptor(
-        new ChecksummedRange(position, body.length(), body.checksum()),
-        encoding,
-        levelBytes,
-        expandedBytes,
-        bounds);
-  }
-
-  void write(DataType type, ByteSink out) {
-    body.write(out);
-    out.putByte(ENCODINGS.indexOf(encoding));
-    out.putVarint(levelBytes);
-    out.putVarint(expandedBytes);
-    bounds.write(type, out);
   }
 
   static PageDescriptor read(DataType type, ByteSource in) {

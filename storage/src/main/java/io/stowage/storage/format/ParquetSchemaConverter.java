@@ -3,9 +3,6 @@ package io.stowage.storage.format;
 import io.stowage.model.external.ExternalColumn;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
-import java.util.List;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.DateType;
 import org.apache.parquet.format.DecimalType;
@@ -14,7 +11,6 @@ import org.apache.parquet.format.IntType;
 import org.apache.parquet.format.JsonType;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.MicroSeconds;
-import org.apache.parquet.format.MilliSeconds;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.StringType;
 import org.apache.parquet.format.TimeType;
@@ -26,14 +22,6 @@ import org.apache.parquet.format.UUIDType;
 /** Converts our fields and types to a Parquet schema. */
 final class ParquetSchemaConverter {
   private ParquetSchemaConverter() {}
-
-  static List<SchemaElement> of(List<Field> fields, List<ColumnStorageType> columns) {
-    SchemaElement root = new SchemaElement("table").setNum_children(fields.size());
-    return Stream.concat(
-            Stream.of(root),
-            IntStream.range(0, fields.size()).mapToObj(i -> element(fields.get(i), columns.get(i))))
-        .toList();
-  }
 
   static void annotate(SchemaElement element, ExternalColumn column) {
     column.fieldId().ifPresent(element::setField_id);
@@ -102,17 +90,12 @@ final class ParquetSchemaConverter {
               .setLogicalType(LogicalType.DATE(new DateType()));
       case TIMESTAMP, TIMESTAMPTZ ->
           element
-              .setConverted_type(
-                  column.inMilliseconds()
-                      ? ConvertedType.TIMESTAMP_MILLIS
-                      : ConvertedType.TIMESTAMP_MICROS)
+              .setConverted_type(ConvertedType.TIMESTAMP_MICROS)
               .setLogicalType(
                   LogicalType.TIMESTAMP(
                       new TimestampType(
                           type.kind() == DataType.Kind.TIMESTAMPTZ,
-                          column.inMilliseconds()
-                              ? TimeUnit.MILLIS(new MilliSeconds())
-                              : TimeUnit.MICROS(new MicroSeconds()))));
+                          TimeUnit.MICROS(new MicroSeconds()))));
     };
   }
 }

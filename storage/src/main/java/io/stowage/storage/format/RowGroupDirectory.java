@@ -1,16 +1,14 @@
 package io.stowage.storage.format;
 
 import io.stowage.model.type.DataType;
-import io.stowage.storage.encoding.ByteSink;
 import io.stowage.storage.encoding.ByteSource;
-import io.stowage.storage.encoding.LittleEndianBytes;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
 /**
- * The descriptions of one row group's column chunks, which are stored right after the chunks. Only
- * the fields that a scan asks for are parsed.
+ * The descriptions of one row group's column chunks in a Parquet file, which are stored right after
+ * the chunks. Only the fields that a scan asks for are parsed.
  */
 public final class RowGroupDirectory {
   private final List<DataType> types;
@@ -22,19 +20,6 @@ public final class RowGroupDirectory {
     this.bytes = in.array();
     this.starts = new int[types.size()];
     Arrays.setAll(starts, _ -> in.skip(in.takeInt()));
-  }
-
-  public static byte[] encode(List<DataType> types, List<ColumnChunkIndex> chunks) {
-    ByteSink out = new ByteSink();
-    for (int field = 0; field < types.size(); field++) {
-      DataType type = types.get(field);
-      List<PageDescriptor> pages = chunks.get(field).allPages();
-      int length = out.claim(Integer.BYTES);
-      out.putVarint(pages.size());
-      pages.forEach(page -> page.write(type, out));
-      LittleEndianBytes.putInt(out.array(), length, out.size() - length - Integer.BYTES);
-    }
-    return out.toArray();
   }
 
   public ColumnChunkIndex chunk(int field) {

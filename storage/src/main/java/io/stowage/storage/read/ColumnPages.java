@@ -2,19 +2,24 @@ package io.stowage.storage.read;
 
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.model.expr.Literal;
+import io.stowage.storage.format.ChecksummedRange;
 import io.stowage.storage.format.MinMaxStatistics;
-import io.stowage.storage.format.PageDescriptor;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 
 /** The values that one of a scan's columns has in one row group, page by page. */
 interface ColumnPages {
   MinMaxStatistics bounds(int page);
 
-  Vector read(int page);
+  /** Decodes a page. Its arrays may be lent by the arena. */
+  Vector read(int page, VectorArena arena);
 
-  /** Tells it that nobody reads a result of {@link #read} any more. */
-  default void recycle(Vector values) {}
+  /** Says which pages may be read from now on, and returns the parts of the file that they need. */
+  default List<ChecksummedRange> restrictTo(int[] pages) {
+    return List.of();
+  }
 
   default long retainedBytes() {
     return 0;
@@ -23,31 +28,39 @@ interface ColumnPages {
   /**
    * A field that was added to the table after the file was written.
    *
-   * @param pages those of any column that the file has, since all are cut at the same rows
+   * @param starts the first row of each page, and the row after the last
    */
-  record Added(Literal initialValue, List<PageDescriptor> pages) implements ColumnPages {
+  record Added(Literal initialValue, IntToLongFunction starts) implements ColumnPages {
     @Override
     public MinMaxStatistics bounds(int page) {
       return MinMaxStatistics.of(initialValue.value());
     }
 
     @Override
-    public Vector read(int page) {
-      return Vector.constant(initialValue.type(), initialValue.value(), pages.get(page).rows());
+    public Vector read(int page, VectorArena arena) {
+      return Vector.constant(initialValue.type(), initialValue.value(), rowsOf(page, starts));
     }
   }
 
-  /** The ids of the rows, which follow from their positions. */
-  record RowIds(long first, List<PageDescriptor> pages) implements ColumnPages {
+  /**
+   * The ids of the rows, which follow from their positions.
+   *
+   * @param starts the id of each page's first row, and of the row after the last
+   */
+  record RowIds(IntToLongFunction starts) implements ColumnPages {
     @Override
     public MinMaxStatistics bounds(int page) {
-      return MinMaxStatistics.unknown(0, pages.get(page).rows());
+      return MinMaxStatistics.unknown(0, rowsOf(page, starts));
     }
 
     @Override
-    public Vector read(int page) {
-      long start = first + pages.subList(0, page).stream().mapToLong(PageDescriptor::rows).sum();
-      return LongVector.generate(pages.get(page).rows(), row -> start + row);
+    public Vector read(int page, VectorArena arena) {
+      long start = starts.applyAsLong(page);
+      return LongVector.generate(rowsOf(page, starts), row -> start + row);
     }
+  }
+
+  private static int rowsOf(int page, IntToLongFunction starts) {
+    return (int) (starts.applyAsLong(page + 1) - starts.applyAsLong(page));
   }
 }

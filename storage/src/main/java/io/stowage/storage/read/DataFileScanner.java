@@ -1,21 +1,20 @@
 package io.stowage.storage.read;
 
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.stage.TaskInput;
-import io.stowage.model.type.DataType;
-import io.stowage.storage.format.ColumnChunkIndex;
-import io.stowage.storage.format.ColumnStorageType;
 import io.stowage.storage.format.DataFileIndex;
 import io.stowage.storage.format.MinMaxStatistics;
-import io.stowage.storage.format.PageDescriptor;
 import io.stowage.storage.format.RowGroupDescriptor;
-import io.stowage.storage.format.RowGroupDirectory;
 import io.stowage.storage.store.LocalFileReader;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,12 +26,11 @@ public final class DataFileScanner implements AutoCloseable {
   /** A file up to this size is read whole, since that costs less than a read for each field. */
   private static final int SMALL_FILE_BYTES = 1 << 16;
 
-  private static final int READ_AHEAD_BYTES = 1 << 15;
+  private static final int READ_AHEAD_BYTES = 1 << 16;
 
   private final PreparedScan spec;
   private final LocalFileReader file;
-  private final List<DataType> types;
-  private final List<ColumnStorageType> storageTypes;
+  private final DataFileIndex index;
 
   /** For each of the scan's columns, its position in the file, or -1 if the file lacks it. */
   private final int[] storedColumns;
@@ -41,7 +39,15 @@ public final class DataFileScanner implements AutoCloseable {
   private final long indexBytes;
   private final FileRowPositions positions;
   private final FileReadBuffer metadata;
-  private final List<FileReadBuffer> columnBuffers;
+
+  /** By the column's position in the file. */
+  private final Map<Integer, FileReadBuffer> columnBuffers = new HashMap<>();
+
+  /** The scan has the pages that begin at the positions from {@code firstRow} up to this one. */
+  private final long endRow;
+
+  private final long firstRow;
+  private VectorArena arena = VectorArena.HEAP;
   private @Nullable RowGroupScanner current;
 
   /**
@@ -65,28 +71,25 @@ public final class DataFileScanner implements AutoCloseable {
     this.file = file;
     this.metadata = new FileReadBuffer(file, 0);
     long size = file.file().size();
-    boolean small = size <= SMALL_FILE_BYTES;
-    if (small) {
+    if (size <= SMALL_FILE_BYTES) {
       metadata.fetch(0, (int) size, size);
     }
-    DataFileIndex index = indexes.indexOf(file, metadata);
+    this.index = indexes.indexOf(file, metadata);
     spec.check(file.file(), index);
     this.indexBytes = FileIndexCache.weightOf(index);
-    this.types = index.stamp().types();
-    this.storageTypes = index.columns();
+
     this.storedColumns =
         IntStream.range(0, spec.scan().fields().size())
             .map(c -> spec.isRowId(c) ? -1 : index.stamp().columnOf(spec.identityOf(c).id()))
             .toArray();
-    this.groups = portion.of(index.groups()).iterator();
-    this.nextGroupStart =
-        portion.before(index.groups()).stream().mapToLong(RowGroupDescriptor::rows).sum();
-    int readAhead =
-        Math.min(READ_AHEAD_BYTES, Batch.TARGET_BYTES / Math.max(1, spec.scan().fields().size()));
-    this.columnBuffers =
-        spec.scan().fields().stream()
-            .map(_ -> small ? metadata : new FileReadBuffer(file, readAhead))
-            .toList();
+    this.groups = index.groups().iterator();
+    this.firstRow = index.rows() * portion.index() / portion.count();
+    this.endRow = index.rows() * (portion.index() + 1) / portion.count();
+  }
+
+  /** Has each batch's arrays lent by this arena, which is recycled before the next is decoded. */
+  public void decodeInto(VectorArena lender) {
+    arena = lender;
   }
 
   /** The next rows, at least one, with the scan's columns; or null at the end. */
@@ -96,7 +99,7 @@ public final class DataFileScanner implements AutoCloseable {
       Batch batch;
       if (current != null && current.nextPage()) {
         scannedRows += current.pageRows();
-        batch = current.read();
+        batch = current.read(arena);
       } else if (remainingRowsToCount > 0) {
         batch = nextBatchWithoutColumns();
       } else if (groups.hasNext()) {
@@ -116,37 +119,42 @@ public final class DataFileScanner implements AutoCloseable {
     current = null;
     long start = nextGroupStart;
     nextGroupStart += group.rows();
-    if (!spec.mayPass(column -> bounds(group, spec.positionOf(column)))) {
+    if (start >= endRow
+        || nextGroupStart <= firstRow
+        || !spec.mayPass(column -> bounds(group, spec.positionOf(column)))) {
       return;
     }
     if (storedColumns.length == 0) {
-      remainingRowsToCount = group.rows() - positions.deleted().countAmong(start, group.rows());
-
+      long first = Math.max(start, firstRow);
+      int rows = (int) (Math.min(nextGroupStart, endRow) - first);
+      remainingRowsToCount = rows - positions.deleted().countAmong(first, rows);
       return;
     }
-    RowGroupDirectory directory =
-        new RowGroupDirectory(types, metadata.verified(group.directory(), 0));
-    int paging = Math.max(0, storedColumns[0]);
-    ColumnChunkIndex pagingChunk = directory.chunk(paging);
+    StoredRowGroup stored =
+        StoredRowGroup.of(
+            index, group, metadata.verified(group.directory(), 0), this::bufferOf, spec.buffers());
+    int[] pageRows = stored.pageRows();
+    long[] starts = new long[pageRows.length + 1];
+    Arrays.setAll(starts, page -> page == 0 ? start : starts[page - 1] + pageRows[page - 1]);
     List<ColumnPages> chunks = new ArrayList<>();
     for (int c = 0; c < storedColumns.length; c++) {
-      int stored = storedColumns[c];
-      chunks.add(
-          stored < 0
-              ? computed(c, start, pagingChunk.pages())
-              : new ColumnChunkReader(
-                  storageTypes.get(stored),
-                  stored == paging ? pagingChunk : directory.chunk(stored),
-                  columnBuffers.get(c),
-                  spec.buffers()));
+      chunks.add(storedColumns[c] < 0 ? computed(c, starts) : stored.column(storedColumns[c]));
     }
-    current = new RowGroupScanner(spec, pagingChunk.pages(), chunks, positions.deleted(), start);
+    current = new RowGroupScanner(spec, starts, chunks, positions.deleted(), firstRow, endRow);
+    file.willRead(current.planReads());
   }
 
-  private ColumnPages computed(int position, long start, List<PageDescriptor> pages) {
+  private FileReadBuffer bufferOf(int storedColumn) {
+    int readAhead = Math.min(READ_AHEAD_BYTES, Batch.TARGET_BYTES / storedColumns.length);
+    return file.file().size() <= SMALL_FILE_BYTES
+        ? metadata
+        : columnBuffers.computeIfAbsent(storedColumn, _ -> new FileReadBuffer(file, readAhead));
+  }
+
+  private ColumnPages computed(int position, long[] starts) {
     return spec.isRowId(position)
-        ? new ColumnPages.RowIds(positions.firstRowId() + start, pages)
-        : new ColumnPages.Added(initialValue(position), pages);
+        ? new ColumnPages.RowIds(page -> positions.firstRowId() + starts[page])
+        : new ColumnPages.Added(initialValue(position), page -> starts[page]);
   }
 
   private MinMaxStatistics bounds(RowGroupDescriptor group, int position) {
@@ -185,8 +193,8 @@ public final class DataFileScanner implements AutoCloseable {
    */
   public long retainedBytes() {
     long buffers = indexBytes + metadata.retainedBytes() + positions.deleted().retainedBytes();
-    for (FileReadBuffer buffer : columnBuffers) {
-      buffers += buffer == metadata ? 0 : buffer.retainedBytes();
+    for (FileReadBuffer buffer : columnBuffers.values()) {
+      buffers += buffer.retainedBytes();
     }
     return buffers + (current == null ? 0 : current.retainedBytes());
   }

@@ -74,7 +74,10 @@ final class FileIndexCache {
     long size = file.file().size();
     int guess = (int) Math.min(size, TAIL_BYTES);
     buffer.fetch(size - guess, guess, size);
-    long footer = startOfPart(file, buffer, size);
+    long magic = size - Integer.BYTES;
+    boolean isParquet =
+        magic < 0 || buffer.fetch(magic, Integer.BYTES, size).takeInt() != DataFileIndex.MAGIC;
+    long footer = isParquet ? startOfPart(file, buffer, size) : magic;
     long index = startOfPart(file, buffer, footer);
     ByteSource tail = buffer.fetch(index, (int) (size - index), size);
     int from = tail.position();

@@ -5,6 +5,7 @@ import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.model.type.DataType;
 import io.stowage.storage.encoding.BitPacking;
 import io.stowage.storage.encoding.ByteSink;
@@ -26,13 +27,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class PageValueDecoder {
   private final DecodeBuffers buffers;
+  private final VectorArena arena;
   private final int rows;
   private final int count;
   private final boolean @Nullable [] nulls;
 
   /** For {@code count} values among {@code rows} rows. */
-  PageValueDecoder(DecodeBuffers buffers, int rows, int count, boolean @Nullable [] nulls) {
+  PageValueDecoder(
+      DecodeBuffers buffers, VectorArena arena, int rows, int count, boolean @Nullable [] nulls) {
     this.buffers = buffers;
+    this.arena = arena;
     this.rows = rows;
     this.count = count;
     this.nulls = nulls;
@@ -84,23 +88,21 @@ final class PageValueDecoder {
 
   /** Text stays as codes, so that all the pages of a chunk share its entries. */
   Vector coded(Vector dictionary, ByteSource in) {
-    int[] codes = buffers.newCodes(rows);
+    int[] codes = arena.ints(rows);
     RleBitPackingHybrid.decodeCodes(in, codes, count);
     Arrays.fill(codes, count, Math.min(count + 1, rows), 0);
     spread(codes);
     if (dictionary instanceof TextVector text) {
-      return new TextVector(text.entries(), codes, nulls, rows);
+      return new TextVector(text.entries(), codes, nulls, rows, arena);
     }
-    Vector values = dictionary.gather(codes, rows).withNulls(nulls);
-    buffers.recycle(codes);
-    return values;
+    return dictionary.gather(codes, rows, arena).withNulls(nulls);
   }
 
   private Vector longs(Consumer<long[]> decode) {
-    long[] values = buffers.newLongs(rows);
+    long[] values = arena.longs(rows);
     decode.accept(values);
     spread(values);
-    return new LongVector(values, nulls, rows);
+    return new LongVector(values, nulls, rows, arena);
   }
 
   private void takeInts(ByteSource in, long[] values) {
@@ -133,7 +135,7 @@ final class PageValueDecoder {
   private Vector plainWides(ByteSource in) {
     byte[] bytes = in.array();
     int start = in.skip(count * ParquetPhysicalType.INT128_BYTES);
-    long[] low = buffers.newLongs(rows);
+    long[] low = new long[rows];
     long excess = 0;
     for (int i = 0, at = start; i < count; i++, at += ParquetPhysicalType.INT128_BYTES) {
       low[i] = Long.reverseBytes(LittleEndianBytes.getLong(bytes, at + Long.BYTES));

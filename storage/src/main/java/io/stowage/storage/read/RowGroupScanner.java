@@ -2,11 +2,15 @@ package io.stowage.storage.read;
 
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.model.expr.Column;
 import io.stowage.storage.deletion.DeletionVector;
+import io.stowage.storage.disk.ByteRange;
+import io.stowage.storage.format.ChecksummedRange;
 import io.stowage.storage.format.MinMaxStatistics;
-import io.stowage.storage.format.PageDescriptor;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,48 +20,75 @@ import org.jspecify.annotations.Nullable;
  * predicates.
  */
 final class RowGroupScanner {
-  /**
-   * If at most one row in this many passes, the passing rows are copied out and the pages' arrays
-   * are reused.
-   */
-  private static final int SPARSE = 2;
-
   private final PreparedScan spec;
-  private final List<PageDescriptor> pages;
+
+  /** The position in the file of each page's first row, and of the row after the last. */
+  private final long[] starts;
+
   private final List<ColumnPages> chunks;
   private final DeletionVector deleted;
-  private int page = -1;
 
-  /** The positions in the file of the current page's first row, and of the row after its last. */
-  private long pageStart;
+  /** The pages that may have rows for the scan. */
+  private final int[] wanted;
 
-  private long pageEnd;
+  private int visited;
+  private int page;
 
+  /** The columns of the current page that predicates have needed. */
   private final @Nullable Vector[] decoded;
 
   /**
-   * There must be a chunk for each of the scan's columns. The pages may be those of any column, and
-   * begin at {@code start} in the file.
+   * Scans the pages whose first rows are from {@code firstRow} up to {@code endRow} in the file.
+   * There must be a chunk for each of the scan's columns.
    */
   RowGroupScanner(
       PreparedScan spec,
-      List<PageDescriptor> pages,
+      long[] starts,
       List<ColumnPages> chunks,
       DeletionVector deleted,
-      long start) {
-    this.pages = pages;
+      long firstRow,
+      long endRow) {
     this.spec = spec;
+    this.starts = starts;
     this.deleted = deleted;
-    this.pageEnd = start;
     this.chunks = chunks;
     this.decoded = new Vector[chunks.size()];
+    int[] found = new int[starts.length];
+    int count = 0;
+    for (page = 0; page < starts.length - 1 && starts[page] < endRow; page++) {
+      if (starts[page] >= firstRow && spec.mayPass(this::bounds)) {
+        found[count++] = page;
+      }
+    }
+    this.wanted = Arrays.copyOf(found, count);
+  }
+
+  /**
+   * The parts of the file that the scan may read, in ascending order and with neighbours merged.
+   */
+  List<ByteRange> planReads() {
+    List<ChecksummedRange> parts = new ArrayList<>();
+    for (int c = 0; wanted.length > 0 && c < chunks.size(); c++) {
+      parts.addAll(chunks.get(c).restrictTo(wanted));
+    }
+    parts.sort(Comparator.comparingLong(ChecksummedRange::position));
+    List<ByteRange> merged = new ArrayList<>();
+    for (int next = 0; next < parts.size(); ) {
+      long start = parts.get(next).position();
+      long end = start;
+      for (; next < parts.size() && parts.get(next).position() <= end; next++) {
+        end = Math.max(end, parts.get(next).end());
+      }
+      merged.add(new ByteRange(start, end - start));
+    }
+    return merged;
   }
 
   /** Moves to the next page that may have rows for the filter; false if there is none. */
   boolean nextPage() {
-    while (++page < pages.size()) {
-      pageStart = pageEnd;
-      pageEnd += pageRows();
+    while (visited < wanted.length) {
+      page = wanted[visited++];
+      // A runtime filter may have become stricter since the pages were chosen.
       if (spec.mayPass(this::bounds)) {
         return true;
       }
@@ -66,70 +97,63 @@ final class RowGroupScanner {
   }
 
   int pageRows() {
-    return pages.get(page).rows();
+    return (int) (starts[page + 1] - starts[page]);
   }
 
-  /** The page's rows that pass the filter, or null if none does. */
-  @Nullable Batch read() {
+  /**
+   * The page's rows that pass the filter, or null if none does.
+   *
+   * @param output is recycled, and then lends the result's arrays
+   */
+  @Nullable Batch read(VectorArena output) {
+    VectorArena work = output.or(spec.buffers().arena());
+    work.recycle();
     try {
-      return filter();
+      return filter(work, output);
     } finally {
       Arrays.fill(decoded, null);
     }
   }
 
-  private @Nullable Batch filter() {
+  private @Nullable Batch filter(VectorArena work, VectorArena output) {
     int rows = pageRows();
     int[] survivors = spec.buffers().everyRow(rows);
-    int count = deleted.selectLive(pageStart, rows, survivors);
+    int count = deleted.selectLive(starts[page], rows, survivors);
+    for (PushdownPredicate predicate : spec.predicates()) {
+      if (count > 0 && !predicate.allPass(this::bounds)) {
+        count = predicate.narrow(inputsOf(predicate, work), survivors, count);
+      }
+    }
     if (count == 0) {
       return null;
     }
-    for (PushdownPredicate predicate : spec.predicates()) {
-      if (!predicate.allPass(this::bounds)) {
-        count = predicate.narrow(inputsOf(predicate), survivors, count);
-        if (count == 0) {
-          recycle();
-          return null;
-        }
-      }
-    }
     Vector[] columns = new Vector[chunks.size()];
-    if (count <= rows / SPARSE) {
-      for (int position = 0; position < columns.length; position++) {
-        columns[position] = column(position).gather(survivors, count);
-        chunks.get(position).recycle(column(position));
-      }
-      return Batch.of(count, columns);
+    if (output.lends()) {
+      Arrays.setAll(columns, position -> column(position, work));
+      Batch all = Batch.of(rows, columns);
+      return count == rows ? all : all.select(survivors, count);
     }
     for (int position = 0; position < columns.length; position++) {
-      columns[position] = column(position);
+      columns[position] =
+          count == rows && decoded[position] == null
+              ? chunks.get(position).read(page, output)
+              : column(position, work).gather(survivors, count, output);
     }
-    Batch all = Batch.of(rows, columns);
-    return count == rows ? all : all.select(survivors, count);
+    return Batch.of(count, columns);
   }
 
-  private Batch inputsOf(PushdownPredicate predicate) {
+  private Batch inputsOf(PushdownPredicate predicate, VectorArena work) {
     Vector[] inputs = new Vector[predicate.inputs().size()];
     for (int i = 0; i < inputs.length; i++) {
-      inputs[i] = column(spec.positionOf(predicate.inputs().get(i)));
+      inputs[i] = column(spec.positionOf(predicate.inputs().get(i)), work);
     }
     return Batch.of(pageRows(), inputs);
   }
 
-  private void recycle() {
-    for (int position = 0; position < decoded.length; position++) {
-      Vector vector = decoded[position];
-      if (vector != null) {
-        chunks.get(position).recycle(vector);
-      }
-    }
-  }
-
-  private Vector column(int position) {
+  private Vector column(int position, VectorArena work) {
     Vector vector = decoded[position];
     if (vector == null) {
-      vector = chunks.get(position).read(page);
+      vector = chunks.get(position).read(page, work);
       decoded[position] = vector;
     }
     return vector;

@@ -1,5 +1,6 @@
 package io.stowage.storage.statistics;
 
+import io.stowage.columns.codec.FastTextHash;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.LongVector;
@@ -8,7 +9,6 @@ import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.stage.DistinctSketch;
 import io.stowage.model.stage.ImmutableBytes;
-import io.stowage.storage.encoding.FastTextHash;
 import java.util.Arrays;
 
 /** Builds a {@link DistinctSketch} from a field's values. */

@@ -1,6 +1,7 @@
 package io.stowage.storage.write;
 
 import io.stowage.storage.encoding.ByteSink;
+import io.stowage.storage.format.ChecksummedRange;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 
@@ -35,6 +36,13 @@ final class BufferedFileOutput {
         flush();
       }
     }
+  }
+
+  /** Writes bytes, and returns where they lie. */
+  ChecksummedRange writeChecksummed(byte[] bytes) {
+    write(bytes);
+    return new ChecksummedRange(
+        position - bytes.length, bytes.length, ChecksummedRange.checksumOf(bytes, 0, bytes.length));
   }
 
   void flush() {

@@ -1,16 +1,16 @@
 package io.stowage.storage.write;
 
 import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.storage.encoding.ByteSink;
-import io.stowage.storage.encoding.DeltaBinaryPacking;
 
 /** Working buffers for encoding a page, shared by all the files that one thread writes. */
 final class EncodeBuffers {
-  final ByteSink levels = new ByteSink();
+
   final ByteSink values = new ByteSink();
-  final ByteSink compressed = new ByteSink();
+
   final ByteSink output = new ByteSink();
-  final long[] deltas = new long[DeltaBinaryPacking.BLOCK];
+  private final VectorArena arena = VectorArena.reusing();
   private long[] numbers = new long[0];
   private int[] rows = new int[0];
 
@@ -21,7 +21,7 @@ final class EncodeBuffers {
     return numbers;
   }
 
-  /** The rows of a vector that are not NULL. */
+  /** The rows of a vector that are not NULL, until the next call. */
   Vector withoutNulls(Vector vector) {
     boolean[] nulls = vector.nulls();
     if (nulls == null) {
@@ -35,7 +35,8 @@ final class EncodeBuffers {
       rows[count] = row;
       count += nulls[row] ? 0 : 1;
     }
+    arena.recycle();
     Vector unflagged = vector.withNulls(null);
-    return count == vector.size() ? unflagged : unflagged.gather(rows, count);
+    return count == vector.size() ? unflagged : unflagged.gather(rows, count, arena);
   }
 }

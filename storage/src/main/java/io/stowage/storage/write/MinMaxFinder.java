@@ -1,5 +1,6 @@
 package io.stowage.storage.write;
 
+import io.stowage.columns.codec.FastTextHash;
 import io.stowage.columns.compare.NumericOrder;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.Int128Vector;
@@ -8,7 +9,6 @@ import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.type.DataType;
-import io.stowage.storage.encoding.FastTextHash;
 import io.stowage.storage.format.MinMaxStatistics;
 import java.util.Arrays;
 
@@ -24,7 +24,7 @@ final class MinMaxFinder {
     }
     Vector ends =
         switch (present) {
-          case LongVector longs -> ofLongs(longs.values(), longs.size());
+          case LongVector longs -> ofLongs(longs);
           case DoubleVector doubles -> ofDoubles(doubles.values(), doubles.size());
           case NumericVector numbers -> ofNumbers(numbers);
           case Int128Vector _ ->
@@ -38,14 +38,9 @@ final class MinMaxFinder {
     return new MinMaxStatistics(nulls, values, ends.value(0, type), ends.value(1, type));
   }
 
-  private static Vector ofLongs(long[] values, int count) {
-    long min = Long.MAX_VALUE;
-    long max = Long.MIN_VALUE;
-    for (int i = 0; i < count; i++) {
-      min = Math.min(min, values[i]);
-      max = Math.max(max, values[i]);
-    }
-    return LongVector.of(min, max);
+  private static Vector ofLongs(LongVector longs) {
+    LongVector exact = longs.tight();
+    return LongVector.of(exact.min(), exact.max());
   }
 
   /** Comparisons with NaN are false, so it never becomes the minimum unless it is all there is. */
@@ -70,7 +65,7 @@ final class MinMaxFinder {
 
   private static Vector ofNumbers(NumericVector numbers) {
     if (numbers.isNarrow()) {
-      return NumericVector.of(ofLongs(numbers.low(), numbers.size()), numbers.scale());
+      return NumericVector.of(ofLongs((LongVector) numbers.unscaled()), numbers.scale());
     }
     int min = 0;
     int max = 0;

@@ -23,7 +23,7 @@ final class SortedRunWriter implements AutoCloseable {
   private final WriteDestination destination;
   private final Optional<Value> subpartition;
   private final LocalFileWriter file;
-  private final ParquetWriter writer;
+  private final DataFileWriter writer;
   private final int[] sortFields;
   private final SortOrderVerifier order;
   private long rows;
@@ -34,7 +34,7 @@ final class SortedRunWriter implements AutoCloseable {
       Optional<Value> subpartition,
       List<SortField> order,
       LocalFileWriter file,
-      ParquetWriter writer) {
+      DataFileWriter writer) {
     this.id = id;
     this.destination = destination;
     this.subpartition = subpartition;
@@ -53,6 +53,10 @@ final class SortedRunWriter implements AutoCloseable {
     }
     writer.write(batch);
     rows += batch.rows();
+  }
+
+  long rows() {
+    return rows;
   }
 
   /** The longest prefix of the sort fields in which two of the file's rows are equal. */
@@ -79,7 +83,7 @@ final class SortedRunWriter implements AutoCloseable {
   }
 
   WrittenFile finish() {
-    writer.finish();
+    FileRecipe recipe = writer.finish();
     file.complete();
     return new WrittenFile(
         new DataFile(
@@ -91,7 +95,8 @@ final class SortedRunWriter implements AutoCloseable {
                 file.checksum(),
                 List.of())
             .inSubpartition(subpartition),
-        destination);
+        destination,
+        recipe);
   }
 
   @Override

@@ -2,13 +2,16 @@ package io.stowage.storage.write;
 
 import io.stowage.columns.route.SubpartitionRouter;
 import io.stowage.columns.vector.Batch;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.WriteDestination;
+import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.type.Value;
-import io.stowage.storage.format.ColumnStorageType;
 import io.stowage.storage.format.VerifiedFileLayout;
 import io.stowage.storage.statistics.ColumnStatisticsCollector;
 import io.stowage.storage.store.DataFileSink;
@@ -16,20 +19,23 @@ import io.stowage.storage.store.LocalFileWriter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one task's share of a table, and checks every row against the layout. A destination gets
- * no file until it has a row. It gets more than one for a subpartition only if its footer would
- * outgrow the memory limit, or a column outgrows its {@linkplain ColumnStorageType narrow form}.
- * For one thread.
+ * no file until it has a row. It gets more than one for a subpartition only if its index would
+ * outgrow the memory limit. For one thread.
  */
 public final class TableWriter implements AutoCloseable {
   /** The memory that all open files may hold together, between batches. */
@@ -55,8 +61,10 @@ public final class TableWriter implements AutoCloseable {
   private final SortedMap<RunKey, SortedRunWriter> open = new TreeMap<>(RunKey.ORDER);
   private final SortedMap<RunKey, List<WrittenFile>> complete = new TreeMap<>(RunKey.ORDER);
 
-  /** How all open files store their columns. */
-  private List<ColumnStorageType> columns;
+  private FileWritePolicy policy = FileWritePolicy.STANDARD;
+
+  /** If it replays another writer, the files that are still to be completed. */
+  private @Nullable Map<RunKey, Queue<WrittenFile>> recorded;
 
   private long memoryLimit = MEMORY_LIMIT;
   private long retainedBytes;
@@ -76,24 +84,12 @@ public final class TableWriter implements AutoCloseable {
     FINISHED
   }
 
-  /** Creates a writer whose columns keep their full width. */
   public TableWriter(
       DataFileSink store,
       Stage.FieldsAndLayout shape,
       List<WriteDestination> destinations,
       long attempt,
       int task) {
-    this(store, shape, destinations, attempt, task, false);
-  }
-
-  /** Creates a writer that may store columns in narrower types than they have. */
-  public TableWriter(
-      DataFileSink store,
-      Stage.FieldsAndLayout shape,
-      List<WriteDestination> destinations,
-      long attempt,
-      int task,
-      boolean mayNarrow) {
     this.store = store;
     this.shape = shape;
     TablePartitioning partitioning = shape.layout().partitioning();
@@ -108,11 +104,36 @@ public final class TableWriter implements AutoCloseable {
     this.subpartitions =
         shape.layout().subpartitioning().map(by -> new SubpartitionRouter(by, stamp.types()));
     this.collectors = ColumnStatisticsCollector.of(stamp.types());
+  }
 
-    this.columns =
-        stamp.types().stream()
-            .map(mayNarrow ? ColumnStorageType::narrowest : ColumnStorageType::full)
-            .toList();
+  public TableWriter following(FileWritePolicy wanted) {
+    policy = wanted;
+    return this;
+  }
+
+  /**
+   * Makes it write again the files that another writer made of the same rows, with their ids and
+   * recipes, whatever its batches and its memory limit. It then holds as much memory as that writer
+   * did. Of each file, only the id, interval, partition, subpartition, rows and recipe are read.
+   * The caller must compare the results: other rows give other files, or an error.
+   */
+  public TableWriter replaying(List<WrittenFile> files) {
+    Map<RunKey, Queue<WrittenFile>> byRun = new TreeMap<>(RunKey.ORDER);
+    Map<Map.Entry<RoutingInterval, Integer>, Integer> positions = new HashMap<>();
+    for (int d = 0; d < destinations.size(); d++) {
+      positions.put(Map.entry(destinations.get(d).interval(), destinations.get(d).partition()), d);
+    }
+    for (WrittenFile written : files) {
+      DataFile file = written.file();
+      int destination = positions.getOrDefault(Map.entry(file.interval(), file.partition()), -1);
+      byRun
+          .computeIfAbsent(
+              new RunKey(destination, file.subpartition()),
+              _ -> new PriorityQueue<>(Comparator.comparing(each -> each.file().id())))
+          .add(written);
+    }
+    recorded = byRun;
+    return this;
   }
 
   /**
@@ -127,7 +148,7 @@ public final class TableWriter implements AutoCloseable {
   public void write(Batch batch) {
     if (batch.rows() > 0) {
       runOrMarkFailed(() -> ColumnConstraintChecker.check(batch, shape.fields()));
-      runOrMarkFailed(() -> widenColumnsFor(batch));
+
       runOrMarkFailed(() -> distribute(batch));
     }
   }
@@ -166,26 +187,6 @@ public final class TableWriter implements AutoCloseable {
     state = State.WRITING;
   }
 
-  /**
-   * Gives up the narrow form of columns whose values do not fit it. Nearly always the first batch
-   * shows that. A file cannot change its form, so a later batch ends the open files. All columns
-   * are then stored in full, so that this happens only once.
-   */
-  private void widenColumnsFor(Batch batch) {
-    List<ColumnStorageType> fitting = new ArrayList<>(columns);
-    for (int c = 0; c < columns.size(); c++) {
-      if (columns.get(c).narrow() && !columns.get(c).holds(batch.column(c))) {
-        fitting.set(c, ColumnStorageType.full(columns.get(c).sqlType()));
-      }
-    }
-    if (open.isEmpty()) {
-      columns = fitting;
-    } else if (!fitting.equals(columns)) {
-      finishOpenRuns();
-      columns = stamp.types().stream().map(ColumnStorageType::full).toList();
-    }
-  }
-
   private void finishOpenRuns() {
     List.copyOf(open.keySet()).forEach(this::finishRun);
     openSubpartitions.clear();
@@ -199,7 +200,8 @@ public final class TableWriter implements AutoCloseable {
     SubpartitionRouter.RoutedRows routed = subpartitions.get().route(batch);
     for (int i = 0; i < routed.distinct().size(); i++) {
       Value value = routed.distinct().get(i);
-      if (openSubpartitions.size() == MOST_OPEN_SUBPARTITIONS
+      if (recorded == null
+          && openSubpartitions.size() == MOST_OPEN_SUBPARTITIONS
           && !openSubpartitions.contains(value)) {
         finishOpenRuns();
       }
@@ -215,15 +217,34 @@ public final class TableWriter implements AutoCloseable {
 
   private void append(Batch rows, RunKey key) {
     RowSizeAndCancellationGuard.checkCancelled();
-    SortedRunWriter run = open.computeIfAbsent(key, this::startRun);
-    retainedBytes -= run.retainedBytes();
-    run.write(rows);
-    retainedBytes += run.retainedBytes();
-    enforceMemoryLimit();
+    for (int from = 0; from < rows.rows(); ) {
+      SortedRunWriter run = open.computeIfAbsent(key, this::startRun);
+      long room =
+          (recorded == null ? policy.mostRows() : nextRecorded(key).file().rows()) - run.rows();
+      int count = (int) Math.min(room, rows.rows() - from);
+      retainedBytes -= run.retainedBytes();
+      run.write(rows.slice(from, from + count));
+      retainedBytes += run.retainedBytes();
+      from += count;
+      if (count == room) {
+        finishRun(key);
+      }
+      enforceMemoryLimit();
+    }
+  }
+
+  private WrittenFile nextRecorded(RunKey key) {
+    Queue<WrittenFile> files = Objects.requireNonNull(recorded).get(key);
+    if (files == null || files.isEmpty()) {
+      throw new StowageException(
+          SqlState.INTERNAL_ERROR,
+          "task %d has rows that its first run did not have".formatted(task));
+    }
+    return files.element();
   }
 
   private void enforceMemoryLimit() {
-    while (retainedBytes > memoryLimit) {
+    while (recorded == null && retainedBytes > memoryLimit) {
       Map.Entry<RunKey, SortedRunWriter> largest =
           Collections.max(
               open.entrySet(), Comparator.comparingLong(entry -> entry.getValue().retainedBytes()));
@@ -240,17 +261,17 @@ public final class TableWriter implements AutoCloseable {
   private SortedRunWriter startRun(RunKey key) {
     new OutputFileLimits(shape.layout().partitioning(), destinations.size())
         .requireRoomFor(key.subpartition(), open.size() + complete.size(), sequence);
-    FileId id = new FileId(attempt, task, sequence++);
+    FileId id =
+        recorded == null ? new FileId(attempt, task, sequence++) : nextRecorded(key).file().id();
+    RowGroupPolicy groups =
+        recorded == null
+            ? new RowGroupPolicy.Large(policy::level)
+            : new RowGroupPolicy.Recorded(nextRecorded(key).recipe().groups().iterator());
     WriteDestination destination = destinations.get(key.destination());
     LocalFileWriter file = store.create(id);
-    ParquetWriter writer =
-        new ParquetWriter(
-            shape.fields(),
-            stamp.forFile(id, destination.interval()),
-            columns,
-            collectors,
-            buffers,
-            file::write);
+    DataFileWriter writer =
+        new DataFileWriter(
+            stamp.forFile(id, destination.interval()), groups, collectors, buffers, file::write);
     return new SortedRunWriter(
         id, destination, key.subpartition(), shape.layout().order(), file, writer);
   }
@@ -263,6 +284,9 @@ public final class TableWriter implements AutoCloseable {
     run.tiedFields().forEach(field -> collectors.get(field).tied());
     complete.computeIfAbsent(key, _ -> new ArrayList<>()).add(written);
     open.remove(key);
+    if (recorded != null) {
+      Objects.requireNonNull(recorded.get(key)).remove();
+    }
   }
 
   private List<WrittenFile> completeFiles() {

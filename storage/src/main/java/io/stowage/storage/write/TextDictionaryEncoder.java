@@ -1,10 +1,10 @@
 package io.stowage.storage.write;
 
+import io.stowage.columns.codec.FastTextHash;
 import io.stowage.columns.vector.TextEntryBuffer;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.storage.encoding.ByteSink;
-import io.stowage.storage.encoding.FastTextHash;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

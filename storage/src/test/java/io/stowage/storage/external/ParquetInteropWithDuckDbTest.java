@@ -62,8 +62,10 @@ class ParquetInteropWithDuckDbTest {
     List<List<Value>> expected = all.toRows(TYPES);
     Path csv = folder.resolve("copy.csv");
     Path parquet = folder.resolve("copy.parquet");
-    try (FileStoreFixture store = new FileStoreFixture()) {
-      Path ours = store.synced(store.write(TYPES, RandomRowGenerator.cut(random, all)));
+    Path ours = folder.resolve("ours.parquet");
+    try (var export = new ParquetExportWriter(ours, RandomRowGenerator.fields(TYPES))) {
+      RandomRowGenerator.cut(random, all).forEach(export::write);
+      export.finish();
       run("COPY (FROM '%s') TO '%s'".formatted(ours, csv));
       run(
           "COPY (FROM '%s') TO '%s' (COMPRESSION %s, PARQUET_VERSION %s)"

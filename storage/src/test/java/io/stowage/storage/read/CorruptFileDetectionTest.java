@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.columns.vector.Batch;
+import io.stowage.model.expr.Literal;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.table.DataFile;
-import io.stowage.model.type.Value;
 import io.stowage.storage.fixture.FileStoreFixture;
 import io.stowage.storage.fixture.RandomRowGenerator;
 import io.stowage.storage.store.DamagedFileException;
@@ -17,7 +17,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -34,21 +36,22 @@ class CorruptFileDetectionTest {
     store.close();
   }
 
-  /** Only what other readers need, the page headers and the first four bytes, is harmless. */
   @Test
-  void everyFlippedByteIsAnErrorOrHarmless() throws IOException {
-    List<List<Value>> expected = rows.toRows(TYPES);
+  void everyFlippedBitIsAnError() throws IOException {
     byte[] intact = Files.readAllBytes(path);
-    int harmless = 0;
+    PreparedScan everything = FileStoreFixture.spec(SHAPE, Literal.TRUE);
     try (RandomAccessFile raw = new RandomAccessFile(path.toFile(), "rw")) {
       for (int at = 0; at < intact.length; at++) {
-        raw.seek(at);
-        raw.write(intact[at] ^ (1 << (at % 8)));
-        try {
-          FileStoreFixture.assertSameRows(store.read(SHAPE, file), expected);
-          harmless++;
-        } catch (DamagedFileException e) {
-          assertThat(e.file()).isEqualTo(file.id());
+        for (int bit = 0; bit < Byte.SIZE; bit++) {
+          raw.seek(at);
+          raw.write(intact[at] ^ (1 << bit));
+          try (DataFileScanner scan = store.scan(everything, file)) {
+            long batches = Stream.generate(scan::next).takeWhile(Objects::nonNull).count();
+            throw new AssertionError(
+                "%d batches were read despite bit %d of byte %d".formatted(batches, bit, at));
+          } catch (DamagedFileException e) {
+            assertThat(e.file()).isEqualTo(file.id());
+          }
         }
         assertThatThrownBy(() -> store.store().verify(file))
             .isInstanceOf(DamagedFileException.class);
@@ -56,7 +59,7 @@ class CorruptFileDetectionTest {
         raw.write(intact[at]);
       }
     }
-    assertThat(harmless).isLessThan(intact.length / 5);
+    FileStoreFixture.assertSameRows(store.read(SHAPE, file), rows.toRows(TYPES));
   }
 
   @Test

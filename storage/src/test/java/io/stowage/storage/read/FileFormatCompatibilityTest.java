@@ -2,7 +2,13 @@ package io.stowage.storage.read;
 
 import static io.stowage.storage.fixture.FileStoreFixture.assertSameRows;
 
+import io.stowage.columns.codec.CodingLevel;
 import io.stowage.columns.vector.Batch;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.FunctionCall;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.layout.Scheme;
@@ -10,12 +16,14 @@ import io.stowage.model.layout.SortField;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.table.DataFile;
+import io.stowage.model.table.Field;
 import io.stowage.model.table.FileId;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.SortDirection;
 import io.stowage.model.type.Value;
 import io.stowage.storage.fixture.FileStoreFixture;
 import io.stowage.storage.fixture.RandomRowGenerator;
+import io.stowage.storage.fixture.RecordedRows;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -27,12 +35,17 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /**
- * Reads a table's file as cluster version 1 wrote it, and a file with the narrow columns of version
- * 3. They were made with {@code -Drecord}, and must never be made again: see docs/upgrades.md.
+ * Reads recorded files: Parquet as cluster version 1 wrote it, with the narrow columns of version
+ * 3, and with every kind of page that the last writer of Parquet had; and a file of version 6 for
+ * each level. They were made with {@code -Drecord}, and must never be made again: see
+ * docs/upgrades.md.
  */
 class FileFormatCompatibilityTest {
   private static final Path FOLDER = Path.of("src/test/resources/version-1");
   private static final Path NARROW_FOLDER = Path.of("src/test/resources/version-3");
+  private static final Path LAST_PARQUET_FOLDER = Path.of("src/test/resources/last-parquet");
+  private static final Stage.FieldsAndLayout RECORDED_SHAPE =
+      FileStoreFixture.shape(RecordedRows.TYPES);
   private static final List<DataType> TYPES =
       List.of(
           DataType.BIGINT,
@@ -62,24 +75,21 @@ class FileFormatCompatibilityTest {
     if (System.getProperty("record") == null) {
       return;
     }
-    if (!Files.exists(FOLDER)) {
-      recordFile(FOLDER, 1, ROWS);
-    }
-    if (!Files.exists(NARROW_FOLDER)) {
-      recordFile(NARROW_FOLDER, 3, NARROW_ROWS);
+    for (CodingLevel level : CodingLevel.values()) {
+      if (!Files.exists(folderOf(level))) {
+        recordFile(folderOf(level), level);
+      }
     }
   }
 
-  private static void recordFile(Path folder, int version, List<List<Value>> rows)
-      throws IOException {
-    try (FileStoreFixture store = new FileStoreFixture(version >= 3)) {
-      var whole = List.of(FileStoreFixture.destination(RoutingInterval.ALL, 0));
-      DataFile file =
-          store
-              .writeAll(SHAPE, whole, List.of(Batch.ofRows(TYPES, rows)))
-              .files()
-              .getFirst()
-              .file();
+  private static Path folderOf(CodingLevel level) {
+    return Path.of("src/test/resources/version-6", level.name());
+  }
+
+  private static void recordFile(Path folder, CodingLevel level) throws IOException {
+    try (FileStoreFixture store = new FileStoreFixture(level)) {
+      Batch rows = Batch.ofRows(RecordedRows.TYPES, RecordedRows.first(RecordedRows.COUNT));
+      DataFile file = store.write(RecordedRows.TYPES, List.of(rows));
       Files.copy(store.synced(file), Files.createDirectories(folder).resolve("7-0-0.parquet"));
       Files.writeString(folder.resolve("checksum"), Integer.toString(file.checksum()));
     }
@@ -87,15 +97,28 @@ class FileFormatCompatibilityTest {
 
   @Test
   void aTablesFileKeepsItsNameItsStampAndItsRows() throws IOException {
-    checkRecordedFile(FOLDER, ROWS);
+    checkRecordedFile(FOLDER, SHAPE, ROWS);
   }
 
   @Test
   void aFileWithNarrowColumnsKeepsItsRows() throws IOException {
-    checkRecordedFile(NARROW_FOLDER, NARROW_ROWS);
+    checkRecordedFile(NARROW_FOLDER, SHAPE, NARROW_ROWS);
   }
 
-  private static void checkRecordedFile(Path folder, List<List<Value>> rows) throws IOException {
+  @Test
+  void everyKindOfParquetPageKeepsItsRows() throws IOException {
+    checkRecordedFile(LAST_PARQUET_FOLDER, RECORDED_SHAPE, RecordedRows.first(RecordedRows.COUNT));
+  }
+
+  @Test
+  void everyLevelKeepsItsRows() throws IOException {
+    for (CodingLevel level : CodingLevel.values()) {
+      checkRecordedFile(folderOf(level), RECORDED_SHAPE, RecordedRows.first(RecordedRows.COUNT));
+    }
+  }
+
+  private static void checkRecordedFile(
+      Path folder, Stage.FieldsAndLayout shape, List<List<Value>> rows) throws IOException {
     Path recorded = folder.resolve("7-0-0.parquet");
     int checksum = Integer.parseInt(Files.readString(folder.resolve("checksum")));
     var id = new FileId(7, 0, 0);
@@ -104,7 +127,19 @@ class FileFormatCompatibilityTest {
             id, RoutingInterval.ALL, 0, rows.size(), Files.size(recorded), checksum, List.of());
     try (FileStoreFixture store = new FileStoreFixture()) {
       Files.copy(recorded, store.store().pathOf(id).resolveSibling(recorded.getFileName()));
-      assertSameRows(store.read(SHAPE, file), rows);
+      assertSameRows(store.read(shape, file), rows);
+      // Only the last page has this row, as its statistics must still say.
+      Value last = rows.getLast().getFirst();
+      Expr isLast =
+          FunctionCall.predicate(
+              ScalarFunction.EQUAL,
+              new Column(0, "f0", DataType.BIGINT),
+              new Literal(last, DataType.BIGINT));
+      try (DataFileScanner scan = store.scan(FileStoreFixture.spec(shape, isLast), file)) {
+        assertSameRows(
+            FileStoreFixture.drain(scan::next, shape.fields().stream().map(Field::type).toList()),
+            rows.stream().filter(row -> row.getFirst().equals(last)).toList());
+      }
     }
   }
 

@@ -23,12 +23,6 @@ import io.stowage.model.type.Value;
 import io.stowage.storage.fixture.FileStoreFixture;
 import io.stowage.storage.write.PortableParquetWriter;
 import java.io.IOException;
-import java.math.BigDecimal;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.ResultSet;
-import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -82,25 +76,6 @@ class NumericColumnsTest {
         FileStoreFixture other = new FileStoreFixture()) {
       assertThat(one.write(List.of(PLAIN), rows).size())
           .isLessThanOrEqualTo(other.write(List.of(DataType.decimal(12, 2)), rows).size());
-    }
-  }
-
-  @Test
-  void otherReadersSeeTheColumnsThatAreDecimals() throws IOException, SQLException {
-    List<DataType> types = List.of(PLAIN, DataType.decimal(9, 2), PLAIN);
-    Batch rows =
-        Batch.of(2, numbers("1.5", "1.25"), numbers("NaN", "1.00"), numbers("2.50", "1.25"));
-    try (FileStoreFixture store = new FileStoreFixture();
-        Connection duck = DriverManager.getConnection("jdbc:duckdb:");
-        Statement statement = duck.createStatement()) {
-      DataFile file = store.write(types, List.of(rows));
-      assertThat(store.read(FileStoreFixture.shape(types), file)).isEqualTo(rows.toRows(types));
-      try (ResultSet seen =
-          statement.executeQuery("SELECT * FROM read_parquet('" + store.synced(file) + "')")) {
-        assertThat(seen.getMetaData().getColumnCount()).isOne();
-        assertThat(seen.next()).isTrue();
-        assertThat(seen.getBigDecimal("f2")).isEqualTo(new BigDecimal("2.50"));
-      }
     }
   }
 

@@ -38,6 +38,7 @@ import io.stowage.protocol.rpc.SentBytesCounter;
 import io.stowage.storage.disk.DiskSet;
 import io.stowage.storage.disk.TempFolders;
 import io.stowage.storage.store.LocalDataFileStore;
+import io.stowage.storage.write.FileWritePolicy;
 import io.stowage.worker.output.TaskOutputMemoryBudget;
 import io.stowage.worker.replica.HungReadGuard;
 import io.stowage.worker.replica.OutputFileReplicator;
@@ -67,6 +68,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 
 /**
@@ -96,6 +98,7 @@ public final class Worker implements WorkerApi, AutoCloseable {
   private final ReplicaSender sender;
   private final ReplicaReceiver replicaReceiver;
   private final StageExecutionServices services;
+  private final AtomicReference<FileWritePolicy> writePolicy;
   private final WorkerAttemptRegistry attempts;
   private final Queue<WorkerStageExecution> runningStages = new ConcurrentLinkedQueue<>();
   private final PendingFutures calls = new PendingFutures();
@@ -145,16 +148,19 @@ public final class Worker implements WorkerApi, AutoCloseable {
             number ->
                 new WorkerAttemptState(
                     self, number, scheduler, store, memory.view(), clock.instant()));
+    LinkPressure pressure = new LinkPressure(transfers, scheduler::busyShare);
+    writePolicy = new AtomicReference<>(pressure::codingLevel);
     services =
         new StageExecutionServices(
             self,
             worker -> worker.equals(self) ? this : peers.link(worker),
             new SharedWorkerResources(memory, scratch, store, spec.cores())
-                .withIdleCores(scheduler),
+                .withIdleCores(scheduler)
+                .withWritePolicy(writePolicy::get),
             space,
             new TempSpaceTracker(DiskCapacity.bytesOf(spec.folders())),
             transfers,
-            new LinkPressure(transfers, scheduler::busyShare),
+            pressure,
             scheduler,
             new OutputFileReplicator(self, store, sender, clock),
             new PendingFutures(),
@@ -194,6 +200,11 @@ public final class Worker implements WorkerApi, AutoCloseable {
 
   public MemoryPool memory() {
     return services.resources().memory();
+  }
+
+  /** For tests, which must reach every level of coding without a full link. */
+  public void setWritePolicy(FileWritePolicy policy) {
+    writePolicy.set(policy);
   }
 
   @Override

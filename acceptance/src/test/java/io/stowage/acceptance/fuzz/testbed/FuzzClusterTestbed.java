@@ -8,6 +8,7 @@ import io.stowage.catalog.placement.ClusterPlacement;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.table.TableChangeApplier;
+import io.stowage.columns.codec.CodingLevel;
 import io.stowage.columns.vector.Batch;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Literal;
@@ -24,6 +25,7 @@ import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.storage.read.DataFileScanFactory;
 import io.stowage.storage.read.DataFileScanner;
 import io.stowage.storage.read.PreparedScan;
+import io.stowage.storage.write.FileWritePolicy;
 import io.stowage.worker.local.InProcessEngine;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -44,13 +46,17 @@ public final class FuzzClusterTestbed implements AutoCloseable {
   private final InProcessEngine engine;
   private final Map<String, TableManifest> manifests = new LinkedHashMap<>();
   private final SortedMap<WorkerId, RegisteredWorker> workers = new TreeMap<>();
+  private final CodingLevel level;
   private ClusterPlacement placement;
   private long counter;
 
   /** Starts workers that each have so many slices and bytes of memory. */
   public FuzzClusterTestbed(Path folder, int workerCount, int slicesEach, long memory) {
     this.folder = folder;
+    // Clusters of random sizes thus reach every level.
+    this.level = CodingLevel.ALL.get((workerCount + slicesEach) % CodingLevel.ALL.size());
     this.engine = new InProcessEngine(folder, workerCount, 2, memory);
+    endFilesAt(Long.MAX_VALUE);
     for (WorkerId id : engine.workers()) {
       WorkerSpec spec =
           new WorkerSpec(id, NodeAddress.loopback(1), id.name(), "", slicesEach, memory);
@@ -59,6 +65,15 @@ public final class FuzzClusterTestbed implements AutoCloseable {
     placement =
         ClusterPlacement.over(workers.values().stream().map(RegisteredWorker::spec).toList());
   }
+
+  /** Has every worker end its files at so many rows. */
+  public void endFilesAt(long rows) {
+    for (WorkerId id : workers()) {
+      engine.link(id).setWritePolicy(new FixedWritePolicy(level, rows));
+    }
+  }
+
+  private record FixedWritePolicy(CodingLevel level, long mostRows) implements FileWritePolicy {}
 
   /** Returns a fresh number for an attempt, a version or an incarnation. */
   long next() {

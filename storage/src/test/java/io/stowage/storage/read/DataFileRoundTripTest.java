@@ -4,6 +4,7 @@ import static io.stowage.storage.fixture.FileStoreFixture.assertSameRows;
 import static io.stowage.storage.fixture.RandomRowGenerator.TYPES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stowage.columns.codec.CodingLevel;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.model.expr.Literal;
@@ -26,7 +27,7 @@ import net.jqwik.api.ShrinkingMode;
 import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 
-class ParquetRoundTripTest {
+class DataFileRoundTripTest {
   @Property(tries = 300, shrinking = ShrinkingMode.OFF)
   void smallFilesKeepTheirRows(@ForAll long seed, @ForAll @IntRange(min = 1, max = 700) int rows)
       throws IOException {
@@ -39,7 +40,7 @@ class ParquetRoundTripTest {
   }
 
   @Test
-  void sharesCoverTheRowGroupsOnceAndInOrder() throws IOException {
+  void sharesCoverThePagesOnceAndInOrder() throws IOException {
     List<DataType> types = List.of(DataType.BIGINT, DataType.TEXT);
     Batch all = RandomRowGenerator.batch(new Random(1), types, 400_000);
     try (FileStoreFixture store = new FileStoreFixture()) {
@@ -115,7 +116,8 @@ class ParquetRoundTripTest {
 
   private static void assertRoundTrip(Random random, int rows) throws IOException {
     Batch all = RandomRowGenerator.batch(random, TYPES, rows);
-    try (FileStoreFixture store = new FileStoreFixture()) {
+    CodingLevel level = CodingLevel.ALL.get(random.nextInt(CodingLevel.ALL.size()));
+    try (FileStoreFixture store = new FileStoreFixture(level)) {
       DataFile file = store.write(TYPES, RandomRowGenerator.cut(random, all));
       store.store().verify(file);
       assertSameRows(store.read(FileStoreFixture.shape(TYPES), file), all.toRows(TYPES));

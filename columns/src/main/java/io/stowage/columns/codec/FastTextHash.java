@@ -1,4 +1,4 @@
-package io.stowage.storage.encoding;
+package io.stowage.columns.codec;
 
 /**
  * A fast 64-bit hash of a text, for dictionaries and sketches. It is never used for routing. It
@@ -39,9 +39,7 @@ public final class FastTextHash {
   public static long head(byte[] bytes, int from, int to) {
     int halfBits = Math.max(0, Math.min(to - from, Long.BYTES)) * (Byte.SIZE / 2);
     long word =
-        from <= bytes.length - Long.BYTES
-            ? LittleEndianBytes.getLong(bytes, from)
-            : atEnd(bytes, from);
+        from <= bytes.length - Long.BYTES ? BitPacker.load(bytes, from) : atEnd(bytes, from);
     return word & ((1L << halfBits << halfBits) - 1);
   }
 
@@ -54,9 +52,7 @@ public final class FastTextHash {
   }
 
   private static long absorb(long hash, byte[] bytes, int at) {
-    return fold(
-        LittleEndianBytes.getLong(bytes, at),
-        LittleEndianBytes.getLong(bytes, at + Long.BYTES) ^ hash);
+    return fold(BitPacker.load(bytes, at), BitPacker.load(bytes, at + Long.BYTES) ^ hash);
   }
 
   private static long fold(long a, long b) {

@@ -1,14 +1,20 @@
 package io.stowage.columns.codec;
 
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
+import java.util.Arrays;
 
 /**
- * A cursor over the bytes of a block. It checks every length and count, since the block may be
- * damaged or come from a client.
+ * A cursor over the bytes of pages. It checks every length and count, since they may be damaged or
+ * come from a client.
  */
-final class BlockByteCursor {
+final class PageInput {
+  private static final ThreadLocal<VectorArena> SCRATCH =
+      ThreadLocal.withInitial(VectorArena::reusing);
+
+  private final VectorArena scratch = SCRATCH.get();
   private final byte[] bytes;
   private final int end;
   private int position;
@@ -16,11 +22,17 @@ final class BlockByteCursor {
   /** How many more bytes the block may expand to. */
   private long room;
 
-  BlockByteCursor(byte[] bytes, int from, int to, long room) {
+  PageInput(byte[] bytes, int from, int to, long room) {
     this.room = room;
-    this.bytes = bytes;
-    this.position = from;
-    this.end = to;
+    boolean hasSlack = bytes.length - to >= PageCodec.SLACK;
+    this.bytes = hasSlack ? bytes : Arrays.copyOfRange(bytes, from, to + PageCodec.SLACK);
+    this.position = hasSlack ? from : 0;
+    this.end = position + to - from;
+  }
+
+  /** Lends working arrays until the page is done. */
+  VectorArena scratch() {
+    return scratch;
   }
 
   static StowageException corrupt(String reason) {
@@ -36,6 +48,7 @@ final class BlockByteCursor {
     return (int) number;
   }
 
+  /** The array, in which a word can be loaded at any position up to the end. */
   byte[] bytes() {
     return bytes;
   }
@@ -60,7 +73,11 @@ final class BlockByteCursor {
   }
 
   boolean readFlag() {
-    return readCount(1) == 1;
+    return readByte(1) == 1;
+  }
+
+  int readByte(int most) {
+    return within(bytes[take(1)] & 0xFF, 0, most);
   }
 
   int readCount(int most) {

@@ -1,0 +1,142 @@
+package io.stowage.columns.codec;
+
+import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.VectorArena;
+
+/**
+ * Encodes whole numbers without NULLs. They become {@linkplain CommonDivisor codes}, which are
+ * decoded straight into a coded {@link LongVector}. Codes of more than 31 bits are cut in two, and
+ * few values that lie far apart get a dictionary.
+ */
+final class NumberCodec {
+  private static final int CONSTANT = 0;
+  private static final int NARROW = 1;
+  private static final int WIDE = 2;
+  private static final int DICTIONARY = 3;
+
+  private static final int FEWEST_FOR_DICTIONARY = 64;
+
+  /** A dictionary is built if it is expected to leave at most this share of the bytes. */
+  private static final double DICTIONARY_SHARE = 0.85;
+
+  private NumberCodec() {}
+
+  /** Writes at least one value. */
+  static void write(long[] values, int count, PageOutput out) {
+    int start = out.position();
+    CommonDivisor form = CommonDivisor.of(values, count);
+    writeCodes(values, count, form, out);
+    int second = out.position();
+    if (!out.allows(CodingLevel.STANDARD)
+        || !dictionaryMayPay(values, count, form, second - start, out)) {
+      return;
+    }
+    NumberDictionary dictionary = NumberDictionary.of(values, count, count / 2, out.scratch());
+    if (dictionary != null) {
+      out.writeByte(DICTIONARY);
+      out.writeNumber(dictionary.size());
+      long[] entries = dictionary.entries();
+      writeCodes(entries, dictionary.size(), CommonDivisor.of(entries, dictionary.size()), out);
+      CodeSequenceCodec.write(dictionary.codes(), count, out);
+      out.keepShorter(start, second);
+    }
+  }
+
+  private static boolean dictionaryMayPay(
+      long[] values, int count, CommonDivisor form, int bytes, PageOutput out) {
+    int width = Long.SIZE - Long.numberOfLeadingZeros(form.maxCode());
+    double bits = (double) Byte.SIZE * bytes;
+    if (count < FEWEST_FOR_DICTIONARY || width < 4 || bits < 2.0 * count) {
+      return false;
+    }
+    int entries = NumberDictionary.estimateSize(values, count, out.scratch());
+    // What runs or skew saved of the values' bits, they are taken to save of the codes' too.
+    double codeBits = BitPacker.widthOf(entries - 1) * Math.min(count, bits / width);
+    return codeBits + (double) entries * width < DICTIONARY_SHARE * bits;
+  }
+
+  private static void writeCodes(long[] values, int count, CommonDivisor form, PageOutput out) {
+    out.writeByte(form.maxCode() == 0 ? CONSTANT : form.isNarrow() ? NARROW : WIDE);
+    out.writeNumber(form.base());
+    if (form.maxCode() == 0) {
+      return;
+    }
+    out.writeNumber(form.step());
+    out.writeNumber(form.maxCode());
+    int lowBits = lowBitsOf(form.maxCode());
+    CodeSequenceCodec.write(form.codesOf(values, count, lowBits, out.scratch()), count, out);
+    if (lowBits > 0) {
+      int[] low = form.codesOf(values, count, 0, out.scratch());
+      int mask = -1 >>> -lowBits;
+      for (int i = 0; i < count; i++) {
+        low[i] &= mask;
+      }
+      CodeSequenceCodec.write(low, count, out);
+    }
+  }
+
+  /**
+   * The high part of a wide code has all the bits that it can hold, since order and clusters show
+   * there. The low part is mostly noise.
+   */
+  private static int lowBitsOf(long maxCode) {
+    return Math.clamp(Long.SIZE - 31L - Long.numberOfLeadingZeros(maxCode), 0, Integer.SIZE);
+  }
+
+  static LongVector read(int count, PageInput in, VectorArena arena) {
+    int kind = in.readByte(DICTIONARY);
+    if (kind != DICTIONARY) {
+      return readCodes(kind, count, in, arena);
+    }
+    int size = PageInput.within(in.readNumber(), 1, count);
+    LongVector entries = readCodes(in.readByte(WIDE), size, in, in.scratch());
+    return entries.gather(CodeSequenceCodec.read(count, size - 1, in, in.scratch()), count, arena);
+  }
+
+  /** Reads values into a working array. */
+  static long[] readValues(int count, PageInput in) {
+    return valuesOf(read(count, in, in.scratch()), in.scratch());
+  }
+
+  /** A vector's values, in its own array if it is wide. */
+  static long[] valuesOf(LongVector numbers, VectorArena scratch) {
+    if (numbers.codes() == null) {
+      return numbers.values();
+    }
+    long[] values = scratch.longs(numbers.size());
+    numbers.copyTo(0, values, 0, numbers.size());
+    return values;
+  }
+
+  private static LongVector readCodes(int kind, int count, PageInput in, VectorArena arena) {
+    long base = in.readNumber();
+    if (kind == CONSTANT) {
+      return LongVector.constant(base, count);
+    }
+    long step = in.readNumber();
+    long maxCode = in.readNumber();
+    if (step < 1
+        || Math.unsignedMultiplyHigh(step, maxCode) != 0
+        || Long.compareUnsigned(step * maxCode, Long.MAX_VALUE - base) > 0) {
+      throw PageInput.corrupt("its numbers have more than 64 bits");
+    }
+    if (kind == NARROW) {
+      int most = PageInput.within(maxCode, 1, Integer.MAX_VALUE);
+      int[] codes = CodeSequenceCodec.read(count, most, in, arena);
+      return LongVector.coded(codes, base, step, most, null, count, arena);
+    }
+    int lowBits = lowBitsOf(maxCode);
+    int[] high = CodeSequenceCodec.read(count, in, in.scratch());
+    int[] low = CodeSequenceCodec.read(count, in, in.scratch());
+    long[] values = arena.longs(count);
+    long least = Long.MAX_VALUE;
+    long most = Long.MIN_VALUE;
+    for (int i = 0; i < count; i++) {
+      long value = base + step * ((high[i] & 0xFFFFFFFFL) << lowBits | (low[i] & 0xFFFFFFFFL));
+      values[i] = value;
+      least = Math.min(least, value);
+      most = Math.max(most, value);
+    }
+    return LongVector.bounded(values, least, most, null, count, arena);
+  }
+}

@@ -1,0 +1,69 @@
+package io.stowage.columns.codec;
+
+import io.stowage.columns.vector.VectorArena;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The distinct numbers of a page in the order of their first rows, and each row's code.
+ *
+ * @param size the number of entries
+ */
+@SuppressWarnings("ArrayRecordComponent")
+record NumberDictionary(long[] entries, int size, int[] codes) {
+  private static final int SAMPLE = 128;
+
+  /** Builds a dictionary, or returns null if it would have more than {@code limit} entries. */
+  static @Nullable NumberDictionary of(long[] values, int count, int limit, VectorArena scratch) {
+    int logSlots =
+        Math.max(BitPacker.widthOf(2 * limit - 1), Math.min(12, BitPacker.widthOf(8 * limit)));
+    int mask = (1 << logSlots) - 1;
+    int[] slots = scratch.ints(mask + 1);
+    Arrays.fill(slots, 0, mask + 1, -1);
+    long[] entries = scratch.longs(limit);
+    int[] codes = scratch.ints(count);
+    int size = 0;
+    for (int i = 0; i < count; i++) {
+      long value = values[i];
+      int slot = (int) (((value ^ value >>> 29) * 0x9E3779B97F4A7C15L) >>> -logSlots);
+      int code = slots[slot];
+      while (code >= 0 && entries[code] != value) {
+        slot = (slot + 1) & mask;
+        code = slots[slot];
+      }
+      if (code < 0) {
+        if (size == limit) {
+          return null;
+        }
+        code = size++;
+        slots[slot] = code;
+        entries[code] = value;
+      }
+      codes[i] = code;
+    }
+    return new NumberDictionary(entries, size, codes);
+  }
+
+  /**
+   * Estimates the distinct values from those that a sample has once and twice, as Chao's estimator
+   * of the number of species does.
+   */
+  static int estimateSize(long[] values, int count, VectorArena scratch) {
+    long[] sample = new long[Math.min(SAMPLE, count)];
+    for (int i = 0; i < sample.length; i++) {
+      sample[i] = values[(int) ((long) i * count / sample.length)];
+    }
+    NumberDictionary seen = Objects.requireNonNull(of(sample, sample.length, SAMPLE, scratch));
+    int[] occurrences = new int[seen.size];
+    int[] valuesSeen = new int[sample.length + 1];
+    for (int i = 0; i < sample.length; i++) {
+      occurrences[seen.codes[i]]++;
+    }
+    for (int times : occurrences) {
+      valuesSeen[times]++;
+    }
+    int unseen = valuesSeen[1] * (valuesSeen[1] - 1) / (2 * (valuesSeen[2] + 1));
+    return seen.size + Math.min(unseen, valuesSeen[1] * (count - sample.length) / sample.length);
+  }
+}

@@ -1,0 +1,139 @@
+package io.stowage.columns.codec;
+
+import io.stowage.columns.vector.DoubleVector;
+import io.stowage.columns.vector.Int128Vector;
+import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.NullMasks;
+import io.stowage.columns.vector.NumericVector;
+import io.stowage.columns.vector.TextVector;
+import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.VectorArena;
+import io.stowage.model.type.DataType;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes some rows of one column as a page: first which rows are NULL, and then the values of the
+ * others. Stored files, spills and exchanges all consist of such pages, and docs/file-format.md
+ * describes their bytes.
+ *
+ * <p>The bytes depend on the values, the level and the predictor alone, and never on the form of a
+ * vector or on what lies under its NULLs. So two workers that compute the same rows write the same
+ * file.
+ */
+public final class PageCodec {
+  /** Decoders load whole words, so a page is copied unless its array goes on this far. */
+  public static final int SLACK = Long.BYTES;
+
+  private static final int NO_NULLS = 0;
+  private static final int SOME_NULLS = 1;
+  private static final int ONLY_NULLS = 2;
+
+  private PageCodec() {}
+
+  /** Encodes at most {@link BlockCodec#MAX_ROWS} rows. The page has no checksum of its own. */
+  public static byte[] encode(Vector column, CodingLevel level, @Nullable Predictor predictor) {
+    try (PageOutput out = PageOutput.acquire(level)) {
+      write(column, predictor, out);
+      return out.toArray();
+    }
+  }
+
+  /**
+   * Decodes the page that fills what remains of a buffer. The result does not refer to the buffer.
+   *
+   * @param arena lends the result's arrays
+   */
+  public static Vector decode(
+      ByteBuffer page, DataType type, int rows, @Nullable Predictor predictor, VectorArena arena) {
+    int from = page.arrayOffset() + page.position();
+    PageInput in = new PageInput(page.array(), from, from + page.remaining(), Long.MAX_VALUE);
+    Vector column = read(type, rows, predictor, in, arena);
+    in.requireEnd();
+    return column;
+  }
+
+  static void write(Vector column, @Nullable Predictor predictor, PageOutput out) {
+    VectorArena scratch = out.scratch();
+    scratch.recycle();
+    int rows = column.size();
+    boolean[] nulls = NullMasks.ifAny(column.nulls(), rows);
+    if (rows == 0 || (nulls != null && NullMasks.areAll(nulls, rows))) {
+      out.writeByte(ONLY_NULLS);
+      return;
+    }
+    out.writeByte(nulls == null ? NO_NULLS : SOME_NULLS);
+    if (nulls == null) {
+      writeValues(column.withNulls(null), predictor, out);
+      return;
+    }
+    int[] flags = scratch.ints(rows);
+    int[] present = scratch.ints(rows);
+    int count = 0;
+    for (int row = 0; row < rows; row++) {
+      int flag = nulls[row] ? 1 : 0;
+      flags[row] = flag;
+      present[count] = row;
+      count += 1 - flag;
+    }
+    CodeSequenceCodec.write(flags, rows, out);
+    writeValues(
+        column.withNulls(null).gather(present, count, scratch),
+        predictor == null ? null : predictor.gather(present, count, scratch),
+        out);
+  }
+
+  private static void writeValues(Vector values, @Nullable Predictor predictor, PageOutput out) {
+    switch (values) {
+      case LongVector longs ->
+          Predictor.write(NumberCodec.valuesOf(longs, out.scratch()), longs.size(), predictor, out);
+      case NumericVector numbers -> NumericCodec.write(numbers, predictor, out);
+      case DoubleVector doubles -> DoubleCodec.write(doubles.values(), doubles.size(), out);
+      case TextVector text -> TextCodec.write(text, out);
+      case Int128Vector _ -> throw new IllegalArgumentException("unscaled values are no column");
+    }
+  }
+
+  static Vector read(
+      DataType type, int rows, @Nullable Predictor predictor, PageInput in, VectorArena arena) {
+    VectorArena scratch = in.scratch();
+    scratch.recycle();
+    in.expandBy((long) rows * Math.max(type.width(), Long.BYTES));
+    int kind = in.readByte(ONLY_NULLS);
+    if (kind == ONLY_NULLS) {
+      return Vector.allNull(type, rows);
+    }
+    if (kind == NO_NULLS) {
+      return readValues(type, rows, predictor, in, arena);
+    }
+    int[] positions = CodeSequenceCodec.read(rows, 1, in, scratch);
+    int[] present = scratch.ints(rows);
+    boolean[] nulls = arena.flags(rows);
+    int count = 0;
+    for (int row = 0; row < rows; row++) {
+      int flag = positions[row];
+      nulls[row] = TRUTH[flag & 1];
+      positions[row] = count & (flag - 1);
+      present[count] = row;
+      count += 1 - flag;
+    }
+    Predictor ofPresent = predictor == null ? null : predictor.gather(present, count, scratch);
+    return readValues(type, count, ofPresent, in, scratch)
+        .gather(positions, rows, arena)
+        .withNulls(nulls);
+  }
+
+  /** Turns a flag into a boolean without a branch. */
+  private static final boolean[] TRUTH = {false, true};
+
+  private static Vector readValues(
+      DataType type, int count, @Nullable Predictor predictor, PageInput in, VectorArena arena) {
+    PageInput.within(count, 1, BlockCodec.MAX_ROWS);
+    return switch (type.form()) {
+      case LONG -> Predictor.read(count, predictor, in, arena);
+      case NUMERIC -> NumericCodec.read(type, count, predictor, in, arena);
+      case DOUBLE -> DoubleCodec.read(count, in, arena);
+      case BYTES -> TextCodec.read(count, in, arena);
+    };
+  }
+}

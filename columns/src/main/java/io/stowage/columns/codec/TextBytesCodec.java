@@ -1,0 +1,104 @@
+package io.stowage.columns.codec;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
+import java.util.Arrays;
+import java.util.Optional;
+import net.jpountz.lz4.LZ4Compressor;
+import net.jpountz.lz4.LZ4Exception;
+import net.jpountz.lz4.LZ4Factory;
+
+/** Compresses the bytes of a page's texts, if that saves an eighth of them. */
+final class TextBytesCodec {
+  private static final int RAW = 0;
+  private static final int NIBBLES = 1;
+  private static final int LZ4 = 2;
+  private static final int ZSTD = 3;
+
+  private static final LZ4Factory LZ4_FACTORY = LZ4Factory.fastestInstance();
+  private static final int ZSTD_LEVEL = 1;
+  private static final int LEAST_BYTES_TO_COMPRESS = 128;
+
+  /**
+   * Values longer than this on average are not ids, and compression may shrink them far more than
+   * the half that nibble packing saves.
+   */
+  private static final int LONGEST_MEAN_TO_PACK = 64;
+
+  /** LZ4 refuses input of nearly 2 GB. */
+  private static final int MOST_BYTES_TO_COMPRESS = 1 << 30;
+
+  /** No LZ4 block decompresses to more than this many times its length. */
+  private static final int MAX_LZ4_EXPANSION = 255;
+
+  /** A block of zstd takes four bytes at least, and holds 128 KB at most. */
+  private static final int MAX_ZSTD_EXPANSION = 1 << 15;
+
+  private TextBytesCodec() {}
+
+  static void write(byte[] bytes, int from, int length, int texts, PageOutput out) {
+    if (LEAST_BYTES_TO_COMPRESS <= length && length <= MOST_BYTES_TO_COMPRESS) {
+      Optional<NibbleTextCodec.Alphabet> alphabet =
+          length <= (long) LONGEST_MEAN_TO_PACK * texts
+              ? NibbleTextCodec.alphabetOf(bytes, from, length)
+              : Optional.empty();
+      if (alphabet.isPresent()) {
+        out.writeByte(NIBBLES);
+        NibbleTextCodec.write(alphabet.get(), bytes, from, length, out);
+        return;
+      }
+      if (tryCompress(bytes, from, length, out)) {
+        return;
+      }
+    }
+    out.writeByte(RAW);
+    out.writeBytes(bytes, from, length);
+  }
+
+  /** Compresses into the output, beyond the room that the method and the length may need. */
+  private static boolean tryCompress(byte[] bytes, int from, int length, PageOutput out) {
+    boolean zstd = out.allows(CodingLevel.STANDARD);
+    LZ4Compressor lz4 = LZ4_FACTORY.fastCompressor();
+    int room = zstd ? (int) Zstd.compressBound(length) : lz4.maxCompressedLength(length);
+    byte[] target = out.reserve((long) Long.BYTES + room);
+    int at = out.position() + Long.BYTES;
+    int stored =
+        zstd
+            ? (int) Zstd.compressByteArray(target, at, room, bytes, from, length, ZSTD_LEVEL)
+            : lz4.compress(bytes, from, length, target, at, room);
+    if (stored > length - length / 8) {
+      return false;
+    }
+    out.writeByte(zstd ? ZSTD : LZ4);
+    out.writeNumber(stored);
+    out.writeBytes(target, at, stored);
+    return true;
+  }
+
+  static byte[] read(int length, PageInput in) {
+    int method = in.readByte(ZSTD);
+    if (method == NIBBLES) {
+      return NibbleTextCodec.read(length, in);
+    }
+    int stored = method == RAW ? length : in.readCount(length);
+    int at = in.take(stored);
+    if (method == RAW) {
+      return Arrays.copyOfRange(in.bytes(), at, at + length);
+    }
+    long expansion = method == LZ4 ? MAX_LZ4_EXPANSION : MAX_ZSTD_EXPANSION;
+    if (length > Math.min(expansion * stored, MOST_BYTES_TO_COMPRESS)) {
+      throw PageInput.corrupt("%d bytes cannot decompress to %d".formatted(stored, length));
+    }
+    byte[] bytes = new byte[length];
+    try {
+      long unfolded =
+          method == LZ4
+              ? LZ4_FACTORY.safeDecompressor().decompress(in.bytes(), at, stored, bytes, 0)
+              : Zstd.decompressByteArray(bytes, 0, length, in.bytes(), at, stored);
+      PageInput.within(unfolded, length, length);
+    } catch (LZ4Exception | ZstdException _) {
+      throw PageInput.corrupt("its text does not decompress");
+    }
+    return bytes;
+  }
+}

@@ -1,0 +1,135 @@
+package io.stowage.columns.codec;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.DoubleVector;
+import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.RandomVectors;
+import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.VectorArena;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.NumericType;
+import io.stowage.model.type.Value;
+import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class PageCodecTest {
+  private static final int ROWS = Batch.TARGET_ROWS;
+
+  @Property(tries = 500)
+  void theBytesDependOnTheValuesAlone(@ForAll long seed, @ForAll CodingLevel level) {
+    RandomVectors samples = new RandomVectors(seed);
+    DataType type = samples.types(1).getFirst();
+    List<Value> values = samples.values(type, samples.pick(List.of(1, 30, 300)));
+    assertThat(PageCodec.encode(samples.vector(type, values), level, null))
+        .isEqualTo(PageCodec.encode(samples.vector(type, values), level, null));
+  }
+
+  @Property(tries = 500)
+  void anyNumbersCanBePredictedFromAnyOthers(@ForAll long seed, @ForAll Prediction.Method method) {
+    RandomVectors samples = new RandomVectors(seed);
+    List<DataType> numeric = List.of(DataType.BIGINT, DataType.decimal(38, 4), NumericType.PLAIN);
+    DataType type = samples.pick(numeric);
+    DataType sourceType = samples.pick(numeric);
+    int rows = samples.pick(List.of(1, 30, 300));
+    List<Value> values = samples.values(type, rows);
+    List<Value> source = samples.values(sourceType, rows);
+    Prediction prediction = new Prediction(0, method);
+    byte[] page =
+        PageCodec.encode(
+            samples.vector(type, values),
+            CodingLevel.PREDICTED,
+            prediction.from(samples.vector(sourceType, source)));
+    Vector decoded =
+        PageCodec.decode(
+            ByteBuffer.wrap(page),
+            type,
+            rows,
+            prediction.from(samples.vector(sourceType, source)),
+            VectorArena.HEAP);
+    assertThat(IntStream.range(0, rows).mapToObj(row -> decoded.value(row, type)))
+        .isEqualTo(values);
+  }
+
+  @Test
+  void outliersAndFewDistantValuesCostLittleInATable() {
+    Random random = new Random(1);
+    long[] few = random.longs(16).toArray();
+    assertThat(
+            bits(CodingLevel.STANDARD, _ -> random.nextInt(random.nextInt(50) == 0 ? 1 << 24 : 16)))
+        .isLessThan(5);
+    assertThat(bits(CodingLevel.STANDARD, _ -> few[random.nextInt(few.length)])).isLessThan(4.5);
+    assertThat(
+            bits(
+                CodingLevel.STANDARD, _ -> random.nextInt(100) == 0 ? random.nextInt(1 << 30) : 77))
+        .isLessThan(1);
+  }
+
+  @Test
+  void decimalsInDoublesTakeTheBitsOfTheirDigits() {
+    Random random = new Random(2);
+    assertThat(
+            bits(
+                CodingLevel.STANDARD,
+                DataType.DOUBLE,
+                DoubleVector.generate(
+                    ROWS, row -> row == 9 ? Double.NaN : random.nextInt(1 << 16) / 100.0)))
+        .isLessThan(17);
+    assertThat(
+            bits(
+                CodingLevel.STANDARD,
+                DataType.DOUBLE,
+                DoubleVector.generate(
+                    ROWS, _ -> random.nextInt(1 << 15) / 100.0 + random.nextInt(1 << 15) / 100.0)))
+        .isLessThan(19);
+    assertThat(
+            bits(
+                CodingLevel.STANDARD,
+                DataType.REAL,
+                DoubleVector.generate(ROWS, _ -> (float) (random.nextInt(1 << 16) / 100.0))))
+        .isLessThan(17);
+  }
+
+  @Test
+  void entropyCodingComesNearTheEntropy() {
+    Random random = new Random(3);
+    // A geometric distribution of ratio one half has two bits, and one of five values has 2.32.
+    assertThat(bits(CodingLevel.ENTROPY, _ -> Long.numberOfLeadingZeros(random.nextLong())))
+        .isLessThan(2.15);
+    assertThat(bits(CodingLevel.ENTROPY, _ -> random.nextInt(5))).isLessThan(2.45);
+  }
+
+  @Test
+  void aColumnThatFollowsFromAnotherIsNearlyFree() {
+    Random random = new Random(4);
+    long[] distances = random.longs(64, 0, 1 << 20).toArray();
+    LongVector lane = LongVector.generate(ROWS, _ -> random.nextInt(distances.length));
+    LongVector distance = LongVector.generate(ROWS, row -> distances[(int) lane.get(row)]);
+    LongVector left = LongVector.generate(ROWS, _ -> random.nextInt(1 << 20));
+    LongVector arrived = LongVector.generate(ROWS, row -> left.get(row) + random.nextInt(4));
+    assertThat(bits(CodingLevel.PREDICTED, DataType.BIGINT, lane, distance)).isLessThan(7);
+    assertThat(bits(CodingLevel.PREDICTED, DataType.BIGINT, left, arrived)).isLessThan(22.5);
+  }
+
+  private static double bits(CodingLevel level, IntToLongFunction valueOfRow) {
+    return bits(level, DataType.BIGINT, LongVector.generate(ROWS, valueOfRow));
+  }
+
+  /** The bits of a row. Also checks that the values come back. */
+  private static double bits(CodingLevel level, DataType type, Vector... columns) {
+    List<DataType> types = Collections.nCopies(columns.length, type);
+    Batch batch = Batch.of(ROWS, columns);
+    BlockCodec codec = new BlockCodec(types);
+    byte[] block = codec.encode(batch, level);
+    assertThat(codec.decode(block).toRows(types)).isEqualTo(batch.toRows(types));
+    return 8.0 * block.length / ROWS;
+  }
+}

@@ -1,5 +1,8 @@
 package io.stowage.sql.rewrite.filter;
 
+import io.stowage.model.expr.FunctionCall;
+import io.stowage.sql.rewrite.scalar.ImpliedPredicates;
+import io.stowage.model.expr.ScalarFunction;
 import io.stowage.columns.function.RuntimeErrorRisk;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.ColumnOrLiteral;
@@ -85,7 +88,11 @@ public final class PushDownFilters {
         : through(pending, node, new ProjectionInliner(project.assignments())::inline);
   }
 
-  /** {@code below} gives a conjunct in terms of the input, if it may be tested there instead. */
+  /**
+   * {@code below} gives a conjunct in terms of the input, if it may be tested there instead. An OR
+   * that stays still filters the input by what it implies: {@code (year = 1 AND total > 0) OR year =
+   * 2} leaves only two years to aggregate.
+   */
   private static DraftPlan through(
       List<Expr> pending, DraftPlan node, Function<Expr, Optional<Expr>> below) {
     Set<Expr> sinking = new LinkedHashSet<>();
@@ -98,6 +105,12 @@ public final class PushDownFilters {
               sinking.addAll(
                   (one.equals(conjunct) ? one : ExpressionSimplifier.condition(one)).conjuncts()),
           () -> staying.add(conjunct));
+    }
+    for (Expr conjunct : staying) {
+      if (conjunct instanceof FunctionCall call && call.function() == ScalarFunction.OR) {
+        sinking.addAll(
+            ExpressionSimplifier.condition(ImpliedPredicates.from(call, below)).conjuncts());
+      }
     }
     return node.withInput(push(List.copyOf(sinking), node.input())).filtered(staying);
   }

@@ -1,5 +1,7 @@
 package io.stowage.sql.rewrite.scalar;
 
+import java.util.function.Function;
+import java.util.Optional;
 import static io.stowage.model.expr.ScalarFunction.AND;
 import static io.stowage.model.expr.ScalarFunction.OR;
 
@@ -20,12 +22,19 @@ public final class ImpliedPredicates {
    * that guarded its parts.
    */
   public static Expr on(ColumnIdSet columns, Expr condition) {
-    if (columns.covers(condition) && !RuntimeErrorRisk.of(condition).matters()) {
-      return condition;
+    return from(condition, part -> Optional.of(part).filter(columns::covers));
+  }
+
+  /** The same, from those parts of a condition that {@code usable} can restate. */
+  public static Expr from(Expr condition, Function<Expr, Optional<Expr>> usable) {
+    Optional<Expr> whole =
+        usable.apply(condition).filter(restated -> !RuntimeErrorRisk.of(restated).matters());
+    if (whole.isPresent()) {
+      return whole.get();
     }
     if (condition instanceof FunctionCall call
         && (call.function() == AND || call.function() == OR)) {
-      List<Expr> parts = call.arguments().stream().map(part -> on(columns, part)).toList();
+      List<Expr> parts = call.arguments().stream().map(part -> from(part, usable)).toList();
       return call.function() == AND ? BooleanSimplifier.and(parts) : BooleanSimplifier.or(parts);
     }
     return Literal.TRUE;

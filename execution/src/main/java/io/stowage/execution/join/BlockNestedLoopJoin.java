@@ -74,7 +74,7 @@ final class BlockNestedLoopJoin implements BatchOperator {
 
   private BiConsumer<Batch, JoinMatchCandidates> startBlock() {
     JoinHashTable table = build.table();
-    producer.setBuild(table.rows(), 0, table.rows().rows());
+    producer.setBuild(table);
     position = 0;
     return table.finder();
   }

@@ -24,7 +24,7 @@ final class HashJoinProbe extends SingleInputOperator {
     super(probe);
     columns = roles.join().output();
     producer = new JoinOutputProducer(context, roles, roles.unpairedProbeRows());
-    producer.setBuild(table.rows(), 0, table.rows().rows());
+    producer.setBuild(table);
     finder = table.finder();
     probing =
         table.rows().rows() > 0 || roles.unpairedProbeRows() == UnpairedRowOutputMode.UNMATCHED;

@@ -23,6 +23,7 @@ final class JoinBuildLoader implements BatchOperator {
   private final boolean needsUnmatchable;
   private final BatchOperator input;
   private final MemoryReservation memory;
+  private final long searchBytesPerRow;
   private final Deque<Batch> loaded = new ArrayDeque<>();
 
   /** The batch for which memory was refused. */
@@ -34,6 +35,7 @@ final class JoinBuildLoader implements BatchOperator {
     this.needsUnmatchable = join.kind().keepsUnmatched(side);
     this.input = input;
     this.memory = memory;
+    this.searchBytesPerRow = JoinSearchIndex.bytesPerRow(join, input.columns());
   }
 
   /**
@@ -61,7 +63,7 @@ final class JoinBuildLoader implements BatchOperator {
   JoinHashTable table() {
     JoinHashTable table = new JoinHashTable(columns(), join.keys().size(), List.copyOf(loaded));
     loaded.clear();
-    memory.resize(table.bytes());
+    memory.resize(table.bytes() + searchBytesPerRow * table.rows().rows());
     return table;
   }
 
@@ -111,7 +113,7 @@ final class JoinBuildLoader implements BatchOperator {
   private long bytesToBuild(Batch batch) {
     long bytes =
         batch.retainedBytes()
-            + (long) Integer.BYTES * batch.rows()
+            + (Integer.BYTES + searchBytesPerRow) * batch.rows()
             + JoinKeyIndex.bytesFor(JoinInputProjection.keys(batch, join.keys().size()));
     for (Vector column : batch.columns()) {
       bytes +=

@@ -24,6 +24,7 @@ final class JoinHashTable {
   private final int[] starts;
 
   private final long bytes;
+  private final JoinSearchIndex searchIndex = new JoinSearchIndex();
 
   /** Indexes batches of a {@link JoinInputProjection}. */
   JoinHashTable(List<Column> columns, int keyCount, List<Batch> batches) {
@@ -59,6 +60,10 @@ final class JoinHashTable {
 
   Batch rows() {
     return rows;
+  }
+
+  JoinSearchIndex searchIndex() {
+    return searchIndex;
   }
 
   long bytes() {

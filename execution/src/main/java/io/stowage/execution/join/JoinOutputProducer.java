@@ -19,6 +19,7 @@ final class JoinOutputProducer {
   private final TaskContext context;
   private final ProbeBuildJoinSpec roles;
   private final @Nullable CompiledFilter residual;
+  private final @Nullable JoinBoundsSearch search;
   private final int[] output;
   private final UnpairedRowOutputMode unpairedProbeRows;
   private final UnpairedRowOutputMode unpairedBuildRows;
@@ -29,6 +30,7 @@ final class JoinOutputProducer {
   private Batch probe = Batch.of(0);
   private boolean[] probeMatched = new boolean[0];
   private int probeEnd;
+  private boolean searching;
 
   private Batch build = Batch.of(0);
   private boolean[] buildMatched = new boolean[0];
@@ -50,6 +52,7 @@ final class JoinOutputProducer {
         condition.conjuncts().isEmpty()
             ? null
             : CompiledFilter.compile(condition, roles.pairColumns());
+    this.search = residual == null ? null : JoinBoundsSearch.of(context, roles);
     this.output = roles.positionsInPair(roles.join().output());
     this.unpairedProbeRows = unpairedProbeRows;
     this.unpairedBuildRows = roles.unpairedBuildRows();
@@ -61,6 +64,17 @@ final class JoinOutputProducer {
     buildMatched = new boolean[unpairedBuildRows == UnpairedRowOutputMode.NONE ? 0 : to];
     buildRow = from;
     buildEnd = to;
+    if (search != null) {
+      search.setBuild(rows, from, to);
+    }
+  }
+
+  /** Candidates will be among the rows of a table that a {@link JoinBuildLoader} made. */
+  void setBuild(JoinHashTable table) {
+    setBuild(table.rows(), 0, table.rows().rows());
+    if (search != null) {
+      search.use(table.searchIndex());
+    }
   }
 
   /** To be filled in before {@link #setProbe}. */
@@ -76,6 +90,7 @@ final class JoinOutputProducer {
     Arrays.fill(probeMatched, from, to, false);
     probe = rows;
     probeEnd = to;
+    searching = search != null && search.start(rows, candidates, from, to);
     pairs.start(from);
   }
 
@@ -132,7 +147,11 @@ final class JoinOutputProducer {
   }
 
   private void matchPairs() {
-    pairs.fill(candidates, probeEnd);
+    if (search != null && searching) {
+      search.fill(pairs, candidates, probeEnd);
+    } else {
+      pairs.fill(candidates, probeEnd);
+    }
     if (residual != null && pairs.size > 0) {
       pairs.keep(scratch, residual.select(pairs.rows(probe, build, false), scratch));
     }

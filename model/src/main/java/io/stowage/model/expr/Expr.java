@@ -37,6 +37,13 @@ public sealed interface Expr permits ColumnOrLiteral, FunctionCall {
     return equals(Literal.TRUE) ? List.of() : List.of(this);
   }
 
+  /** The conditions of which one must hold for this one to hold. */
+  default List<Expr> disjuncts() {
+    return this instanceof FunctionCall call && call.function() == ScalarFunction.OR
+        ? call.arguments()
+        : List.of(this);
+  }
+
   static Expr and(List<Expr> conjuncts) {
     return switch (conjuncts.size()) {
       case 0 -> Literal.TRUE;

@@ -1,5 +1,6 @@
 package io.stowage.model.expr;
 
+import java.util.Optional;
 import java.util.EnumSet;
 import java.util.Set;
 
@@ -264,6 +265,18 @@ public enum ScalarFunction {
   /** Whether a NULL in any argument makes the result NULL. */
   public boolean isStrict() {
     return !TOLERATE_NULL.contains(this);
+  }
+
+  /** For a comparison, the one that says the same of its arguments the other way round. */
+  public Optional<ScalarFunction> mirrored() {
+    return switch (this) {
+      case EQUAL, NOT_EQUAL, NOT_DISTINCT -> Optional.of(this);
+      case LESS -> Optional.of(GREATER);
+      case LESS_OR_EQUAL -> Optional.of(GREATER_OR_EQUAL);
+      case GREATER -> Optional.of(LESS);
+      case GREATER_OR_EQUAL -> Optional.of(LESS_OR_EQUAL);
+      default -> Optional.empty();
+    };
   }
 
   /** Whether a strict function may give NULL although no argument is NULL. */

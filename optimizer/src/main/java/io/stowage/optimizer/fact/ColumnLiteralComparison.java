@@ -14,16 +14,8 @@ import java.util.Optional;
  * way round.
  */
 public record ColumnLiteralComparison(Column column, ScalarFunction function, Literal literal) {
-  private static final Map<ScalarFunction, ScalarFunction> MIRRORED =
-      Map.of(
-          ScalarFunction.EQUAL, ScalarFunction.EQUAL,
-          ScalarFunction.LESS, ScalarFunction.GREATER,
-          ScalarFunction.LESS_OR_EQUAL, ScalarFunction.GREATER_OR_EQUAL,
-          ScalarFunction.GREATER, ScalarFunction.LESS,
-          ScalarFunction.GREATER_OR_EQUAL, ScalarFunction.LESS_OR_EQUAL);
-
   public static Optional<ColumnLiteralComparison> of(Expr condition) {
-    if (condition instanceof FunctionCall call && MIRRORED.containsKey(call.function())) {
+    if (condition instanceof FunctionCall call && call.function() != ScalarFunction.NOT_EQUAL && call.function().mirrored().isPresent()) {
       if (call.argument(0) instanceof Column column
           && call.argument(1) instanceof Literal literal) {
         return Optional.of(new ColumnLiteralComparison(column, call.function(), literal));
@@ -31,7 +23,7 @@ public record ColumnLiteralComparison(Column column, ScalarFunction function, Li
       if (call.argument(0) instanceof Literal literal
           && call.argument(1) instanceof Column column) {
         return Optional.of(
-            new ColumnLiteralComparison(column, MIRRORED.get(call.function()), literal));
+            new ColumnLiteralComparison(column, call.function().mirrored().orElseThrow(), literal));
       }
     }
     return Optional.empty();

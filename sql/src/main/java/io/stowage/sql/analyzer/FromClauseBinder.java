@@ -1,5 +1,6 @@
 package io.stowage.sql.analyzer;
 
+import java.util.function.Function;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
@@ -194,40 +195,48 @@ record FromClauseBinder(StatementBindingContext context, NameScope outer) {
     }
     FromClauseNamespace names = left.names().joinedWith(right.names());
     LogicalPlanBuilder plan = new LogicalPlanBuilder(context.ids, left.plan());
-    return switch (join.criteria()) {
-      case JoinCriteria.On(ExpressionSyntax on) -> {
-        Expr condition =
-            new ExpressionBinder(context, outer.nested(names, ClauseContext.plain("ON")))
-                .condition(on);
-        yield new BoundFrom(
-            plan.join(join.kind(), right.plan(), condition.conjuncts()).build(), names);
-      }
-      case JoinCriteria.Using(List<SqlToken> columns) ->
-          using(join.kind(), columns, left, right, names);
-      case JoinCriteria.Natural() ->
-          using(
-              join.kind(),
-              commonNames(join.token(), left.names(), right.names()),
-              left,
-              right,
-              names);
-    };
+    if (join.criteria() instanceof JoinCriteria.Nearest(JoinCriteria among)) {
+      AsofJoinBinder asof = new AsofJoinBinder(context, join);
+      return among instanceof JoinCriteria.Using(List<SqlToken> columns)
+          ? using(JoinKind.LEFT, columns, ">=", List.of(left, right), on -> asof.join(plan, right.plan(), on))
+          : on(((JoinCriteria.On) among).condition(), names, on -> asof.join(plan, right.plan(), on));
+    }
+    Function<List<Expr>, LogicalPlanBuilder> joined = on -> plan.join(join.kind(), right.plan(), on);
+    if (join.criteria() instanceof JoinCriteria.On(ExpressionSyntax condition)) {
+      return on(condition, names, joined);
+    }
+    List<SqlToken> common =
+        join.criteria() instanceof JoinCriteria.Using(List<SqlToken> columns)
+            ? columns
+            : commonNames(join.token(), left.names(), right.names());
+    return using(join.kind(), common, "=", List.of(left, right), joined);
   }
 
+  private BoundFrom on(
+      ExpressionSyntax syntax, FromClauseNamespace names, Function<List<Expr>, LogicalPlanBuilder> joined) {
+    Expr condition =
+        new ExpressionBinder(context, outer.nested(names, ClauseContext.plain("ON"))).condition(syntax);
+    return new BoundFrom(joined.apply(condition.conjuncts()).build(), names);
+  }
+
+  /** The columns must be equal, but for the last, which {@code lastComparison} compares. */
   private BoundFrom using(
       JoinKind kind,
       List<SqlToken> common,
-      BoundFrom left,
-      BoundFrom right,
-      FromClauseNamespace names) {
+      String lastComparison,
+      List<BoundFrom> sides,
+      Function<List<Expr>, LogicalPlanBuilder> joined) {
+    BoundFrom left = sides.getFirst();
+    BoundFrom right = sides.getLast();
+    FromClauseNamespace names = left.names().joinedWith(right.names());
     List<List<VisibleColumn>> pairs =
         common.stream().map(name -> List.of(required(name, left), required(name, right))).toList();
-    List<Expr> equalities = new ArrayList<>();
+    List<Expr> conditions = new ArrayList<>();
     for (List<VisibleColumn> pair : pairs) {
-      equalities.add(common.get(equalities.size()).locateErrors(() -> ofBoth("=", pair).value()));
+      String comparison = conditions.size() == pairs.size() - 1 ? lastComparison : "=";
+      conditions.add(common.get(conditions.size()).locateErrors(() -> ofBoth(comparison, pair).value()));
     }
-    LogicalPlanBuilder plan =
-        new LogicalPlanBuilder(context.ids, left.plan()).join(kind, right.plan(), equalities);
+    LogicalPlanBuilder plan = joined.apply(conditions);
     List<VisibleColumn> columns = new ArrayList<>();
     for (List<VisibleColumn> pair : pairs) {
       columns.add(merged(kind, pair, plan));

@@ -151,6 +151,8 @@ record FromClauseInterpreter(ExpressionInterpreter outside) {
           on.add(merge(join.kind(), find(name, left), find(name, right), columns));
         }
       }
+      case FromClauseItem.JoinCriteria.Nearest _ ->
+          throw join.token().unsupported("an ASOF join of the catalogs", "write a subquery with LIMIT 1");
       case FromClauseItem.JoinCriteria.Natural _ ->
           throw join.token().unsupported("a NATURAL join of the catalogs", "write USING");
     }

@@ -30,6 +30,10 @@ final class AntlrTokenAdapter {
   private static final Set<String> AFTER_QUERY =
       SqlToken.words(") union intersect except order limit offset fetch");
 
+  private static final Set<String> AFTER_ASOF = SqlToken.words("join inner left right full");
+  private static final Set<String> BEFORE_NAME =
+      SqlToken.words("as from join only using on and or not like ilike");
+
   private final List<SqlToken> tokens;
 
   /** The last token only marks the end. */
@@ -42,11 +46,20 @@ final class AntlrTokenAdapter {
     List<CommonToken> typed = new ArrayList<>(tokens.size());
     for (SqlToken token : tokens.subList(0, tokens.size() - 1)) {
       boolean aroundQuery = aroundQueries.get(typed.size());
-      typed.add(
-          new CommonToken(aroundQuery ? QueryGrammarParser.QUERY_PARENTHESIS : type(token), ""));
+      int type = token.is("asof") && !startsJoin(typed.size()) ? QueryGrammarParser.NAME : type(token);
+      typed.add(new CommonToken(aroundQuery ? QueryGrammarParser.QUERY_PARENTHESIS : type, ""));
     }
     typed.add(new CommonToken(QueryGrammarParser.EOF, ""));
     return new CommonTokenStream(new ListTokenSource(typed));
+  }
+
+  /** ASOF is not reserved. It is a keyword only between a complete source and the word JOIN. */
+  private boolean startsJoin(int position) {
+    return position > 0
+        && tokens.get(position + 1).isOneOf(AFTER_ASOF)
+        && (tokens.get(position - 1).kind() == SqlToken.Kind.SYMBOL
+            ? tokens.get(position - 1).isOneOf(CLOSERS)
+            : !tokens.get(position - 1).isOneOf(BEFORE_NAME));
   }
 
   SqlToken at(org.antlr.v4.runtime.Token typed) {

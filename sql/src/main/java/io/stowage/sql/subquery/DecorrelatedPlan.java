@@ -1,5 +1,9 @@
 package io.stowage.sql.subquery;
 
+import io.stowage.model.expr.CorrelatedComparison;
+import io.stowage.columns.function.LosslessCasts;
+import io.stowage.sql.planbuilder.NearestRowPlanner;
+import io.stowage.model.expr.SortKey;
 import io.stowage.columns.function.RuntimeErrorRisk;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
@@ -126,6 +130,40 @@ final class DecorrelatedPlan {
     if (!conditions.stream().allMatch(c -> !readsInner(c) || asKey(c).isPresent())) {
       joinDomain(List.of());
     }
+    return equatedKeys();
+  }
+
+  /**
+   * Keeps each outer row's first rows without pairing it with all the others, if they are those
+   * nearest to a bound: {@code i.at <= o.at ORDER BY i.at DESC}. Apart from that bound the
+   * conditions may have keys, and bounds on the same column from the far side.
+   *
+   * @return false if the conditions have another form, and nothing was done
+   */
+  boolean keepNearest(List<SortKey> order, long count) {
+    SortKey first = order.getFirst();
+    List<CorrelatedComparison> near = new ArrayList<>();
+    for (Expr condition : conditions) {
+      if (readsInner(condition) && asKey(condition).isEmpty()) {
+        Optional<CorrelatedComparison> bound =
+            CorrelatedComparison.of(condition, this::isInner)
+                .filter(c -> c.isBound() && LosslessCasts.unwrap(c.inner()).equals(first.column()));
+        if (bound.isEmpty()) {
+          return false;
+        }
+        bound.filter(c -> c.isUpperBound() == first.direction().descending()).ifPresent(near::add);
+      }
+    }
+    if (near.size() != 1) {
+      return false;
+    }
+    List<Column> keys = equatedKeys();
+    conditions.add(NearestRowPlanner.amongFirst(plan, keys, near.getFirst(), order, count));
+    return true;
+  }
+
+  /** Gives the inner side of each equality a column. */
+  private List<Column> equatedKeys() {
     Set<Column> keys = new LinkedHashSet<>();
     conditions.replaceAll(
         condition -> {

@@ -1,5 +1,6 @@
 package io.stowage.sql.subquery;
 
+import io.stowage.model.expr.CorrelatedComparison;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;

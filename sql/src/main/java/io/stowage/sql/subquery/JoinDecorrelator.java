@@ -1,5 +1,8 @@
 package io.stowage.sql.subquery;
 
+import io.stowage.sql.planbuilder.NearestRowPlanner;
+import java.util.Optional;
+import io.stowage.model.expr.SortKey;
 import io.stowage.columns.function.RuntimeErrorRisk;
 import io.stowage.model.expr.AggregateCall;
 import io.stowage.model.expr.AggregateFunction;
@@ -122,9 +125,22 @@ final class JoinDecorrelator {
       }
       grouped.add(new AggregateCall(output, call.function(), call.argument(), call.filter()));
     }
+    orderOfExtreme(aggregate).ifPresent(order -> input.keepNearest(List.of(order), 1));
     input.plan().add(Aggregate.of(input.partitionKeys(), grouped));
     leftJoin.accept(input.candidates());
     rows.extend(counts);
+  }
+
+  /** If an aggregate is a lone MIN or MAX, the order in which the first row alone decides it. */
+  private static Optional<SortKey> orderOfExtreme(Aggregate aggregate) {
+    if (aggregate.calls().size() != 1) {
+      return Optional.empty();
+    }
+    AggregateCall call = aggregate.calls().getFirst();
+    boolean greatest = call.function() == AggregateFunction.MAX;
+    return call.argument()
+        .filter(_ -> call.filter().isEmpty() && (greatest || call.function() == AggregateFunction.MIN))
+        .map(column -> NearestRowPlanner.nearestFirst(column, greatest));
   }
 
   private boolean isLateral(LogicalPlan left, LogicalPlan right) {

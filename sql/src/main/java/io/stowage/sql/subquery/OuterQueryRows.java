@@ -1,5 +1,6 @@
 package io.stowage.sql.subquery;
 
+import io.stowage.model.expr.CorrelatedComparison;
 import io.stowage.columns.function.RuntimeErrorRisk;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;

@@ -43,6 +43,9 @@ import java.util.stream.Stream;
  * not multiply the work.
  */
 public final class SubqueryDecorrelator {
+  /** A window has to look as many rows ahead as a LIMIT keeps. */
+  private static final long MOST_NEAREST_ROWS = 1000;
+
   private final SubqueryPlaceholders calls;
   private final SharedSubplanRegistry shared;
   private final ColumnIdAllocator ids;
@@ -194,6 +197,13 @@ public final class SubqueryDecorrelator {
   }
 
   private static DecorrelatedPlan limit(Limit limit, DecorrelatedPlan rows) {
+    if (!limit.order().isEmpty()
+        && limit.offset() == 0
+        && limit.count() > 0
+        && limit.count() <= MOST_NEAREST_ROWS
+        && rows.keepNearest(limit.order(), limit.count())) {
+      return rows;
+    }
     List<Column> keys = rows.partitionKeys();
     if (keys.isEmpty()) {
       rows.plan().add(limit);

@@ -169,7 +169,7 @@ public final class SubqueryPlaceholders {
     return Optional.ofNullable(call);
   }
 
-  boolean hasSubquery(Expr expr) {
+  public boolean hasSubquery(Expr expr) {
     return !calls.isEmpty() && expr.columns().anyMatch(calls::containsKey);
   }
 

@@ -67,6 +67,9 @@ public sealed interface FromClauseItem {
     /** USING. A cross join has no columns to compare. */
     record Using(List<SqlToken> columns) implements JoinCriteria {}
 
+    /** ASOF with ON or USING: of each left row's matches, only the nearest. */
+    record Nearest(JoinCriteria among) implements JoinCriteria {}
+
     /** NATURAL. */
     record Natural() implements JoinCriteria {}
   }

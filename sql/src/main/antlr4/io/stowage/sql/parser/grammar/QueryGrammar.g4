@@ -89,7 +89,7 @@ fromItem : source join* ;
 join
   : 'cross' 'join' source
   | natural='natural' joinKind? 'join' source
-  | joinKind? 'join' fromItem ('on' expression | 'using' names)
+  | asof='asof'? joinKind? 'join' fromItem ('on' expression | 'using' names)
   ;
 
 joinKind : 'inner' | ('left' | 'right' | 'full') 'outer'? ;

@@ -66,7 +66,7 @@ public final class ComparisonSimplifier {
     if (left instanceof Literal a) {
       return right instanceof Literal b
           ? truthOf(holds(comparison, Value.compare(a.value(), b.value())))
-          : compare(mirrored(comparison), right, left);
+          : compare(comparison.mirrored().orElseThrow(), right, left);
     }
     FunctionCall unchanged = FunctionCall.predicate(comparison, left, right);
     Expr bare = LosslessCasts.unwrap(left);
@@ -145,16 +145,6 @@ public final class ComparisonSimplifier {
         .flatMap(
             number ->
                 ConstantFolder.literalOf(number.divide(unit, type.scale(), mode), type.heldAs()));
-  }
-
-  private static ScalarFunction mirrored(ScalarFunction comparison) {
-    return switch (comparison) {
-      case LESS -> GREATER;
-      case LESS_OR_EQUAL -> GREATER_OR_EQUAL;
-      case GREATER -> LESS;
-      case GREATER_OR_EQUAL -> LESS_OR_EQUAL;
-      default -> comparison;
-    };
   }
 
   private static boolean holds(ScalarFunction comparison, int order) {

@@ -1,0 +1,66 @@
+package io.stowage.execution.join;
+
+import java.util.stream.IntStream;
+import java.util.List;
+
+/**
+ * The build rows of a join, arranged to find those that meet the bounds of one branch. It is
+ * read-only, so any number of threads may search it.
+ *
+ * <p>Each run of equal keys is sorted by its first bound, and read as a balanced tree whose root is
+ * the middle position. A node holds, for each bound, the least {@linkplain JoinBoundCodes code} in
+ * its subtree, and a search skips the subtree if that is above the limit. So finding k of n
+ * intervals takes about (k + 1) log n steps, even if one interval covers all the others.
+ */
+final class JoinIntervalTree {
+  private final long[][] codes;
+  private final int[] rows;
+  private final long[] least;
+
+  final List<JoinBoundCodes> bounds;
+
+  /** {@code runStarts} ends with the number of rows. */
+  JoinIntervalTree(List<JoinBoundCodes> bounds, int[] runStarts) {
+    this.bounds = bounds;
+    codes = bounds.stream().map(bound -> bound.codes).toArray(long[][]::new);
+    long[] first = codes[0];
+    rows = IntStream.range(0, first.length).toArray();
+    least = new long[Math.multiplyExact(rows.length, codes.length)];
+    for (int run = 1; run < runStarts.length; run++) {
+      RowNumberSort.sort(rows, runStarts[run - 1], runStarts[run], (a, b) -> Long.compare(first[a], first[b]));
+      for (int bound = 0; bound < codes.length; bound++) {
+        fillLeast(bound, runStarts[run - 1], runStarts[run]);
+      }
+    }
+  }
+
+  private long fillLeast(int bound, int from, int to) {
+    if (from == to) {
+      return Long.MAX_VALUE;
+    }
+    int root = (from + to) >>> 1;
+    long below = Math.min(fillLeast(bound, from, root), fillLeast(bound, root + 1, to));
+    least[root * codes.length + bound] = Math.min(below, codes[bound][rows[root]]);
+    return least[root * codes.length + bound];
+  }
+
+  int rowAt(int position) {
+    return rows[position];
+  }
+
+  boolean subtreeMayMeet(int root, long[] limits) {
+    boolean may = true;
+    for (int bound = 0; bound < codes.length; bound++) {
+      may &= least[root * codes.length + bound] <= limits[bound];
+    }
+    return may;
+  }
+
+  boolean meets(int row, long[] limits) {
+    boolean meets = true;
+    for (int bound = 0; bound < codes.length; bound++) {
+      meets &= codes[bound][row] <= limits[bound];
+    }
+    return meets;
+  }
+}

@@ -1,0 +1,61 @@
+package io.stowage.execution.join;
+
+import io.stowage.model.expr.Column;
+import io.stowage.model.plan.Join;
+import io.stowage.model.plan.JoinBounds;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+import io.stowage.execution.operator.TaskContext;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * The trees of one build side, one for each branch of the join's bounds. They are made when the
+ * first task needs them, and all tasks that share the build side share them too.
+ */
+final class JoinSearchIndex {
+  /** A code, the least code below it, a rank and a computed value. */
+  private static final int BYTES_PER_BOUND = 3 * Long.BYTES + Integer.BYTES;
+
+  private final ReentrantLock lock = new ReentrantLock();
+  private volatile @Nullable List<JoinIntervalTree> trees;
+
+  /**
+   * The bounds by which a join searches its build side. Beside keys, a bound that is open at one end
+   * leaves too many of a key's rows to be worth a search.
+   */
+  static Optional<JoinBounds> boundsOf(Join join, List<Column> buildColumns) {
+    return JoinBounds.of(join.residual(), buildColumns::contains)
+        .filter(bounds -> join.keys().isEmpty() || bounds.areTwoSided());
+  }
+
+  /** The memory that the trees take for each build row, or 0 if the join has none. */
+  static long bytesPerRow(Join join, List<Column> buildColumns) {
+    return boundsOf(join, buildColumns).stream()
+        .flatMap(bounds -> bounds.branches().stream())
+        .mapToLong(branch -> 2L * Integer.BYTES + (long) BYTES_PER_BOUND * branch.size())
+        .sum();
+  }
+
+  /** The trees, or null if nobody has made them yet. */
+  @Nullable List<JoinIntervalTree> trees() {
+    return trees;
+  }
+
+  /** The task that makes them may yield its core meanwhile, so those that wait must yield too. */
+  void make(TaskContext context, Supplier<List<JoinIntervalTree>> maker) {
+    while (!lock.tryLock()) {
+      LockSupport.parkNanos(1_000_000);
+      context.checkCancelled();
+    }
+    try {
+      if (trees == null) {
+        trees = maker.get();
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package io.stowage.model.plan;
+
+import java.util.ArrayList;
+import io.stowage.model.expr.Column;
+import java.util.Comparator;
+import io.stowage.model.expr.CorrelatedComparison;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.FunctionCall;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import io.stowage.model.expr.ScalarFunction;
+import java.util.stream.Stream;
+
+/**
+ * The comparisons in a join's condition by which its inner rows can be searched, so that not every
+ * pair has to be tested. Every matching pair meets all the bounds of at least one branch.
+ *
+ * <p>{@code o.code BETWEEN i.low AND i.high} is one branch, with an upper bound on {@code low} and a
+ * lower bound on {@code high}. {@code o.a = i.a OR o.b = i.b} is two branches, each with both
+ * bounds on one column.
+ */
+public record JoinBounds(List<List<Bound>> branches) {
+  private static final int MOST_BRANCHES = 8;
+  private static final int MOST_BOUNDS = 4;
+
+  /**
+   * An upper or a lower bound on an inner value. A NULL fails it, unless it is the open end of an
+   * interval, as in {@code until IS NULL OR at < until}.
+   */
+  public record Bound(CorrelatedComparison comparison, boolean innerNullPasses, boolean outerNullPasses) {}
+
+  /** Empty if the condition has nothing to search by. */
+  public static Optional<JoinBounds> of(Expr condition, Predicate<Column> isInner) {
+    List<Bound> common = boundsIn(condition.conjuncts(), isInner);
+    Stream<JoinBounds> disjunctions =
+        condition.conjuncts().stream().flatMap(conjunct -> ofDisjunction(conjunct, isInner).stream());
+    return Stream.concat(
+            common.isEmpty() ? Stream.empty() : Stream.of(new JoinBounds(List.of(common))), disjunctions)
+        .min(Comparator.comparing(bounds -> !bounds.areTwoSided()));
+  }
+
+  /** Whether each branch is closed at both ends, and so is likely to leave few rows. */
+  public boolean areTwoSided() {
+    return branches.stream()
+        .allMatch(
+            bounds -> bounds.stream().map(bound -> bound.comparison().isUpperBound()).distinct().count() == 2);
+  }
+
+  private static Optional<JoinBounds> ofDisjunction(Expr conjunct, Predicate<Column> isInner) {
+    if (!(conjunct instanceof FunctionCall call)
+        || call.function() != ScalarFunction.OR
+        || call.arguments().size() > MOST_BRANCHES) {
+      return Optional.empty();
+    }
+    return Optional.of(call.arguments().stream().map(one -> boundsIn(one.conjuncts(), isInner)).toList())
+        .filter(branches -> branches.stream().noneMatch(List::isEmpty))
+        .map(JoinBounds::new);
+  }
+
+  /** Equalities come first, since the rows are sorted by the first bound. */
+  private static List<Bound> boundsIn(List<Expr> conjuncts, Predicate<Column> isInner) {
+    return conjuncts.stream()
+        .flatMap(conjunct -> comparisonIn(conjunct, isInner).stream())
+        .sorted(Comparator.comparing(bound -> bound.comparison().isBound()))
+        .flatMap(JoinBounds::withoutEquality)
+        .limit(MOST_BOUNDS)
+        .toList();
+  }
+
+  private static Stream<Bound> withoutEquality(Bound bound) {
+    CorrelatedComparison comparison = bound.comparison();
+    return comparison.isBound()
+        ? Stream.of(bound)
+        : Stream.of(ScalarFunction.LESS_OR_EQUAL, ScalarFunction.GREATER_OR_EQUAL)
+            .map(function -> new CorrelatedComparison(function, comparison.inner(), comparison.outer()))
+            .map(half -> new Bound(half, bound.innerNullPasses(), bound.outerNullPasses()));
+  }
+
+  /** Recognizes a comparison, also in an OR with tests of its columns for NULL. */
+  private static Optional<Bound> comparisonIn(Expr conjunct, Predicate<Column> isInner) {
+    List<Column> openEnds = new ArrayList<>();
+    List<Expr> others = new ArrayList<>();
+    for (Expr disjunct : conjunct.disjuncts()) {
+      if (disjunct instanceof FunctionCall test
+          && test.function() == ScalarFunction.IS_NULL
+          && test.argument(0) instanceof Column column) {
+        openEnds.add(column);
+      } else {
+        others.add(disjunct);
+      }
+    }
+    if (others.size() != 1) {
+      return Optional.empty();
+    }
+    return CorrelatedComparison.of(others.getFirst(), isInner)
+        .filter(c -> c.readsBothRows() && (c.isBound() || c.function() == ScalarFunction.EQUAL))
+        .filter(c -> openEnds.stream().allMatch(end -> isNullWith(end, c.inner()) || isNullWith(end, c.outer())))
+        .map(c -> new Bound(c, openEnds.stream().anyMatch(isInner), !openEnds.stream().allMatch(isInner)));
+  }
+
+  /** Whether a value is NULL whenever the column is. */
+  private static boolean isNullWith(Column column, Expr value) {
+    return value.equals(column)
+        || (value instanceof FunctionCall call
+            && call.function().isStrict()
+            && call.arguments().stream().anyMatch(argument -> isNullWith(column, argument)));
+  }
+}

@@ -72,7 +72,7 @@ public final class Optimizer {
     } else {
       chosen = first.chooseSharedLayouts(true);
     }
-    chosen = settleStoredJoins(chosen, first.storedJoinsIn(chosen));
+    chosen = first.withRereadSubplansShared(settleStoredJoins(chosen, first.storedJoinsIn(chosen)));
     return checked(
         query,
         withJoinsAsWritten(chosen, settings, RuntimeFeedback.NONE, budget),

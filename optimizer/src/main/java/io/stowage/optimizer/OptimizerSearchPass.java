@@ -21,6 +21,7 @@ import io.stowage.optimizer.search.CostedPlan;
 import io.stowage.optimizer.search.OptimizationGoal;
 import io.stowage.optimizer.search.SearchBudget;
 import io.stowage.optimizer.search.TopDownSearch;
+import io.stowage.optimizer.transform.RereadSubplans;
 import io.stowage.optimizer.transform.TransformationExplorer;
 import io.stowage.optimizer.transform.rules.TransformationRules;
 import java.util.HashMap;
@@ -42,6 +43,7 @@ final class OptimizerSearchPass {
   private final Memo memo;
   private final ImplementationRules rules;
   private final TransformationExplorer explorer;
+  private final RereadSubplans reread;
   private final SortedSet<String> transformations = new TreeSet<>();
 
   /** A job's plan and the cost of what is still to run. */
@@ -64,8 +66,11 @@ final class OptimizerSearchPass {
             tables, aware, aware && settings.secondLayouts(), settings.trustContents() && reuse);
     memo =
         new Memo(tableView, new CostModel(cluster, settings.widths()), draft.firstFreeColumnId());
+    reread =
+        new RereadSubplans(memo, draft.materialized().keySet().stream().reduce(-1, Math::max) + 1);
     explorer =
-        new TransformationExplorer(memo, TransformationRules.ALL, settings.transformations());
+        new TransformationExplorer(
+            memo, TransformationRules.ALL, settings.transformations(), reread);
     rules =
         new ImplementationRules(
             memo,
@@ -160,6 +165,14 @@ final class OptimizerSearchPass {
   /** The logical plan that was chosen for a job without shared subplans. */
   DraftJobPlan logicalPlanOf(Outcome outcome) {
     return DraftJobPlan.of(LogicalQuery.of(logical(outcome.plan().root())));
+  }
+
+  /** The chosen plan, in which whatever a transformation reads several times is computed once. */
+  DraftJobPlan withRereadSubplansShared(DraftJobPlan chosen) {
+    SequencedMap<Integer, LogicalPlan> shared = new LinkedHashMap<>();
+    chosen.materialized().forEach((id, plan) -> shared.put(id, reread.share(plan, shared)));
+    LogicalPlan root = reread.share(chosen.root(), shared);
+    return new DraftJobPlan(shared, root, chosen.finished(), chosen.preferredLayouts());
   }
 
   /** For each read of a stored join that this pass has chosen, the join that it replaces. */

@@ -6,6 +6,7 @@ import io.stowage.acceptance.sqlfuzz.choice.RecordedChoices;
 import io.stowage.acceptance.sqlfuzz.database.InProcessCluster;
 import io.stowage.acceptance.sqlfuzz.database.PostgresServer;
 import io.stowage.acceptance.sqlfuzz.database.QueryAnswer;
+import io.stowage.acceptance.sqlfuzz.generate.JoinStatementGenerator;
 import io.stowage.acceptance.sqlfuzz.generate.NumericStatementGenerator;
 import io.stowage.acceptance.sqlfuzz.generate.QueryFeatureProfile;
 import io.stowage.acceptance.sqlfuzz.generate.RandomSqlQuery;
@@ -31,6 +32,7 @@ final class SqlFuzzScenario implements AutoCloseable {
   static final int QUERIES = 100;
   static final int CHANGES = 25;
   static final int NUMERIC_QUERIES = 30;
+  static final int JOINS = 16;
   static final Duration PLANNING_LIMIT = Duration.ofSeconds(3);
 
   static final Set<String> REFUSALS =
@@ -65,6 +67,8 @@ final class SqlFuzzScenario implements AutoCloseable {
     new RowChangeComparison(stowage, references.postgres(), results).run(CHANGES, choices, tables);
     new NumericComparison(stowage, references.postgres(), results)
         .run(NUMERIC_QUERIES, new NumericStatementGenerator(choices.fork()));
+    new JoinComparison(stowage, references.postgres(), results)
+        .run(JOINS, new JoinStatementGenerator(choices.fork()));
   }
 
   private void define(String statement) {
@@ -117,20 +121,24 @@ final class SqlFuzzScenario implements AutoCloseable {
   private Optional<QueryComparison> compareTransformed(
       RandomSqlQuery query, SqlFuzzResults results) {
     stowage.set("transformations", "always");
-    if (stowage.run("EXPLAIN " + query.sql()).answer()
-        instanceof QueryAnswer.Rows(List<String> plan)) {
-      List<String> rules =
-          TransformationRules.ALL.stream()
-              .map(TransformationRule::name)
-              .filter(plan.getLast()::contains)
-              .toList();
-      if (rules.isEmpty()) {
-        return Optional.empty();
-      }
-      results.countTransformations(rules);
+    Optional<List<String>> rules = transformationsOf(query.sql(), stowage);
+    if (rules.filter(List::isEmpty).isPresent()) {
+      return Optional.empty();
     }
+    rules.ifPresent(results::countTransformations);
     return Optional.of(compare(query))
         .filter(forced -> forced.verdict() != ComparisonVerdict.RIGHT);
+  }
+
+  /** The rules that change a query's plan. Absent if it cannot be planned. */
+  static Optional<List<String>> transformationsOf(String sql, InProcessCluster stowage) {
+    return stowage.run("EXPLAIN " + sql).answer() instanceof QueryAnswer.Rows(List<String> plan)
+        ? Optional.of(
+            TransformationRules.ALL.stream()
+                .map(TransformationRule::name)
+                .filter(plan.getLast()::contains)
+                .toList())
+        : Optional.empty();
   }
 
   private QueryComparison shrink(

@@ -43,7 +43,10 @@ final class CallRisks {
     if (!endsPositive(call)) {
       return ERROR;
     }
-    return call.type().isInteger() ? NONE : NEGLIGIBLE;
+    boolean fits =
+        call.type().equals(NumericType.PLAIN)
+            && digits(call.argument(0)) + digits(call.argument(1)) < NumericLimits.MOST_DIGITS;
+    return call.type().isInteger() || fits ? NONE : NEGLIGIBLE;
   }
 
   static RuntimeErrorRisk ofPattern(FunctionCall call) {

@@ -1,22 +1,21 @@
 package io.stowage.execution.join;
 
-import java.util.Arrays;
-import java.util.stream.IntStream;
-import io.stowage.model.plan.JoinBounds;
-import io.stowage.columns.vector.LongVector;
-import org.jspecify.annotations.Nullable;
 import io.stowage.columns.compare.RowComparator;
-import io.stowage.model.expr.ScalarFunction;
 import io.stowage.columns.compare.ValueComparators;
+import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.Vector;
+import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.plan.JoinBounds;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Restates one bound of a join in whole numbers, so that one search serves every type and direction.
- * Each build row gets a code and each probe row a limit, and a pair can meet the bound only if its
- * code is at most its limit.
+ * Restates one bound of a join in whole numbers, so that one search serves every type and
+ * direction. Each build row gets a code and each probe row a limit, and a pair can meet the bound
+ * only if its code is at most its limit.
  *
- * <p>For {@code low <= p} the code is {@code low} and the limit {@code p}. For {@code high >= p} both
- * are complemented. A value that is not a whole number is replaced by its rank among the build
+ * <p>For {@code low <= p} the code is {@code low} and the limit {@code p}. For {@code high >= p}
+ * both are complemented. A value that is not a whole number is replaced by its rank among the build
  * side's values.
  */
 final class JoinBoundCodes {
@@ -34,7 +33,7 @@ final class JoinBoundCodes {
     codes = new long[values.size()];
     if (values instanceof LongVector numbers) {
       ranked = null;
-      System.arraycopy(numbers.values(), 0, codes, 0, codes.length);
+      numbers.copyTo(0, codes, 0, codes.length);
     } else {
       ranked = IntStream.range(0, codes.length).filter(row -> !values.isNull(row)).toArray();
       RowNumberSort.sort(ranked, 0, ranked.length, ValueComparators.between(values, values));
@@ -62,7 +61,7 @@ final class JoinBoundCodes {
       if (probed.isNull(row)) {
         limits[row] = ofNull;
       } else if (ranked == null) {
-        long limit = ((LongVector) probed).values()[row] ^ (upper ? 0 : -1);
+        long limit = ((LongVector) probed).get(row) ^ (upper ? 0 : -1);
         limits[row] = upper == after || limit == Long.MIN_VALUE ? limit : limit - 1;
       } else {
         int before = countBefore(ranked, order, row, after);

@@ -1,25 +1,25 @@
 package io.stowage.execution.join;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import io.stowage.columns.vector.Batch;
-import io.stowage.columns.expression.CompiledProjection;
-import io.stowage.model.expr.CorrelatedComparison;
 import io.stowage.columns.compare.EqualKeyRuns;
+import io.stowage.columns.expression.CompiledProjection;
+import io.stowage.columns.vector.Batch;
+import io.stowage.execution.memory.MemoryReservation;
+import io.stowage.execution.operator.TaskContext;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.expr.CorrelatedComparison;
 import io.stowage.model.plan.JoinBounds;
 import io.stowage.model.plan.JoinSide;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import io.stowage.execution.memory.MemoryReservation;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import io.stowage.model.error.StowageException;
-import io.stowage.execution.operator.TaskContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lists the pairs of a join on intervals or on OR by searching each probe row's candidates, which
- * are the build rows with its key, instead of listing them all. It only leaves out pairs that cannot
- * match, and the join still tests its whole condition. So it serves hash and merge joins of every
- * kind, whether or not they spill.
+ * are the build rows with its key, instead of listing them all. It only leaves out pairs that
+ * cannot match, and the join still tests its whole condition. So it serves hash and merge joins of
+ * every kind, whether or not they spill.
  */
 final class JoinBoundsSearch {
   /** Fewer candidates than this are cheaper to test than to search. */
@@ -67,25 +67,32 @@ final class JoinBoundsSearch {
     List<CorrelatedComparison> all =
         bounds.branches().stream().flatMap(List::stream).map(JoinBounds.Bound::comparison).toList();
     buildValues =
-        CompiledProjection.compile(all.stream().map(CorrelatedComparison::inner).toList(), roles.buildColumns());
+        CompiledProjection.compile(
+            all.stream().map(CorrelatedComparison::inner).toList(), roles.buildColumns());
     probeValues =
-        CompiledProjection.compile(all.stream().map(CorrelatedComparison::outer).toList(), roles.probeColumns());
+        CompiledProjection.compile(
+            all.stream().map(CorrelatedComparison::outer).toList(), roles.probeColumns());
     memory = context.reserve();
     bytesPerRow = JoinSearchIndex.bytesPerRow(roles.join(), roles.buildColumns());
-    limitsOfRow = bounds.branches().stream().map(one -> new long[one.size()]).toArray(long[][]::new);
+    limitsOfRow =
+        bounds.branches().stream().map(one -> new long[one.size()]).toArray(long[][]::new);
   }
 
   /** Null if the join's condition has no bounds that are worth a search. */
   static @Nullable JoinBoundsSearch of(TaskContext context, ProbeBuildJoinSpec roles) {
-    return JoinSearchIndex.boundsOf(roles.join(), roles.buildColumns())
+    return JoinBounds.searchedBy(roles.join(), roles.buildColumns())
         .map(bounds -> new JoinBoundsSearch(context, roles, bounds))
         .orElse(null);
   }
 
   /** Equal keys must be adjacent among these rows. */
   void setBuild(Batch rows, int from, int to) {
+    releaseBuild();
     build = rows.slice(from, to);
     buildStart = from;
+  }
+
+  void releaseBuild() {
     index = new JoinSearchIndex();
     indexIsReserved = false;
     candidatesSeen = 0;
@@ -128,7 +135,9 @@ final class JoinBoundsSearch {
     return true;
   }
 
-  /** Lists the next pairs of the probe rows before {@code end}, as {@link JoinRowPairs#fill} does. */
+  /**
+   * Lists the next pairs of the probe rows before {@code end}, as {@link JoinRowPairs#fill} does.
+   */
   void fill(JoinRowPairs pairs, JoinMatchCandidates candidates, int end) {
     boolean needsOneMatch = !roles.returnsPairs() && roles.build() == JoinSide.RIGHT;
     int to = Math.min(end, pairs.row + Batch.TARGET_ROWS);
@@ -206,11 +215,9 @@ final class JoinBoundsSearch {
     if (values == null) {
       return List.of();
     }
-    int[] starts = new int[build.rows() + 1];
-    int runs =
-        roles.keyCount() == 0 ? 1 : EqualKeyRuns.starts(JoinInputProjection.keys(build, roles.keyCount()), starts);
-    starts[runs] = build.rows();
-    int[] runStarts = Arrays.copyOf(starts, runs + 1);
+    EqualKeyRuns runs = new EqualKeyRuns();
+    runs.find(JoinInputProjection.keys(build, roles.keyCount()));
+    int[] runStarts = Arrays.copyOf(runs.starts(), runs.count() + 1);
     List<JoinIntervalTree> made = new ArrayList<>();
     int column = 0;
     for (List<JoinBounds.Bound> ofBranch : bounds.branches()) {
@@ -224,9 +231,9 @@ final class JoinBoundsSearch {
   }
 
   /**
-   * The bounds' values, or null if a row's cannot be computed. The join's condition may never compute
-   * that value, so the rows are then not searched, and the condition alone decides whether the job
-   * fails.
+   * The bounds' values, or null if a row's cannot be computed. The join's condition may never
+   * compute that value, so the rows are then not searched, and the condition alone decides whether
+   * the job fails.
    */
   private @Nullable Batch evaluate(CompiledProjection values, Batch rows) {
     List<Batch> parts = new ArrayList<>();

@@ -1,7 +1,7 @@
 package io.stowage.execution.join;
 
-import java.util.stream.IntStream;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The build rows of a join, arranged to find those that meet the bounds of one branch. It is
@@ -27,7 +27,8 @@ final class JoinIntervalTree {
     rows = IntStream.range(0, first.length).toArray();
     least = new long[Math.multiplyExact(rows.length, codes.length)];
     for (int run = 1; run < runStarts.length; run++) {
-      RowNumberSort.sort(rows, runStarts[run - 1], runStarts[run], (a, b) -> Long.compare(first[a], first[b]));
+      RowNumberSort.sort(
+          rows, runStarts[run - 1], runStarts[run], (a, b) -> Long.compare(first[a], first[b]));
       for (int bound = 0; bound < codes.length; bound++) {
         fillLeast(bound, runStarts[run - 1], runStarts[run]);
       }

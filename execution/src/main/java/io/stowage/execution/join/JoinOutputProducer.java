@@ -123,6 +123,9 @@ final class JoinOutputProducer {
    * no more.
    */
   @Nullable Batch nextOfBuild() {
+    if (search != null) {
+      search.releaseBuild();
+    }
     while (unpairedBuildRows != UnpairedRowOutputMode.NONE && buildRow < buildEnd) {
       int from = buildRow;
       buildRow = Math.min(buildEnd, from + Batch.TARGET_ROWS);

@@ -1,15 +1,14 @@
 package io.stowage.execution.join;
 
+import io.stowage.execution.operator.TaskContext;
 import io.stowage.model.expr.Column;
 import io.stowage.model.plan.Join;
 import io.stowage.model.plan.JoinBounds;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
-import io.stowage.execution.operator.TaskContext;
-import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The trees of one build side, one for each branch of the join's bounds. They are made when the
@@ -22,18 +21,9 @@ final class JoinSearchIndex {
   private final ReentrantLock lock = new ReentrantLock();
   private volatile @Nullable List<JoinIntervalTree> trees;
 
-  /**
-   * The bounds by which a join searches its build side. Beside keys, a bound that is open at one end
-   * leaves too many of a key's rows to be worth a search.
-   */
-  static Optional<JoinBounds> boundsOf(Join join, List<Column> buildColumns) {
-    return JoinBounds.of(join.residual(), buildColumns::contains)
-        .filter(bounds -> join.keys().isEmpty() || bounds.areTwoSided());
-  }
-
   /** The memory that the trees take for each build row, or 0 if the join has none. */
   static long bytesPerRow(Join join, List<Column> buildColumns) {
-    return boundsOf(join, buildColumns).stream()
+    return JoinBounds.searchedBy(join, buildColumns).stream()
         .flatMap(bounds -> bounds.branches().stream())
         .mapToLong(branch -> 2L * Integer.BYTES + (long) BYTES_PER_BOUND * branch.size())
         .sum();

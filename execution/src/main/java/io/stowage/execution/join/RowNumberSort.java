@@ -1,7 +1,7 @@
 package io.stowage.execution.join;
 
-import io.stowage.columns.vector.Batch;
 import io.stowage.columns.compare.RowComparator;
+import io.stowage.columns.vector.Batch;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
 
 /** A merge sort of row numbers. Rows that are in order already cost one comparison each. */

@@ -1,7 +1,7 @@
 package io.stowage.model.expr;
 
-import java.util.Optional;
 import java.util.EnumSet;
+import java.util.Optional;
 import java.util.Set;
 
 /**

@@ -1,23 +1,24 @@
 package io.stowage.model.plan;
 
-import java.util.ArrayList;
 import io.stowage.model.expr.Column;
-import java.util.Comparator;
 import io.stowage.model.expr.CorrelatedComparison;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
+import io.stowage.model.expr.ScalarFunction;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Predicate;
-import io.stowage.model.expr.ScalarFunction;
 import java.util.stream.Stream;
 
 /**
  * The comparisons in a join's condition by which its inner rows can be searched, so that not every
  * pair has to be tested. Every matching pair meets all the bounds of at least one branch.
  *
- * <p>{@code o.code BETWEEN i.low AND i.high} is one branch, with an upper bound on {@code low} and a
- * lower bound on {@code high}. {@code o.a = i.a OR o.b = i.b} is two branches, each with both
+ * <p>{@code o.code BETWEEN i.low AND i.high} is one branch, with an upper bound on {@code low} and
+ * a lower bound on {@code high}. {@code o.a = i.a OR o.b = i.b} is two branches, each with both
  * bounds on one column.
  */
 public record JoinBounds(List<List<Bound>> branches) {
@@ -28,15 +29,18 @@ public record JoinBounds(List<List<Bound>> branches) {
    * An upper or a lower bound on an inner value. A NULL fails it, unless it is the open end of an
    * interval, as in {@code until IS NULL OR at < until}.
    */
-  public record Bound(CorrelatedComparison comparison, boolean innerNullPasses, boolean outerNullPasses) {}
+  public record Bound(
+      CorrelatedComparison comparison, boolean innerNullPasses, boolean outerNullPasses) {}
 
   /** Empty if the condition has nothing to search by. */
   public static Optional<JoinBounds> of(Expr condition, Predicate<Column> isInner) {
     List<Bound> common = boundsIn(condition.conjuncts(), isInner);
     Stream<JoinBounds> disjunctions =
-        condition.conjuncts().stream().flatMap(conjunct -> ofDisjunction(conjunct, isInner).stream());
+        condition.conjuncts().stream()
+            .flatMap(conjunct -> ofDisjunction(conjunct, isInner).stream());
     return Stream.concat(
-            common.isEmpty() ? Stream.empty() : Stream.of(new JoinBounds(List.of(common))), disjunctions)
+            common.isEmpty() ? Stream.empty() : Stream.of(new JoinBounds(List.of(common))),
+            disjunctions)
         .min(Comparator.comparing(bounds -> !bounds.areTwoSided()));
   }
 
@@ -44,7 +48,24 @@ public record JoinBounds(List<List<Bound>> branches) {
   public boolean areTwoSided() {
     return branches.stream()
         .allMatch(
-            bounds -> bounds.stream().map(bound -> bound.comparison().isUpperBound()).distinct().count() == 2);
+            bounds ->
+                bounds.stream().map(bound -> bound.comparison().isUpperBound()).distinct().count()
+                    == 2);
+  }
+
+  /** Whether all bounds have the same value on one side, which is then a point in an interval. */
+  public boolean shareOne(Function<CorrelatedComparison, Expr> side) {
+    return branches.size() == 1
+        && branches.getFirst().stream().map(Bound::comparison).map(side).distinct().count() == 1;
+  }
+
+  /**
+   * The bounds by which a join searches one input. Beside keys, a bound that is open at one end
+   * leaves too many of a key's rows to be worth a search.
+   */
+  public static Optional<JoinBounds> searchedBy(Join join, List<Column> inner) {
+    return of(join.residual(), inner::contains)
+        .filter(bounds -> join.keys().isEmpty() || bounds.areTwoSided());
   }
 
   private static Optional<JoinBounds> ofDisjunction(Expr conjunct, Predicate<Column> isInner) {
@@ -53,7 +74,8 @@ public record JoinBounds(List<List<Bound>> branches) {
         || call.arguments().size() > MOST_BRANCHES) {
       return Optional.empty();
     }
-    return Optional.of(call.arguments().stream().map(one -> boundsIn(one.conjuncts(), isInner)).toList())
+    return Optional.of(
+            call.arguments().stream().map(one -> boundsIn(one.conjuncts(), isInner)).toList())
         .filter(branches -> branches.stream().noneMatch(List::isEmpty))
         .map(JoinBounds::new);
   }
@@ -73,7 +95,9 @@ public record JoinBounds(List<List<Bound>> branches) {
     return comparison.isBound()
         ? Stream.of(bound)
         : Stream.of(ScalarFunction.LESS_OR_EQUAL, ScalarFunction.GREATER_OR_EQUAL)
-            .map(function -> new CorrelatedComparison(function, comparison.inner(), comparison.outer()))
+            .map(
+                function ->
+                    new CorrelatedComparison(function, comparison.inner(), comparison.outer()))
             .map(half -> new Bound(half, bound.innerNullPasses(), bound.outerNullPasses()));
   }
 
@@ -95,8 +119,14 @@ public record JoinBounds(List<List<Bound>> branches) {
     }
     return CorrelatedComparison.of(others.getFirst(), isInner)
         .filter(c -> c.readsBothRows() && (c.isBound() || c.function() == ScalarFunction.EQUAL))
-        .filter(c -> openEnds.stream().allMatch(end -> isNullWith(end, c.inner()) || isNullWith(end, c.outer())))
-        .map(c -> new Bound(c, openEnds.stream().anyMatch(isInner), !openEnds.stream().allMatch(isInner)));
+        .filter(
+            c ->
+                openEnds.stream()
+                    .allMatch(end -> isNullWith(end, c.inner()) || isNullWith(end, c.outer())))
+        .map(
+            c ->
+                new Bound(
+                    c, openEnds.stream().anyMatch(isInner), !openEnds.stream().allMatch(isInner)));
   }
 
   /** Whether a value is NULL whenever the column is. */

@@ -20,6 +20,10 @@ public record LogicalPlan(LogicalOperator operator, List<LogicalPlan> inputs) {
     return inputs.getFirst();
   }
 
+  public boolean isInnerJoin() {
+    return operator instanceof Join join && join.kind() == JoinKind.INNER;
+  }
+
   public List<Column> columns() {
     RowSizeAndCancellationGuard.checkCancelled();
     return operator.columns(LazyMappedList.map(inputs, LogicalPlan::columns));

@@ -102,6 +102,11 @@ public final class OperatorCosts {
     return pairs * 3;
   }
 
+  /** Finding the place of each of these rows among so many sorted ones. */
+  public static double search(double rows, double among) {
+    return rows * 2 * COMPARISON * log2(2 + among);
+  }
+
   public static double spill(double bytes) {
     return bytes * SPILLED_BYTE;
   }

@@ -18,6 +18,7 @@ import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
 import io.stowage.model.plan.Window;
 import io.stowage.model.table.TableStatistics;
+import io.stowage.model.type.DataType;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -69,11 +70,9 @@ public final class CardinalityEstimator {
     double rows = input.rows() * SelectivityEstimator.of(condition, input::column);
     Map<Column, List<Expr>> tests = new HashMap<>();
     for (Expr conjunct : condition.conjuncts()) {
-      if (conjunct.columns().distinct().count() == 1) {
-        tests
-            .computeIfAbsent(conjunct.columns().findAny().orElseThrow(), _ -> new ArrayList<>())
-            .add(conjunct);
-      }
+      testsOfSingleColumns(conjunct)
+          .forEach(
+              (column, test) -> tests.computeIfAbsent(column, _ -> new ArrayList<>()).add(test));
     }
     return OutputEstimate.of(
         rows,
@@ -87,6 +86,36 @@ public final class CardinalityEstimator {
               .within(own)
               .withDistinct(hotValues(condition, column));
         });
+  }
+
+  /**
+   * What a conjunct says of each column alone. {@code a = 1 OR (a = 2 AND b = 3)} leaves two of a.
+   */
+  private static Map<Column, Expr> testsOfSingleColumns(Expr conjunct) {
+    List<Column> read = conjunct.columns().distinct().toList();
+    if (read.size() == 1) {
+      return Map.of(read.getFirst(), conjunct);
+    }
+    List<Expr> disjuncts = conjunct.disjuncts();
+    Map<Column, List<Expr>> branches = new HashMap<>();
+    for (Expr disjunct : disjuncts.size() > 1 ? disjuncts : List.<Expr>of()) {
+      Map<Column, Expr> tests = new HashMap<>();
+      for (Expr part : disjunct.conjuncts()) {
+        testsOfSingleColumns(part)
+            .forEach(
+                (column, test) -> tests.merge(column, test, (a, b) -> Expr.and(List.of(a, b))));
+      }
+      tests.forEach(
+          (column, test) -> branches.computeIfAbsent(column, _ -> new ArrayList<>()).add(test));
+    }
+    Map<Column, Expr> inEvery = new HashMap<>();
+    branches.forEach(
+        (column, tests) -> {
+          if (tests.size() == disjuncts.size()) {
+            inEvery.put(column, new FunctionCall(ScalarFunction.OR, tests, DataType.BOOLEAN));
+          }
+        });
+    return inEvery;
   }
 
   /** How many values a column keeps, if the condition picks its hot ones by their hashes. */

@@ -115,6 +115,13 @@ public record ColumnEstimate(
         : new ColumnEstimate(Math.max(1, values), nullShare, bytes, span, heavy, source);
   }
 
+  /** The column of a relation of which only so many rows find a partner in a join. */
+  public ColumnEstimate ofMatchedRows(double rows) {
+    return source.isPresent() && source.get().rows() > rows
+        ? withDistinct(rows).from(Optional.of(new SourceRelation(source.get().id(), rows)))
+        : withDistinct(rows);
+  }
+
   ColumnEstimate from(Optional<SourceRelation> other) {
     return new ColumnEstimate(distinct, nullShare, bytes, span, heavy, other);
   }

@@ -58,6 +58,7 @@ final class ExpressionEstimator {
           last instanceof Literal divisor
               ? ColumnEstimate.number(divisor.value()).map(Math::abs).orElse(Double.MAX_VALUE)
               : Double.MAX_VALUE;
+      case ABS -> of(last, input).distinct();
       case EXTRACT -> VALUES_OF_FIELD.getOrDefault(field, periods(field, last, input));
       case DATE_TRUNC -> periods(field, last, input);
       case CAST ->

@@ -17,11 +17,16 @@ public final class JoinKeySelectivity {
 
   /**
    * The columns of a compound key are not independent: order lines refer only to (part, supplier)
-   * pairs that exist. So the side with fewer combinations is assumed to contain all that occur.
+   * pairs that exist. So the side with fewer combinations is assumed to contain all that occur,
+   * unless the other has rows enough for every combination of its values.
    */
   public double share(double leftRows, double rightRows) {
     double combinations =
         Math.min(Math.min(leftCombinations, leftRows), Math.min(rightCombinations, rightRows));
-    return 1 / Math.max(widestKey, combinations);
+    double complete =
+        Math.max(
+            leftCombinations <= leftRows ? leftCombinations : 1,
+            rightCombinations <= rightRows ? rightCombinations : 1);
+    return 1 / Math.max(widestKey, Math.max(combinations, complete));
   }
 }

@@ -79,7 +79,14 @@ public final class OutputEstimate {
                     .orElse(counts)
                     .add(key.distinct()));
     bySource.forEach((source, own) -> counts.add(Math.min(source.rows(), combinations(own))));
-    return Math.min(combinations(counts), rows);
+    // Rows are seldom grouped by several keys that tell them all apart.
+    double widest =
+        keys.stream()
+            .flatMap(Expr::columns)
+            .mapToDouble(key -> column(key).distinct())
+            .max()
+            .orElse(1);
+    return Math.min(combinations(counts), Math.clamp(widest, rows / 2, rows));
   }
 
   /** Keys tend to be correlated, so those with fewer values count less. */

@@ -40,8 +40,9 @@ public final class SelectivityEstimator {
       Optional<ColumnLiteralComparison> bound =
           ColumnLiteralComparison.of(conjunct).filter(this::cutsSpan);
       if (bound.isPresent()) {
+        double present = 1 - nullShare(bound.get().column());
         spans.merge(
-            bound.get().column(), one(conjunct), (a, b) -> Math.max(a + b - 1, a * b / 1000));
+            bound.get().column(), one(conjunct), (a, b) -> Math.max(a + b - present, a * b / 1000));
       } else {
         share *= one(conjunct);
       }

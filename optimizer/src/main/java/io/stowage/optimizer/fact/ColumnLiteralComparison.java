@@ -6,7 +6,6 @@ import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.type.Value;
-import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -15,7 +14,9 @@ import java.util.Optional;
  */
 public record ColumnLiteralComparison(Column column, ScalarFunction function, Literal literal) {
   public static Optional<ColumnLiteralComparison> of(Expr condition) {
-    if (condition instanceof FunctionCall call && call.function() != ScalarFunction.NOT_EQUAL && call.function().mirrored().isPresent()) {
+    if (condition instanceof FunctionCall call
+        && call.function() != ScalarFunction.NOT_EQUAL
+        && call.function().mirrored().isPresent()) {
       if (call.argument(0) instanceof Column column
           && call.argument(1) instanceof Literal literal) {
         return Optional.of(new ColumnLiteralComparison(column, call.function(), literal));

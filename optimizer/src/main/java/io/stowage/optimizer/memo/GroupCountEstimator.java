@@ -10,6 +10,13 @@ import java.util.stream.Stream;
 
 /** Estimates the number of distinct key combinations in a result. */
 public final class GroupCountEstimator {
+  /**
+   * Several keys often form far fewer groups than estimated, and seldom far more. A partial
+   * aggregate that removes nothing turns itself off, so it is worth a try wherever the rows are
+   * wide.
+   */
+  private static final double HOPED_SHARE_OF_COMPOUND_GROUPS = 0.85;
+
   private GroupCountEstimator() {}
 
   public static double of(MemoGroup input, List<Column> keys) {
@@ -26,9 +33,13 @@ public final class GroupCountEstimator {
     if (input.facts().isUnique(keys)) {
       return rows;
     }
-    double groups = input.estimate().groups(input.facts().essential(keys));
+    List<Column> essential = input.facts().essential(keys);
+    double groups = input.estimate().groups(essential);
+    double hoped = essential.size() > 1 ? HOPED_SHARE_OF_COMPOUND_GROUPS : 1;
     double found =
-        tasks == 1 ? groups : Math.min(rows, -Math.expm1(-rows / tasks / groups) * groups * tasks);
+        tasks == 1
+            ? groups
+            : hoped * Math.min(rows, -Math.expm1(-rows / tasks / groups) * groups * tasks);
     List<MemoGroup> below = input.expressions(1).getFirst().inputs();
     if (input.operator() instanceof Expand expand) {
       return Math.min(

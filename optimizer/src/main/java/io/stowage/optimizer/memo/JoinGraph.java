@@ -2,11 +2,13 @@ package io.stowage.optimizer.memo;
 
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.ColumnOrLiteral;
+import io.stowage.model.expr.CorrelatedComparison;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.plan.Join;
+import io.stowage.model.plan.JoinBounds;
 import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.optimizer.estimate.ColumnEstimate;
@@ -15,8 +17,10 @@ import io.stowage.optimizer.estimate.OutputEstimate;
 import io.stowage.optimizer.estimate.SelectivityEstimator;
 import io.stowage.optimizer.fact.LogicalFacts;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -36,11 +40,15 @@ import java.util.stream.Stream;
 final class JoinGraph {
   private static final int MOST_RELATIONS = Long.SIZE - 1;
 
+  /** Periods and zones seldom overlap. */
+  private static final double INTERVALS_PER_POINT = 2;
+
   private final List<MemoGroup> relations = new ArrayList<>();
   private final Map<Column, Integer> owners = new HashMap<>();
   private final List<KeyClass> classes = new ArrayList<>();
   private final Map<Column, KeyClass> classOfMember = new HashMap<>();
   private final List<Condition> conditions = new ArrayList<>();
+  private final List<SearchedPair> searched = new ArrayList<>();
   private final List<Column> output;
   private final Map<Long, Double> rows = new HashMap<>();
 
@@ -54,12 +62,19 @@ final class JoinGraph {
 
   private record Condition(Expr test, long relations, double selectivity) {}
 
-  private JoinGraph(List<Column> output) {
-    this.output = output;
+  /**
+   * Two relations that can be joined without keys, by a search for their {@link JoinBounds}.
+   *
+   * @param intervals the one whose intervals hold a value of the other, or else 0
+   */
+  private record SearchedPair(long relations, long intervals) {
+    boolean spans(long left, long right) {
+      return (relations & left) != 0 && (relations & right) != 0;
+    }
   }
 
-  static boolean isInnerJoin(LogicalPlan plan) {
-    return plan.operator() instanceof Join join && join.kind() == JoinKind.INNER;
+  private JoinGraph(List<Column> output) {
+    this.output = output;
   }
 
   static JoinGraph of(LogicalPlan tree, Function<LogicalPlan, MemoGroup> relation) {
@@ -79,12 +94,35 @@ final class JoinGraph {
       }
     }
     equated.classes.values().forEach(graph::addClass);
+    graph.findSearchedPairs();
     return graph;
+  }
+
+  private void findSearchedPairs() {
+    Map<Long, List<Expr>> byPair = new LinkedHashMap<>();
+    for (Condition condition : conditions) {
+      if (Long.bitCount(condition.relations()) == 2) {
+        byPair.computeIfAbsent(condition.relations(), _ -> new ArrayList<>()).add(condition.test());
+      }
+    }
+    byPair.forEach(
+        (pair, tests) -> {
+          long inner = Long.lowestOneBit(pair);
+          JoinBounds.of(Expr.and(tests), column -> isIn(column, inner))
+              .filter(JoinBounds::areTwoSided)
+              .ifPresent(
+                  bounds -> {
+                    long intervals =
+                        (bounds.shareOne(CorrelatedComparison::outer) ? inner : 0)
+                            | (bounds.shareOne(CorrelatedComparison::inner) ? pair ^ inner : 0);
+                    searched.add(new SearchedPair(pair, Long.lowestOneBit(intervals)));
+                  });
+        });
   }
 
   private void takeApart(
       LogicalPlan plan, List<Join> joins, Function<LogicalPlan, MemoGroup> relation) {
-    if (isInnerJoin(plan) && joins.size() + 1 < MOST_RELATIONS) {
+    if (plan.isInnerJoin() && joins.size() + 1 < MOST_RELATIONS) {
       joins.add((Join) plan.operator());
       plan.inputs().forEach(input -> takeApart(input, joins, relation));
     } else {
@@ -159,6 +197,16 @@ final class JoinGraph {
       }
     }
     return links;
+  }
+
+  /** Whether two sets can be joined without testing every pair of their rows. */
+  boolean connects(long left, long right) {
+    for (SearchedPair pair : searched) {
+      if (pair.spans(left, right)) {
+        return true;
+      }
+    }
+    return links(left, right) != 0;
   }
 
   /**
@@ -256,32 +304,83 @@ final class JoinGraph {
   }
 
   private double rowsAfterJoining(long earlier, long last) {
-    JoinKeySelectivity match = new JoinKeySelectivity();
-    double largestKeyHolder = 1;
-    for (KeyClass keyClass : classes) {
-      if ((keyClass.relations() & earlier) != 0 && (keyClass.relations() & last) != 0) {
-        match.add(distinct(keyClass, earlier), distinct(keyClass, last));
-        largestKeyHolder =
-            Math.max(
-                largestKeyHolder,
-                relations.get(owner(member(keyClass, earlier))).estimate().rows());
-      }
-    }
-    double count = rows(earlier) * rows(last) * match.share(largestKeyHolder, rows(last));
+    double count = rows(earlier) * rows(last) * shareMatchingInKeys(earlier, last);
     for (Condition condition : conditions) {
       if (isApplied(condition, earlier | last) && !isApplied(condition, earlier)) {
         count *= condition.selectivity();
       }
     }
+    for (SearchedPair pair : searched) {
+      if (pair.intervals() != 0 && pair.spans(earlier, last)) {
+        count = Math.min(count, INTERVALS_PER_POINT * rows((earlier | last) ^ pair.intervals()));
+      }
+    }
     return Math.min(count, Double.MAX_VALUE / 1e100);
   }
 
+  /**
+   * The keys that one earlier relation has together are one compound key. Those of different
+   * relations are independent, but each sees only the rows of {@code last} that the keys before it
+   * have left. Of 73,000 dates, 260 match the days of an inventory, and those have 260 weeks and
+   * not 10,000 to match with the week of a sale.
+   */
+  private double shareMatchingInKeys(long earlier, long last) {
+    List<KeyClass> linking = new ArrayList<>();
+    for (KeyClass keyClass : classes) {
+      if ((keyClass.relations() & earlier) != 0 && (keyClass.relations() & last) != 0) {
+        linking.add(keyClass);
+      }
+    }
+    linking.sort(Comparator.comparingDouble(key -> distinct(key, earlier) / distinct(key, last)));
+    double share = 1;
+    double left = Double.MAX_VALUE;
+    while (!linking.isEmpty()) {
+      JoinKeySelectivity match = new JoinKeySelectivity();
+      long holders = earlier;
+      double kept = 1;
+      for (Iterator<KeyClass> keys = linking.iterator(); keys.hasNext(); ) {
+        KeyClass key = keys.next();
+        if ((key.relations() & holders) != 0) {
+          holders &= key.relations();
+          double own = Math.min(left, distinct(key, last));
+          match.add(distinct(key, earlier), own);
+          kept = Math.min(kept, distinct(key, earlier) / own);
+          keys.remove();
+        }
+      }
+      left = Math.min(left, rows(last));
+      share *= match.share(rowsOfLargest(holders), left);
+      left = Math.max(1, left * kept);
+    }
+    return share;
+  }
+
+  private double rowsOfLargest(long set) {
+    double most = 1;
+    for (long rest = set; rest != 0; rest &= rest - 1) {
+      most = Math.max(most, relation(rest).estimate().rows());
+    }
+    return most;
+  }
+
   OutputEstimate estimate(long set) {
+    double[] matched = new double[relations.size()];
+    Arrays.fill(matched, Double.MAX_VALUE);
+    for (KeyClass keyClass : classes) {
+      double common = distinct(keyClass, set);
+      for (Column member : keyClass.members()) {
+        double share = common / estimate(member).distinct();
+        int owner = owner(member);
+        if (share < 1) {
+          matched[owner] = Math.min(matched[owner], Math.max(1, share * rows(1L << owner)));
+        }
+      }
+    }
     return OutputEstimate.of(
         rows(set),
         columns(set),
         column -> {
-          ColumnEstimate own = estimate(column);
+          ColumnEstimate own = estimate(column).ofMatchedRows(matched[owner(column)]);
           KeyClass keyClass = classOfMember.get(column);
           return keyClass == null ? own : own.withDistinct(distinct(keyClass, set));
         });

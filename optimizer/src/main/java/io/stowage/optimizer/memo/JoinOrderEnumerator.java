@@ -117,7 +117,7 @@ final class JoinOrderEnumerator {
     List<long[]> unlinked = new ArrayList<>();
     for (int i = 0; i < trees.size(); i++) {
       for (long other : trees.subList(i + 1, trees.size())) {
-        (graph.links(trees.get(i), other) != 0 ? linked : unlinked)
+        (graph.connects(trees.get(i), other) ? linked : unlinked)
             .add(new long[] {trees.get(i), other});
       }
     }
@@ -170,7 +170,7 @@ final class JoinOrderEnumerator {
     RowSizeAndCancellationGuard.checkCancelled();
     long links = graph.links(leftSet, rightSet);
     long greedyHalf = greedy.getOrDefault(leftSet | rightSet, 0L);
-    if (links != 0 || greedyHalf == leftSet || greedyHalf == rightSet) {
+    if (graph.connects(leftSet, rightSet) || greedyHalf == leftSet || greedyHalf == rightSet) {
       JoinableSet both = sets.computeIfAbsent(leftSet | rightSet, set -> merge(set, left, right));
       List<MemoGroup> stored = storedJoinsOf(leftSet, rightSet);
       stored.forEach(read -> both.storedKeys().addAll(graph.storedKeys(leftSet | rightSet, read)));

@@ -123,7 +123,7 @@ public final class Memo {
   }
 
   private MemoGroup newReorderingGroup(LogicalPlan plan) {
-    if (JoinGraph.isInnerJoin(plan)) {
+    if (plan.isInnerJoin()) {
       return new JoinGroupBuilder(JoinGraph.of(plan, this::addReordering), this).whole();
     }
     return group(

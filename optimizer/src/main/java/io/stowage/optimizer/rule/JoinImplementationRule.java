@@ -1,6 +1,8 @@
 package io.stowage.optimizer.rule;
 
+import io.stowage.model.expr.Column;
 import io.stowage.model.expr.SortKey;
+import io.stowage.model.plan.Expand;
 import io.stowage.model.plan.HashJoin;
 import io.stowage.model.plan.Join;
 import io.stowage.model.plan.JoinSide;
@@ -87,7 +89,8 @@ final class JoinImplementationRule {
             built, build.of(coPartitioning.asked()), 2 * built.rows() + probed.rows());
     double work =
         OperatorCosts.buildTable(built)
-            + probe(join, built, probed)
+            + OperatorCosts.probeTable(probed)
+            + JoinConditionCost.of(join.join(), build, inputs)
             + OperatorCosts.copy(rows)
             + spill
             + misses;
@@ -117,7 +120,9 @@ final class JoinImplementationRule {
     MemoGroup build = side.of(inputs);
     MemoGroup probe = side.other().of(inputs);
     boolean broadcast =
-        policy.mayBroadcast(build) && costs.mayBroadcast(build.estimate(), probe.estimate());
+        policy.mayBroadcast(build)
+            && !isCopiedForEachKey(probe, join.join().keysOn(side.other()))
+            && costs.mayBroadcast(build.estimate(), probe.estimate());
     boolean spread =
         goal.distribution() instanceof RequiredDistribution.Any
             || goal.distribution() instanceof RequiredDistribution.Routed;
@@ -139,7 +144,11 @@ final class JoinImplementationRule {
                 RequiredDistribution.REPLICATED)
             + costs.spill(
                 build.estimate(), RequiredDistribution.REPLICATED, probe.estimate().bytes())
-            + probe(join, build.estimate(), probe.estimate())
+            + OperatorCosts.probeTable(probe.estimate())
+            + costs.of(
+                JoinConditionCost.of(join.join(), side, inputs),
+                probe.estimate(),
+                likelySpreadOf(probe))
             + costs.cacheMisses(
                 build.estimate(), RequiredDistribution.REPLICATED, probe.estimate().rows())
             + OperatorCosts.copy(rows);
@@ -161,9 +170,17 @@ final class JoinImplementationRule {
     return alternatives;
   }
 
-  private static double probe(HashJoin join, OutputEstimate built, OutputEstimate probed) {
-    return join.join().keys().isEmpty()
-        ? OperatorCosts.comparePairs(built.rows() * probed.rows())
-        : OperatorCosts.probeTable(probed);
+  /** How an input is probably spread if nothing is asked of it. */
+  private static RequiredDistribution likelySpreadOf(MemoGroup input) {
+
+    return input.offers().routings().stream()
+        .findFirst()
+        .<RequiredDistribution>map(offer -> offer.asRequirement(false))
+        .orElse(input.offers().single() ? RequiredDistribution.SINGLE : RequiredDistribution.ANY);
+  }
+
+  /** Such copies were made to be sent to many tasks, so they must not stay in place. */
+  private static boolean isCopiedForEachKey(MemoGroup input, List<Column> keys) {
+    return input.operator() instanceof Expand expand && expand.varied().equals(keys);
   }
 }

@@ -120,7 +120,8 @@ final class MergeJoinRule {
         OperatorCosts.stream(inputs.getFirst().estimate())
             + OperatorCosts.stream(inputs.getLast().estimate())
             + OperatorCosts.copy(rows)
-            + hashing(merge, leader);
+            + hashing(merge, leader)
+            + JoinConditionCost.of(join, leader.other(), inputs);
     double cost = coPartitioning.cost(work, inputs, costs);
     RequiredProperties claim = new RequiredProperties(coPartitioning.claim(), goal.order());
     if (join.kind() == JoinKind.INNER && leader == JoinSide.RIGHT) {

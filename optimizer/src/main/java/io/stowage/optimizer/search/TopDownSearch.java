@@ -30,7 +30,7 @@ public final class TopDownSearch {
   private static final double LEAST_SAVING_IN_EXCHANGES = 0.02;
 
   /** The share that it must save if it does not. */
-  private static final double LEAST_SAVING_OTHERWISE = 0.5;
+  private static final double LEAST_SAVING_OTHERWISE = 0.25;
 
   private final AlternativeGenerator rules;
   private final EquivalentGroupLookup logicalAlternatives;
@@ -154,7 +154,7 @@ public final class TopDownSearch {
       CostedPlan candidate =
           costAlternative(
               OptimizationGoal.inPlace(alternative.group(), goal.required()), costOf(best));
-      if (candidate != null && (best == null || isClearlyBetter(candidate, best))) {
+      if (candidate != null && (incumbent == null || isClearlyBetter(candidate, incumbent))) {
         best = candidate.proposedBy(alternative.rule());
       }
     }

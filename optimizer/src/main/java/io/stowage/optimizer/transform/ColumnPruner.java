@@ -17,8 +17,9 @@ import java.util.function.Predicate;
  * them. Afterwards every input that may be exchanged has exactly the columns that are read later.
  *
  * @param isPruned recognizes the nodes that a rule took over from the original plan
+ * @param isFixed recognizes the nodes that must stay as they are
  */
-record ColumnPruner(Predicate<LogicalPlan> isPruned) {
+record ColumnPruner(Predicate<LogicalPlan> isPruned, Predicate<LogicalPlan> isFixed) {
 
   /** The plan with exactly these columns, in this order. */
   LogicalPlan prune(LogicalPlan plan, List<Column> columns) {
@@ -42,7 +43,9 @@ record ColumnPruner(Predicate<LogicalPlan> isPruned) {
   /** Only joins and projections choose their columns. Other operators may still return more. */
   private LogicalPlan narrowed(LogicalPlan plan, Set<Column> wanted) {
     List<Column> kept = plan.columns().stream().filter(wanted::contains).toList();
-    if (plan.inputs().isEmpty() || (isPruned.test(plan) && kept.equals(plan.columns()))) {
+    if (plan.inputs().isEmpty()
+        || isFixed.test(plan)
+        || (isPruned.test(plan) && kept.equals(plan.columns()))) {
       return plan;
     }
     LogicalOperator operator =

@@ -43,6 +43,21 @@ public final class LogicalPlanEditor {
         : LogicalPlan.of(new Project(Stream.concat(kept, computed.stream()).toList()), plan);
   }
 
+  /** A column with this value. Unless there is one already, it is added to those to be computed. */
+  public static Column columnOf(
+      Expr value, String name, List<Project.Assignment> computed, TransformationContext context) {
+    if (value instanceof Column column) {
+      return column;
+    }
+    for (Project.Assignment assignment : computed) {
+      if (assignment.value().equals(value)) {
+        return assignment.column();
+      }
+    }
+    computed.add(new Project.Assignment(context.newColumn(name, value.type()), value));
+    return computed.getLast().column();
+  }
+
   /** The assignments of a projection that do more than pass a column on. */
   public static List<Project.Assignment> computedBy(Project project) {
     return project.assignments().stream().filter(one -> !one.isKept()).toList();

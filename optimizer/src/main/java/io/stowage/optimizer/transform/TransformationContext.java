@@ -9,6 +9,7 @@ import io.stowage.optimizer.memo.Memo;
 import io.stowage.optimizer.memo.MemoGroup;
 import io.stowage.optimizer.property.OfferedPartitioning;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * What a rule can ask about the nodes of the plan that it was given, and a source of new columns.
@@ -16,8 +17,10 @@ import java.util.List;
 public final class TransformationContext {
   private final Memo memo;
   private final TransformationMode mode;
+  private final RereadSubplans reread;
 
-  TransformationContext(Memo memo, TransformationMode mode) {
+  TransformationContext(Memo memo, TransformationMode mode, RereadSubplans reread) {
+    this.reread = reread;
     this.memo = memo;
     this.mode = mode;
   }
@@ -58,6 +61,24 @@ public final class TransformationContext {
 
   public int workers() {
     return memo.costs().cluster().workers();
+  }
+
+  /** How many tasks of a stage can run at once. */
+  public int slices() {
+    return memo.costs().cluster().slices();
+  }
+
+  /**
+   * Reads of a node for one proposal, which must contain all that it takes. Only a rule that
+   * {@linkplain TransformationRule#rereads says so} may ask.
+   */
+  public Supplier<RereadSubplans.Read> readsOf(LogicalPlan node) {
+    return reread.readsOf(node);
+  }
+
+  /** A plan with exactly these columns, which computes nothing that they do not need. */
+  public LogicalPlan narrowed(LogicalPlan plan, List<Column> columns) {
+    return new ColumnPruner(memo::contains, reread::isFirstRead).prune(plan, columns);
   }
 
   public Column newColumn(String name, DataType type) {

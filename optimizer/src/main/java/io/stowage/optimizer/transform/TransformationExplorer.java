@@ -39,6 +39,7 @@ public final class TransformationExplorer implements EquivalentGroupLookup {
   private final List<TransformationRule> rules;
   private final TransformationMode mode;
   private final TransformationContext context;
+
   private final Set<MemoGroup> visited = new HashSet<>();
   private final Queue<PendingGroup> pending = new ArrayDeque<>();
   private final Map<MemoGroup, List<Transformed>> alternatives = new HashMap<>();
@@ -48,11 +49,11 @@ public final class TransformationExplorer implements EquivalentGroupLookup {
   private record PendingGroup(MemoGroup group, int firstRule) {}
 
   public TransformationExplorer(
-      Memo memo, List<TransformationRule> rules, TransformationMode mode) {
+      Memo memo, List<TransformationRule> rules, TransformationMode mode, RereadSubplans reread) {
     this.memo = memo;
     this.rules = mode == TransformationMode.OFF ? List.of() : rules;
     this.mode = mode;
-    this.context = new TransformationContext(memo, mode);
+    this.context = new TransformationContext(memo, mode, reread);
   }
 
   /** The group of a plan whose inner joins may be reordered, and which the rules may transform. */
@@ -100,14 +101,13 @@ public final class TransformationExplorer implements EquivalentGroupLookup {
       RowSizeAndCancellationGuard.checkCancelled();
       TransformationRule rule = rules.get(i);
       for (LogicalPlan proposal : rule.apply(memo.planOf(next.group()), context)) {
-        LogicalPlan pruned =
-            new ColumnPruner(memo::contains).prune(proposal, next.group().columns());
+        LogicalPlan pruned = context.narrowed(proposal, next.group().columns());
         operators += pruned.nodes().count();
         MemoGroup alternative = memo.addReordering(pruned);
         alternatives
             .computeIfAbsent(next.group(), _ -> new ArrayList<>())
             .add(new Transformed(rule.name(), alternative));
-        enqueue(alternative, i + 1);
+        enqueue(alternative, rule.rereads() ? rules.size() : i + 1);
       }
     }
   }

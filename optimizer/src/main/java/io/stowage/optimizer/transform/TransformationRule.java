@@ -22,6 +22,14 @@ public interface TransformationRule {
    */
   List<LogicalPlan> apply(LogicalPlan plan, TransformationContext context);
 
+  /**
+   * Whether its proposals read a subplan more than once. No other rule is applied to them, since
+   * the reads must stay alike.
+   */
+  default boolean rereads() {
+    return false;
+  }
+
   /** The name under which EXPLAIN reports the rule. */
   default String name() {
     return getClass().getSimpleName();

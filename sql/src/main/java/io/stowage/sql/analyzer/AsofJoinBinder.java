@@ -1,22 +1,22 @@
 package io.stowage.sql.analyzer;
 
-import java.util.ArrayList;
+import io.stowage.columns.function.LosslessCasts;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.CorrelatedComparison;
 import io.stowage.model.expr.Expr;
-import io.stowage.sql.syntax.FromClauseItem;
+import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.JoinSide;
-import java.util.LinkedHashSet;
-import java.util.List;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
-import io.stowage.columns.function.LosslessCasts;
 import io.stowage.sql.planbuilder.NearestRowPlanner;
-import java.util.function.Predicate;
+import io.stowage.sql.syntax.FromClauseItem;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
-import io.stowage.model.expr.SortKey;
-import io.stowage.model.error.SqlState;
-import io.stowage.model.error.StowageException;
+import java.util.function.Predicate;
 
 /**
  * Plans an ASOF JOIN, which pairs each left row with the one right row that has its keys and is

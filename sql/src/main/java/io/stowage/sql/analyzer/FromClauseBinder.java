@@ -1,6 +1,5 @@
 package io.stowage.sql.analyzer;
 
-import java.util.function.Function;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
@@ -32,6 +31,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -198,10 +198,19 @@ record FromClauseBinder(StatementBindingContext context, NameScope outer) {
     if (join.criteria() instanceof JoinCriteria.Nearest(JoinCriteria among)) {
       AsofJoinBinder asof = new AsofJoinBinder(context, join);
       return among instanceof JoinCriteria.Using(List<SqlToken> columns)
-          ? using(JoinKind.LEFT, columns, ">=", List.of(left, right), on -> asof.join(plan, right.plan(), on))
-          : on(((JoinCriteria.On) among).condition(), names, on -> asof.join(plan, right.plan(), on));
+          ? using(
+              JoinKind.LEFT,
+              columns,
+              ">=",
+              List.of(left, right),
+              on -> asof.join(plan, right.plan(), on))
+          : on(
+              ((JoinCriteria.On) among).condition(),
+              names,
+              on -> asof.join(plan, right.plan(), on));
     }
-    Function<List<Expr>, LogicalPlanBuilder> joined = on -> plan.join(join.kind(), right.plan(), on);
+    Function<List<Expr>, LogicalPlanBuilder> joined =
+        on -> plan.join(join.kind(), right.plan(), on);
     if (join.criteria() instanceof JoinCriteria.On(ExpressionSyntax condition)) {
       return on(condition, names, joined);
     }
@@ -213,9 +222,12 @@ record FromClauseBinder(StatementBindingContext context, NameScope outer) {
   }
 
   private BoundFrom on(
-      ExpressionSyntax syntax, FromClauseNamespace names, Function<List<Expr>, LogicalPlanBuilder> joined) {
+      ExpressionSyntax syntax,
+      FromClauseNamespace names,
+      Function<List<Expr>, LogicalPlanBuilder> joined) {
     Expr condition =
-        new ExpressionBinder(context, outer.nested(names, ClauseContext.plain("ON"))).condition(syntax);
+        new ExpressionBinder(context, outer.nested(names, ClauseContext.plain("ON")))
+            .condition(syntax);
     return new BoundFrom(joined.apply(condition.conjuncts()).build(), names);
   }
 
@@ -234,7 +246,8 @@ record FromClauseBinder(StatementBindingContext context, NameScope outer) {
     List<Expr> conditions = new ArrayList<>();
     for (List<VisibleColumn> pair : pairs) {
       String comparison = conditions.size() == pairs.size() - 1 ? lastComparison : "=";
-      conditions.add(common.get(conditions.size()).locateErrors(() -> ofBoth(comparison, pair).value()));
+      conditions.add(
+          common.get(conditions.size()).locateErrors(() -> ofBoth(comparison, pair).value()));
     }
     LogicalPlanBuilder plan = joined.apply(conditions);
     List<VisibleColumn> columns = new ArrayList<>();

@@ -152,7 +152,8 @@ record FromClauseInterpreter(ExpressionInterpreter outside) {
         }
       }
       case FromClauseItem.JoinCriteria.Nearest _ ->
-          throw join.token().unsupported("an ASOF join of the catalogs", "write a subquery with LIMIT 1");
+          throw join.token()
+              .unsupported("an ASOF join of the catalogs", "write a subquery with LIMIT 1");
       case FromClauseItem.JoinCriteria.Natural _ ->
           throw join.token().unsupported("a NATURAL join of the catalogs", "write USING");
     }

@@ -46,7 +46,8 @@ final class AntlrTokenAdapter {
     List<CommonToken> typed = new ArrayList<>(tokens.size());
     for (SqlToken token : tokens.subList(0, tokens.size() - 1)) {
       boolean aroundQuery = aroundQueries.get(typed.size());
-      int type = token.is("asof") && !startsJoin(typed.size()) ? QueryGrammarParser.NAME : type(token);
+      int type =
+          token.is("asof") && !startsJoin(typed.size()) ? QueryGrammarParser.NAME : type(token);
       typed.add(new CommonToken(aroundQuery ? QueryGrammarParser.QUERY_PARENTHESIS : type, ""));
     }
     typed.add(new CommonToken(QueryGrammarParser.EOF, ""));

@@ -249,7 +249,11 @@ final class QueryAstBuilder {
               ? new JoinCriteria.Natural()
               : new JoinCriteria.Using(names(join.names()));
     }
-    return new FromClauseItem.JoinedTable(tokens.first(join), kind, left, right,
+    return new FromClauseItem.JoinedTable(
+        tokens.first(join),
+        kind,
+        left,
+        right,
         join.asof == null ? criteria : new JoinCriteria.Nearest(criteria));
   }
 

@@ -4,15 +4,15 @@ import io.stowage.model.expr.Column;
 import io.stowage.model.expr.CorrelatedComparison;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
-import java.util.List;
 import io.stowage.model.expr.Literal;
-import java.util.Optional;
 import io.stowage.model.expr.ScalarFunction;
-import io.stowage.model.type.SortDirection;
 import io.stowage.model.expr.SortKey;
-import java.util.stream.Stream;
-import io.stowage.model.plan.Window;
 import io.stowage.model.expr.WindowCall;
+import io.stowage.model.plan.Window;
+import io.stowage.model.type.SortDirection;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Turns "the latest row at or before a time" into a join on an interval. A rate is the latest at a

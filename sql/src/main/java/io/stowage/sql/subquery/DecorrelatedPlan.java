@@ -1,17 +1,17 @@
 package io.stowage.sql.subquery;
 
-import io.stowage.model.expr.CorrelatedComparison;
 import io.stowage.columns.function.LosslessCasts;
-import io.stowage.sql.planbuilder.NearestRowPlanner;
-import io.stowage.model.expr.SortKey;
 import io.stowage.columns.function.RuntimeErrorRisk;
 import io.stowage.model.expr.Column;
+import io.stowage.model.expr.CorrelatedComparison;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
+import io.stowage.sql.planbuilder.NearestRowPlanner;
 import io.stowage.sql.rewrite.draft.ColumnRenaming;
 import io.stowage.sql.typing.ConditionalFunctionResolver;
 import java.util.ArrayList;

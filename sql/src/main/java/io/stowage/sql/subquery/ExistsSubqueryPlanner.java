@@ -1,7 +1,7 @@
 package io.stowage.sql.subquery;
 
-import io.stowage.model.expr.CorrelatedComparison;
 import io.stowage.model.expr.Column;
+import io.stowage.model.expr.CorrelatedComparison;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.plan.JoinKind;

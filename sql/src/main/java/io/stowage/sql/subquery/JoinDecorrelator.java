@@ -1,14 +1,12 @@
 package io.stowage.sql.subquery;
 
-import io.stowage.sql.planbuilder.NearestRowPlanner;
-import java.util.Optional;
-import io.stowage.model.expr.SortKey;
 import io.stowage.columns.function.RuntimeErrorRisk;
 import io.stowage.model.expr.AggregateCall;
 import io.stowage.model.expr.AggregateFunction;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Filter;
 import io.stowage.model.plan.Join;
@@ -19,12 +17,14 @@ import io.stowage.model.plan.Project;
 import io.stowage.model.plan.Project.Assignment;
 import io.stowage.sql.planbuilder.ColumnIdAllocator;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
+import io.stowage.sql.planbuilder.NearestRowPlanner;
 import io.stowage.sql.rewrite.draft.ColumnRenaming;
 import io.stowage.sql.typing.ConditionalFunctionResolver;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -139,7 +139,8 @@ final class JoinDecorrelator {
     AggregateCall call = aggregate.calls().getFirst();
     boolean greatest = call.function() == AggregateFunction.MAX;
     return call.argument()
-        .filter(_ -> call.filter().isEmpty() && (greatest || call.function() == AggregateFunction.MIN))
+        .filter(
+            _ -> call.filter().isEmpty() && (greatest || call.function() == AggregateFunction.MIN))
         .map(column -> NearestRowPlanner.nearestFirst(column, greatest));
   }
 

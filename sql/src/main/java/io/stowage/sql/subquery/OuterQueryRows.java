@@ -1,8 +1,8 @@
 package io.stowage.sql.subquery;
 
-import io.stowage.model.expr.CorrelatedComparison;
 import io.stowage.columns.function.RuntimeErrorRisk;
 import io.stowage.model.expr.Column;
+import io.stowage.model.expr.CorrelatedComparison;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.ScalarFunction;

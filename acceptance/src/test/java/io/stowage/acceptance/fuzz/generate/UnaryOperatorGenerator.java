@@ -48,7 +48,7 @@ record UnaryOperatorGenerator(SeededRandom random, ScalarExpressionGenerator sca
     SequencedMap<GeneratedColumn, String> calls = calls(input);
     String sql =
         keys.isEmpty()
-            ? "SELECT %s FROM %s".formatted(definitions(calls), input.from())
+            ? totals(calls, input)
             : "SELECT %1$s, %2$s FROM %3$s GROUP BY %1$s"
                 .formatted(list(keys), definitions(calls), input.from());
     return new GeneratedRelation(
@@ -56,6 +56,17 @@ record UnaryOperatorGenerator(SeededRandom random, ScalarExpressionGenerator sca
         concat(keys, calls.keySet()),
         random.percent(70) ? input.keyHints().routedBy(keys) : input.keyHints(),
         keys.isEmpty() ? 1 : input.rows());
+  }
+
+  /** Two totals are written as two scalar subqueries, which the optimizer may merge again. */
+  private static String totals(
+      SequencedMap<GeneratedColumn, String> calls, GeneratedRelation input) {
+    if (calls.size() != 2) {
+      return "SELECT %s FROM %s".formatted(definitions(calls), input.from());
+    }
+    SequencedMap<GeneratedColumn, String> apart = new LinkedHashMap<>(calls);
+    apart.replaceAll((_, call) -> "(SELECT %s FROM %s)".formatted(call, input.from()));
+    return "SELECT " + definitions(apart);
   }
 
   private GeneratedRelation groupingSets(GeneratedRelation input) {

@@ -34,8 +34,8 @@ import java.util.stream.Stream;
  * </pre>
  *
  * <p>The join repeats a group as often as it would have repeated each of the group's rows, so the
- * totals are the same. Sums and counts must all read the aggregated input. A MIN or MAX may read
- * another input, since it does not matter to them that fewer rows repeat their values.
+ * totals are the same. A sum or count that reads another input is {@linkplain FactoredSum weighted}
+ * by the group's rows. It does not matter to a MIN or MAX that fewer rows repeat their values.
  */
 final class AggregateBelowJoin implements TransformationRule {
   /** The lower aggregate is tried only if it seems to leave at most this share of its rows. */

@@ -27,6 +27,7 @@ final class AggregateSplitter {
   private final TransformationContext context;
   private final List<AggregateCall> lower = new ArrayList<>();
   private final List<AggregateCall> upper = new ArrayList<>();
+  private final List<Project.Assignment> beforeLower = new ArrayList<>();
   private final List<Project.Assignment> beforeUpper = new ArrayList<>();
   private final List<Project.Assignment> afterUpper = new ArrayList<>();
 
@@ -67,8 +68,71 @@ final class AggregateSplitter {
       counted = context.newColumn("rows", DataType.BIGINT);
       beforeUpper.add(new Project.Assignment(counted, orElse(partial, 1)));
     }
+    sumCounts(output, counted, Optional.empty());
+  }
+
+  /**
+   * Computes a count that reads other inputs, for which each lower group stands for all its rows.
+   */
+  void countInUpper(AggregateCall call) {
+    Expr rows = lowerRows();
+    Expr counted =
+        call.argument()
+            .<Expr>map(
+                value ->
+                    FunctionCall.of(
+                        ScalarFunction.CASE,
+                        DataType.BIGINT,
+                        FunctionCall.predicate(ScalarFunction.IS_NOT_NULL, value),
+                        rows,
+                        Literal.bigint(0)))
+            .orElse(rows);
+    sumCounts(call.output(), columnOf(counted, beforeUpper), call.filter());
+  }
+
+  /** Computes a sum that reads other inputs. */
+  void sumInUpper(AggregateCall call, FactoredSum argument) {
+    Column ofGroup = columnOf(argument.ofGroup(this), beforeUpper);
+    upper.add(
+        new AggregateCall(
+            call.output(), AggregateFunction.SUM, Optional.of(ofGroup), call.filter()));
+  }
+
+  /** The number of rows in each lower group. */
+  Column lowerRows() {
+    return lowerCall("rows", DataType.BIGINT, AggregateFunction.COUNT, Optional.empty());
+  }
+
+  /** The sum of a value over each lower group. */
+  Column lowerSum(Expr value) {
+    return lowerCall(
+        "partial_sum",
+        NumericType.PLAIN,
+        AggregateFunction.SUM,
+        Optional.of(columnOf(value, beforeLower)));
+  }
+
+  private Column lowerCall(
+      String name, DataType type, AggregateFunction function, Optional<Column> argument) {
+    for (AggregateCall call : lower) {
+      if (call.function() == function
+          && call.argument().equals(argument)
+          && call.filter().isEmpty()) {
+        return call.output();
+      }
+    }
+    lower.add(
+        new AggregateCall(context.newColumn(name, type), function, argument, Optional.empty()));
+    return lower.getLast().output();
+  }
+
+  private Column columnOf(Expr value, List<Project.Assignment> computed) {
+    return LogicalPlanEditor.columnOf(value, "summand", computed, context);
+  }
+
+  private void sumCounts(Column output, Column counts, Optional<Column> filter) {
     Column sum = context.newColumn("summed_" + output.name(), DataType.BIGINT);
-    upper.add(combining(sum, AggregateFunction.SUM, counted));
+    upper.add(new AggregateCall(sum, AggregateFunction.SUM, Optional.of(counts), filter));
     afterUpper.add(new Project.Assignment(output, orElse(sum, 0)));
   }
 
@@ -78,7 +142,7 @@ final class AggregateSplitter {
   }
 
   LogicalPlan lowerAggregate(List<Column> keys, LogicalPlan input) {
-    return LogicalPlan.of(Aggregate.of(keys, lower), input);
+    return LogicalPlan.of(Aggregate.of(keys, lower), LogicalPlanEditor.extend(input, beforeLower));
   }
 
   /** The columns in which the lower aggregate returns its results. */

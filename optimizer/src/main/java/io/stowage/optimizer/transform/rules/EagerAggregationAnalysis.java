@@ -2,6 +2,7 @@ package io.stowage.optimizer.transform.rules;
 
 import io.stowage.columns.function.RuntimeErrorRisk;
 import io.stowage.model.expr.AggregateCall;
+import io.stowage.model.expr.AggregateFunction;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.plan.Aggregate;
@@ -14,9 +15,11 @@ import io.stowage.optimizer.transform.TransformationContext;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -34,6 +37,9 @@ final class EagerAggregationAnalysis {
 
   private final List<Project.Assignment> computedAbove = new ArrayList<>();
   private final Set<Column> available;
+
+  /** The arguments of the sums that read other inputs too. */
+  private final Map<AggregateCall, FactoredSum> factored = new LinkedHashMap<>();
 
   /**
    * Plans for the input at the end of a path.
@@ -55,6 +61,20 @@ final class EagerAggregationAnalysis {
       (movable ? computedBelow : computedAbove).add(assignment);
     }
     computedBelow.forEach(assignment -> available.add(assignment.column()));
+    for (AggregateCall call : aggregate.calls()) {
+      if (isWeighted(call) && call.function() == AggregateFunction.SUM) {
+        Column argument = call.argument().orElseThrow();
+        Expr value =
+            computed.stream()
+                .filter(assignment -> assignment.column().equals(argument))
+                .map(Project.Assignment::value)
+                .findAny()
+                .orElse(argument);
+        factored.put(call, FactoredSum.of(value, Set.copyOf(path.node().columns())));
+      }
+    }
+    Set<Column> read = columnsOfUpperAggregate().collect(Collectors.toSet());
+    computedAbove.removeIf(assignment -> !read.contains(assignment.column()));
   }
 
   LogicalPlan input() {
@@ -67,7 +87,8 @@ final class EagerAggregationAnalysis {
    */
   boolean isValid() {
     return aggregate.calls().stream()
-            .allMatch(call -> isSplit(call) || call.function().ignoresDuplicates())
+            .allMatch(
+                call -> isSplit(call) || isWeighted(call) || call.function().ignoresDuplicates())
         && !keys().isEmpty()
         && keys().stream().noneMatch(key -> key.type().equalValuesMayDiffer());
   }
@@ -92,6 +113,10 @@ final class EagerAggregationAnalysis {
     for (AggregateCall call : aggregate.calls()) {
       if (isSplit(call)) {
         splitter.split(call, padded);
+      } else if (factored.containsKey(call)) {
+        splitter.sumInUpper(call, factored.get(call));
+      } else if (isWeighted(call)) {
+        splitter.countInUpper(call);
       } else {
         splitter.keepInUpper(call);
       }
@@ -114,14 +139,31 @@ final class EagerAggregationAnalysis {
     return AggregateSplitter.canSplit(call) && call.inputs().allMatch(available::contains);
   }
 
+  /** Whether it is a sum or a count in which a joined group must weigh as much as all its rows. */
+  private boolean isWeighted(AggregateCall call) {
+    return !padded
+        && !isSplit(call)
+        && AggregateSplitter.canSplit(call)
+        && !call.function().ignoresDuplicates();
+  }
+
+  private Stream<Column> columnsOfUpperAggregate() {
+    return Stream.concat(
+        aggregate.keys().stream(),
+        aggregate.calls().stream()
+            .filter(call -> !isSplit(call))
+            .flatMap(
+                call ->
+                    factored.containsKey(call)
+                        ? Stream.concat(factored.get(call).columnsAbove(), call.filter().stream())
+                        : call.inputs()));
+  }
+
   /** Every column of the input that is still read once the split calls are computed. */
   private List<Column> keys() {
     return Stream.of(
             path.columnsRead().stream(),
-            aggregate.keys().stream(),
-            aggregate.calls().stream()
-                .filter(call -> !isSplit(call))
-                .flatMap(AggregateCall::inputs),
+            columnsOfUpperAggregate(),
             computedAbove.stream().flatMap(assignment -> assignment.value().columns()))
         .flatMap(columns -> columns)
         .filter(available::contains)

@@ -2,7 +2,6 @@ package io.stowage.optimizer.transform.rules;
 
 import io.stowage.model.expr.Column;
 import io.stowage.model.plan.Join;
-import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.JoinSide;
 import io.stowage.model.plan.Limit;
 import io.stowage.model.plan.LogicalPlan;
@@ -43,7 +42,7 @@ final class JoinKeyTracer {
                   new KeyedNode(side.other().of(plan.inputs()), key.on(side.other()))));
         }
       }
-      if (isInnerJoin(plan) && isInnerJoin(input)) {
+      if (plan.isInnerJoin() && input.isInnerJoin()) {
         matches.addAll(requiredMatches(input));
       }
     }
@@ -108,9 +107,5 @@ final class JoinKeyTracer {
 
   private static JoinSide sideOf(KeyedNode input, KeyedNode join) {
     return join.node().input().columns().contains(input.key()) ? JoinSide.LEFT : JoinSide.RIGHT;
-  }
-
-  private static boolean isInnerJoin(LogicalPlan plan) {
-    return plan.operator() instanceof Join join && join.kind() == JoinKind.INNER;
   }
 }

@@ -11,13 +11,18 @@ public final class TransformationRules {
    */
   public static final List<TransformationRule> ALL =
       List.of(
+          new MergeTotalsOfOneTable(),
           new AggregateBelowExpand(),
           new AggregateBelowJoin(),
           new ComputeBeforeExchange(),
           new PullUpOuterOrSemiJoin(),
           new PushDownOuterOrSemiJoin(),
           new DeduplicateSemiJoinInput(),
-          new ReduceBySemiJoin());
+          new ReduceBySemiJoin(),
+          new SplitGroupingSets(),
+          new SetOperationAsJoin(),
+          new SplitJoinOnOr(),
+          new SpreadKeylessJoin());
 
   private TransformationRules() {}
 }

@@ -1,13 +1,12 @@
 package io.stowage.sql.rewrite.filter;
 
-import io.stowage.model.expr.FunctionCall;
-import io.stowage.sql.rewrite.scalar.ImpliedPredicates;
-import io.stowage.model.expr.ScalarFunction;
 import io.stowage.columns.function.RuntimeErrorRisk;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Expand;
 import io.stowage.model.plan.Filter;
@@ -28,6 +27,7 @@ import io.stowage.sql.rewrite.draft.DraftPlan;
 import io.stowage.sql.rewrite.scalar.ColumnIdSet;
 import io.stowage.sql.rewrite.scalar.ComparisonSimplifier;
 import io.stowage.sql.rewrite.scalar.ExpressionSimplifier;
+import io.stowage.sql.rewrite.scalar.ImpliedPredicates;
 import io.stowage.sql.rewrite.scalar.ProjectionInliner;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -90,8 +90,8 @@ public final class PushDownFilters {
 
   /**
    * {@code below} gives a conjunct in terms of the input, if it may be tested there instead. An OR
-   * that stays still filters the input by what it implies: {@code (year = 1 AND total > 0) OR year =
-   * 2} leaves only two years to aggregate.
+   * that stays still filters the input by what it implies: {@code (year = 1 AND total > 0) OR year
+   * = 2} leaves only two years to aggregate.
    */
   private static DraftPlan through(
       List<Expr> pending, DraftPlan node, Function<Expr, Optional<Expr>> below) {

@@ -1,7 +1,5 @@
 package io.stowage.sql.rewrite.scalar;
 
-import java.util.function.Function;
-import java.util.Optional;
 import static io.stowage.model.expr.ScalarFunction.AND;
 import static io.stowage.model.expr.ScalarFunction.OR;
 
@@ -10,6 +8,8 @@ import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 
 /** Derives, from a condition over several inputs, a weaker condition over just one of them. */
 public final class ImpliedPredicates {

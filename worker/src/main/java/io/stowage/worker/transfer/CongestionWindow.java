@@ -37,6 +37,10 @@ final class CongestionWindow {
     return bytes;
   }
 
+  void shrinkTo(long most) {
+    bytes = Math.min(bytes, Math.max(most, SMALLEST_BYTES));
+  }
+
   /** Whether the link, and not the memory for messages, is what limits the window. */
   boolean isSmall() {
     return bytes < largest / 2;

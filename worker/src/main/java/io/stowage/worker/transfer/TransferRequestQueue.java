@@ -30,6 +30,7 @@ final class TransferRequestQueue {
   private final Map<WorkerId, Integer> requestsByPeer = new HashMap<>();
   private long arrivals;
   private long bytesInFlight;
+  private long bytesDelivered;
   private int requestsInFlight;
   private long foregroundBacklog;
 
@@ -38,6 +39,7 @@ final class TransferRequestQueue {
     final Request request;
     private final long arrival = arrivals++;
     private boolean inFlight;
+    private long deliveredBefore;
 
     /** Completed when the request may start. */
     final CompletableFuture<Boolean> turn = new CompletableFuture<>();
@@ -50,13 +52,17 @@ final class TransferRequestQueue {
     void start() {
       if (waiting.remove(this)) {
         inFlight = true;
+        deliveredBefore = bytesDelivered;
         count(1);
       }
     }
 
-    void succeeded(long delayNanos) {
+    LinkSpeedMeter.Delivery succeeded(long delayNanos) {
       boolean wasFull = Math.max(foregroundBacklog, request.bytesLeft()) > window.bytes();
       window.observe(request.bytes(), delayNanos, wasFull);
+      bytesDelivered += request.bytes();
+      return new LinkSpeedMeter.Delivery(
+          bytesDelivered - deliveredBefore, bytesInFlight - request.bytes(), delayNanos);
     }
 
     void leave() {

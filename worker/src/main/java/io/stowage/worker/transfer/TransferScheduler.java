@@ -8,6 +8,7 @@ import io.stowage.protocol.link.WorkerApi;
 import io.stowage.worker.scheduler.DecayingAverage;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -15,9 +16,8 @@ import java.util.function.Supplier;
 
 /**
  * Decides when each of a worker's transfers may make its next request: a fetch of exchange blocks,
- * or a chunk of a file's copy. A transfer makes one request at a time. A link carries both
- * directions at once, so downloads and uploads each have a {@link TransferRequestQueue} with its
- * own window.
+ * or a chunk of a file's copy. A link carries both directions at once, so downloads and uploads
+ * each have a {@link TransferRequestQueue} with its own window.
  *
  * <p>Waiting requests go in the order of their {@link Rank}. Each transfer is due when a link of 10
  * MB/s would have carried it. Suppose that a download of 100 MB starts at 0 s: it is due at 10 s.
@@ -34,8 +34,8 @@ public final class TransferScheduler {
   /** With fewer requests in flight, too many peers' links would be idle by chance. */
   private static final int DOWNLOADS_PER_WINDOW = 16;
 
-  /** Copies go to few peers, and a transfer has one chunk in flight, so chunks are larger. */
-  private static final int UPLOADS_PER_WINDOW = 2;
+  /** Copies go to few peers, so chunks are larger. Two of them fit one peer's share. */
+  private static final int UPLOADS_PER_WINDOW = 4;
 
   /**
    * 10 MB/s. It is the same everywhere, so that all workers serve jobs in the same order: a stage
@@ -50,6 +50,7 @@ public final class TransferScheduler {
   private final int largestRequest;
   private final TransferRequestQueue downloads;
   private final TransferRequestQueue uploads;
+  private final LinkSpeedMeter speed = new LinkSpeedMeter();
   private long unscheduledBytes;
   private final DecayingAverage pressure;
 
@@ -119,7 +120,9 @@ public final class TransferScheduler {
 
   /** Whether the link is slow and busy enough that compressing costs less time than it saves. */
   public synchronized boolean compressionPays() {
-    return downloads.window().isSmall() && uploads.window().isSmall() && load().isBusy();
+    return downloads.window().isSmall()
+        && uploads.window().isSmall()
+        && (load().isBusy() || speed.wasSlowRecently(nanoClock.getAsLong()));
   }
 
   /**
@@ -174,13 +177,20 @@ public final class TransferScheduler {
       FutureCombinators.forward(
           answer.thenApply(
               value -> {
-                update(() -> entry.succeeded(nanoClock.getAsLong() - startedAt));
+                update(() -> observeDelivery(entry.succeeded(nanoClock.getAsLong() - startedAt)));
                 return value;
               }),
           result);
     } catch (RuntimeException | OutOfMemoryError e) {
       result.completeExceptionally(e);
     }
+  }
+
+  /** A link is about as fast in both directions, and a window that is too small soon grows. */
+  private void observeDelivery(LinkSpeedMeter.Delivery delivery) {
+    OptionalLong largest = speed.observe(delivery, nanoClock.getAsLong());
+    largest.ifPresent(downloads.window()::shrinkTo);
+    largest.ifPresent(uploads.window()::shrinkTo);
   }
 
   private void startWaiting() {

@@ -105,6 +105,26 @@ class TransferSchedulerTest {
   }
 
   @Test
+  void oneLateRequestShowsThatTheLinkIsSlowUnlessAnotherWasJustFast() {
+    deliverAfter(10);
+    deliverAfter(1000);
+    assertThat(scheduler.compressionPays()).isFalse();
+
+    deliverAfter(1000);
+    assertThat(scheduler.compressionPays()).isTrue();
+    assertThat(scheduler.uploadBytesPerSecond()).isLessThan(3.0 * MB);
+  }
+
+  private void deliverAfter(long millis) {
+    var request =
+        new TransferScheduler.Request(scheduler.rank(TransferPriority.FOREGROUND, MB), A, MB, MB);
+    scheduler
+        .download(
+            request, () -> CompletableFuture.completedFuture(clock.addAndGet(millis * 1_000_000)))
+        .join();
+  }
+
+  @Test
   void smallExchangesShareOneWindow() {
     CompletableFuture<Void> download = new CompletableFuture<>();
     assertThat(scheduler.reserveUnscheduled(download)).isEqualTo(2 * MB);

@@ -29,6 +29,7 @@ final class FuzzCoverageCounts {
   static final String WITH_ROWS = "runs that gave rows";
   static final String TASKS_REPEATED = "runs that repeated tasks after a crash";
   static final String NEW_ATTEMPTS = "runs that needed a new attempt";
+  static final String COMPUTED_COPIES = "jobs whose copies were computed";
   static final String DEPENDENT_KEYS = "plans with dependent keys";
   static final String NARROWED_SCANS = "runs that narrowed a scan to another table's keys";
   static final String PICKED_ROWS = "plans that pick rows in place of a sort";

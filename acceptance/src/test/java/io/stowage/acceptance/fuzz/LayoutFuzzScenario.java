@@ -19,6 +19,7 @@ import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.type.Value;
+import io.stowage.worker.replica.ComputedCopyMode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -33,6 +34,9 @@ final class LayoutFuzzScenario {
   static final int JOBS = 20;
   private static final int TABLES = 4;
   private static final int MOST_ROWS_KEPT = 2500;
+
+  /** In every other run of so many seeds, holders compute every copy that they can. */
+  static final int SEEDS_PER_COPY_MODE = 200;
 
   private final SeededRandom random;
   private final FuzzClusterTestbed testbed;
@@ -56,7 +60,13 @@ final class LayoutFuzzScenario {
     int memory = random.oneOf(8 << 10, 32 << 10, 256 << 10, 4 << 20, 256 << 20);
     try (FuzzClusterTestbed testbed =
             new FuzzClusterTestbed(
-                folder, random.oneOf(2, 3, 3, 4, 4, 5, 7), random.oneOf(1, 1, 2), memory);
+                folder,
+                random.oneOf(2, 3, 3, 4, 4, 5, 7),
+                random.oneOf(1, 1, 2),
+                memory,
+                seed / SEEDS_PER_COPY_MODE % 2 == 1
+                    ? ComputedCopyMode.ALWAYS
+                    : ComputedCopyMode.AUTO);
         DuckDbTestOracle oracle = new DuckDbTestOracle(database)) {
       new LayoutFuzzScenario(random, testbed, oracle, coverage).run();
     }
@@ -73,6 +83,7 @@ final class LayoutFuzzScenario {
     for (int i = 0; i < JOBS; i++) {
       List<Table> tables = inputs();
       RandomJob job = RandomJob.draw(random, tables, "out" + i, oracle::count);
+      long computedBefore = testbed.computedCopyBytes();
       try {
         DifferentialJobCheck check =
             new DifferentialJobCheck(
@@ -82,6 +93,8 @@ final class LayoutFuzzScenario {
                 job,
                 oracle.answer(job.query()));
         random.among(check.run()).written().ifPresent(contents -> keep(job, contents));
+        coverage.add(
+            FuzzCoverageCounts.COMPUTED_COPIES, testbed.computedCopyBytes() > computedBefore);
         coverage.countJob();
       } catch (RuntimeException | AssertionError e) {
         throw new AssertionError(

@@ -41,6 +41,16 @@ class LayoutFuzzTest {
   }
 
   @Test
+  void copiesThatHoldersComputeKeepEveryPromise() {
+    LayoutFuzzer fuzzer = new LayoutFuzzer(LayoutFuzzer.ScenarioKind.SINGLE_LAYOUTS, 3);
+    fuzzer.run(LayoutFuzzScenario.SEEDS_PER_COPY_MODE, JOBS / 10, 2);
+
+    assertThat(fuzzer.failures()).isEmpty();
+    assertThat(fuzzer.coverage().of(FuzzCoverageCounts.COMPUTED_COPIES)).isPositive();
+    assertThat(fuzzer.coverage().of(FuzzCoverageCounts.TASKS_REPEATED)).isPositive();
+  }
+
+  @Test
   void largeOrderedTablesKeepTheirOrderThroughDeletionsAndCompactions() {
     LayoutFuzzer fuzzer = new LayoutFuzzer(LayoutFuzzer.ScenarioKind.ORDERED_TABLES, 3);
     fuzzer.run(0, 6 * LayoutFuzzScenario.JOBS, 2);

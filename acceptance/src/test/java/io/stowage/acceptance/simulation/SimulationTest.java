@@ -7,18 +7,29 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** Runs the first 30 seeds of the simulation. {@code scripts/simulate} runs thousands. */
+/** Runs 38 seeds of the simulation. {@code scripts/simulate} runs thousands. */
 class SimulationTest {
   private static final List<SimulationResult> VERDICTS =
       LongStream.range(0, 30).mapToObj(seed -> SimulationRunner.run(seed, false)).toList();
 
   @Test
   void everyPromiseIsKeptAndEverythingHeals() {
-    for (SimulationResult result : VERDICTS) {
-      assertThat(result.violation())
-          .as("`scripts/simulate %d` repeats this", result.seed())
-          .isEmpty();
-    }
+    VERDICTS.forEach(SimulationTest::assertPassed);
+  }
+
+  @Test
+  void promisesAreKeptWhileHoldersComputeTheirCopies() {
+    List<SimulationResult> results =
+        LongStream.range(100, 108).mapToObj(seed -> SimulationRunner.run(seed, false)).toList();
+    results.forEach(SimulationTest::assertPassed);
+    assertThat(results)
+        .anyMatch(result -> result.counts().containsKey("copy computed during faults"));
+  }
+
+  private static void assertPassed(SimulationResult result) {
+    assertThat(result.violation())
+        .as("`scripts/simulate %d` repeats this", result.seed())
+        .isEmpty();
   }
 
   @Test

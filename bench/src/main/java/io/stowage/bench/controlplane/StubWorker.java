@@ -16,6 +16,8 @@ import io.stowage.protocol.engine.StartedTasks;
 import io.stowage.protocol.engine.SurrenderedTasks;
 import io.stowage.protocol.engine.TaskFault;
 import io.stowage.protocol.engine.TaskOutcome;
+import io.stowage.protocol.link.ComputeCopiesRequest;
+import io.stowage.protocol.link.ComputedCopyOutcome;
 import io.stowage.protocol.link.FileTransferChunk;
 import io.stowage.protocol.link.OpenShuffleRequest;
 import io.stowage.protocol.link.ResultPage;
@@ -165,6 +167,11 @@ final class StubWorker implements WorkerApi, WorkerFileInventory {
 
   @Override
   public CompletableFuture<Void> store(FileTransferChunk fileTransferChunk) {
+    return noRows();
+  }
+
+  @Override
+  public CompletableFuture<List<ComputedCopyOutcome>> computeCopies(ComputeCopiesRequest request) {
     return noRows();
   }
 

@@ -1,5 +1,7 @@
 package io.stowage.cli.node;
 
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import io.stowage.protocol.link.WorkerLoad;
 import io.stowage.protocol.remote.CoordinatorDiscovery;
 import io.stowage.protocol.rpc.ClusterSecrets;
@@ -7,8 +9,10 @@ import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.rpc.RpcTransport;
 import io.stowage.worker.node.WorkerConfig;
 import io.stowage.worker.node.WorkerNode;
+import io.stowage.worker.replica.ComputedCopyMode;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 
 /** Runs a worker. It first asks the catalog for the coordinators' addresses. */
 record WorkerNodeRunner(WorkerNode worker) implements RunningNode {
@@ -32,7 +36,22 @@ record WorkerNodeRunner(WorkerNode worker) implements RunningNode {
                 new NodeMemoryBudget(node.memory()).operators().bytes(),
                 node.folders(),
                 secrets,
-                node.kernel())));
+                node.kernel(),
+                computedCopyMode())));
+  }
+
+  private static ComputedCopyMode computedCopyMode() {
+    String name = System.getenv().getOrDefault("STOWAGE_COMPUTED_COPIES", "").strip();
+    try {
+      return name.isEmpty()
+          ? ComputedCopyMode.AUTO
+          : ComputedCopyMode.valueOf(name.toUpperCase(Locale.ROOT));
+    } catch (IllegalArgumentException e) {
+      throw new StowageException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "STOWAGE_COMPUTED_COPIES must be auto, always or never, not " + name,
+          e);
+    }
   }
 
   @Override
@@ -51,6 +70,14 @@ record WorkerNodeRunner(WorkerNode worker) implements RunningNode {
         "The share of time in which transfers wait for the link.",
         load.link().pressure());
     metrics.gauge("stowage_failed_disks", "Disks that are out of use.", worker.failedDisks());
+    metrics.counter(
+        "stowage_computed_copy_bytes_total",
+        "Bytes of copies that were computed here instead of being received.",
+        worker.computedCopies().bytes());
+    metrics.counter(
+        "stowage_computed_copy_differences_total",
+        "Tasks whose computed copies differed from the writer's files, and were discarded.",
+        worker.computedCopies().differences());
   }
 
   @Override

@@ -5,7 +5,10 @@ import io.stowage.execution.memory.MemoryReservation;
 import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.operator.CloseableResource;
 import io.stowage.execution.operator.CoalesceBatchesOperator;
+import io.stowage.execution.operator.TaskCheckpoint;
 import io.stowage.execution.operator.TaskContext;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import io.stowage.model.external.ExternalOutput;
 import io.stowage.model.external.WrittenObject;
 import io.stowage.model.plan.DeletionVectorWrite;
@@ -20,6 +23,7 @@ import io.stowage.model.type.Value;
 import io.stowage.storage.external.ExternalFileWriter;
 import io.stowage.storage.external.ExternalRowWriter;
 import io.stowage.storage.external.PartitionedFileWriter;
+import io.stowage.storage.store.DataFileSink;
 import io.stowage.storage.write.ColumnConstraintChecker;
 import io.stowage.storage.write.DeletionVectorWriter;
 import io.stowage.storage.write.TableWriteResult;
@@ -28,6 +32,7 @@ import io.stowage.storage.write.WrittenFile;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
@@ -54,10 +59,26 @@ public final class StageTaskRunner implements CloseableResource {
 
   /** Runs a task to its end. However that comes, its memory and spill files have been released. */
   public TaskResult run(Task task, TaskInputOutput links) {
-    return resources.limits(links.checkpoint()).apply(() -> compute(task, links));
+    return run(task, links, resources.store());
   }
 
-  private TaskResult compute(Task task, TaskInputOutput links) {
+  /** Likewise, with a table's files written through {@code sink}. */
+  public TaskResult run(Task task, TaskInputOutput links, DataFileSink sink) {
+    return run(task, links, new FileTarget(sink, Optional.empty()));
+  }
+
+  private TaskResult run(Task task, TaskInputOutput links, FileTarget target) {
+    return resources.limits(links.checkpoint()).apply(() -> compute(task, links, target));
+  }
+
+  /** Repeats another worker's task that reads only files, to get the files that it wrote. */
+  public void rewrite(
+      Task task, List<WrittenFile> originals, TaskCheckpoint checkpoint, DataFileSink sink) {
+    var links = new TaskInputOutput(TaskOutputReader.NONE, _ -> {}, checkpoint);
+    var _ = run(task, links, new FileTarget(sink, Optional.of(originals)));
+  }
+
+  private TaskResult compute(Task task, TaskInputOutput links, FileTarget target) {
     MemoryReservation wideRowMemory = new MemoryReservation(resources.memory());
     OperatorMetrics metrics = new OperatorMetrics(root.end(), links, wideRowMemory);
     LeafOperatorFactory leaves =
@@ -72,7 +93,7 @@ public final class StageTaskRunner implements CloseableResource {
           switch (stage.plan().operator()) {
             case TableWrite _ when task.externalOutput().isPresent() ->
                 export(task.externalOutput().get(), links, rows, context);
-            case TableWrite write -> write(write, task, rows, context);
+            case TableWrite write -> write(write, task, rows, context, target);
             case DeletionVectorWrite _ -> delete(task, rows, context);
             case PhysicalOperator _ -> materialize(rows, links.output());
           };
@@ -81,7 +102,7 @@ public final class StageTaskRunner implements CloseableResource {
         leaves.verifyUnreadRows(context, root);
       } catch (RuntimeException | Error e) {
         // The task may run again here, and would give its files the same ids.
-        files.forEach(written -> resources.store().delete(written.file().id()));
+        files.forEach(written -> target.sink().delete(written.file().id()));
         throw e;
       }
       TaskReport report =
@@ -109,6 +130,9 @@ public final class StageTaskRunner implements CloseableResource {
   public void close() {
     builds.close();
   }
+
+  /** Where a table's files go, and those of another worker that they should equal. */
+  private record FileTarget(DataFileSink sink, Optional<List<WrittenFile>> originals) {}
 
   private record Output(
       long fingerprint,
@@ -178,19 +202,25 @@ public final class StageTaskRunner implements CloseableResource {
     }
   }
 
-  private Output write(TableWrite plan, Task task, BatchOperator rows, TaskContext context) {
+  private Output write(
+      TableWrite plan, Task task, BatchOperator rows, TaskContext context, FileTarget target) {
     Stage.FieldsAndLayout shape = new Stage.FieldsAndLayout(plan.write().fields(), plan.layout());
     try (MemoryReservation memory = context.reserve();
         TableWriter writer =
-            new TableWriter(
-                    resources.store(), shape, task.destinations(), stage.attempt(), task.id())
+            new TableWriter(target.sink(), shape, task.destinations(), stage.attempt(), task.id())
                 .following(resources.writePolicy().get())) {
+      target.originals().ifPresent(writer::replaying);
       AsyncTaskOutputWriter.drain(
           rows,
           resources.idleCores(),
           batch -> {
             writer.write(batch);
             if (!memory.tryResize(writer.retainedBytes())) {
+              if (target.originals().isPresent() && writer.retainedBytes() > Batch.TARGET_BYTES) {
+                throw new StowageException(
+                    SqlState.OUT_OF_MEMORY,
+                    "the row groups of the original files do not fit this worker's memory");
+              }
               writer.limitMemory(memory.allowance());
               memory.resize(writer.retainedBytes());
             }

@@ -17,6 +17,21 @@ import java.util.List;
  * CancellationToken}.
  */
 public interface TaskOutputReader {
+  /** For a task that reads only files. */
+  TaskOutputReader NONE =
+      new TaskOutputReader() {
+        @Override
+        public BatchOperator taskOutput(
+            TaskContext context, int node, MaterializedScan scan, TaskOutput output) {
+          throw new IllegalStateException("node " + node + " has no input here");
+        }
+
+        @Override
+        public List<BatchOperator> senders(TaskContext context, int node, MaterializedScan scan) {
+          throw new IllegalStateException("node " + node + " has no input here");
+        }
+      };
+
   /**
    * Reads one task output, for a materialized scan or an aligning exchange. Rows outside the task's
    * interval may or may not be left out.

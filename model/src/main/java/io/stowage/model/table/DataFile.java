@@ -108,6 +108,11 @@ public record DataFile(
     return new DataFile(id, RoutingInterval.ALL, 0, rows, size, checksum, holders);
   }
 
+  /** Whether it is known to be on one copyset, of which fewer than three can read it. */
+  public boolean lacksThirdCopy() {
+    return !holders.isEmpty() && holders.size() <= 3 && readers().size() < 3;
+  }
+
   public long deletedRows() {
     return deletionVector.isEmpty() ? 0 : deletionVector.get().rows();
   }

@@ -57,6 +57,12 @@ public interface WorkerApi {
   CompletableFuture<Void> store(FileTransferChunk fileTransferChunk);
 
   /**
+   * Makes replicas by running their tasks again, and returns an outcome for each, in order. It may
+   * outlast the attempt. Cancelling the future stops it.
+   */
+  CompletableFuture<List<ComputedCopyOutcome>> computeCopies(ComputeCopiesRequest request);
+
+  /**
    * Copies files to another worker, which syncs them. The result is the fault, if that failed.
    * Cancelling the future stops the copy.
    */

@@ -14,6 +14,8 @@ import io.stowage.protocol.engine.StartedTasks;
 import io.stowage.protocol.engine.SurrenderedTasks;
 import io.stowage.protocol.engine.TaskFault;
 import io.stowage.protocol.engine.TaskOutcome;
+import io.stowage.protocol.link.ComputeCopiesRequest;
+import io.stowage.protocol.link.ComputedCopyOutcome;
 import io.stowage.protocol.link.FileTransferChunk;
 import io.stowage.protocol.link.OpenShuffleRequest;
 import io.stowage.protocol.link.ResultPage;
@@ -25,6 +27,7 @@ import io.stowage.protocol.link.WorkerDirectory;
 import io.stowage.protocol.remote.WorkerConnection.Options;
 import io.stowage.protocol.rpc.RpcMethod;
 import io.stowage.protocol.rpc.TrafficClass;
+import io.stowage.protocol.wire.ComputedCopyMessageCodec;
 import io.stowage.protocol.wire.FileMessageCodec;
 import io.stowage.protocol.wire.PlanProto;
 import io.stowage.protocol.wire.ResultRowMessageCodec;
@@ -61,15 +64,29 @@ record WorkerRpcClient(
 
   @Override
   public CompletableFuture<List<TaskOutcome>> run(Stage stage, List<Task> tasks) {
-    var work =
-        WorkerProto.RunTasksRequest.newBuilder()
-            .setStage(stages.of(stage))
-            .setTasks(StageMessageCodec.encode(tasks, directory));
+
     return connection.call(
         LONG_CALL,
         WorkerRpcMethods.RUN,
-        work.build(),
+        encode(stage, tasks),
         answer -> each(answer.getOutcomesList(), TaskOutcomeCodec::decode));
+  }
+
+  @Override
+  public CompletableFuture<List<ComputedCopyOutcome>> computeCopies(ComputeCopiesRequest request) {
+    List<Task> tasks = each(request.tasks(), ComputeCopiesRequest.OriginalTask::task);
+    return connection.call(
+        LONG_CALL,
+        WorkerRpcMethods.COMPUTE_COPIES,
+        ComputedCopyMessageCodec.encode(request, encode(request.stage(), tasks)),
+        ComputedCopyMessageCodec::decodeOutcomes);
+  }
+
+  private WorkerProto.RunTasksRequest encode(Stage stage, List<Task> tasks) {
+    return WorkerProto.RunTasksRequest.newBuilder()
+        .setStage(stages.of(stage))
+        .setTasks(StageMessageCodec.encode(tasks, directory))
+        .build();
   }
 
   @Override

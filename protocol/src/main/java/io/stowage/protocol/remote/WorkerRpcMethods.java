@@ -24,6 +24,12 @@ final class WorkerRpcMethods {
       method("read", WorkerProto.ReadPageRequest.parser(), WorkerProto.ResultPage.parser());
   static final RpcMethod<WorkerProto.FileTransferChunk, Nothing> STORE =
       method("store", WorkerProto.FileTransferChunk.parser(), Nothing.parser());
+  static final RpcMethod<WorkerProto.ComputeCopiesRequest, WorkerProto.ComputedCopyOutcomes>
+      COMPUTE_COPIES =
+          method(
+              "compute copies",
+              WorkerProto.ComputeCopiesRequest.parser(),
+              WorkerProto.ComputedCopyOutcomes.parser());
   static final RpcMethod<WorkerProto.CopyRequest, WorkerProto.CopyOutcome> COPY =
       method("copy", WorkerProto.CopyRequest.parser(), WorkerProto.CopyOutcome.parser());
   static final RpcMethod<WorkerProto.Files, WorkerProto.FileIds> VERIFY =

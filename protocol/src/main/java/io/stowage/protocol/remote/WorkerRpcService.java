@@ -2,14 +2,18 @@ package io.stowage.protocol.remote;
 
 import static io.stowage.protocol.wire.ValueMessageCodec.each;
 
+import io.stowage.model.stage.Stage;
+import io.stowage.model.stage.Task;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.TaskFault;
 import io.stowage.protocol.engine.TaskOutcome;
+import io.stowage.protocol.link.ComputedCopyOutcome;
 import io.stowage.protocol.link.TransferPriority;
 import io.stowage.protocol.link.WorkerApi;
 import io.stowage.protocol.rpc.RpcService;
 import io.stowage.protocol.version.VersionedMessageCodec;
+import io.stowage.protocol.wire.ComputedCopyMessageCodec;
 import io.stowage.protocol.wire.FileMessageCodec;
 import io.stowage.protocol.wire.PlanProto.Nothing;
 import io.stowage.protocol.wire.ResultRowMessageCodec;
@@ -23,6 +27,7 @@ import io.stowage.protocol.wire.WorkerProto;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
@@ -63,6 +68,10 @@ public final class WorkerRpcService {
                     it.getAttempt(), it.getTask(), it.getPage(), ResultRowMessageCodec.decode(it)),
             ResultRowMessageCodec::encode)
         .starts(WorkerRpcMethods.STORE, it -> worker.store(FileMessageCodec.decode(it)), nothing)
+        .starts(
+            WorkerRpcMethods.COMPUTE_COPIES,
+            this::computeCopies,
+            ComputedCopyMessageCodec::encodeOutcomes)
         .starts(WorkerRpcMethods.COPY, this::copy, WorkerRpcService::copyOutcome)
         .starts(
             WorkerRpcMethods.VERIFY,
@@ -101,11 +110,23 @@ public final class WorkerRpcService {
   }
 
   private CompletableFuture<List<TaskOutcome>> run(WorkerProto.RunTasksRequest work) {
+    return decode(work, worker::run);
+  }
+
+  private CompletableFuture<List<ComputedCopyOutcome>> computeCopies(
+      WorkerProto.ComputeCopiesRequest request) {
+    return worker.computeCopies(
+        decode(
+            request.getWork(),
+            (stage, tasks) -> ComputedCopyMessageCodec.decode(request, stage, tasks)));
+  }
+
+  private <R> R decode(WorkerProto.RunTasksRequest work, BiFunction<Stage, List<Task>, R> use) {
     var stage =
         VersionedMessageCodec.parseExactly(work.getStage(), StageProto.Stage.getDefaultInstance());
     stage.getPeersList().forEach(peers::learn);
     work.getTasks().getPeersList().forEach(peers::learn);
-    return worker.run(StageMessageCodec.decode(stage), StageMessageCodec.decode(work.getTasks()));
+    return use.apply(StageMessageCodec.decode(stage), StageMessageCodec.decode(work.getTasks()));
   }
 
   private CompletableFuture<TaskOutcome> load(WorkerProto.LoadRequest chunk) {

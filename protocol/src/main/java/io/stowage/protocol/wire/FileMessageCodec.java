@@ -7,6 +7,7 @@ import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.protocol.link.FileTransferChunk;
 import java.util.List;
+import java.util.OptionalInt;
 
 /** Converts lists of files, and chunks of file transfers, to protobuf messages and back. */
 public final class FileMessageCodec {
@@ -33,13 +34,16 @@ public final class FileMessageCodec {
   }
 
   public static WorkerProto.FileTransferChunk encode(FileTransferChunk chunk) {
-    var message = WorkerProto.FileTransferChunk.newBuilder().setTransfer(chunk.transfer());
+    var message = WorkerProto.FileTransferChunk.newBuilder().addAllAbandoned(chunk.abandoned());
     for (FileTransferChunk.Part part : chunk.parts()) {
       var encoded =
           WorkerProto.FileTransferChunk.Part.newBuilder()
               .setFile(TableMessageCodec.encode(part.file()))
+              .setStream(part.stream())
+              .setAcknowledged(part.acknowledged())
               .setOffset(part.offset())
               .setBytes(UnsafeByteOperations.unsafeWrap(part.bytes()));
+      part.checksum().ifPresent(encoded::setChecksum);
       message.addParts(part.isCompressed() ? encoded.setLength(part.length()) : encoded);
     }
     return message.build();
@@ -47,14 +51,17 @@ public final class FileMessageCodec {
 
   public static FileTransferChunk decode(WorkerProto.FileTransferChunk message) {
     return new FileTransferChunk(
-        message.getTransfer(),
         each(
             message.getPartsList(),
             part ->
                 new FileTransferChunk.Part(
                     TableMessageCodec.decode(part.getFile()),
+                    part.getStream(),
+                    part.getAcknowledged(),
                     part.getOffset(),
                     part.hasLength() ? part.getLength() : part.getBytes().size(),
-                    part.getBytes().asReadOnlyByteBuffer())));
+                    part.getBytes().asReadOnlyByteBuffer(),
+                    part.hasChecksum() ? OptionalInt.of(part.getChecksum()) : OptionalInt.empty())),
+        message.getAbandonedList());
   }
 }

@@ -122,7 +122,8 @@ public final class StageMessageCodec {
 
   /**
    * Encodes tasks. Their files are sent without holders, because a replicated table's file has one
-   * for every worker.
+   * for every worker. Those that lack a third copy keep them, which tells a worker that it may yet
+   * get one.
    */
   public static StageProto.Tasks encode(List<Task> tasks, WorkerDirectory directory) {
     MessageInternTable<WorkerId> workers = new MessageInternTable<>();
@@ -245,7 +246,8 @@ public final class StageMessageCodec {
         };
     for (DataFile file : files) {
       DataFile sent = file.withIntervals(byNumber);
-      message.addFiles(TableMessageCodec.encode(sent.withoutHolders()));
+      message.addFiles(
+          TableMessageCodec.encode(sent.lacksThirdCopy() ? sent : sent.withoutHolders()));
     }
     message.addAllIntervals(each(intervals.values(), LayoutMessageCodec::encode));
   }

@@ -85,7 +85,12 @@ class StageMessageCodecTest {
                         var ids,
                         var keysOf)
                 ? new TaskInput.Files(
-                    files.stream().map(DataFile::withoutHolders).toList(), portion, ids, keysOf)
+                    files.stream()
+                        .map(it -> it.lacksThirdCopy() ? it : it.withoutHolders())
+                        .toList(),
+                    portion,
+                    ids,
+                    keysOf)
                 : source);
     return new Task(
         task.id(),

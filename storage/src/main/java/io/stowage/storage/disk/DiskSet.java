@@ -108,6 +108,7 @@ public final class DiskSet {
       return CompletableFuture.completedFuture(
           due > CHECKS_BEFORE_HUNG && giveUp(disk, new IOException("it does not answer")));
     }
+    Thread.Builder threads = Thread.ofPlatform().name("disk-check").daemon();
     return CompletableFuture.supplyAsync(
         () -> {
           try {
@@ -119,7 +120,7 @@ public final class DiskSet {
             checking.remove(disk);
           }
         },
-        work -> Thread.ofPlatform().name("disk-check").daemon().start(work));
+        threads::start);
   }
 
   /** Returns whether the disk is now out of use. */

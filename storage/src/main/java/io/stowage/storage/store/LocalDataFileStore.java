@@ -138,7 +138,12 @@ public final class LocalDataFileStore implements DataFileSink {
 
   @Override
   public LocalFileWriter create(FileId id) {
-    return create(id, _ -> {}, this::add);
+    return create(id, () -> {});
+  }
+
+  /** Creates a file that calls {@code onGrowth} on its writer's thread after each write. */
+  public LocalFileWriter create(FileId id, Runnable onGrowth) {
+    return create(id, _ -> onGrowth.run(), this::add);
   }
 
   LocalFileWriter create(
@@ -159,8 +164,8 @@ public final class LocalDataFileStore implements DataFileSink {
   }
 
   /** Starts to receive a replica, which replaces a damaged one if there is one. */
-  public ReplicaFileWriter receive(DataFile file) {
-    return new ReplicaFileWriter(file, create(file.id()));
+  public ReplicaFileWriter receive(FileId id) {
+    return new ReplicaFileWriter(id, create(id));
   }
 
   /** Two unsynced replicas of one file have the same bytes, so the first is kept. */
@@ -275,7 +280,12 @@ public final class LocalDataFileStore implements DataFileSink {
   }
 
   public ReplicaFileReader send(DataFile file) {
-    return new ReplicaFileReader(open(file));
+    return send(file, 0);
+  }
+
+  /** Reads a file whose bytes before {@code start} have been sent already. */
+  public ReplicaFileReader send(DataFile file, long start) {
+    return new ReplicaFileReader(open(file), start);
   }
 
   /** Reads a whole file; a {@link DamagedFileException} unless its size and checksum are right. */

@@ -1,8 +1,10 @@
 package io.stowage.storage.store;
 
 import io.stowage.storage.disk.DiskErrors;
+import io.stowage.storage.disk.ReadAheadFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.channels.WritableByteChannel;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
@@ -43,6 +45,15 @@ public final class LocalFileWriter implements AutoCloseable {
       throw DiskErrors.of("write file " + draft.id(), e);
     }
     onWritten.accept(written);
+  }
+
+  /** Reads bytes that have been written. Any thread may, until the file is synced or closed. */
+  public ByteBuffer readBack(long position, int length) throws IOException {
+    ByteBuffer bytes = ByteBuffer.allocate(length);
+    try (FileChannel file = FileChannel.open(draft.path())) {
+      new ReadAheadFile(file, draft.disk()).read(position, bytes);
+    }
+    return bytes.flip();
   }
 
   public long size() {

@@ -6,17 +6,20 @@ import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
- * Reads a stored file in chunks, to send it to another worker. The last chunk is returned only if
- * the whole file's checksum is right.
+ * Reads a stored file in chunks, to send it to another worker. If it is read from its start, the
+ * last chunk is returned only if the whole file's checksum is right.
  */
 public final class ReplicaFileReader implements AutoCloseable {
   private final LocalFileReader source;
   private final CRC32C checksum = new CRC32C();
+  private final boolean readsAll;
   private long position;
 
-  ReplicaFileReader(LocalFileReader source) {
+  ReplicaFileReader(LocalFileReader source, long start) {
+    this.position = start;
+    this.readsAll = start == 0;
     this.source = source;
-    source.willRead(List.of(new ByteRange(0, source.file().size())));
+    source.willRead(List.of(new ByteRange(start, source.file().size() - start)));
   }
 
   public boolean hasNext() {
@@ -29,7 +32,7 @@ public final class ReplicaFileReader implements AutoCloseable {
     source.read(position, chunk);
     position += chunk.capacity();
     checksum.update(chunk.array());
-    if (!hasNext() && (int) checksum.getValue() != source.file().checksum()) {
+    if (readsAll && !hasNext() && (int) checksum.getValue() != source.file().checksum()) {
       throw source.corrupt("its checksum does not match");
     }
     return chunk.flip();

@@ -2,7 +2,7 @@ package io.stowage.storage.store;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.model.table.DataFile;
+import io.stowage.model.table.FileId;
 import java.nio.ByteBuffer;
 
 /**
@@ -10,27 +10,25 @@ import java.nio.ByteBuffer;
  * leaves nothing behind.
  */
 public final class ReplicaFileWriter implements AutoCloseable {
-  private final DataFile expected;
+  private final FileId id;
   private final LocalFileWriter target;
 
-  ReplicaFileWriter(DataFile expected, LocalFileWriter target) {
-    this.expected = expected;
+  ReplicaFileWriter(FileId id, LocalFileWriter target) {
+    this.id = id;
     this.target = target;
   }
 
   public void write(ByteBuffer chunk) {
-    if (target.size() + chunk.remaining() > expected.size()) {
-      throw rejected("more than its %d bytes".formatted(expected.size()));
-    }
+
     target.write(chunk);
   }
 
   /** Adds the replica to the store if its size and checksum are right. It is not yet synced. */
-  public void complete() {
-    if (target.size() != expected.size()) {
-      throw rejected("%d of its %d bytes".formatted(target.size(), expected.size()));
+  public void complete(long size, int checksum) {
+    if (target.size() != size) {
+      throw rejected("%d of its %d bytes".formatted(target.size(), size));
     }
-    if (target.checksum() != expected.checksum()) {
+    if (target.checksum() != checksum) {
       throw rejected("the wrong checksum");
     }
     target.complete();
@@ -39,7 +37,7 @@ public final class ReplicaFileWriter implements AutoCloseable {
   private StowageException rejected(String problem) {
     return new StowageException(
         SqlState.DATA_CORRUPTED,
-        "a copy of file %s arrived with %s; send it again".formatted(expected.id(), problem));
+        "a copy of file %s arrived with %s; send it again".formatted(id, problem));
   }
 
   @Override

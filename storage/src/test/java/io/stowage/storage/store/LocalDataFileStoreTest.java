@@ -76,11 +76,11 @@ class LocalDataFileStoreTest {
     Files.write(target.pathOf(ID), new byte[SIZE]);
     assertThatThrownBy(() -> target.verify(file)).isInstanceOf(DamagedFileException.class);
     try (ReplicaFileReader from = source.send(file);
-        ReplicaFileWriter to = target.receive(file)) {
+        ReplicaFileWriter to = target.receive(file.id())) {
       while (from.hasNext()) {
         to.write(from.next(3000));
       }
-      to.complete();
+      to.complete(file.size(), file.checksum());
     }
     target.sync(List.of(ID));
     LocalDataFileStore.in(folder.resolve("b/files")).verify(file);
@@ -93,9 +93,9 @@ class LocalDataFileStoreTest {
     for (int size : List.of(SIZE - 1, SIZE, SIZE + 1)) {
       assertThatThrownBy(
               () -> {
-                try (ReplicaFileWriter copy = target.receive(file)) {
+                try (ReplicaFileWriter copy = target.receive(file.id())) {
                   copy.write(ByteBuffer.allocate(size));
-                  copy.complete();
+                  copy.complete(file.size(), file.checksum());
                 }
               })
           .hasFieldOrPropertyWithValue("state", SqlState.DATA_CORRUPTED);

@@ -23,6 +23,8 @@ import io.stowage.protocol.engine.SurrenderedTasks;
 import io.stowage.protocol.engine.TaskFault;
 import io.stowage.protocol.engine.TaskOutcome;
 import io.stowage.protocol.engine.WorkerActivity;
+import io.stowage.protocol.link.ComputeCopiesRequest;
+import io.stowage.protocol.link.ComputedCopyOutcome;
 import io.stowage.protocol.link.FileTransferChunk;
 import io.stowage.protocol.link.OpenShuffleRequest;
 import io.stowage.protocol.link.PendingFutures;
@@ -40,10 +42,13 @@ import io.stowage.storage.disk.TempFolders;
 import io.stowage.storage.store.LocalDataFileStore;
 import io.stowage.storage.write.FileWritePolicy;
 import io.stowage.worker.output.TaskOutputMemoryBudget;
+import io.stowage.worker.replica.ComputedCopyPolicy;
+import io.stowage.worker.replica.CopyComputer;
 import io.stowage.worker.replica.HungReadGuard;
 import io.stowage.worker.replica.OutputFileReplicator;
 import io.stowage.worker.replica.ReplicaReceiver;
 import io.stowage.worker.replica.ReplicaSender;
+import io.stowage.worker.scheduler.JobShare;
 import io.stowage.worker.scheduler.TaskScheduler;
 import io.stowage.worker.text.CopyChunkLoader;
 import io.stowage.worker.text.QueuedCopyChunk;
@@ -97,6 +102,7 @@ public final class Worker implements WorkerApi, AutoCloseable {
   private final HungReadGuard hungReads;
   private final ReplicaSender sender;
   private final ReplicaReceiver replicaReceiver;
+  private final CopyComputer copyComputer;
   private final StageExecutionServices services;
   private final AtomicReference<FileWritePolicy> writePolicy;
   private final WorkerAttemptRegistry attempts;
@@ -141,6 +147,10 @@ public final class Worker implements WorkerApi, AutoCloseable {
             transfers,
             () -> transfers.compressionPays() && !scheduler.hasBacklog());
     replicaReceiver = new ReplicaReceiver(store, clock);
+    LinkPressure pressure = new LinkPressure(transfers, scheduler::busyShare);
+    var copyPolicy = new ComputedCopyPolicy(spec.computedCopies(), pressure, cores);
+    copyComputer =
+        new CopyComputer(store, replicaReceiver, transfers, scheduler, copyPolicy, clock);
     attempts =
         new WorkerAttemptRegistry(
             self,
@@ -148,7 +158,6 @@ public final class Worker implements WorkerApi, AutoCloseable {
             number ->
                 new WorkerAttemptState(
                     self, number, scheduler, store, memory.view(), clock.instant()));
-    LinkPressure pressure = new LinkPressure(transfers, scheduler::busyShare);
     writePolicy = new AtomicReference<>(pressure::codingLevel);
     services =
         new StageExecutionServices(
@@ -162,7 +171,7 @@ public final class Worker implements WorkerApi, AutoCloseable {
             transfers,
             pressure,
             scheduler,
-            new OutputFileReplicator(self, store, sender, clock),
+            new OutputFileReplicator(self, store, sender, copyPolicy, clock),
             new PendingFutures(),
             observers);
     var _ =
@@ -296,8 +305,32 @@ public final class Worker implements WorkerApi, AutoCloseable {
     return answerNow(
         () -> {
           replicaReceiver.take(fileTransferChunk);
-          fileTransferChunk.parts().forEach(part -> hungReads.forget(part.file().id()));
+          fileTransferChunk.parts().forEach(part -> hungReads.forget(part.file()));
         });
+  }
+
+  @Override
+  public CompletableFuture<List<ComputedCopyOutcome>> computeCopies(ComputeCopiesRequest request) {
+    Stage stage = request.stage();
+    return answer(
+        () ->
+            copyComputer.compute(
+                request,
+                services.chargedTo(stage.tempQuota(), memory()).resources(),
+                shareOfCopies(stage)));
+  }
+
+  /** A third copy may be computed after its attempt has ended. */
+  private JobShare shareOfCopies(Stage stage) {
+    String user = stage.tempQuota().user();
+    return attempts
+        .find(stage.attempt())
+        .map(attempt -> attempt.shareOf(user, stage.scheduling()))
+        .orElseGet(() -> new JobShare(user, stage.attempt(), false, stage.scheduling(), _ -> {}));
+  }
+
+  public CopyComputer.Totals computedCopies() {
+    return copyComputer.totals();
   }
 
   @Override

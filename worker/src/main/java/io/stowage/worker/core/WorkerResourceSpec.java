@@ -1,6 +1,7 @@
 package io.stowage.worker.core;
 
 import io.stowage.model.table.WorkerId;
+import io.stowage.worker.replica.ComputedCopyMode;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -10,13 +11,14 @@ import java.util.List;
  * @param folders one for each disk. They hold all of the worker's data, and nothing else.
  * @param memory the bytes that its operators and materialized task outputs may use
  */
-public record WorkerResourceSpec(WorkerId id, List<Path> folders, int cores, long memory) {
+public record WorkerResourceSpec(
+    WorkerId id, List<Path> folders, int cores, long memory, ComputedCopyMode computedCopies) {
   public WorkerResourceSpec {
     folders = List.copyOf(folders);
   }
 
   /** A worker with one disk. */
   public WorkerResourceSpec(WorkerId id, Path folder, int cores, long memory) {
-    this(id, List.of(folder), cores, memory);
+    this(id, List.of(folder), cores, memory, ComputedCopyMode.AUTO);
   }
 }

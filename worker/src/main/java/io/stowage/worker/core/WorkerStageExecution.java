@@ -21,6 +21,7 @@ import io.stowage.worker.exchange.StageShuffleInputs;
 import io.stowage.worker.output.TaskOutputBuffer;
 import io.stowage.worker.replica.OutputFileReplicator;
 import io.stowage.worker.replica.ReplicationBatcher;
+import io.stowage.worker.replica.WritingTask;
 import io.stowage.worker.scheduler.JobShare;
 import io.stowage.worker.scheduler.TaskScheduler;
 import io.stowage.worker.text.ResultRowFormatter;
@@ -51,6 +52,8 @@ final class WorkerStageExecution {
   private final AtomicInteger computedTasks = new AtomicInteger();
   private final Set<TaskCheckpoint> started = ConcurrentHashMap.newKeySet();
   private volatile @Nullable TaskFault jobError;
+
+  private record Run(TaskResult result, WritingTask writing) {}
 
   /** A task that has finished computing, and whose files are being replicated. */
   private record Computed(
@@ -158,7 +161,8 @@ final class WorkerStageExecution {
         started.stream().mapToLong(TaskCheckpoint::diskWaitNanos).sum() / 1_000_000);
   }
 
-  private TaskResult compute(Task task, TaskCheckpoint checkpoint) {
+  private Run compute(Task task, TaskCheckpoint checkpoint) {
+    WritingTask writing = services.replicator().begin(stage, task, checkpoint);
     batch.start(task);
     started.add(checkpoint);
     TaskOutputBuffer output =
@@ -174,17 +178,23 @@ final class WorkerStageExecution {
                   output::append,
                   checkpoint,
                   observer,
-                  ResultRowFormatter::writeCsv));
+                  ResultRowFormatter::writeCsv),
+              writing.sink());
+      writing.finished(result);
       if (!stage.plan().operator().writesFiles()) {
         attempt.outputs().add(task.id(), output);
         held = true;
       }
       computedTasks.incrementAndGet();
+
       TaskReport report = result.report().plus(inputs.charge(task)).plus(attempt.takeUsage());
       if (held) {
         batch.madeOutput(report);
       }
-      return new TaskResult(report, result.written());
+      return new Run(new TaskResult(report, result.written()), writing);
+    } catch (RuntimeException e) {
+      writing.failed();
+      throw e;
     } finally {
       if (!held) {
         output.close();
@@ -192,9 +202,9 @@ final class WorkerStageExecution {
     }
   }
 
-  private Computed replicate(TaskResult result) {
+  private Computed replicate(Run run) {
     return new Computed(
-        result, services.awaitedTransfers().add(replicationBatcher.replicate(result.written())));
+        run.result(), services.awaitedTransfers().add(replicationBatcher.replicate(run.writing())));
   }
 
   /**

@@ -8,6 +8,7 @@ import io.stowage.protocol.link.WorkerApiProvider;
 import io.stowage.worker.core.OperatorObserverFactory;
 import io.stowage.worker.core.Worker;
 import io.stowage.worker.core.WorkerResourceSpec;
+import io.stowage.worker.replica.ComputedCopyMode;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.LinkedHashMap;
@@ -29,9 +30,17 @@ public final class InProcessEngine implements ExecutionEngine, WorkerApiProvider
 
   /** Starts the workers, each with so many cores and bytes of memory. */
   public InProcessEngine(Path folder, int workers, int cores, long memory) {
+    this(folder, workers, cores, memory, ComputedCopyMode.AUTO);
+  }
+
+  public InProcessEngine(
+      Path folder, int workers, int cores, long memory, ComputedCopyMode computedCopies) {
     for (int i = 0; i < workers; i++) {
       WorkerId id = new WorkerId("w" + i);
-      equipment.put(id, new WorkerResourceSpec(id, folder.resolve(id.name()), cores, memory));
+      equipment.put(
+          id,
+          new WorkerResourceSpec(
+              id, List.of(folder.resolve(id.name())), cores, memory, computedCopies));
     }
     equipment.keySet().forEach(this::start);
   }

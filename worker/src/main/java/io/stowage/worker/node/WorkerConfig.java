@@ -2,6 +2,7 @@ package io.stowage.worker.node;
 
 import io.stowage.protocol.rpc.ClusterSecrets;
 import io.stowage.protocol.rpc.NodeAddress;
+import io.stowage.worker.replica.ComputedCopyMode;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -29,7 +30,8 @@ public record WorkerConfig(
     long memory,
     List<Path> data,
     ClusterSecrets secrets,
-    String kernel) {
+    String kernel,
+    ComputedCopyMode computedCopies) {
   /** A worker with one disk, whose machine an operator has named. */
   public WorkerConfig(
       String name,
@@ -55,7 +57,8 @@ public record WorkerConfig(
         memory,
         List.of(data),
         secrets,
-        "");
+        "",
+        ComputedCopyMode.AUTO);
   }
 
   public WorkerConfig {

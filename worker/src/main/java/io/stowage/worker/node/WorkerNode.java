@@ -11,6 +11,7 @@ import io.stowage.worker.core.OperatorObserverFactory;
 import io.stowage.worker.core.Worker;
 import io.stowage.worker.core.WorkerResourceSpec;
 import io.stowage.worker.membership.WorkerFileInventory;
+import io.stowage.worker.replica.CopyComputer;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.concurrent.TimeUnit;
@@ -48,7 +49,8 @@ public final class WorkerNode implements AutoCloseable {
     peers = new WorkerRpcClientPool(transport, book);
     worker =
         new Worker(
-            new WorkerResourceSpec(id, folders.paths(), config.cores(), config.memory()),
+            new WorkerResourceSpec(
+                id, folders.paths(), config.cores(), config.memory(), config.computedCopies()),
             peers,
             MONOTONIC_CLOCK,
             OperatorObserverFactory.NONE);
@@ -96,6 +98,10 @@ public final class WorkerNode implements AutoCloseable {
 
   public WorkerLoad load() {
     return worker.currentLoad();
+  }
+
+  public CopyComputer.Totals computedCopies() {
+    return worker.computedCopies();
   }
 
   /** How many of its disks are out of use. */

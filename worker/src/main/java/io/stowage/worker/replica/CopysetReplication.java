@@ -5,16 +5,24 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.stage.WriteDestination;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.link.ComputedCopyOutcome;
+import io.stowage.protocol.link.FutureCombinators;
 import io.stowage.protocol.link.TransferPriority;
 import io.stowage.protocol.rpc.FailureUnwrapper;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Stream;
 
 /**
  * Replicates newly written files to the other members of their copyset.
@@ -23,6 +31,11 @@ import java.util.concurrent.CompletableFuture;
  * third replica that is allowed to wait is sent in the background, and on a saturated link is left
  * to repair. Each worker that has received the files passes them on too, so a table that is
  * replicated on 600 workers reaches them all in ten steps.
+ *
+ * <p>If the task is worth repeating, all members are first asked to compute their replicas. One
+ * that does not goes back into the queue, and is treated as above. But if it could compute later,
+ * and is not needed for the second replica, it is asked once more and may then take its time. A
+ * task may also become worth repeating while its files wait for the link.
  */
 final class CopysetReplication {
   /** The writer sends so many copies at a time, and every other holder one. */
@@ -30,6 +43,7 @@ final class CopysetReplication {
 
   private final ReplicaSender sender;
   private final WorkerId self;
+  private final WritingTask task;
   private final List<DataFile> files;
   private final WriteDestination.CopyPolicy policy;
   private final Deque<WorkerId> members;
@@ -40,20 +54,37 @@ final class CopysetReplication {
   private final CompletableFuture<Void> second = new CompletableFuture<>();
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private final boolean needed;
+
+  /** The members that are computing while the job waits, and their outcomes. */
+  private final Map<WorkerId, CompletableFuture<ComputedCopyOutcome>> offers =
+      new ConcurrentSkipListMap<>();
+
+  private final Set<WorkerId> offered = ConcurrentHashMap.newKeySet();
+
+  /** The members whose transfers may yet be stopped, so that they compute instead. */
+  private final Set<WorkerId> interruptible = ConcurrentHashMap.newKeySet();
+
+  private final Set<WorkerId> mayComputeLater = new HashSet<>();
+
   private final List<WorkerId> asked = new ArrayList<>();
   private long chunksSeen;
   private double copiesSent;
   private int leftToRepair;
   private String lastRefusal = "";
 
-  private record Hop(WorkerId from, WorkerId to, TransferPriority priority) {
+  private record Hop(WorkerId from, WorkerId to, TransferPriority priority, boolean computed) {
     ReplicaSender.Route route() {
       return new ReplicaSender.Route(to, priority);
     }
   }
 
   CopysetReplication(
-      ReplicaSender sender, WorkerId self, List<DataFile> files, WriteDestination destination) {
+      ReplicaSender sender,
+      WorkerId self,
+      WritingTask task,
+      List<DataFile> files,
+      WriteDestination destination) {
+    this.task = task;
     this.sender = sender;
     this.self = self;
     this.files = files;
@@ -62,6 +93,7 @@ final class CopysetReplication {
     this.members = new ArrayDeque<>(destination.copies().stream().filter(seen::add).toList());
     this.spares = new ArrayDeque<>(destination.spares().stream().filter(seen::add).toList());
     this.needed = !members.isEmpty() || !spares.isEmpty();
+    interruptible.addAll(members);
     holders.add(self);
     idleSenders.addAll(Collections.nCopies(WRITER_PARALLEL_COPIES, self));
   }
@@ -71,7 +103,7 @@ final class CopysetReplication {
    * replica has been synced.
    */
   CompletableFuture<Void> start(ReplicaSendBatch sendBatch) {
-    nextHops().forEach(hop -> follow(hop, sendBatch.add(files, hop.route())));
+    nextHops().forEach(hop -> send(hop, sendBatch));
     completeIfDone();
     return second;
   }
@@ -85,22 +117,30 @@ final class CopysetReplication {
     return files.stream().map(file -> file.heldBy(holders)).toList();
   }
 
-  /** The bytes of the copies made, as they were sent, and the full size of those still to come. */
+  /**
+   * The bytes of the copies made, as they were sent, and the full size of those that are still to
+   * be sent.
+   */
   synchronized long replicaBytes() {
-    double copies = copiesSent + underWay.size() + members.size() + leftToRepair;
+    double copies =
+        copiesSent
+            + underWay.stream().filter(hop -> !hop.computed()).count()
+            + members.size()
+            + leftToRepair;
     return Math.round(files.stream().mapToLong(DataFile::size).sum() * copies);
   }
 
   /**
    * Called when the second replica is overdue. It tries one more worker, unless chunks are still
    * being accepted or the link is busy, in which case another transfer would only add to the
-   * congestion. Returns whether to check again later.
+   * congestion. A member that is still computing is sent the bytes first. Returns whether to check
+   * again later.
    */
   boolean tryAnotherTarget() {
-    Hop hop;
+    Runnable next;
     synchronized (this) {
       Deque<WorkerId> candidates = members.isEmpty() ? spares : members;
-      if (!lacksSecond() || candidates.isEmpty()) {
+      if (!lacksSecond() || (candidates.isEmpty() && offers.isEmpty())) {
         return false;
       }
       long before = chunksSeen;
@@ -108,17 +148,27 @@ final class CopysetReplication {
       if (chunksSeen > before || sender.linkIsBusy()) {
         return true;
       }
-      hop = open(self, candidates.removeFirst(), TransferPriority.FOREGROUND);
+      if (offers.isEmpty()) {
+        Hop hop = open(self, candidates.removeFirst(), TransferPriority.FOREGROUND);
+        next = () -> send(hop);
+      } else {
+        var late = List.copyOf(offers.values());
+        next = () -> late.forEach(offer -> offer.complete(ComputedCopyOutcome.FAILED));
+      }
     }
-    send(hop);
+    next.run();
     return true;
   }
 
   private Hop open(WorkerId from, WorkerId to, TransferPriority priority) {
-    asked.add(to);
-    chunksSeen += sender.chunksAcceptedBy(to);
-    underWay.add(new Hop(from, to, priority));
-    return underWay.getLast();
+    return open(new Hop(from, to, priority, false));
+  }
+
+  private Hop open(Hop hop) {
+    asked.add(hop.to());
+    chunksSeen += sender.chunksAcceptedBy(hop.to());
+    underWay.add(hop);
+    return hop;
   }
 
   private boolean lacksSecond() {
@@ -141,14 +191,42 @@ final class CopysetReplication {
         && underWay.stream().noneMatch(hop -> hop.priority() == TransferPriority.FOREGROUND);
   }
 
+  /** Whether a member would be the first outside the writer's rack to have or await the files. */
+  private boolean isFirstInAnotherRack(WorkerId member) {
+    Stream<WorkerId> others =
+        Stream.concat(
+            holders.stream().skip(1),
+            underWay.stream()
+                .filter(hop -> hop.priority() == TransferPriority.FOREGROUND)
+                .map(Hop::to));
+    return !policy.writersRack().contains(member)
+        && others.allMatch(policy.writersRack()::contains);
+  }
+
   private synchronized List<Hop> nextHops() {
     List<Hop> hops = new ArrayList<>();
+    if (task.isWorthRepeating(1)) {
+      for (WorkerId member : members.stream().filter(offered::add).toList()) {
+        members.remove(member);
+        offers.put(member, new CompletableFuture<>());
+        hops.add(open(new Hop(self, member, TransferPriority.FOREGROUND, true)));
+      }
+    }
     while (!idleSenders.isEmpty() && !members.isEmpty()) {
-      TransferPriority priority =
-          policy.thirdMayWait() && !needsForegroundCopy()
-              ? TransferPriority.BACKGROUND
-              : TransferPriority.FOREGROUND;
-      hops.add(open(idleSenders.removeFirst(), members.removeFirst(), priority));
+      WorkerId member = members.getFirst();
+      boolean mayWait =
+          policy.thirdMayWait() && !needsForegroundCopy() && !isFirstInAnotherRack(member);
+      if (mayWait && !offered.isEmpty() && (lacksSecond() || awaitsAnotherRack())) {
+        // It stays in the queue, since the other member may decline too.
+        break;
+      }
+      hops.add(
+          open(
+              new Hop(
+                  idleSenders.removeFirst(),
+                  members.removeFirst(),
+                  mayWait ? TransferPriority.BACKGROUND : TransferPriority.FOREGROUND,
+                  mayWait && mayComputeLater.remove(member))));
     }
     if (needsForegroundCopy() && !spares.isEmpty()) {
       idleSenders.remove(self);
@@ -158,11 +236,59 @@ final class CopysetReplication {
   }
 
   private void send(Hop hop) {
-    follow(
-        hop,
-        hop.from().equals(self)
-            ? sender.sendOutput(files, hop.route())
-            : sender.sendFrom(files, hop.from(), hop.route()));
+    ReplicaSendBatch alone = new ReplicaSendBatch();
+    send(hop, alone);
+    alone.dispatch(sender);
+  }
+
+  private void send(Hop hop, ReplicaSendBatch batch) {
+    if (!hop.from().equals(self)) {
+      follow(hop, sender.sendFrom(files, hop.from(), hop.route()));
+    } else if (!hop.computed()) {
+      follow(hop, batch.add(task, files, hop.route(), unsent -> stopToCompute(hop.to(), unsent)));
+    } else if (hop.priority() == TransferPriority.BACKGROUND) {
+      followComputing(
+          hop, sender.askToCompute(List.of(task), hop.to(), true).thenApply(List::getFirst));
+    } else {
+      CompletableFuture<ComputedCopyOutcome> outcome = Objects.requireNonNull(offers.get(hop.to()));
+      FutureCombinators.forward(batch.offer(task, hop.to()), outcome);
+      followComputing(hop, outcome);
+    }
+  }
+
+  /** A transfer to each member is stopped at most once, so that wavering cannot starve it. */
+  private boolean stopToCompute(WorkerId to, double unsentShare) {
+    return interruptible.contains(to)
+        && !offered.contains(to)
+        && task.isWorthRepeating(unsentShare);
+  }
+
+  private void followComputing(Hop hop, CompletableFuture<ComputedCopyOutcome> computed) {
+    var _ =
+        computed
+            .exceptionally(_ -> ComputedCopyOutcome.FAILED)
+            .thenAccept(
+                outcome -> {
+                  computingEnded(hop, outcome).forEach(this::send);
+                  completeIfDone();
+                });
+  }
+
+  private synchronized List<Hop> computingEnded(Hop hop, ComputedCopyOutcome outcome) {
+    offers.remove(hop.to());
+    if (outcome == ComputedCopyOutcome.SYNCED) {
+      return arrived(hop, 0);
+    }
+    end(hop);
+    if (outcome == ComputedCopyOutcome.NOT_NOW && hop.priority() == TransferPriority.FOREGROUND) {
+      mayComputeLater.add(hop.to());
+    }
+    members.add(hop.to());
+    List<WorkerId> inOrder =
+        members.stream().sorted(Comparator.comparingInt(asked::indexOf)).toList();
+    members.clear();
+    members.addAll(inOrder);
+    return nextHops();
   }
 
   private void follow(Hop hop, CompletableFuture<Double> copied) {
@@ -195,7 +321,10 @@ final class CopysetReplication {
       return List.of(open(self, hop.to(), hop.priority()));
     }
     end(hop);
-    if (hop.priority() == TransferPriority.BACKGROUND) {
+    boolean wasStopped = FailureUnwrapper.unwrap(failure).state() == SqlState.QUERY_CANCELED;
+    if (wasStopped && task.mayBeRepeated() && interruptible.remove(hop.to())) {
+      members.addFirst(hop.to());
+    } else if (hop.priority() == TransferPriority.BACKGROUND) {
       leftToRepair++;
       spares.addFirst(hop.to());
     }

@@ -52,7 +52,7 @@ public final class HungReadGuard implements AutoCloseable {
     return run(
         reads -> {
           try {
-            reads.readAll(file, () -> VERIFY_BYTES, _ -> {});
+            reads.readFrom(file, 0, () -> VERIFY_BYTES, _ -> {});
             return false;
           } catch (DamagedFileException _) {
             return true;

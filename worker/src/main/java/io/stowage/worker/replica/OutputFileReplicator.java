@@ -1,5 +1,8 @@
 package io.stowage.worker.replica;
 
+import io.stowage.execution.operator.TaskCheckpoint;
+import io.stowage.model.stage.Stage;
+import io.stowage.model.stage.Task;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
@@ -32,6 +35,7 @@ public final class OutputFileReplicator {
   private final WorkerId self;
   private final LocalDataFileStore store;
   private final ReplicaSender sender;
+  private final ComputedCopyPolicy policy;
   private final InstantSource clock;
   private final Map<Writer, CompletableFuture<Ended>> background = new ConcurrentHashMap<>();
 
@@ -41,13 +45,13 @@ public final class OutputFileReplicator {
   public record DurableFiles(List<DataFile> files, long replicaBytes) {}
 
   /** One task's files, and who waits for them. */
-  record Request(List<WrittenFile> written, CompletableFuture<DurableFiles> durable) {
+  record Request(WritingTask task, CompletableFuture<DurableFiles> durable) {
     List<FileId> ids() {
-      return written.stream().map(each -> each.file().id()).toList();
+      return task.written().stream().map(each -> each.file().id()).toList();
     }
 
     long bytes() {
-      return written.stream().mapToLong(each -> each.file().size()).sum();
+      return task.bytes();
     }
   }
 
@@ -56,11 +60,21 @@ public final class OutputFileReplicator {
   private record Ended(List<DataFile> files, Instant at) {}
 
   public OutputFileReplicator(
-      WorkerId self, LocalDataFileStore store, ReplicaSender sender, InstantSource clock) {
+      WorkerId self,
+      LocalDataFileStore store,
+      ReplicaSender sender,
+      ComputedCopyPolicy policy,
+      InstantSource clock) {
+    this.policy = policy;
     this.self = self;
     this.store = store;
     this.sender = sender;
     this.clock = clock;
+  }
+
+  /** Begins one run of a task. */
+  public WritingTask begin(Stage stage, Task task, TaskCheckpoint checkpoint) {
+    return new WritingTask(stage, task, checkpoint, store, sender, policy);
   }
 
   boolean fillsAChunk(long bytes) {
@@ -78,7 +92,7 @@ public final class OutputFileReplicator {
     ReplicaSendBatch sendBatch = new ReplicaSendBatch();
     List<CopysetReplication> all = new ArrayList<>();
     for (Request request : requests) {
-      List<CopysetReplication> replications = replicationsOf(request.written());
+      List<CopysetReplication> replications = replicationsOf(request.task());
       CompletableFuture<Void> copied =
           FutureCombinators.allOf(
               replications.stream().map(each -> each.start(sendBatch)).toList());
@@ -123,15 +137,9 @@ public final class OutputFileReplicator {
   }
 
   /** Files that go to the same workers travel together. */
-  private List<CopysetReplication> replicationsOf(List<WrittenFile> written) {
-    return written.stream()
-        .collect(
-            Collectors.groupingBy(
-                each ->
-                    List.of(
-                        each.destination().copies(),
-                        each.destination().spares(),
-                        each.destination().policy())))
+  private List<CopysetReplication> replicationsOf(WritingTask task) {
+    return task.written().stream()
+        .collect(Collectors.groupingBy(each -> WritingTask.replicationOf(each.destination())))
         .values()
         .stream()
         .map(
@@ -139,6 +147,7 @@ public final class OutputFileReplicator {
                 new CopysetReplication(
                     sender,
                     self,
+                    task,
                     group.stream().map(WrittenFile::file).toList(),
                     group.getFirst().destination()))
         .toList();

@@ -31,12 +31,12 @@ final class ReplicaReads {
     return underWay;
   }
 
-  /** Passes the last chunk on only if the file's checksum is right. */
-  void readAll(DataFile file, IntSupplier chunkBytes, Consumer<ByteBuffer> onChunk) {
+  /** Passes on the chunks of a {@link ReplicaFileReader}. */
+  void readFrom(DataFile file, long start, IntSupplier chunkBytes, Consumer<ByteBuffer> onChunk) {
     if (isHung.test(file.id())) {
       throw DamagedFileException.hung(file.id());
     }
-    try (ReplicaFileReader source = shown(file, () -> store.send(file))) {
+    try (ReplicaFileReader source = shown(file, () -> store.send(file, start))) {
       while (source.hasNext()) {
         onChunk.accept(shown(file, () -> source.next(chunkBytes.getAsInt())));
       }

@@ -5,14 +5,14 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.table.FileId;
 import io.stowage.protocol.link.FileTransferChunk;
 import io.stowage.storage.store.LocalDataFileStore;
-import io.stowage.storage.store.ReplicaFileWriter;
-import io.stowage.worker.transfer.LinkCompression;
-import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -21,8 +21,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Receives replicas of files from other workers, one chunk at a time. Between two chunks, a
- * transfer has at most one file open.
+ * Receives replicas of files from other workers.
  *
  * <p>Chunks are written by a limited number of platform threads. A virtual thread whose write hangs
  * would keep its carrier, and the worker needs those to answer calls.
@@ -34,12 +33,12 @@ public final class ReplicaReceiver implements AutoCloseable {
 
   private final LocalDataFileStore store;
   private final InstantSource clock;
-  private final Map<Long, Unfinished> unfinished = new ConcurrentHashMap<>();
+  private final Map<Long, IncomingReplica> unfinished = new ConcurrentHashMap<>();
   private final Semaphore writes = new Semaphore(MOST_WRITES, true);
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("replica-write").daemon().factory());
 
-  private record Unfinished(FileId file, long offset, ReplicaFileWriter copy, Instant since) {}
+  private volatile Instant lastArrival = Instant.MIN;
 
   public ReplicaReceiver(LocalDataFileStore store, InstantSource clock) {
     this.store = store;
@@ -48,13 +47,53 @@ public final class ReplicaReceiver implements AutoCloseable {
 
   /** Writes a chunk, and returns once the files that it completes have been synced. */
   public void take(FileTransferChunk chunk) {
+    Map<Long, IncomingReplica> replicas = new HashMap<>();
+    chunk
+        .parts()
+        .forEach(part -> replicas.computeIfAbsent(part.stream(), _ -> awaitEarlierParts(part)));
+    onWriteThread(() -> writeAndSync(chunk, replicas));
+  }
+
+  /** Returns once replicas that were made here have been synced. */
+  void sync(List<FileId> computed) {
+    onWriteThread(() -> store.sync(computed));
+  }
+
+  /** When a replica, or a part of one, was last added to this worker. */
+  Instant lastArrival() {
+    return lastArrival;
+  }
+
+  private IncomingReplica awaitEarlierParts(FileTransferChunk.Part part) {
+    Instant now = clock.instant();
+    if (part.offset() == 0 && part.isLast()) {
+      return new IncomingReplica(store, now);
+    }
+    IncomingReplica replica =
+        unfinished.computeIfAbsent(
+            part.stream(),
+            _ -> {
+              if (part.acknowledged() || unfinished.size() >= MAX_OPEN_FILES) {
+                throw IncomingReplica.refusal(part);
+              }
+              return new IncomingReplica(store, now);
+            });
+    replica
+        .turnOf(part, now)
+        .completeOnTimeout(false, LONGEST_WAIT_SECONDS, TimeUnit.SECONDS)
+        .join();
+    return replica;
+  }
+
+  private void onWriteThread(Runnable write) {
     if (!awaitTurn()) {
       throw new StowageException(
           SqlState.IO_ERROR,
           "the disk does not finish its writes; check it, and restart the worker");
     }
     try {
-      CompletableFuture.runAsync(() -> writeAndSync(chunk), threads).join();
+      CompletableFuture.runAsync(write, threads).join();
+      lastArrival = clock.instant();
     } finally {
       writes.release();
     }
@@ -69,13 +108,19 @@ public final class ReplicaReceiver implements AutoCloseable {
     }
   }
 
-  private void writeAndSync(FileTransferChunk chunk) {
+  private void writeAndSync(FileTransferChunk chunk, Map<Long, IncomingReplica> replicas) {
+    chunk
+        .abandoned()
+        .forEach(
+            stream ->
+                Optional.ofNullable(unfinished.remove(stream)).ifPresent(IncomingReplica::end));
     List<FileId> completed = new ArrayList<>();
     try {
       for (FileTransferChunk.Part part : chunk.parts()) {
-        write(chunk.transfer(), part);
+        Objects.requireNonNull(replicas.get(part.stream())).write(part);
         if (part.isLast()) {
-          completed.add(part.file().id());
+          completed.add(part.file());
+          unfinished.remove(part.stream());
         }
       }
     } finally {
@@ -84,58 +129,12 @@ public final class ReplicaReceiver implements AutoCloseable {
     }
   }
 
-  private void write(long transfer, FileTransferChunk.Part part) {
-    ReplicaFileWriter copy = continued(transfer, part);
-    boolean continues = false;
-    try {
-      copy.write(expand(part));
-      if (part.isLast()) {
-        copy.complete();
-      } else {
-        long offset = part.offset() + part.length();
-        unfinished.put(transfer, new Unfinished(part.file().id(), offset, copy, clock.instant()));
-        continues = true;
-      }
-    } finally {
-      if (!continues) {
-        copy.close();
-      }
-    }
-  }
-
-  private static ByteBuffer expand(FileTransferChunk.Part part) {
-    ByteBuffer bytes = part.bytes().duplicate();
-    if (!part.isCompressed()) {
-      return bytes;
-    }
-    byte[] compressed = new byte[bytes.remaining()];
-    bytes.get(compressed);
-    return ByteBuffer.wrap(LinkCompression.expand(compressed, part.length()));
-  }
-
-  private ReplicaFileWriter continued(long transfer, FileTransferChunk.Part part) {
-    Unfinished before = unfinished.remove(transfer);
-    if (before != null) {
-      if (before.file().equals(part.file().id()) && before.offset() == part.offset()) {
-        return before.copy();
-      }
-      before.copy().close();
-    }
-    if (part.offset() > 0 || unfinished.size() >= MAX_OPEN_FILES) {
-      throw new StowageException(
-          SqlState.INSUFFICIENT_RESOURCES,
-          "cannot take file %s from byte %d now; send it again"
-              .formatted(part.file().id(), part.offset()));
-    }
-    return store.receive(part.file());
-  }
-
   /** Discards the files of senders that have been silent since {@code cutoff}. */
   public void expire(Instant cutoff) {
     unfinished.forEach(
-        (transfer, file) -> {
-          if (file.since().isBefore(cutoff) && unfinished.remove(transfer, file)) {
-            file.copy().close();
+        (stream, replica) -> {
+          if (replica.silentSince(cutoff) && unfinished.remove(stream, replica)) {
+            replica.end();
           }
         });
   }

@@ -1,33 +1,72 @@
 package io.stowage.worker.replica;
 
 import io.stowage.model.table.DataFile;
+import io.stowage.model.table.FileId;
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.link.ComputedCopyOutcome;
 import io.stowage.protocol.link.FutureCombinators;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.DoublePredicate;
 
 /**
- * Collects replicas that are to be sent at the same time. All files for one worker then share their
- * chunks, and that worker syncs them together.
+ * Collects replicas of one stage that are to be made at the same time. All files for one worker
+ * then share their chunks or one request to compute them, and that worker syncs them together.
  */
 final class ReplicaSendBatch {
   private final Map<ReplicaSender.Route, Load> loads = new HashMap<>();
+  private final Map<WorkerId, Offer> offers = new HashMap<>();
+  private final Map<FileId, WritingTask> writers = new HashMap<>();
 
-  private record Load(List<DataFile> files, CompletableFuture<Double> synced) {}
+  private record Load(
+      List<DataFile> files,
+      List<DoublePredicate> betterComputed,
+      CompletableFuture<Double> synced) {}
+
+  private record Offer(
+      List<WritingTask> tasks, CompletableFuture<List<ComputedCopyOutcome>> outcomes) {}
 
   /** The result is that of {@link ReplicaSender#send}, for all that the other worker is sent. */
-  CompletableFuture<Double> add(List<DataFile> files, ReplicaSender.Route route) {
+  CompletableFuture<Double> add(
+      WritingTask task,
+      List<DataFile> files,
+      ReplicaSender.Route route,
+      DoublePredicate betterComputed) {
     Load load =
-        loads.computeIfAbsent(route, _ -> new Load(new ArrayList<>(), new CompletableFuture<>()));
+        loads.computeIfAbsent(
+            route, _ -> new Load(new ArrayList<>(), new ArrayList<>(), new CompletableFuture<>()));
     load.files().addAll(files);
+    load.betterComputed().add(betterComputed);
+    files.forEach(file -> writers.put(file.id(), task));
     return load.synced();
   }
 
+  /** Asks a worker to compute a task's files if it can start at once. */
+  CompletableFuture<ComputedCopyOutcome> offer(WritingTask task, WorkerId to) {
+    Offer offer =
+        offers.computeIfAbsent(to, _ -> new Offer(new ArrayList<>(), new CompletableFuture<>()));
+    int index = offer.tasks().size();
+    offer.tasks().add(task);
+    return offer.outcomes().thenApply(outcomes -> outcomes.get(index));
+  }
+
   void dispatch(ReplicaSender sender) {
+    offers.forEach(
+        (to, offer) ->
+            FutureCombinators.forward(
+                sender.askToCompute(offer.tasks(), to, false), offer.outcomes()));
     loads.forEach(
         (route, load) ->
-            FutureCombinators.forward(sender.sendOutput(load.files(), route), load.synced()));
+            FutureCombinators.forward(
+                sender.sendOutput(
+                    load.files(),
+                    route,
+                    id -> Objects.requireNonNull(writers.get(id)).streamedTo(route.to(), id),
+                    unsent -> load.betterComputed().stream().allMatch(it -> it.test(unsent))),
+                load.synced()));
   }
 }

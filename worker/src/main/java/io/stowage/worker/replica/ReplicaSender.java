@@ -3,13 +3,14 @@ package io.stowage.worker.replica;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.DataFile;
+import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.link.ComputeCopiesRequest;
+import io.stowage.protocol.link.ComputedCopyOutcome;
 import io.stowage.protocol.link.FileTransferChunk;
 import io.stowage.protocol.link.FutureCombinators;
-import io.stowage.protocol.link.TaskFaultException;
 import io.stowage.protocol.link.TransferPriority;
 import io.stowage.protocol.link.WorkerApiProvider;
-import io.stowage.protocol.rpc.FailureUnwrapper;
 import io.stowage.storage.store.DamagedFileException;
 import io.stowage.storage.store.LocalDataFileStore;
 import io.stowage.worker.transfer.LinkCompression;
@@ -18,12 +19,15 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.DoublePredicate;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 
 /**
@@ -31,7 +35,10 @@ import java.util.function.ToDoubleFunction;
  * them together.
  */
 public final class ReplicaSender implements AutoCloseable {
-  private static final int PARTS_PER_CHUNK = 256;
+  /**
+   * Each transfer may have a chunk in flight, and all together so many more. No pool counts them.
+   */
+  private static final int FURTHER_CHUNKS = 8;
 
   /** A limit for each peer, so that one that hangs holds up no other's copies. */
   private static final int TRANSFERS_PER_PEER = 8;
@@ -44,6 +51,7 @@ public final class ReplicaSender implements AutoCloseable {
   private final Map<Route, Semaphore> turns = new ConcurrentHashMap<>();
   private final Map<WorkerId, Long> taken = new ConcurrentHashMap<>();
 
+  private final Semaphore furtherChunks = new Semaphore(FURTHER_CHUNKS);
   private volatile boolean closed;
 
   /** Where files go, and how urgently. */
@@ -76,10 +84,10 @@ public final class ReplicaSender implements AutoCloseable {
     return send(
         files,
         route,
-        () -> false,
+        _ -> false,
         sending ->
             hungReads.run(
-                sending::run,
+                reads -> sending.run(reads, _ -> Optional.empty()),
                 file -> {
                   throw DamagedFileException.hung(file);
                 }));
@@ -88,24 +96,33 @@ public final class ReplicaSender implements AutoCloseable {
   /**
    * As {@link #send}, but gives a background copy up when the link is saturated. Repair makes it
    * later. Files that have just been written are read without a guard, which saves a thread.
+   *
+   * @param streamed gives the start of a file, if the worker has it already
+   * @param betterComputed tells, from the share that is left to send, whether to give up for that
    */
-  CompletableFuture<Double> sendOutput(List<DataFile> files, Route route) {
+  CompletableFuture<Double> sendOutput(
+      List<DataFile> files,
+      Route route,
+      Function<FileId, Optional<OutgoingReplica>> streamed,
+      DoublePredicate betterComputed) {
     return send(
         files,
         route,
-        () -> route.priority() == TransferPriority.BACKGROUND && transfers.load().isSaturated(),
-        sending -> sending.run(new ReplicaReads(store, _ -> false)));
+        unsent ->
+            (route.priority() == TransferPriority.BACKGROUND && transfers.load().isSaturated())
+                || betterComputed.test(unsent),
+        sending -> sending.run(new ReplicaReads(store, _ -> false), streamed));
   }
 
   private CompletableFuture<Double> send(
       List<DataFile> files,
       Route route,
-      BooleanSupplier givenUp,
+      DoublePredicate givenUp,
       ToDoubleFunction<FileTransfer> run) {
-    Semaphore turn = turns.computeIfAbsent(route, _ -> new Semaphore(TRANSFERS_PER_PEER, true));
+    Semaphore turn = turnsOf(route);
     CompletableFuture<Double> result = new CompletableFuture<>();
     FileTransfer sending =
-        new FileTransfer(files, route, () -> result.isDone() || givenUp.getAsBoolean());
+        new FileTransfer(files, route, unsent -> result.isDone() || givenUp.test(unsent));
     FutureCombinators.forward(
         CompletableFuture.supplyAsync(
             () -> {
@@ -119,6 +136,20 @@ public final class ReplicaSender implements AutoCloseable {
             Thread::startVirtualThread),
         result);
     return result;
+  }
+
+  /** Asks a worker to repeat tasks of one stage. */
+  CompletableFuture<List<ComputedCopyOutcome>> askToCompute(
+      List<WritingTask> tasks, WorkerId to, boolean mayWait) {
+    var originals = tasks.stream().map(WritingTask::original).toList();
+    return FutureCombinators.allOf(originals)
+        .thenApply(_ -> originals.stream().map(CompletableFuture::resultNow).toList())
+        .thenCompose(
+            all ->
+                workers
+                    .link(to)
+                    .computeCopies(
+                        new ComputeCopiesRequest(tasks.getFirst().stage(), all, mayWait)));
   }
 
   /** How many chunks, of any files, a worker has accepted from this one. */
@@ -145,74 +176,97 @@ public final class ReplicaSender implements AutoCloseable {
             });
   }
 
-  /** Some files on their way to one worker. For one thread. */
+  CompletableFuture<Void> abandon(OutgoingReplica replica, WorkerId to) {
+    return workers.link(to).store(new FileTransferChunk(List.of(), List.of(replica.stream())));
+  }
+
+  Semaphore turnsOf(Route route) {
+    return turns.computeIfAbsent(route, _ -> new Semaphore(TRANSFERS_PER_PEER, true));
+  }
+
+  Semaphore furtherChunks() {
+    return furtherChunks;
+  }
+
+  TransferScheduler transfers() {
+    return transfers;
+  }
+
+  ByteBuffer forTheLink(ByteBuffer bytes) {
+    return compress.getAsBoolean() ? LinkCompression.compress(bytes) : bytes;
+  }
+
+  /** Sends a chunk when its turn has come. Cancelling the result withdraws it. */
+  CompletableFuture<Void> upload(
+      FileTransferChunk chunk, TransferScheduler.Request request, BooleanSupplier cancelled) {
+    Supplier<CompletableFuture<Void>> unwanted =
+        () ->
+            CompletableFuture.failedFuture(
+                new StowageException(SqlState.QUERY_CANCELED, "the copy is no longer wanted"));
+    if (closed || cancelled.getAsBoolean()) {
+      return unwanted.get();
+    }
+    CompletableFuture<Void> stored =
+        transfers.upload(
+            request,
+            () ->
+                cancelled.getAsBoolean()
+                    ? unwanted.get()
+                    : workers.link(request.peer()).store(chunk));
+    var _ = stored.thenRun(() -> taken.merge(request.peer(), 1L, Long::sum));
+    return stored;
+  }
+
+  /** Some complete files on their way to one worker. For one thread. */
   private final class FileTransfer {
-    private final long transfer = ThreadLocalRandom.current().nextLong();
     private final List<DataFile> files;
-    private final WorkerId to;
-    private final BooleanSupplier cancelled;
-    private final TransferScheduler.Rank rank;
+    private final Route route;
+    private final DoublePredicate cancelled;
     private final long totalBytes;
-    private final List<FileTransferChunk.Part> parts = new ArrayList<>();
-    private long bytesDelivered;
-    private long wireBytes;
+    private final List<OutgoingReplica> replicas = new ArrayList<>();
+    private boolean resumed;
 
-    /** What the next chunk can still take, and how far the present file has been read. */
-    private int room;
-
-    private long offset;
-
-    FileTransfer(List<DataFile> files, Route route, BooleanSupplier cancelled) {
+    FileTransfer(List<DataFile> files, Route route, DoublePredicate cancelled) {
       this.files = files;
-      this.to = route.to();
+      this.route = route;
       this.cancelled = cancelled;
       this.totalBytes = files.stream().mapToLong(DataFile::size).sum();
-      this.rank = transfers.rank(route.priority(), totalBytes);
     }
 
-    double run(ReplicaReads reads) {
-      room = transfers.uploadBytes(rank.priority());
-      for (DataFile file : files) {
-        offset = 0;
-        reads.readAll(file, () -> room, bytes -> add(file, bytes));
-      }
-      if (!parts.isEmpty()) {
-        deliver();
-      }
-      return (double) wireBytes / Math.max(1, totalBytes);
-    }
-
-    private void add(DataFile file, ByteBuffer bytes) {
-      ByteBuffer sent = compress.getAsBoolean() ? LinkCompression.compress(bytes) : bytes;
-      var part = new FileTransferChunk.Part(file, offset, bytes.remaining(), sent);
-      parts.add(part);
-      offset += part.length();
-      room -= part.length();
-      if (room == 0 || parts.size() == PARTS_PER_CHUNK) {
-        deliver();
-        room = transfers.uploadBytes(rank.priority());
-      }
-    }
-
-    private void deliver() {
-      if (closed || cancelled.getAsBoolean()) {
-        throw new StowageException(SqlState.QUERY_CANCELED, "the copy is no longer wanted");
-      }
-      FileTransferChunk chunk = new FileTransferChunk(transfer, parts);
-      long bytes = parts.stream().mapToLong(part -> part.bytes().remaining()).sum();
-      var request = new TransferScheduler.Request(rank, to, bytes, totalBytes - bytesDelivered);
+    double run(ReplicaReads reads, Function<FileId, Optional<OutgoingReplica>> streamed) {
       try {
-        transfers.upload(request, () -> workers.link(to).store(chunk)).join();
-      } catch (CompletionException e) {
-        StowageException refusal = FailureUnwrapper.unwrap(e);
-        throw refusal.state() == SqlState.CONNECTION_FAILURE
-            ? TaskFaultException.lost(to, "took no copy: " + refusal.getMessage(), refusal)
-            : refusal;
+        sendAll(reads, streamed);
+      } catch (StowageException e) {
+        // The receiver discards the start of a file whose task has written nothing for long.
+        if (!resumed || e.state() != SqlState.INSUFFICIENT_RESOURCES) {
+          throw e;
+        }
+        sendAll(reads, _ -> Optional.empty());
       }
-      taken.merge(to, 1L, Long::sum);
-      wireBytes += bytes;
-      bytesDelivered += parts.stream().mapToLong(FileTransferChunk.Part::length).sum();
-      parts.clear();
+      return (double) replicas.stream().mapToLong(OutgoingReplica::wireBytes).sum()
+          / Math.max(1, totalBytes);
+    }
+
+    private void sendAll(ReplicaReads reads, Function<FileId, Optional<OutgoingReplica>> streamed) {
+      try (ChunkPipeline chunks =
+          new ChunkPipeline(ReplicaSender.this, route, totalBytes, cancelled)) {
+        for (DataFile file : files) {
+          OutgoingReplica replica =
+              streamed.apply(file.id()).orElseGet(() -> new OutgoingReplica(file.id()));
+          resumed |= replica.offset() > 0;
+          replicas.add(replica);
+          reads.readFrom(
+              file,
+              replica.offset(),
+              chunks::room,
+              bytes -> {
+                boolean last = replica.offset() + bytes.remaining() == file.size();
+                chunks.add(
+                    replica, bytes, last ? OptionalInt.of(file.checksum()) : OptionalInt.empty());
+              });
+        }
+        chunks.finish();
+      }
     }
   }
 

@@ -1,6 +1,5 @@
 package io.stowage.worker.replica;
 
-import io.stowage.storage.write.WrittenFile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,12 +19,12 @@ public final class ReplicationBatcher {
   }
 
   /** Done when one task's files are safe, which may need a {@link #flush}. */
-  public CompletableFuture<OutputFileReplicator.DurableFiles> replicate(List<WrittenFile> written) {
-    if (written.isEmpty()) {
+  public CompletableFuture<OutputFileReplicator.DurableFiles> replicate(WritingTask task) {
+    if (task.written().isEmpty()) {
       return CompletableFuture.completedFuture(new OutputFileReplicator.DurableFiles(List.of(), 0));
     }
     OutputFileReplicator.Request request =
-        new OutputFileReplicator.Request(written, new CompletableFuture<>());
+        new OutputFileReplicator.Request(task, new CompletableFuture<>());
     if (replicator.fillsAChunk(add(request))) {
       flush();
     }

@@ -26,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -163,7 +164,15 @@ class ReplicationTest {
       }
       var chunk =
           new FileTransferChunk(
-              1, List.of(new FileTransferChunk.Part(file, 0, bytes.remaining(), bytes)));
+              List.of(
+                  new FileTransferChunk.Part(
+                      file.id(),
+                      1,
+                      false,
+                      0,
+                      bytes.remaining(),
+                      bytes,
+                      OptionalInt.of(file.checksum()))));
       CompletableFuture.runAsync(() -> target.store(chunk).join(), Thread::startVirtualThread)
           .join();
     }

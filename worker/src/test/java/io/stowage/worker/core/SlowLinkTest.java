@@ -19,6 +19,7 @@ import io.stowage.protocol.link.FileTransferChunk;
 import io.stowage.protocol.link.ShuffleBlockRange;
 import io.stowage.protocol.link.WorkerApi;
 import io.stowage.worker.core.TestStageRunner.Ran;
+import io.stowage.worker.replica.ComputedCopyMode;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.InstantSource;
@@ -53,7 +54,9 @@ class SlowLinkTest {
   @BeforeEach
   void start() {
     for (WorkerId id : ALL) {
-      WorkerResourceSpec spec = new WorkerResourceSpec(id, folder.resolve(id.name()), 1, 64 << 20);
+      WorkerResourceSpec spec =
+          new WorkerResourceSpec(
+              id, List.of(folder.resolve(id.name())), 1, 64 << 20, ComputedCopyMode.NEVER);
       workers.put(
           id, new Worker(spec, this::gated, InstantSource.system(), OperatorObserverFactory.NONE));
     }

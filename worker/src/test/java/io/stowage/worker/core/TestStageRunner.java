@@ -53,6 +53,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -180,10 +181,7 @@ public final class TestStageRunner {
   }
 
   public Ran write(long count, int tasks, WriteDestination destination) {
-    LogicalWrite write =
-        new LogicalWrite("t", FIELDS, COLUMNS, Optional.empty(), List.of(), List.of());
-    Layout layout = new Layout(new TablePartitioning.Unpartitioned(1), List.of());
-    PhysicalPlan plan = node(new TableWrite(write, layout, List.of()), numbers(count));
+    PhysicalPlan plan = writing(numbers(count));
     List<WriteDestination> destinations = List.of(destination);
     return run(
         stage(plan, Optional.empty(), Map.of()),
@@ -191,23 +189,36 @@ public final class TestStageRunner {
         i -> task(workerOf(0), 0, Map.of(2, new TaskInput.Portion(i, tasks)), destinations));
   }
 
+  private static PhysicalPlan writing(PhysicalPlan rows) {
+    LogicalWrite write =
+        new LogicalWrite("t", FIELDS, COLUMNS, Optional.empty(), List.of(), List.of());
+    Layout layout = new Layout(new TablePartitioning.Unpartitioned(1), List.of());
+    return node(new TableWrite(write, layout, List.of()), rows);
+  }
+
+  /** Writes the rows of some files again, on the first worker. */
+  public Ran rewrite(List<DataFile> files, WriteDestination destination) {
+    return run(
+        scanning(TestStageRunner::writing),
+        1,
+        _ -> task(workerOf(0), 0, Map.of(1, new TaskInput.Files(files)), List.of(destination)));
+  }
+
   public Ran scan(WorkerId worker, List<DataFile> files) {
+    return run(
+        scanning(plan -> plan),
+        1,
+        _ -> task(worker, 0, Map.of(0, new TaskInput.Files(files)), List.of()));
+  }
+
+  private Stage scanning(UnaryOperator<PhysicalPlan> above) {
     Scan scan = new Scan("t", COLUMNS, List.of(0, 1), Literal.TRUE);
     Stage.FieldsAndLayout shape =
         new Stage.FieldsAndLayout(
             FIELDS, new Layout(new TablePartitioning.Unpartitioned(1), List.of()));
-    PhysicalPlan plan = node(new TableScan(scan, List.of(RoutingInterval.ALL)));
-    return run(
-        new Stage(
-            attempt,
-            nextId(),
-            plan,
-            Optional.empty(),
-            Map.of("t", shape),
-            Map.of(),
-            Optional.empty()),
-        1,
-        _ -> task(worker, 0, Map.of(0, new TaskInput.Files(files)), List.of()));
+    PhysicalPlan plan = above.apply(node(new TableScan(scan, List.of(RoutingInterval.ALL))));
+    return new Stage(
+        attempt, nextId(), plan, Optional.empty(), Map.of("t", shape), Map.of(), Optional.empty());
   }
 
   public int nextId() {

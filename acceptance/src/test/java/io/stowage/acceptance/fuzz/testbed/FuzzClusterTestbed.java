@@ -27,6 +27,7 @@ import io.stowage.storage.read.DataFileScanner;
 import io.stowage.storage.read.PreparedScan;
 import io.stowage.storage.write.FileWritePolicy;
 import io.stowage.worker.local.InProcessEngine;
+import io.stowage.worker.replica.ComputedCopyMode;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -52,10 +53,15 @@ public final class FuzzClusterTestbed implements AutoCloseable {
 
   /** Starts workers that each have so many slices and bytes of memory. */
   public FuzzClusterTestbed(Path folder, int workerCount, int slicesEach, long memory) {
+    this(folder, workerCount, slicesEach, memory, ComputedCopyMode.AUTO);
+  }
+
+  public FuzzClusterTestbed(
+      Path folder, int workerCount, int slicesEach, long memory, ComputedCopyMode computedCopies) {
     this.folder = folder;
     // Clusters of random sizes thus reach every level.
     this.level = CodingLevel.ALL.get((workerCount + slicesEach) % CodingLevel.ALL.size());
-    this.engine = new InProcessEngine(folder, workerCount, 2, memory);
+    this.engine = new InProcessEngine(folder, workerCount, 2, memory, computedCopies);
     endFilesAt(Long.MAX_VALUE);
     for (WorkerId id : engine.workers()) {
       WorkerSpec spec =
@@ -98,6 +104,11 @@ public final class FuzzClusterTestbed implements AutoCloseable {
 
   public List<WorkerId> workers() {
     return engine.workers();
+  }
+
+  /** The bytes of the copies that the workers have computed since each last started. */
+  public long computedCopyBytes() {
+    return workers().stream().mapToLong(id -> engine.link(id).computedCopies().bytes()).sum();
   }
 
   ClusterTopology topology() {

@@ -18,6 +18,7 @@ import io.stowage.protocol.rpc.RpcTransport;
 import io.stowage.protocol.security.CredentialKey;
 import io.stowage.worker.node.WorkerConfig;
 import io.stowage.worker.node.WorkerNode;
+import io.stowage.worker.replica.ComputedCopyMode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,7 +64,15 @@ final class SimulatedCluster {
   private final Map<String, SimulatedDisk> coordinatorDisks = new TreeMap<>();
   private final Map<WorkerId, SimulatedProcess> workers = new TreeMap<>();
 
+  private final ComputedCopyMode computedCopies;
+  private final List<WorkerNode> startedWorkers = new ArrayList<>();
+
   SimulatedCluster(SimulationEventLoop simulation) {
+    this(simulation, ComputedCopyMode.AUTO);
+  }
+
+  SimulatedCluster(SimulationEventLoop simulation, ComputedCopyMode computedCopies) {
+    this.computedCopies = computedCopies;
     this.simulation = simulation;
     network = new SimulatedNetwork(simulation);
     catalog = new SimulatedCatalogGroup(simulation, network, simulation.anyOf(List.of(3, 3, 5)));
@@ -117,11 +126,18 @@ final class SimulatedCluster {
               "",
               1,
               WORKER_MEMORY,
-              host.disk().root(),
-              SECRETS);
+              List.of(host.disk().root()),
+              SECRETS,
+              "",
+              computedCopies);
       workers.put(host.id(), process);
-      process.start(() -> WorkerNode.start(config));
+      process.start(() -> startedWorkers.add(WorkerNode.start(config)));
     }
+  }
+
+  /** The bytes of the copies that workers have computed so far. */
+  long computedBytes() {
+    return startedWorkers.stream().mapToLong(worker -> worker.computedCopies().bytes()).sum();
   }
 
   CoordinatorProcess coordinator(String coordinator) {

@@ -8,6 +8,7 @@ import io.stowage.acceptance.simulation.machine.SimulationEventLoop;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.model.access.BuiltInUsers;
 import io.stowage.optimizer.PlannerMode;
+import io.stowage.worker.replica.ComputedCopyMode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,6 +46,9 @@ public final class SimulationScenario implements BiFunction<Long, Boolean, Simul
   /** Longer than every fault that has begun, and than the delay of every message. */
   private static final Duration AFTERMATH = Duration.ofSeconds(35);
 
+  /** In every other run of so many seeds, holders compute every copy that they can. */
+  private static final int SEEDS_PER_COPY_MODE = 100;
+
   interface ClientTask {
     void run() throws InterruptedException;
   }
@@ -54,7 +58,14 @@ public final class SimulationScenario implements BiFunction<Long, Boolean, Simul
     return resultOf(
         seed,
         verbose,
-        simulation -> run(simulation, seed % 2 == 1, seed % 3 == 2 ? TRANSACTORS : List.of()));
+        simulation ->
+            run(
+                simulation,
+                seed % 2 == 1,
+                seed % 3 == 2 ? TRANSACTORS : List.of(),
+                seed / SEEDS_PER_COPY_MODE % 2 == 1
+                    ? ComputedCopyMode.ALWAYS
+                    : ComputedCopyMode.AUTO));
   }
 
   static SimulationResult resultOf(
@@ -78,8 +89,11 @@ public final class SimulationScenario implements BiFunction<Long, Boolean, Simul
   }
 
   private static void run(
-      SimulationEventLoop simulation, boolean withStoredJoin, List<String> transactors) {
-    SimulatedCluster cluster = new SimulatedCluster(simulation);
+      SimulationEventLoop simulation,
+      boolean withStoredJoin,
+      List<String> transactors,
+      ComputedCopyMode computedCopies) {
+    SimulatedCluster cluster = new SimulatedCluster(simulation, computedCopies);
     SimulationInvariantChecker checker = new SimulationInvariantChecker(simulation, cluster);
     SimulationWorkload workload = new SimulationWorkload(simulation);
     SimulatedSqlClient owner =
@@ -154,9 +168,13 @@ public final class SimulationScenario implements BiFunction<Long, Boolean, Simul
               plan ->
                   clients.add(start(clientProcess, () -> layouts.refreshLayoutsOf(plan, owner))));
     }
+    long computedBeforeFaults = cluster.computedBytes();
     new SimulatedFaultInjector(simulation, cluster).start();
     simulation.runUntil(() -> clients.stream().allMatch(Future::isDone), LONGEST_FAULT_PHASE);
 
+    if (cluster.computedBytes() > computedBeforeFaults) {
+      simulation.count("copy computed during faults");
+    }
     simulation.endFaults();
     simulation.runFor(AFTERMATH);
     finish(simulation, clients);

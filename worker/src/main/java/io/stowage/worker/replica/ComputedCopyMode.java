@@ -1,0 +1,14 @@
+package io.stowage.worker.replica;
+
+/** When holders of a task's inputs compute their replicas, instead of receiving them. */
+public enum ComputedCopyMode {
+  /** Where that is quicker, which needs a full link and idle cores. */
+  AUTO,
+
+  // It saves the bytes of such copies on idle links too, and triples those tasks' processor time,
+  // which is why it is not the default. Use it in tests, or where every byte is paid for. See
+  // journal/computed-copies.md.
+  ALWAYS,
+
+  NEVER
+}

@@ -1,0 +1,34 @@
+package io.stowage.worker.replica;
+
+import io.stowage.worker.transfer.LinkPressure;
+
+/**
+ * Decides whether replicas are computed or sent. The writer judges its link, and each holder its
+ * own cores.
+ *
+ * <p>Suppose that a task took 0.2 s to write 3 MB, and workers have one core. Computing a replica
+ * is then as good as a link of 15 MB/s, so it is chosen if the link is full and slower than that.
+ */
+public record ComputedCopyPolicy(ComputedCopyMode mode, LinkPressure pressure, int cores) {
+  /** The request itself takes a few kilobytes. */
+  private static final long FEWEST_BYTES = 16 << 10;
+
+  /** A task uses one core, so it may take this many times as long as an empty link would. */
+  private static final int MOST_CORES_COUNTED = 8;
+
+  /** Whether a task would be worth computing if it were quick. */
+  boolean savesTheLink() {
+    return mode == ComputedCopyMode.ALWAYS || (mode == ComputedCopyMode.AUTO && pressure.isLimit());
+  }
+
+  boolean pays(long taskNanos, long unsentBytes) {
+    double computingSeconds = taskNanos / 1e9 / Math.min(cores, MOST_CORES_COUNTED);
+    return mode == ComputedCopyMode.ALWAYS
+        || (unsentBytes >= FEWEST_BYTES
+            && computingSeconds < unsentBytes / pressure.bytesPerSecond());
+  }
+
+  boolean hasCoresToSpare() {
+    return mode == ComputedCopyMode.ALWAYS || pressure.coresAreIdle();
+  }
+}

@@ -5,7 +5,7 @@ package io.stowage.columns.route;
  * first bound to the last is divided into equal buckets, and a table gives the bounds in each. A
  * binary search is needed only in a bucket that holds several bounds.
  */
-final class PartitionBoundIndex {
+public final class PartitionBoundIndex {
   /** With 2^5 buckets for each bound, few values fall into a bucket that holds one. */
   private static final int SPARE_BITS = 5;
 
@@ -23,7 +23,7 @@ final class PartitionBoundIndex {
   private final int[] before;
 
   /** There must be at least one bound. */
-  PartitionBoundIndex(long[] boundaries) {
+  public PartitionBoundIndex(long[] boundaries) {
     this.boundaries = boundaries;
     origin = boundaries[0];
     end = boundaries[boundaries.length - 1];
@@ -39,7 +39,7 @@ final class PartitionBoundIndex {
   }
 
   /** For each value, how many boundaries are at or below it. */
-  int[] countUpTo(long[] values) {
+  public int[] countUpTo(long[] values) {
     int[] counts = new int[values.length];
     for (int i = 0; i < counts.length; i++) {
       long value = values[i];

@@ -5,6 +5,7 @@ import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.execution.operator.BatchOperator;
+import io.stowage.execution.operator.BucketCursor;
 import io.stowage.execution.operator.ColumnPositions;
 import io.stowage.execution.operator.TaskContext;
 import io.stowage.execution.rowwise.FilterOperator;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -126,17 +128,25 @@ public final class DistinctAggregateFusion {
   }
 
   /**
-   * Builds the operator that stands for both.
+   * Builds the operator that stands for both. If the input comes neither in segments nor in buckets, the keys seen could not be forgotten in time to stay in the cache. Then it runs both after all.
    *
    * @param lowerOutput is told the rows that the lower aggregate would have returned, and no more
    *     than their bytes
+   * @param metered wraps the lower aggregate, if that does run
    */
   public BatchOperator over(
-      TaskContext context, BatchOperator input, Consumer<DataSize> lowerOutput) {
+      TaskContext context, BatchOperator input, Consumer<DataSize> lowerOutput, UnaryOperator<BatchOperator> metered) {
     Aggregate outer = upper.aggregate();
-    BatchOperator marked =
+    Optional<BucketCursor> buckets =
+        lower.segment().isEmpty() ? input.inBuckets(outer.keys()) : Optional.empty();
+    if (lower.segment().isEmpty() && buckets.isEmpty()) {
+      return new StreamAggregateOperator(
+          context, upper, metered.apply(new StreamAggregateOperator(context, lower, input)));
+    }
+    MarkDistinctOperator marked =
         new MarkDistinctOperator(
             context, lower.aggregate().distinguishingKeys(), lower.segment(), FIRST, input);
+    buckets.ifPresent(cursor -> marked.followBuckets(outer.keys(), cursor));
     BatchOperator measured =
         new FilterOperator(
             batch -> {

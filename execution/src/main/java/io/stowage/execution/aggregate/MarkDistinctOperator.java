@@ -33,13 +33,13 @@ import org.jspecify.annotations.Nullable;
  * that, the rest of the bucket or segment waits in a {@link TableOverflow}, and is returned in
  * another order.
  */
-public final class MarkDistinctOperator extends SingleInputOperator {
+final class MarkDistinctOperator extends SingleInputOperator {
   /** Stands for the segment's keys in the table. The negative id cannot clash with the plan's. */
   private static final Column SEGMENT = new Column(-1, "segment", DataType.INTEGER);
 
   private final TaskContext context;
   private final List<Column> columns;
-  private final List<Column> keys;
+  
   private final List<Column> tableColumns;
   private final int[] hashed;
   private final @Nullable KeyChangeDetector segments;
@@ -48,7 +48,8 @@ public final class MarkDistinctOperator extends SingleInputOperator {
   private final VectorArena scratch = VectorArena.reusing();
   private VectorArena arena = VectorArena.HEAP;
   private BucketCursor buckets = BucketCursor.SINGLE;
-  private long bucket;
+  private Optional<List<Column>> bucketKeys = Optional.empty();
+ private long bucket;
   private GroupIdHashTable seen;
   private @Nullable TableOverflow overflow;
 
@@ -63,17 +64,17 @@ public final class MarkDistinctOperator extends SingleInputOperator {
   private record SegmentedRows(Batch rows, int[] starts) {}
 
   /** Marks rows by {@code keys} and {@code segment}, by which the input is grouped already. */
-  public MarkDistinctOperator(
+  MarkDistinctOperator(
       TaskContext context,
       List<Column> keys,
       List<Column> segment,
       Column mark,
       BatchOperator input) {
-    super(new CoalesceBatchesOperator(input));
+    super(segment.isEmpty() ? input : new CoalesceBatchesOperator(input));
     List<Column> unsorted = keys.stream().filter(key -> !segment.contains(key)).toList();
     this.context = context;
     this.columns = Stream.concat(input.columns().stream(), Stream.of(mark)).toList();
-    this.keys = keys;
+    
     this.tableColumns = Stream.concat(Stream.of(SEGMENT), unsorted.stream()).toList();
     this.hashed = input.positionsOf(unsorted);
     this.segments = segment.isEmpty() ? null : new KeyChangeDetector(input.positionsOf(segment));
@@ -92,14 +93,15 @@ public final class MarkDistinctOperator extends SingleInputOperator {
     input.allowReuse();
   }
 
+  /** Says that the input, which has no segments, comes in buckets of some of the keys. */
+  void followBuckets(List<Column> keys, BucketCursor cursor) {
+    bucketKeys = Optional.of(keys);
+    buckets = cursor;
+  }
+
   @Override
   public Optional<BucketCursor> inBuckets(List<Column> wanted) {
-    Optional<BucketCursor> found =
-        segments == null
-            ? input.inBuckets(wanted.stream().filter(keys::contains).toList())
-            : Optional.empty();
-    buckets = found.orElse(buckets);
-    return found.map(_ -> () -> bucket);
+    return bucketKeys.filter(wanted::containsAll).map(_ -> () -> bucket);
   }
 
   @Override

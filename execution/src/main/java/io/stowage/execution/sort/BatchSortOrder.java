@@ -6,10 +6,12 @@ import io.stowage.columns.compare.RowOrder;
 import io.stowage.columns.compare.SortKeyPrefixes;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.execution.operator.ColumnPositions;
-import io.stowage.execution.operator.IdleCoreLender;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.SortKey;
+import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 
 /** A sort order bound to column positions, with which batches are compared and sorted. */
@@ -29,14 +31,27 @@ final class BatchSortOrder {
     return order.between(left.project(positions), right.project(positions));
   }
 
-  RadixRowSorter sorter(Batch batch) {
+  long sumOverKeys(long[] ofColumns) {
+ return Arrays.stream(positions).mapToLong(position -> ofColumns[position]).sum();
+ }
+
+ RadixRowSorter sorter(Batch batch) {
     return new RadixRowSorter(batch.project(positions), order.directions());
   }
 
-  SortedRowIterator sort(Batch batch, IdleCoreLender cores) {
-    RadixRowSorter sorter = sorter(batch);
-    sorter.sortAll(cores);
-    return new SortedRowIterator(batch, sorter.rows());
+  /** The order is kept in {@code scratch} while the result is read. */
+  SortedRowIterator sort(Batch batch, VectorArena scratch) {
+    RadixRowSorter sorter =
+        new RadixRowSorter(batch.project(positions).drawingFrom(scratch), order.directions());
+    sorter.sort(0, batch.rows());
+    return new SortedRowIterator(batch, sorter.rows(), batch.rows());
+  }
+
+  /** See {@link RadixRowSorter#prefixes}. */
+  long[] prefixes(Deque<Batch> batches) {
+    Batch keyColumns = Batch.concat(batches.stream().map(b -> b.project(positions)).toList());
+    return new RadixRowSorter(keyColumns.drawingFrom(VectorArena.HEAP), order.directions())
+        .prefixes();
   }
 
   /** The rows that come strictly before the only row of {@code bound}. */

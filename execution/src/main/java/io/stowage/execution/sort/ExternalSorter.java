@@ -1,11 +1,11 @@
 package io.stowage.execution.sort;
 
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.execution.memory.MemoryReservation;
 import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.operator.CloseableResource;
 import io.stowage.execution.operator.ColumnPositions;
-import io.stowage.execution.operator.IdleCoreLender;
 import io.stowage.execution.operator.TaskContext;
 import io.stowage.execution.spill.SpillFile;
 import io.stowage.model.expr.Column;
@@ -31,7 +31,8 @@ final class ExternalSorter implements CloseableResource {
   private final MemoryReservation memory;
   private final List<SpillFile> runs = new ArrayList<>();
   private SortBuffer buffer;
-  private @Nullable PrefetchingSortedRowReader sorted;
+  private @Nullable SortedRows sorted;
+ private VectorArena arena = VectorArena.HEAP;
   private @Nullable BatchOperator merged;
   private long bytesPerRow = 1;
 
@@ -40,10 +41,14 @@ final class ExternalSorter implements CloseableResource {
     this.columns = columns;
     this.ordering = ordering;
     this.memory = context.reserve();
-    this.buffer = new SortBuffer(ColumnPositions.types(columns));
+    this.buffer = new SortBuffer(ColumnPositions.types(columns), ordering);
   }
 
-  void add(Batch batch) {
+  /** See {@link BatchOperator#allowReuse}. */
+ void allowReuse() { arena = VectorArena.reusing(); }
+
+ /** Adds rows, which may be lent. */
+ void add(Batch batch) {
     buffer.add(batch);
     long needed = buffer.peakBytes();
     if (needed > MAX_RUN_BYTES || !memory.tryResize(needed)) {
@@ -59,7 +64,7 @@ final class ExternalSorter implements CloseableResource {
   /** Ends the input, after which the rows can be read. */
   void finish() {
     if (runs.isEmpty()) {
-      sorted = new PrefetchingSortedRowReader(sortBuffer(), context.idleCores());
+      sorted = sortBuffer(arena);
       return;
     }
     spill();
@@ -72,7 +77,10 @@ final class ExternalSorter implements CloseableResource {
   /** The next rows in order, or null once all have been read. */
   @Nullable Batch next() {
     context.checkCancelled();
-    Batch batch = sorted != null ? sorted.next() : merged != null ? merged.next() : null;
+    if (sorted != null && sorted.hasNext()) {
+ return sorted.next(Batch.TARGET_ROWS);
+ }
+ Batch batch = merged == null ? null : merged.next();
     if (batch == null) {
       close();
     }
@@ -83,7 +91,7 @@ final class ExternalSorter implements CloseableResource {
   @Override
   public void close() {
     if (buffer.rows() > 0) {
-      buffer = new SortBuffer(ColumnPositions.types(columns));
+      buffer = new SortBuffer(ColumnPositions.types(columns), ordering);
     }
     if (sorted != null) {
       sorted.close();
@@ -98,16 +106,15 @@ final class ExternalSorter implements CloseableResource {
     runs.clear();
   }
 
-  private SortedRowIterator sortBuffer() {
+  private SortedRows sortBuffer(VectorArena lender) {
     long rowBytes = buffer.rowBytes();
     int rows = buffer.rows();
     bytesPerRow = Math.max(bytesPerRow, rowBytes / Math.max(rows, 1));
-    boolean shared =
-        rows >= RadixRowSorter.FEWEST_ROWS_TO_SHARE
-            && memory.tryResize(Math.max(memory.bytes(), 2 * rowBytes));
-    SortedRowIterator sortedRows =
-        buffer.sort(ordering, shared ? context.idleCores() : IdleCoreLender.NONE);
-    memory.resize(rowBytes + (long) Integer.BYTES * rows);
+    SortedRows sortedRows = buffer.sort(context.idleCores(), lender);
+    memory.resize(
+        sortedRows instanceof RangeSortedRows ranges
+            ? Math.min(memory.bytes(), ranges.bytes(SortedRunMerger.bytesToMerge(bytesPerRow)))
+            : rowBytes + (long) Integer.BYTES * rows);
     return sortedRows;
   }
 
@@ -125,10 +132,11 @@ final class ExternalSorter implements CloseableResource {
   }
 
   private void writeBuffer(SpillFile run) {
-    SortedRowIterator sortedRows = sortBuffer();
-    int blockRows = blockRows();
-    while (sortedRows.hasNext()) {
-      run.append(sortedRows.next(blockRows));
+    try (SortedRows sortedRows = sortBuffer(VectorArena.reusing())) {
+      int blockRows = blockRows();
+      while (sortedRows.hasNext()) {
+        run.append(sortedRows.next(blockRows));
+      }
     }
   }
 

@@ -45,7 +45,9 @@ final class IncrementalSortOperator extends SingleInputOperator {
     this.open = new ExternalSorter(context, columns(), rest);
   }
 
-  @Override
+  @Override public void allowReuse() { input.allowReuse(); open.allowReuse(); }
+
+ @Override
   public @Nullable Batch next() {
     while (true) {
       if (!draining) {

@@ -1,8 +1,6 @@
 package io.stowage.execution.sort;
 
 import io.stowage.columns.vector.Batch;
-import io.stowage.execution.operator.IdleCoreLender;
-import io.stowage.execution.operator.IdleCoreSubtask;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.type.SortDirection;
 import java.util.Arrays;
@@ -28,8 +26,7 @@ final class RadixRowSorter {
 
   private static final int ROWS_BETWEEN_CANCEL_CHECKS = 64;
 
-  /** Splitting the rows into ranges is extra work, which a smaller sort does not win back. */
-  static final int FEWEST_ROWS_TO_SHARE = 1 << 19;
+  private static final int PREFIX_BITS = 40;
 
   private final SortKeyDigits[] keys;
   private final int[] rows;
@@ -41,21 +38,17 @@ final class RadixRowSorter {
   private int key;
   private int depth;
 
-  RadixRowSorter(Batch keyColumns, List<SortDirection> directions) {
+  /** Takes its arrays from the batch's arena. */
+ RadixRowSorter(Batch keyColumns, List<SortDirection> directions) {
     keys = new SortKeyDigits[directions.size()];
     Arrays.setAll(keys, k -> new SortKeyDigits(keyColumns.column(k), directions.get(k)));
-    rows = new int[keyColumns.rows()];
-    Arrays.setAll(rows, row -> row);
-    words = new long[rows.length];
-    scratch = new long[rows.length];
-  }
-
-  /** Shares the arrays of another sorter, to sort a range that it does not touch. */
-  private RadixRowSorter(RadixRowSorter whole) {
-    keys = whole.keys;
-    rows = whole.rows;
-    words = whole.words;
-    scratch = whole.scratch;
+    int count = keyColumns.rows();
+    rows = keyColumns.arena().ints(count);
+    for (int row = 0; row < count; row++) {
+      rows[row] = row;
+    }
+    words = keyColumns.arena().longs(count);
+    scratch = keyColumns.arena().longs(count);
   }
 
   /** The rows' numbers: in their order within each range that has been sorted. */
@@ -63,23 +56,12 @@ final class RadixRowSorter {
     return rows;
   }
 
-  /**
-   * Sorts all rows. If they are many and cores are idle, it groups them by ranges of their leading
-   * digits, and those cores share the sorting of the ranges.
-   */
-  void sortAll(IdleCoreLender cores) {
-    if (rows.length < FEWEST_ROWS_TO_SHARE || keys.length == 0 || cores.count() == 0) {
-      sort(0, rows.length);
-      return;
-    }
+  /** Each row's leading varying bits. A row with a smaller prefix comes before one with a larger. */
+  long[] prefixes() {
     key = 0;
-    depth = keys[0].firstDepth();
-    pack(0, rows.length, Long.SIZE - 1);
-    int[] starts = SampledRangeSplitter.split(words, rows, cores);
-    IdleCoreSubtask.forEachPart(
-        cores,
-        starts.length - 1,
-        range -> new RadixRowSorter(this).sort(starts[range], starts[range + 1]));
+    depth = keys.length == 0 ? 0 : keys[0].firstDepth();
+    pack(0, rows.length, PREFIX_BITS);
+    return words;
   }
 
   void sort(int from, int to) {

@@ -1,90 +1,88 @@
 package io.stowage.execution.sort;
 
+import io.stowage.columns.route.PartitionBoundIndex;
+import io.stowage.columns.row.RowPacker;
+import io.stowage.columns.row.RowPage;
+import io.stowage.columns.vector.Batch;
 import io.stowage.execution.operator.IdleCoreLender;
 import io.stowage.execution.operator.IdleCoreSubtask;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
+import io.stowage.model.type.DataType;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
 import java.util.SplittableRandom;
 
-/**
- * The first step of a sample sort: groups rows into ranges of about equal size, on all idle cores.
- */
+/** The first step of a sample sort: packs rows into pages whose buckets are ranges of their keys. */
 final class SampledRangeSplitter {
-  private static final int RANGES = 16;
-  private static final int SAMPLES_PER_RANGE = 32;
+  /** The mean size of a range, which is such that nearly all of them fit one batch. */
+  private static final int ROWS_PER_RANGE = Batch.TARGET_ROWS * 11 / 16;
 
-  /** The rows are shared out among the cores in so many consecutive chunks. */
-  private static final int CHUNKS = 16;
+  private static final int MOST_RANGES = 1 << 10;
+  private static final int SAMPLES_PER_RANGE = 16;
 
-  private final long[] words;
-  private final long[] sample;
+  /** A page should give each range this many adjacent rows, if that keeps it within the limit. */
+  private static final int ROWS_PER_RANGE_AND_PAGE = 256;
 
-  /** For each chunk and range, first the number of rows, and then where the next of them goes. */
-  private final int[][] places = new int[CHUNKS][];
+  private static final long MOST_BYTES_PER_PAGE = 4 * RowPacker.BUFFER_BYTES;
 
-  private SampledRangeSplitter(long[] words) {
-    this.words = words;
-    this.sample =
+  private SampledRangeSplitter() {}
+
+  /**
+   * Rows with equal prefixes share a range, and within a range the rows keep their order.
+   *
+   * @param batches is emptied, so that each batch can be collected once it has been packed
+   * @param prefixes one for each row, which never decrease in the rows' sort order
+   */
+  static List<RowPage> split(
+      List<DataType> types, Deque<Batch> batches, long[] prefixes, IdleCoreLender cores) {
+    int ranges = Math.clamp(prefixes.length / ROWS_PER_RANGE, 2, MOST_RANGES);
+    int bits = Integer.SIZE - Integer.numberOfLeadingZeros(ranges - 1);
+    int[] rangeOfRow = new PartitionBoundIndex(bounds(prefixes, ranges)).countUpTo(prefixes);
+    List<Deque<Batch>> ofPage = new ArrayList<>();
+    List<Integer> firstRows = new ArrayList<>();
+    for (int row = 0; !batches.isEmpty(); ) {
+      ofPage.add(new ArrayDeque<>());
+      firstRows.add(row);
+      int end = row + ROWS_PER_RANGE_AND_PAGE * ranges;
+      for (long bytes = 0; !batches.isEmpty() && row < end && bytes < MOST_BYTES_PER_PAGE; ) {
+        row += batches.getFirst().rows();
+        bytes += batches.getFirst().expandedBytes();
+        ofPage.getLast().add(batches.removeFirst());
+      }
+    }
+    RowPage[] pages = new RowPage[ofPage.size()];
+    IdleCoreSubtask.forEachPart(
+        cores,
+        pages.length,
+        number -> {
+          RowSizeAndCancellationGuard.checkCancelled();
+          RowPacker packer = new RowPacker(types, bits, Long.MAX_VALUE, page -> pages[number] = page);
+          for (int row = firstRows.get(number); !ofPage.get(number).isEmpty(); ) {
+            Batch batch = ofPage.get(number).removeFirst();
+            packer.add(batch, Arrays.copyOfRange(rangeOfRow, row, row + batch.rows()));
+            row += batch.rows();
+          }
+          packer.flush();
+        });
+    return List.of(pages);
+  }
+
+  /** A prefix that fills several ranges gets one to itself, which is then split by what follows. */
+  private static long[] bounds(long[] prefixes, int ranges) {
+    long[] sample =
         new SplittableRandom(0)
-            .ints(RANGES * SAMPLES_PER_RANGE, 0, words.length)
-            .mapToLong(row -> words[row])
+            .ints((long) ranges * SAMPLES_PER_RANGE, 0, prefixes.length)
+            .mapToLong(row -> prefixes[row])
             .sorted()
             .toArray();
-  }
-
-  /**
-   * Rows with equal words share a range, and within a range the rows keep their order.
-   *
-   * @param words one for each row, and none negative. They are overwritten.
-   * @param rows receives the rows' numbers, range after range
-   * @return where each range starts in {@code rows}, and then where the last one ends
-   */
-  static int[] split(long[] words, int[] rows, IdleCoreLender cores) {
-    SampledRangeSplitter splitter = new SampledRangeSplitter(words);
-    IdleCoreSubtask.forEachPart(cores, CHUNKS, splitter::classify);
-    int[] starts = splitter.assignPlaces();
-    IdleCoreSubtask.forEachPart(cores, CHUNKS, chunk -> splitter.scatter(chunk, rows));
-    return starts;
-  }
-
-  /**
-   * Replaces each word by the number of its range, which a binary search finds without branches.
-   */
-  private void classify(int chunk) {
-    int[] counts = new int[RANGES];
-    int end = startOf(chunk + 1);
-    for (int row = startOf(chunk); row < end; row++) {
-      int range = 0;
-      for (int step = RANGES / 2; step > 0; step /= 2) {
-        range += step & (int) ((sample[(range + step) * SAMPLES_PER_RANGE] - words[row]) >> 63);
-      }
-      words[row] = range;
-      counts[range]++;
+    long[] bounds = new long[ranges - 1];
+    for (int b = 0; b < bounds.length; b++) {
+      long bound = sample[(b + 1) * SAMPLES_PER_RANGE];
+      bounds[b] = bound == sample[b * SAMPLES_PER_RANGE] ? bound + 1 : bound;
     }
-    places[chunk] = counts;
-  }
-
-  private int[] assignPlaces() {
-    int[] starts = new int[RANGES + 1];
-    int next = 0;
-    for (int range = 0; range < RANGES; range++) {
-      for (int[] ofChunk : places) {
-        int count = ofChunk[range];
-        ofChunk[range] = next;
-        next += count;
-      }
-      starts[range + 1] = next;
-    }
-    return starts;
-  }
-
-  private void scatter(int chunk, int[] rows) {
-    int[] next = places[chunk].clone();
-    int end = startOf(chunk + 1);
-    for (int row = startOf(chunk); row < end; row++) {
-      rows[next[(int) words[row]]++] = row;
-    }
-  }
-
-  private int startOf(int chunk) {
-    return (int) ((long) words.length * chunk / CHUNKS);
+    return bounds;
   }
 }

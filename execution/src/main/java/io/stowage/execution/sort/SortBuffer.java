@@ -2,21 +2,27 @@ package io.stowage.execution.sort;
 
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.execution.operator.IdleCoreLender;
-import io.stowage.execution.operator.IdleCoreSubtask;
 import io.stowage.model.type.DataType;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 
 /** Buffers unsorted rows in memory, and tracks how much memory sorting them will need. */
 final class SortBuffer {
-  private final List<DataType> types;
+  /** Copying a wider row costs more than the cache miss that it would save. */
+ private static final int WIDEST_PACKED_ROW = 512;
+
+ private final List<DataType> types;
   private final List<List<Vector>> columns = new ArrayList<>();
   private final long[] columnBytes;
-  private int rows;
+  private final BatchSortOrder ordering;
+ private int rows;
 
-  SortBuffer(List<DataType> types) {
+  SortBuffer(List<DataType> types, BatchSortOrder ordering) { this.ordering = ordering;
     this.types = types;
     this.columnBytes = new long[types.size()];
     types.forEach(_ -> columns.add(new ArrayList<>()));
@@ -40,31 +46,46 @@ final class SortBuffer {
     return Arrays.stream(columnBytes).sum();
   }
 
-  /**
-   * The peak memory of a sort: the rows, plus the larger of one concatenated column and the
-   * sorter's arrays.
-   */
+  /** The peak memory of a sort: the rows, a second copy of their keys or of any column, and the sorter's arrays. */
   long peakBytes() {
     long widest = Arrays.stream(columnBytes).max().orElse(0);
-    return rowBytes() + Math.max(widest, (long) RadixRowSorter.BYTES_PER_ROW * rows);
+    long keys = sortsByRanges() ? ordering.sumOverKeys(columnBytes) : 0;
+ return rowBytes() + Math.max(widest, keys + (long) RadixRowSorter.BYTES_PER_ROW * rows);
   }
 
-  /** Sorts the rows, and leaves the buffer empty. On several cores it may hold all rows twice. */
-  SortedRowIterator sort(BatchSortOrder ordering, IdleCoreLender cores) {
+  /** Sorts the rows, and leaves the buffer empty. The arena may lend the returned batches. */
+  SortedRows sort(IdleCoreLender cores, VectorArena arena) {
     if (rows == 0) {
       return SortedRowIterator.NONE;
     }
-    Vector[] whole = new Vector[columns.size()];
-    IdleCoreSubtask.forEachPart(
-        cores,
-        whole.length,
-        c -> {
-          whole[c] = Vector.concat(columns.get(c));
-          columns.get(c).clear();
-        });
-    Batch batch = Batch.of(rows, whole);
+    // On one core the ranges pay only from twice as many rows.
+ SortedRows sorted = (sortsByRanges() && (cores.count() > 0 || rows >= 2 * RangeSortedRows.FEWEST_ROWS))
+            ? new RangeSortedRows(types, takeBatches(), ordering, cores, arena, 0)
+            : ordering.sort(takeWhole(), VectorArena.HEAP);
     Arrays.fill(columnBytes, 0);
     rows = 0;
-    return ordering.sort(batch, cores);
+    return sorted;
+  }
+
+  private boolean sortsByRanges() {
+    return rows >= RangeSortedRows.FEWEST_ROWS && !types.isEmpty() && rowBytes() / rows <= WIDEST_PACKED_ROW;
+  }
+
+  private Deque<Batch> takeBatches() {
+    Deque<Batch> batches = new ArrayDeque<>();
+    while (!columns.getFirst().isEmpty()) {
+      List<Vector> last = columns.stream().map(List::removeLast).toList();
+      batches.addFirst(Batch.of(last.getFirst().size(), last));
+    }
+    return batches;
+  }
+
+  private Batch takeWhole() {
+    List<Vector> whole = new ArrayList<>();
+    for (List<Vector> parts : columns) {
+      whole.add(Vector.concat(parts));
+      parts.clear();
+    }
+    return Batch.of(rows, whole);
   }
 }

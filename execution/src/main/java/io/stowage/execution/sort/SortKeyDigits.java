@@ -1,7 +1,9 @@
 package io.stowage.execution.sort;
 
 import io.stowage.columns.compare.NumericOrder;
+import io.stowage.columns.compare.RowComparator;
 import io.stowage.columns.compare.ValueComparators;
+import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.LongVector;
@@ -12,6 +14,8 @@ import io.stowage.model.type.SortDirection;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.List;
+import java.util.Objects;
 
 /**
  * One sort key as a sequence of 64-bit digits. Rows are in order when their digits, compared one
@@ -27,8 +31,31 @@ record SortKeyDigits(Vector vector, SortDirection direction) {
    */
   private static final int TEXT_BYTES = 7;
 
+ private static final int ROWS_PER_RANK = 8;
+
   SortKeyDigits {
     vector = vector instanceof NumericVector numbers ? NumericOrder.sortable(numbers) : vector;
+    if (vector instanceof TextVector text && text.entries().count() < text.size() / ROWS_PER_RANK) {
+      vector = ranks(text);
+    }
+  }
+
+  /** Replaces text from a small dictionary by its rank there, which is one short digit. */
+  private static LongVector ranks(TextVector text) {
+    int count = text.entries().count();
+    TextVector entries = new TextVector(text.entries(), null, null, count);
+    RadixRowSorter sorter = new RadixRowSorter(Batch.of(count, entries), List.of(SortDirection.ASC));
+    sorter.sort(0, count);
+    RowComparator comparator = ValueComparators.between(entries, entries);
+    int[] sorted = sorter.rows();
+    int[] ranks = new int[count];
+    for (int i = 1; i < count; i++) {
+      int step = comparator.compare(sorted[i - 1], sorted[i]) == 0 ? 0 : 1;
+      ranks[sorted[i]] = ranks[sorted[i - 1]] + step;
+    }
+    return LongVector.coded(ranks, 0, 1, count, null, count, text.arena())
+        .gather(Objects.requireNonNull(text.codes()), text.size())
+        .withNulls(text.nulls());
   }
 
   /** The first digit that can tell rows apart. */
@@ -48,7 +75,7 @@ record SortKeyDigits(Vector vector, SortDirection direction) {
     boolean more =
         switch (vector) {
           case LongVector longs -> {
-            loadLongs(longs.values(), 0, rows, from, to, digits);
+            loadWholes(longs, rows, from, to, digits);
             yield false;
           }
           case DoubleVector doubles -> {
@@ -97,6 +124,18 @@ record SortKeyDigits(Vector vector, SortDirection direction) {
     long level = digits[present];
     for (int i = from; i < to; i++) {
       digits[i] = vector.isNull(rows[i]) ? level : digits[i];
+    }
+  }
+
+  /** Codes are ordered as their values are, and have fewer bits. */
+  private static void loadWholes(LongVector wholes, int[] rows, int from, int to, long[] digits) {
+    int[] codes = wholes.codes();
+    if (codes == null) {
+      loadLongs(wholes.values(), 0, rows, from, to, digits);
+      return;
+    }
+    for (int i = from; i < to; i++) {
+      digits[i] = codes[rows[i]];
     }
   }
 

@@ -30,9 +30,12 @@ public final class SortOperator extends SingleInputOperator {
         : new IncrementalSortOperator(context, plan, new CoalesceBatchesOperator(input));
   }
 
-  @Override
+  @Override public void allowReuse() { sort.allowReuse(); }
+
+ @Override
   public @Nullable Batch next() {
     if (!loaded) {
+ input.allowReuse();
       for (Batch batch = input.next(); batch != null; batch = input.next()) {
         context.countSorted(batch.rows());
         sort.add(batch);

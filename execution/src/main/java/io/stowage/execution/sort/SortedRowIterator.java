@@ -5,30 +5,34 @@ import io.stowage.columns.vector.BatchSplitter;
 import java.util.Arrays;
 
 /** Returns the rows of one large batch in sorted order, as a series of smaller batches. */
-final class SortedRowIterator {
+final class SortedRowIterator implements SortedRows {
   static final SortedRowIterator NONE = new SortedRowIterator(Batch.of(0), new int[0]);
 
   private final Batch batch;
   private final int[] order;
-  private int position;
+  private final int size;
+ private int position;
 
   SortedRowIterator(Batch batch, int[] order) {
+    this(batch, order, order.length);
+  }
+
+  /** The order is the first {@code size} elements. */
+  SortedRowIterator(Batch batch, int[] order, int size) {
+    this.size = size;
     this.batch = batch;
     this.order = order;
   }
 
-  int size() {
-    return order.length;
+  
+
+  @Override public boolean hasNext() { return position < size;
   }
 
-  boolean hasNext() {
-    return position < order.length;
-  }
-
-  /** At least one row, and fewer than asked for if they are wide. */
+  @Override public
   Batch next(int maxRows) {
-    int count = Math.min(maxRows, order.length - position);
-    int[] chosen = Arrays.copyOfRange(order, position, position + count);
+    int count = Math.min(maxRows, size - position);
+    int[] chosen = position == 0 ? order : Arrays.copyOfRange(order, position, position + count);
     Batch rows = BatchSplitter.of(batch.select(chosen, count)).next();
     position += rows.rows();
     return rows;

@@ -2,7 +2,7 @@ package io.stowage.execution.sort;
 
 import io.stowage.columns.compare.RowComparator;
 import io.stowage.columns.vector.Batch;
-import io.stowage.columns.vector.BatchBuilder;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.execution.memory.MemoryReservation;
 import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.operator.CloseableResource;
@@ -117,7 +117,7 @@ final class SortedRunMerger implements BatchOperator {
     }
     Batch together = copyRound(due);
     memory.resize(held + together.retainedBytes());
-    round = ordering.sort(together, context.idleCores());
+    round = ordering.sort(together, VectorArena.HEAP);
     return round.next(batchRows);
   }
 
@@ -205,7 +205,7 @@ final class SortedRunMerger implements BatchOperator {
         due.subList(0, due.indexOf(largest)).stream().mapToInt(RunCursor::roundRows).sum();
     Batch few = copyRound(due.stream().filter(head -> head != largest).toList());
     RadixRowSorter sorter = ordering.sorter(few);
-    sorter.sortAll(context.idleCores());
+    sorter.sort(0, few.rows());
     RowComparator order = ordering.between(largest.batch, few);
     int[] chosen = new int[largest.roundRows() + few.rows()];
     int count = 0;
@@ -241,13 +241,7 @@ final class SortedRunMerger implements BatchOperator {
   }
 
   private Batch copyRound(List<RunCursor> due) {
-    int rows = due.stream().mapToInt(RunCursor::roundRows).sum();
-    BatchBuilder together = new BatchBuilder(types, rows);
-    for (RunCursor head : due) {
-      together.appendRange(head.batch, head.position, head.end);
-      head.position = head.end;
-    }
-    return together.build();
+    return Batch.concat(due.stream().map(RunCursor::takeRound).toList());
   }
 
   /** A run's current batch, whose rows from {@code position} on are still to be merged. */

@@ -101,7 +101,13 @@ final class OperatorTreeBuilder {
       return Optional.empty();
     }
     return DistinctAggregateFusion.of(node.plan().operator(), lower.plan().operator())
-        .map(fusion -> fusion.over(context, input(lower), size -> metrics.add(lower, size)));
+        .map(
+            fusion ->
+                fusion.over(
+                    context,
+                    input(lower),
+                    size -> metrics.add(lower, size),
+                    groups -> metrics.meter(lower, groups)));
   }
 
   private BatchOperator operator(NumberedPlanNode node) {

@@ -71,13 +71,13 @@ class DistinctAggregateFusionTest {
               context, upper, TestOperatorStreams.source(samples, first.columns(), groups));
       List<DataSize> reported = new ArrayList<>();
       BatchOperator input =
-          sorted || samples.below(2) == 0
+          sorted
               ? TestOperatorStreams.source(samples, columns, rows)
               : TestOperatorStreams.inBuckets(samples, columns, rows);
       BatchOperator fused =
           DistinctAggregateFusion.of(upper, lower)
               .orElseThrow()
-              .over(context, input, reported::add);
+              .over(context, input, reported::add, same -> same);
 
       assertThat(TestOperatorStreams.multiset(TestOperatorStreams.rows(fused)))
           .isEqualTo(TestOperatorStreams.multiset(TestOperatorStreams.rows(second)));

@@ -3,9 +3,11 @@ package io.stowage.execution.sort;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.BatchSplitter;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.execution.operator.BatchOperator;
+import io.stowage.execution.operator.ColumnPositions;
 import io.stowage.execution.sample.TestOperatorStreams;
 import io.stowage.execution.sample.TestRowSet;
 import io.stowage.execution.sample.TestTaskContext;
@@ -20,6 +22,7 @@ import io.stowage.model.type.Value;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -139,6 +142,38 @@ class SortTest {
             Batch.of(3000, Vector.of(DataType.TEXT, texts)), List.of(SortDirection.ASC));
     sorter.sort(0, 3000);
     assertThat(sorter.rows()).isEqualTo(IntStream.range(0, 3000).map(i -> 2999 - i).toArray());
+  }
+
+  @Property(tries = 3)
+  void sortingByRangesGivesTheStableOrder(@ForAll Random random) {
+    int count = 2 * RangeSortedRows.FEWEST_ROWS + random.nextInt(9000);
+    TestRowSet distinct = TestRowSet.random(random, 4, 1 + random.nextInt(3000));
+    int hotPercent = random.nextInt(100);
+    int[] chosen =
+        random.ints(count, 0, distinct.rows().size()).map(row -> random.nextInt(100) < hotPercent ? 0 : row).toArray();
+    Batch rows =
+        Batch.ofRows(ColumnPositions.types(distinct.columns()), distinct.rows())
+            .select(chosen, count)
+            .beside(Batch.of(count, LongVector.generate(count, row -> row)));
+    List<Column> columns = new ArrayList<>(distinct.columns());
+    columns.add(TestRowSet.column(9, DataType.BIGINT));
+    List<Batch> batches = new ArrayList<>();
+    BatchSplitter.of(rows).forEachRemaining(batches::add);
+    List<SortKey> order = order(random, distinct);
+    List<Integer> numbers = new ArrayList<>();
+    try (TestTaskContext scratch = new TestTaskContext(1L << 32)) {
+      TestOperatorStreams.drain(
+          SortOperator.of(scratch.context(), new Sort(order, 0), BatchOperator.of(columns, batches)),
+          batch -> {
+            LongVector last = (LongVector) batch.column(batch.width() - 1);
+            IntStream.range(0, batch.rows()).forEach(row -> numbers.add((int) last.get(row)));
+          });
+      Comparator<Integer> byKeys =
+          Comparator.comparing(row -> distinct.rows().get(chosen[row]), distinct.comparator(order));
+      
+      assertThat(numbers).isSortedAccordingTo( byKeys.thenComparing(row -> row));
+      assertThat(numbers.stream().distinct().count()).isEqualTo(count).isEqualTo(numbers.size());
+    }
   }
 
   @Test

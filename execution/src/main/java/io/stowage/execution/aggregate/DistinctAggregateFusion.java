@@ -128,14 +128,19 @@ public final class DistinctAggregateFusion {
   }
 
   /**
-   * Builds the operator that stands for both. If the input comes neither in segments nor in buckets, the keys seen could not be forgotten in time to stay in the cache. Then it runs both after all.
+   * Builds the operator that stands for both. If the input comes neither in segments nor in
+   * buckets, the keys seen could not be forgotten in time to stay in the cache. Then it runs both
+   * after all.
    *
    * @param lowerOutput is told the rows that the lower aggregate would have returned, and no more
    *     than their bytes
    * @param metered wraps the lower aggregate, if that does run
    */
   public BatchOperator over(
-      TaskContext context, BatchOperator input, Consumer<DataSize> lowerOutput, UnaryOperator<BatchOperator> metered) {
+      TaskContext context,
+      BatchOperator input,
+      Consumer<DataSize> lowerOutput,
+      UnaryOperator<BatchOperator> metered) {
     Aggregate outer = upper.aggregate();
     Optional<BucketCursor> buckets =
         lower.segment().isEmpty() ? input.inBuckets(outer.keys()) : Optional.empty();

@@ -39,7 +39,7 @@ final class MarkDistinctOperator extends SingleInputOperator {
 
   private final TaskContext context;
   private final List<Column> columns;
-  
+
   private final List<Column> tableColumns;
   private final int[] hashed;
   private final @Nullable KeyChangeDetector segments;
@@ -49,7 +49,7 @@ final class MarkDistinctOperator extends SingleInputOperator {
   private VectorArena arena = VectorArena.HEAP;
   private BucketCursor buckets = BucketCursor.SINGLE;
   private Optional<List<Column>> bucketKeys = Optional.empty();
- private long bucket;
+  private long bucket;
   private GroupIdHashTable seen;
   private @Nullable TableOverflow overflow;
 
@@ -74,7 +74,7 @@ final class MarkDistinctOperator extends SingleInputOperator {
     List<Column> unsorted = keys.stream().filter(key -> !segment.contains(key)).toList();
     this.context = context;
     this.columns = Stream.concat(input.columns().stream(), Stream.of(mark)).toList();
-    
+
     this.tableColumns = Stream.concat(Stream.of(SEGMENT), unsorted.stream()).toList();
     this.hashed = input.positionsOf(unsorted);
     this.segments = segment.isEmpty() ? null : new KeyChangeDetector(input.positionsOf(segment));

@@ -127,7 +127,7 @@ final class TableOverflow implements CloseableResource {
     int from = nextBucket;
     long count = 0;
     for (; nextBucket < rows.buckets(); nextBucket++) {
-      long more = entries.rows(nextBucket) + rows.rows(nextBucket);
+      long more = entries.rows(nextBucket, nextBucket + 1) + rows.rows(nextBucket, nextBucket + 1);
       if (count > 0 && count + more > mostRows) {
         break;
       }

@@ -7,7 +7,7 @@ import java.util.Arrays;
  * after a filter. It has one bit for each value of the range. A key's rank among the set bits is a
  * perfect hash, and looking up an absent key needs no branch and touches only the bitmap.
  */
-final class BitmapKeyIndex implements PackedKeyIndex {
+final class BitmapKeyIndex implements PackedKeyIndex.Searchable {
   private final long[] bitmap;
 
   /** How many bits are set before each word of the bitmap. */
@@ -32,7 +32,7 @@ final class BitmapKeyIndex implements PackedKeyIndex {
   }
 
   @Override
-  public void find(long[][] words, int rows, int[] ids, long[][] stored) {
+  public void find(long[][] words, int rows, int[] ids) {
     long[] keys = words[0];
     for (int row = 0; row < rows; row++) {
       ids[row] = (int) (keys[row] >>> 6);

@@ -49,20 +49,6 @@ public final class CachePrefetcher {
     }
   }
 
-  /** Loads slots that hold an id plus one, or zero, and then the words of those ids' keys. */
-  static void ofIds(int[] slots, int[] indexes, int from, int to, long[][] keys) {
-    long sum = 0;
-    for (int i = from; i < to; i++) {
-      sum += slots[indexes[i]];
-    }
-    for (long[] word : keys) {
-      for (int i = from; i < to; i++) {
-        sum += word[Math.max(slots[indexes[i]] - 1, 0)];
-      }
-    }
-    keep(sum);
-  }
-
   private static void keep(long sum) {
     if (sum == Long.MIN_VALUE + 1) {
       sink = sum;

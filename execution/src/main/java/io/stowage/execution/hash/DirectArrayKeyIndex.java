@@ -6,7 +6,7 @@ import java.util.Arrays;
  * An index for keys that fill a small range densely: the packed key is used directly as a position
  * in an array.
  */
-final class DirectArrayKeyIndex implements PackedKeyIndex {
+final class DirectArrayKeyIndex implements PackedKeyIndex.Searchable {
   /** Each id plus one, so that a fresh array is empty. */
   private final int[] slots;
 
@@ -18,7 +18,7 @@ final class DirectArrayKeyIndex implements PackedKeyIndex {
   }
 
   @Override
-  public void find(long[][] words, int rows, int[] ids, long[][] stored) {
+  public void find(long[][] words, int rows, int[] ids) {
     long[] keys = words[0];
     int mask = slots.length - 1;
     for (int row = 0; row < rows; row++) {
@@ -54,7 +54,7 @@ final class DirectArrayKeyIndex implements PackedKeyIndex {
   private int insertFewNew(long[][] words, int rows, int[] ids, long[][] stored, int size) {
     long[] keys = words[0];
     int mask = slots.length - 1;
-    find(words, rows, ids, stored);
+    find(words, rows, ids);
     for (int row = 0; row < rows; row++) {
       if (ids[row] == ABSENT) {
         int slot = (int) keys[row] & mask;

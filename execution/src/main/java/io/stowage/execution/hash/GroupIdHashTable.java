@@ -60,7 +60,7 @@ public final class GroupIdHashTable {
         throw new IllegalStateException("keys do not fit the ranges that were made for them");
       }
     } else if (full) {
-      index = new LinearProbingIndex(size + rows);
+      index = hashIndex(size + rows);
       index.insert(stored, size, new int[size], stored, 0);
     }
     if (size + rows > stored[0].length) {
@@ -100,9 +100,14 @@ public final class GroupIdHashTable {
     // A rebuild copies the keys, and growing doubles them.
     int copies = size + rows > stored[0].length ? 2 : 1;
     return bytes()
-        + (index.holds(size + rows) ? 0 : index.bytes())
+        + (index.holds(size + rows) ? 0 : grownIndexBytes(size + rows))
         + encoder.growthBytes()
         + (long) Long.BYTES * stored.length * size * copies;
+  }
+
+  private long grownIndexBytes(int keys) {
+    boolean leavesCache = keys > CachedKeyIndex.MOST_KEYS && index instanceof CachedKeyIndex;
+    return index.bytes() * (leavesCache ? 2L * stored.length + 1 : 1);
   }
 
   private boolean pack(List<LongVector> lanes, int rows) {
@@ -127,7 +132,7 @@ public final class GroupIdHashTable {
     int bits = KeyBitPacker.bitsOf(ranges);
     boolean direct = suitsArray(keys);
     packer = new KeyBitPacker(ranges, !direct);
-    index = direct ? new DirectArrayKeyIndex(bits) : new LinearProbingIndex(keys + keys / 4);
+    index = direct ? new DirectArrayKeyIndex(bits) : hashIndex(keys);
     stored = packer.allocateWords(stored, stored[0].length);
     size = 0;
     forEachBatch(
@@ -139,6 +144,12 @@ public final class GroupIdHashTable {
           packer.pack(lanes, unpacked, words, VectorArena.HEAP);
           insertPacked(unpacked);
         });
+  }
+
+  private PackedKeyIndex hashIndex(int keys) {
+    return keys <= CachedKeyIndex.MOST_KEYS
+        ? new CachedKeyIndex(keys)
+        : LinearProbingIndex.of(keys, packer.words());
   }
 
   private boolean suitsArray(int keys) {

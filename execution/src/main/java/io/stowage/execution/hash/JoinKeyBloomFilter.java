@@ -20,10 +20,10 @@ final class JoinKeyBloomFilter {
   }
 
   /**
-   * Does {@link PackedKeyIndex#find} on the index that this filter was built for, skipping the
-   * rejected keys. It overwrites {@code words}.
+   * Does {@link PackedKeyIndex.Searchable#find} on the index that this filter was built for,
+   * skipping the rejected keys. It overwrites {@code words}.
    */
-  void find(PackedKeyIndex index, long[][] words, int rows, int[] ids, long[][] stored) {
+  void find(PackedKeyIndex.Searchable index, long[][] words, int rows, int[] ids) {
     long[] hashes = HashMixer.mix(words, 0, rows);
     int[] passed = new int[rows];
     for (int row = 0; row < rows; row++) {
@@ -42,7 +42,7 @@ final class JoinKeyBloomFilter {
       }
     }
     int[] found = new int[count];
-    index.find(words, count, found, stored);
+    index.find(words, count, found);
     Arrays.fill(ids, 0, rows, PackedKeyIndex.ABSENT);
     for (int i = 0; i < count; i++) {
       ids[passed[i]] = found[i];

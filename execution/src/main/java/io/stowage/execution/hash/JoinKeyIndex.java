@@ -7,7 +7,6 @@ import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.VectorArena;
 import io.stowage.model.type.DataType;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -30,10 +29,9 @@ public final class JoinKeyIndex {
 
   private final HashKeyEncoder lanes;
   private final KeyBitPacker packer;
-  private final PackedKeyIndex index;
+  private final PackedKeyIndex.Searchable index;
   private final @Nullable JoinKeyBloomFilter filter;
   private final int size;
-  private final long[][] stored;
 
   /**
    * Indexes at least one row.
@@ -55,19 +53,16 @@ public final class JoinKeyIndex {
     index = indexFor(KeyBitPacker.bitsOf(ranges), words, rows);
     size = index.insert(words, rows, ids, words, 0);
     filter = index instanceof LinearProbingIndex ? new JoinKeyBloomFilter(words, size) : null;
-    int kept = filter == null ? 0 : size;
-    Arrays.setAll(words, word -> kept < rows / 2 ? Arrays.copyOf(words[word], kept) : words[word]);
-    stored = words;
   }
 
-  private static PackedKeyIndex indexFor(int bits, long[][] words, int rows) {
+  private static PackedKeyIndex.Searchable indexFor(int bits, long[][] words, int rows) {
     double slotsPerRow = Math.scalb(1.0, bits) / Math.max(rows, LEAST_ROWS);
     if (slotsPerRow <= DIRECT_SLOTS_PER_ROW) {
       return new DirectArrayKeyIndex(bits);
     }
     return slotsPerRow <= BITMAP_BITS_PER_ROW
         ? new BitmapKeyIndex(bits, words[0], rows)
-        : new LinearProbingIndex(Math.max(rows + rows / 2, Math.min(4 * rows, 16 * LEAST_ROWS)));
+        : LinearProbingIndex.of(Math.max(rows, Math.min(4 * rows, 8 * LEAST_ROWS)), words.length);
   }
 
   /** About how much memory it takes to index these keys. */
@@ -85,10 +80,7 @@ public final class JoinKeyIndex {
   }
 
   public long bytes() {
-    return (long) Long.BYTES * stored.length * stored[0].length
-        + index.bytes()
-        + lanes.bytes()
-        + (filter == null ? 0 : filter.bytes());
+    return index.bytes() + lanes.bytes() + (filter == null ? 0 : filter.bytes());
   }
 
   public Lookup lookup() {
@@ -125,9 +117,9 @@ public final class JoinKeyIndex {
       words = packer.allocateWords(words, rows);
       boolean allFit = packer.pack(values, rows, words, scratch);
       if (filter != null && mostlyAbsent) {
-        filter.find(index, words, rows, ids, stored);
+        filter.find(index, words, rows, ids);
       } else {
-        index.find(words, rows, ids, stored);
+        index.find(words, rows, ids);
       }
       mostlyAbsent = filter != null && 2 * countAbsent(ids, rows) > rows;
       if (!allFit) {

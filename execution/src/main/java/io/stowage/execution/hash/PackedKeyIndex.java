@@ -4,11 +4,15 @@ package io.stowage.execution.hash;
  * Finds the id of a packed key. Keys come many at a time, as {@code words[word][row]}, so that the
  * cache misses of different rows overlap.
  */
-sealed interface PackedKeyIndex permits DirectArrayKeyIndex, BitmapKeyIndex, LinearProbingIndex {
+sealed interface PackedKeyIndex permits CachedKeyIndex, PackedKeyIndex.Searchable {
   int ABSENT = -1;
 
-  /** Looks keys up without changing anything, and so may run on several threads at once. */
-  void find(long[][] words, int rows, int[] ids, long[][] stored);
+  /** An index that can also serve a join. */
+  sealed interface Searchable extends PackedKeyIndex
+      permits DirectArrayKeyIndex, BitmapKeyIndex, LinearProbingIndex {
+    /** Looks keys up without changing anything, and so may run on several threads at once. */
+    void find(long[][] words, int rows, int[] ids);
+  }
 
   /**
    * Adds keys in row order. A new key gets the id {@code size}, the next {@code size + 1}, and so

@@ -4,7 +4,7 @@ import io.stowage.columns.vector.Batch;
 import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.operator.CloseableResource;
 import io.stowage.execution.operator.TaskContext;
-import io.stowage.execution.spill.SpillFile;
+import io.stowage.execution.spill.SpillableBatchBuffer;
 import io.stowage.model.expr.Column;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class BlockNestedLoopJoin implements BatchOperator {
   private final ProbeBuildJoinSpec roles;
   private final JoinBuildLoader build;
-  private final SpillFile probe;
+  private final SpillableBatchBuffer probe;
   private final JoinOutputProducer producer;
   private final List<BitSet> matched = new ArrayList<>();
   private BiConsumer<Batch, JoinMatchCandidates> finder;
@@ -43,7 +43,10 @@ final class BlockNestedLoopJoin implements BatchOperator {
 
   /** The loader must already have loaded the first block. */
   BlockNestedLoopJoin(
-      TaskContext context, ProbeBuildJoinSpec roles, JoinBuildLoader build, SpillFile probe) {
+      TaskContext context,
+      ProbeBuildJoinSpec roles,
+      JoinBuildLoader build,
+      SpillableBatchBuffer probe) {
     this.roles = roles;
     this.build = build;
     this.probe = probe;

@@ -26,6 +26,7 @@ public final class HashJoinOperator implements BatchOperator {
   private final Supplier<BatchOperator> start;
   private final List<CloseableResource> resources = new ArrayList<>();
   private @Nullable BatchOperator running;
+  private boolean reuseAllowed;
 
   /**
    * A join that loads its own build side.
@@ -41,6 +42,7 @@ public final class HashJoinOperator implements BatchOperator {
     List<BatchOperator> inputs = List.of(left, right);
     JoinInputProjection build =
         new JoinInputProjection(plan.join(), plan.build(), plan.build().of(inputs));
+    build.allowReuse();
     JoinBuildLoader loader =
         new JoinBuildLoader(plan.join(), plan.build(), build, context.reserve());
     this.context = context;
@@ -76,10 +78,19 @@ public final class HashJoinOperator implements BatchOperator {
   }
 
   @Override
+  public void allowReuse() {
+    reuseAllowed = true;
+    probe.allowReuse();
+  }
+
+  @Override
   public @Nullable Batch next() {
     if (running == null) {
       running = start.get();
       resources.add(running);
+      if (reuseAllowed) {
+        running.allowReuse();
+      }
     }
     Batch rows = running.next();
     if (rows == null) {

@@ -110,7 +110,7 @@ final class JoinBuildLoader implements BatchOperator {
    * The memory needed for the batch itself, for its copy in the table (where text is expanded row
    * by row), and for its share of the index.
    */
-  private long bytesToBuild(Batch batch) {
+  long bytesToBuild(Batch batch) {
     long bytes =
         batch.retainedBytes()
             + (Integer.BYTES + searchBytesPerRow) * batch.rows()

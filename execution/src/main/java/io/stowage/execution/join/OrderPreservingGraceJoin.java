@@ -28,7 +28,7 @@ final class OrderPreservingGraceJoin extends SingleInputOperator {
   private final List<Column> columns;
   private final int[] output;
 
-  /** Reads and closes both inputs. */
+  /** Reads and closes the build input. */
   OrderPreservingGraceJoin(
       TaskContext context, ProbeBuildJoinSpec roles, BatchOperator build, BatchOperator probe) {
     super(

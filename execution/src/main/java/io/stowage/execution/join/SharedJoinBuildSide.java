@@ -30,6 +30,7 @@ public final class SharedJoinBuildSide {
    */
   public static SharedJoinBuildSide load(TaskContext context, HashJoin plan, BatchOperator build) {
     try (JoinInputProjection input = new JoinInputProjection(plan.join(), plan.build(), build)) {
+      input.allowReuse();
       JoinBuildLoader loader =
           new JoinBuildLoader(plan.join(), plan.build(), input, context.reserve());
       SpillFile spilled = new SpillFile(context, input.columns());

@@ -32,10 +32,10 @@ final class BatchSortOrder {
   }
 
   long sumOverKeys(long[] ofColumns) {
- return Arrays.stream(positions).mapToLong(position -> ofColumns[position]).sum();
- }
+    return Arrays.stream(positions).mapToLong(position -> ofColumns[position]).sum();
+  }
 
- RadixRowSorter sorter(Batch batch) {
+  RadixRowSorter sorter(Batch batch) {
     return new RadixRowSorter(batch.project(positions), order.directions());
   }
 

@@ -32,7 +32,7 @@ final class ExternalSorter implements CloseableResource {
   private final List<SpillFile> runs = new ArrayList<>();
   private SortBuffer buffer;
   private @Nullable SortedRows sorted;
- private VectorArena arena = VectorArena.HEAP;
+  private VectorArena arena = VectorArena.HEAP;
   private @Nullable BatchOperator merged;
   private long bytesPerRow = 1;
 
@@ -45,10 +45,12 @@ final class ExternalSorter implements CloseableResource {
   }
 
   /** See {@link BatchOperator#allowReuse}. */
- void allowReuse() { arena = VectorArena.reusing(); }
+  void allowReuse() {
+    arena = VectorArena.reusing();
+  }
 
- /** Adds rows, which may be lent. */
- void add(Batch batch) {
+  /** Adds rows, which may be lent. */
+  void add(Batch batch) {
     buffer.add(batch);
     long needed = buffer.peakBytes();
     if (needed > MAX_RUN_BYTES || !memory.tryResize(needed)) {
@@ -78,9 +80,9 @@ final class ExternalSorter implements CloseableResource {
   @Nullable Batch next() {
     context.checkCancelled();
     if (sorted != null && sorted.hasNext()) {
- return sorted.next(Batch.TARGET_ROWS);
- }
- Batch batch = merged == null ? null : merged.next();
+      return sorted.next(Batch.TARGET_ROWS);
+    }
+    Batch batch = merged == null ? null : merged.next();
     if (batch == null) {
       close();
     }

@@ -45,9 +45,13 @@ final class IncrementalSortOperator extends SingleInputOperator {
     this.open = new ExternalSorter(context, columns(), rest);
   }
 
-  @Override public void allowReuse() { input.allowReuse(); open.allowReuse(); }
+  @Override
+  public void allowReuse() {
+    input.allowReuse();
+    open.allowReuse();
+  }
 
- @Override
+  @Override
   public @Nullable Batch next() {
     while (true) {
       if (!draining) {

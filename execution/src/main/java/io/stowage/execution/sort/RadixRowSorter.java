@@ -39,7 +39,7 @@ final class RadixRowSorter {
   private int depth;
 
   /** Takes its arrays from the batch's arena. */
- RadixRowSorter(Batch keyColumns, List<SortDirection> directions) {
+  RadixRowSorter(Batch keyColumns, List<SortDirection> directions) {
     keys = new SortKeyDigits[directions.size()];
     Arrays.setAll(keys, k -> new SortKeyDigits(keyColumns.column(k), directions.get(k)));
     int count = keyColumns.rows();
@@ -56,7 +56,9 @@ final class RadixRowSorter {
     return rows;
   }
 
-  /** Each row's leading varying bits. A row with a smaller prefix comes before one with a larger. */
+  /**
+   * Each row's leading varying bits. A row with a smaller prefix comes before one with a larger.
+   */
   long[] prefixes() {
     key = 0;
     depth = keys.length == 0 ? 0 : keys[0].firstDepth();

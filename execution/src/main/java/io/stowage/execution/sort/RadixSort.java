@@ -4,19 +4,22 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sorts words that are not negative, in three steps. Passes by the most significant digit make buckets that fit the cache. A bucket is sorted by its next two or three digits, the least significant first, which needs no branch. That leaves nearly every word in its place, however wide the words are, and one insertion sort finishes.
+ * Sorts words that are not negative, in three steps. Passes by the most significant digit make
+ * buckets that fit the cache. A bucket is sorted by its next two or three digits, the least
+ * significant first, which needs no branch. That leaves nearly every word in its place, however
+ * wide the words are, and one insertion sort finishes.
  */
 public final class RadixSort {
   private static final int SMALL = 24;
   private static final int MAX_DIGIT_BITS = 11;
- private static final int MOST_PASSES = 3;
+  private static final int MOST_PASSES = 3;
 
   /** With this many bits more than it takes to count the words, few of them still tie. */
   private static final int SPARE_BITS = 6;
 
   private static final int FEWEST_WORDS_FOR_PASSES = 128;
   private static final int WORDS_PER_CACHED_BUCKET_BITS = 11;
- private static final int CACHED_WORDS = 1 << 16;
+  private static final int CACHED_WORDS = 1 << 16;
 
   /** Bucket ends for each level of the recursion, which takes at least one bit a level. */
   private final int[] @Nullable [] endsByLevel = new int[Long.SIZE][];
@@ -30,7 +33,7 @@ public final class RadixSort {
       if (ascends(words, from, to)) {
         return;
       }
-      
+
       distribute(words, scratch, from, to, lowBit, highBit, 0);
     }
     insertionSort(words, from, to);
@@ -41,7 +44,8 @@ public final class RadixSort {
       long[] words, long[] scratch, int from, int to, int lowBit, int highBit, int level) {
     int sizeBits = Integer.SIZE - Integer.numberOfLeadingZeros(to - from);
     int widestDigit = Math.min(MAX_DIGIT_BITS, sizeBits - 1);
-    int bits = highBit - lowBit <= MOST_PASSES * widestDigit ? highBit - lowBit : sizeBits + SPARE_BITS;
+    int bits =
+        highBit - lowBit <= MOST_PASSES * widestDigit ? highBit - lowBit : sizeBits + SPARE_BITS;
     int passes = Math.ceilDiv(bits, widestDigit);
     int shift = highBit - bits;
     sortLeastDigitFirst(words, scratch, from, to, shift, Math.ceilDiv(bits, passes), passes, level);
@@ -59,12 +63,26 @@ public final class RadixSort {
   }
 
   private void sortLeastDigitFirst(
-      long[] words, long[] scratch, int from, int to, int lowBit, int digitBits, int passes, int level) {
+      long[] words,
+      long[] scratch,
+      int from,
+      int to,
+      int lowBit,
+      int digitBits,
+      int passes,
+      int level) {
     int mask = (1 << digitBits) - 1;
     for (int pass = 0; pass < passes; pass++) {
       boolean even = pass % 2 == 0;
       int shift = lowBit + pass * digitBits;
-      scatter(even ? words : scratch, even ? scratch : words, from, to, shift, mask, clearedEnds(level, mask + 1));
+      scatter(
+          even ? words : scratch,
+          even ? scratch : words,
+          from,
+          to,
+          shift,
+          mask,
+          clearedEnds(level, mask + 1));
     }
     if (passes % 2 == 1) {
       System.arraycopy(scratch, from, words, from, to - from);
@@ -72,7 +90,8 @@ public final class RadixSort {
   }
 
   /** One stable pass. It leaves the end of each bucket, and returns the size of the largest. */
-  private static int scatter(long[] words, long[] into, int from, int to, int shift, int mask, int[] ends) {
+  private static int scatter(
+      long[] words, long[] into, int from, int to, int shift, int mask, int[] ends) {
     for (int i = from; i < to; i++) {
       ends[(int) (words[i] >>> shift) & mask]++;
     }
@@ -102,7 +121,7 @@ public final class RadixSort {
     int shift = highBit - bits;
     int mask = (1 << bits) - 1;
     int[] ends = clearedEnds(level, mask + 1);
- int largest = scatter(words, scratch, from, to, shift, mask, ends);
+    int largest = scatter(words, scratch, from, to, shift, mask, ends);
     System.arraycopy(scratch, from, words, from, to - from);
     if (shift == lowBit || largest <= SMALL) {
       return;

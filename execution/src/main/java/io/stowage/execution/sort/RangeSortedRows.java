@@ -26,7 +26,7 @@ final class RangeSortedRows implements SortedRows {
   static final int FEWEST_ROWS = 1 << 19;
 
   private static final int ROWS_PER_SUBTASK = 1 << 14;
- private static final int MOST_SUBTASKS = 6;
+  private static final int MOST_SUBTASKS = 6;
 
   /** A range that is still large is split again, unless that has been done this often. */
   private static final int MAX_DEPTH = 2;
@@ -122,7 +122,8 @@ final class RangeSortedRows implements SortedRows {
     // The cores that work on earlier ranges are no longer counted as idle.
     for (int idle = cores.count(); idle > 0 && ahead.size() < MOST_SUBTASKS; idle--) {
       int from = nextRange;
-      for (int rows = 0; rows < ROWS_PER_SUBTASK && nextRange < ranges && !isSplitAgain(nextRange); ) {
+      for (int rows = 0;
+          rows < ROWS_PER_SUBTASK && nextRange < ranges && !isSplitAgain(nextRange); ) {
         rows += rowsOf(nextRange++);
       }
       int to = nextRange;

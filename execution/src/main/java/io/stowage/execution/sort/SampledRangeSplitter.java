@@ -15,7 +15,9 @@ import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
 
-/** The first step of a sample sort: packs rows into pages whose buckets are ranges of their keys. */
+/**
+ * The first step of a sample sort: packs rows into pages whose buckets are ranges of their keys.
+ */
 final class SampledRangeSplitter {
   /** The mean size of a range, which is such that nearly all of them fit one batch. */
   private static final int ROWS_PER_RANGE = Batch.TARGET_ROWS * 11 / 16;
@@ -59,7 +61,8 @@ final class SampledRangeSplitter {
         pages.length,
         number -> {
           RowSizeAndCancellationGuard.checkCancelled();
-          RowPacker packer = new RowPacker(types, bits, Long.MAX_VALUE, page -> pages[number] = page);
+          RowPacker packer =
+              new RowPacker(types, bits, Long.MAX_VALUE, page -> pages[number] = page);
           for (int row = firstRows.get(number); !ofPage.get(number).isEmpty(); ) {
             Batch batch = ofPage.get(number).removeFirst();
             packer.add(batch, Arrays.copyOfRange(rangeOfRow, row, row + batch.rows()));

@@ -14,15 +14,16 @@ import java.util.List;
 /** Buffers unsorted rows in memory, and tracks how much memory sorting them will need. */
 final class SortBuffer {
   /** Copying a wider row costs more than the cache miss that it would save. */
- private static final int WIDEST_PACKED_ROW = 512;
+  private static final int WIDEST_PACKED_ROW = 512;
 
- private final List<DataType> types;
+  private final List<DataType> types;
   private final List<List<Vector>> columns = new ArrayList<>();
   private final long[] columnBytes;
   private final BatchSortOrder ordering;
- private int rows;
+  private int rows;
 
-  SortBuffer(List<DataType> types, BatchSortOrder ordering) { this.ordering = ordering;
+  SortBuffer(List<DataType> types, BatchSortOrder ordering) {
+    this.ordering = ordering;
     this.types = types;
     this.columnBytes = new long[types.size()];
     types.forEach(_ -> columns.add(new ArrayList<>()));
@@ -46,11 +47,14 @@ final class SortBuffer {
     return Arrays.stream(columnBytes).sum();
   }
 
-  /** The peak memory of a sort: the rows, a second copy of their keys or of any column, and the sorter's arrays. */
+  /**
+   * The peak memory of a sort: the rows, a second copy of their keys or of any column, and the
+   * sorter's arrays.
+   */
   long peakBytes() {
     long widest = Arrays.stream(columnBytes).max().orElse(0);
     long keys = sortsByRanges() ? ordering.sumOverKeys(columnBytes) : 0;
- return rowBytes() + Math.max(widest, keys + (long) RadixRowSorter.BYTES_PER_ROW * rows);
+    return rowBytes() + Math.max(widest, keys + (long) RadixRowSorter.BYTES_PER_ROW * rows);
   }
 
   /** Sorts the rows, and leaves the buffer empty. The arena may lend the returned batches. */
@@ -59,7 +63,8 @@ final class SortBuffer {
       return SortedRowIterator.NONE;
     }
     // On one core the ranges pay only from twice as many rows.
- SortedRows sorted = (sortsByRanges() && (cores.count() > 0 || rows >= 2 * RangeSortedRows.FEWEST_ROWS))
+    SortedRows sorted =
+        (sortsByRanges() && (cores.count() > 0 || rows >= 2 * RangeSortedRows.FEWEST_ROWS))
             ? new RangeSortedRows(types, takeBatches(), ordering, cores, arena, 0)
             : ordering.sort(takeWhole(), VectorArena.HEAP);
     Arrays.fill(columnBytes, 0);
@@ -68,7 +73,9 @@ final class SortBuffer {
   }
 
   private boolean sortsByRanges() {
-    return rows >= RangeSortedRows.FEWEST_ROWS && !types.isEmpty() && rowBytes() / rows <= WIDEST_PACKED_ROW;
+    return rows >= RangeSortedRows.FEWEST_ROWS
+        && !types.isEmpty()
+        && rowBytes() / rows <= WIDEST_PACKED_ROW;
   }
 
   private Deque<Batch> takeBatches() {

@@ -31,7 +31,7 @@ record SortKeyDigits(Vector vector, SortDirection direction) {
    */
   private static final int TEXT_BYTES = 7;
 
- private static final int ROWS_PER_RANK = 8;
+  private static final int ROWS_PER_RANK = 8;
 
   SortKeyDigits {
     vector = vector instanceof NumericVector numbers ? NumericOrder.sortable(numbers) : vector;
@@ -44,7 +44,8 @@ record SortKeyDigits(Vector vector, SortDirection direction) {
   private static LongVector ranks(TextVector text) {
     int count = text.entries().count();
     TextVector entries = new TextVector(text.entries(), null, null, count);
-    RadixRowSorter sorter = new RadixRowSorter(Batch.of(count, entries), List.of(SortDirection.ASC));
+    RadixRowSorter sorter =
+        new RadixRowSorter(Batch.of(count, entries), List.of(SortDirection.ASC));
     sorter.sort(0, count);
     RowComparator comparator = ValueComparators.between(entries, entries);
     int[] sorted = sorter.rows();

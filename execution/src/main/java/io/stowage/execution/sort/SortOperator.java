@@ -30,12 +30,15 @@ public final class SortOperator extends SingleInputOperator {
         : new IncrementalSortOperator(context, plan, new CoalesceBatchesOperator(input));
   }
 
-  @Override public void allowReuse() { sort.allowReuse(); }
+  @Override
+  public void allowReuse() {
+    sort.allowReuse();
+  }
 
- @Override
+  @Override
   public @Nullable Batch next() {
     if (!loaded) {
- input.allowReuse();
+      input.allowReuse();
       for (Batch batch = input.next(); batch != null; batch = input.next()) {
         context.countSorted(batch.rows());
         sort.add(batch);

@@ -11,7 +11,7 @@ final class SortedRowIterator implements SortedRows {
   private final Batch batch;
   private final int[] order;
   private final int size;
- private int position;
+  private int position;
 
   SortedRowIterator(Batch batch, int[] order) {
     this(batch, order, order.length);
@@ -24,13 +24,13 @@ final class SortedRowIterator implements SortedRows {
     this.order = order;
   }
 
-  
-
-  @Override public boolean hasNext() { return position < size;
+  @Override
+  public boolean hasNext() {
+    return position < size;
   }
 
-  @Override public
-  Batch next(int maxRows) {
+  @Override
+  public Batch next(int maxRows) {
     int count = Math.min(maxRows, size - position);
     int[] chosen = position == 0 ? order : Arrays.copyOfRange(order, position, position + count);
     Batch rows = BatchSplitter.of(batch.select(chosen, count)).next();

@@ -6,12 +6,10 @@ import io.stowage.columns.vector.VectorArena;
 import io.stowage.execution.memory.MemoryReservation;
 import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.operator.CloseableResource;
-import io.stowage.execution.operator.ColumnPositions;
 import io.stowage.execution.operator.SingleInputOperator;
 import io.stowage.execution.operator.TaskContext;
 import io.stowage.execution.spill.SpillFile;
 import io.stowage.model.expr.Column;
-import io.stowage.model.type.DataType;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -53,7 +51,7 @@ final class SortedRunMerger implements BatchOperator {
   private final TaskContext context;
   private final BatchSortOrder ordering;
   private final List<Column> columns;
-  private final List<DataType> types;
+
   private final List<BatchOperator> inputs;
   private final List<RunCursor> heads = new ArrayList<>();
   private final MemoryReservation memory;
@@ -69,7 +67,7 @@ final class SortedRunMerger implements BatchOperator {
     this.context = context;
     this.ordering = ordering;
     this.columns = inputs.getFirst().columns();
-    this.types = ColumnPositions.types(columns);
+
     this.inputs = new ArrayList<>(inputs);
     this.memory = memory;
     this.batchRows = batchRows;

@@ -40,7 +40,8 @@ public final class TopNOperator extends SingleInputOperator {
 
   @Override
   public @Nullable Batch next() {
-    if (!loaded && count > 0) { input.allowReuse();
+    if (!loaded && count > 0) {
+      input.allowReuse();
       for (Batch batch = input.next(); batch != null; batch = input.next()) {
         collect(threshold == null ? batch : ordering.rowsBefore(batch, threshold));
       }

@@ -15,6 +15,7 @@ import io.stowage.execution.operator.ColumnPositions;
 import io.stowage.execution.operator.TaskContext;
 import io.stowage.model.expr.Column;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,7 @@ public final class BucketedRows implements CloseableResource {
   private static final int FEWEST_BUCKET_BITS = 4;
 
   /** With less memory there are fewer buckets, so that a run's blocks do not become tiny. */
-  private static final int POOL_BYTES_PER_BUCKET = 256 << 10;
+  private static final int POOL_BYTES_PER_BUCKET = 64 << 10;
 
   private static final int BUFFERS_PER_POOL = 32;
 
@@ -96,9 +97,9 @@ public final class BucketedRows implements CloseableResource {
     return rowCounts.length;
   }
 
-  /** The readable rows of a bucket. */
-  public long rows(int bucket) {
-    return rowCounts[bucket];
+  /** The readable rows of the buckets from {@code from} up to {@code to}. */
+  public long rows(int from, int to) {
+    return Arrays.stream(rowCounts, from, to).sum();
   }
 
   /**
@@ -116,7 +117,8 @@ public final class BucketedRows implements CloseableResource {
     }
     stretches.add(new Resident(page));
     residentBytes += page.retainedBytes();
-    while (residentBytes > 0 && !memory.tryResize(residentBytes + bufferBytes)) {
+    // It asks for more than it needs, to leave room for the tables of its buckets.
+    while (residentBytes > 0 && !memory.tryResize(residentBytes * 4 / 3 + bufferBytes)) {
       spillNewestPages();
     }
   }
@@ -214,7 +216,9 @@ public final class BucketedRows implements CloseableResource {
           if (blocks[bucket] + done == blocks[bucket + 1]) {
             nextSource();
           } else {
-            return unpacker.rows() > 0 ? unpacker.take(arena) : file.batch(blocks[bucket] + done++);
+            return unpacker.rows() > 0
+                ? unpacker.take(arena)
+                : file.batch(blocks[bucket] + done++, arena);
           }
         } else {
           RowPage page = ((Resident) sources.get(source)).page();

@@ -2,6 +2,7 @@ package io.stowage.execution.spill;
 
 import io.stowage.columns.codec.BlockCodec;
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.operator.CloseableResource;
 import io.stowage.execution.operator.ColumnPositions;
@@ -80,6 +81,11 @@ public final class SpillFile implements CloseableResource {
 
   /** The batch that was appended {@code index}-th, not counting empty ones. */
   public Batch batch(int index) {
+    return batch(index, VectorArena.HEAP);
+  }
+
+  /** As {@link #batch(int)}, in an arena's arrays. */
+  Batch batch(int index, VectorArena arena) {
     Objects.checkIndex(index, batches);
     context.checkCancelled();
     ByteBuffer block = ByteBuffer.allocate((int) (starts[index + 1] - starts[index]));
@@ -88,7 +94,7 @@ public final class SpillFile implements CloseableResource {
     } catch (IOException e) {
       throw failure("read", e);
     }
-    return codec.decode(block.array());
+    return codec.decode(block.array(), 0, block.capacity(), arena);
   }
 
   /** The batches so far, from the first. Closing the reader leaves the file as it is. */

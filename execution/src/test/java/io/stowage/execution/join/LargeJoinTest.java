@@ -61,6 +61,28 @@ class LargeJoinTest {
   }
 
   @Test
+  void aTableThatJustDoesNotFitSpillsLittleOfALargeProbe() {
+    int probeRows = 8 * ROWS;
+    try (TestTaskContext scratch = new TestTaskContext(64 << 20)) {
+      BatchOperator left =
+          TestOperatorStreams.series(LEFT, probeRows, i -> i % ROWS * 1001, i -> i);
+      BatchOperator right = TestOperatorStreams.series(RIGHT, ROWS, i -> i * 1001, i -> i);
+      List<long[]> result =
+          read(
+              new HashJoinOperator(
+                  scratch.context(), new HashJoin(JOIN, JoinSide.RIGHT), left, right, false));
+      long[] probed = result.getFirst();
+      assertThat(Arrays.mismatch(result.get(1), Arrays.stream(probed).map(i -> i % ROWS).toArray()))
+          .isNegative();
+      long[] inOrder = LongStream.range(0, probeRows).toArray();
+      assertThat(Arrays.mismatch(probed, inOrder)).as("some rows had to wait").isNotNegative();
+      Arrays.sort(probed);
+      assertThat(Arrays.mismatch(probed, inOrder)).isNegative();
+      assertThat(scratch.context().spilledBytes()).isLessThan(probeRows);
+    }
+  }
+
+  @Test
   void oneKeyOfTenTimesTheMemoryJoinsByHashAndByMerge() {
     for (boolean merge : List.of(false, true)) {
       try (TestTaskContext scratch = new TestTaskContext(MEMORY)) {

@@ -150,7 +150,10 @@ class SortTest {
     TestRowSet distinct = TestRowSet.random(random, 4, 1 + random.nextInt(3000));
     int hotPercent = random.nextInt(100);
     int[] chosen =
-        random.ints(count, 0, distinct.rows().size()).map(row -> random.nextInt(100) < hotPercent ? 0 : row).toArray();
+        random
+            .ints(count, 0, distinct.rows().size())
+            .map(row -> random.nextInt(100) < hotPercent ? 0 : row)
+            .toArray();
     Batch rows =
         Batch.ofRows(ColumnPositions.types(distinct.columns()), distinct.rows())
             .select(chosen, count)
@@ -163,15 +166,16 @@ class SortTest {
     List<Integer> numbers = new ArrayList<>();
     try (TestTaskContext scratch = new TestTaskContext(1L << 32)) {
       TestOperatorStreams.drain(
-          SortOperator.of(scratch.context(), new Sort(order, 0), BatchOperator.of(columns, batches)),
+          SortOperator.of(
+              scratch.context(), new Sort(order, 0), BatchOperator.of(columns, batches)),
           batch -> {
             LongVector last = (LongVector) batch.column(batch.width() - 1);
             IntStream.range(0, batch.rows()).forEach(row -> numbers.add((int) last.get(row)));
           });
       Comparator<Integer> byKeys =
           Comparator.comparing(row -> distinct.rows().get(chosen[row]), distinct.comparator(order));
-      
-      assertThat(numbers).isSortedAccordingTo( byKeys.thenComparing(row -> row));
+
+      assertThat(numbers).isSortedAccordingTo(byKeys.thenComparing(row -> row));
       assertThat(numbers.stream().distinct().count()).isEqualTo(count).isEqualTo(numbers.size());
     }
   }

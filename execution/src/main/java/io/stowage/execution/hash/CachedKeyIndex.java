@@ -1,0 +1,154 @@
+package io.stowage.execution.hash;
+
+import java.util.Arrays;
+
+/**
+ * A hash table with linear probing. A slot is only an id, and the keys lie densely under their ids,
+ * so the table of a bucket is sparse and still fits the cache.
+ *
+ * <p>Whether a key is new cannot be predicted, so no branch depends on it. Each key is first
+ * written where a new one would go, and an empty slot is read as that place. The probe then stops
+ * at "an equal key" either way, and only a collision takes the other branch.
+ */
+final class CachedKeyIndex implements PackedKeyIndex {
+  private static final int SLOTS_PER_KEY = 4;
+
+  /** Beyond the cache a lookup would miss twice, and a {@link LinearProbingIndex} only once. */
+  static final int MOST_KEYS = 1 << 17;
+
+  /** Each id plus one, or zero if the slot is empty. */
+  private final int[] slots;
+
+  /** Whether the last batch had so many new keys that a branch for them would be mispredicted. */
+  private boolean oftenNew = true;
+
+  CachedKeyIndex(int keys) {
+    slots = new int[Integer.highestOneBit(SLOTS_PER_KEY * keys - 1) * 2];
+  }
+
+  @Override
+  public boolean holds(int keys) {
+    return keys <= slots.length / SLOTS_PER_KEY;
+  }
+
+  @Override
+  public int insert(long[][] words, int rows, int[] ids, long[][] stored, int size) {
+    HashMixer.mix(words, 0, rows, slots.length - 1, ids);
+    int after =
+        switch (words.length) {
+          case 1 ->
+              oftenNew
+                  ? insertOneWord(words[0], rows, ids, stored[0], size)
+                  : insertFewNew(words[0], rows, ids, stored[0], size);
+          case 2 -> insertTwoWords(words, rows, ids, stored, size);
+          default -> insertWords(words, rows, ids, stored, size);
+        };
+    oftenNew = after - size > rows / 32;
+    return after;
+  }
+
+  private int insertFewNew(long[] keys, int rows, int[] ids, long[] known, int size) {
+    int[] table = slots;
+    int mask = table.length - 1;
+    for (int row = 0; row < rows; row++) {
+      long key = keys[row];
+      int slot = ids[row];
+      while (table[slot] != 0 && known[table[slot] - 1] != key) {
+        slot = (slot + 1) & mask;
+      }
+      if (table[slot] == 0) {
+        known[size] = key;
+        table[slot] = ++size;
+      }
+      ids[row] = table[slot] - 1;
+    }
+    return size;
+  }
+
+  private int insertOneWord(long[] keys, int rows, int[] ids, long[] known, int size) {
+    int[] table = slots;
+    int mask = table.length - 1;
+    for (int row = 0; row < rows; row++) {
+      long key = keys[row];
+      known[size] = key;
+      int slot = ids[row];
+      int id = idOrNew(table[slot], size);
+      while (known[id] != key) {
+        slot = (slot + 1) & mask;
+        id = idOrNew(table[slot], size);
+      }
+      size += (table[slot] - 1) >>> 31;
+      table[slot] = id + 1;
+      ids[row] = id;
+    }
+    return size;
+  }
+
+  private int insertTwoWords(long[][] words, int rows, int[] ids, long[][] stored, int size) {
+    int[] table = slots;
+    int mask = table.length - 1;
+    long[] firsts = words[0];
+    long[] seconds = words[1];
+    long[] knownFirsts = stored[0];
+    long[] knownSeconds = stored[1];
+    for (int row = 0; row < rows; row++) {
+      long first = firsts[row];
+      long second = seconds[row];
+      knownFirsts[size] = first;
+      knownSeconds[size] = second;
+      int slot = ids[row];
+      int id = idOrNew(table[slot], size);
+      while (((knownFirsts[id] ^ first) | (knownSeconds[id] ^ second)) != 0) {
+        slot = (slot + 1) & mask;
+        id = idOrNew(table[slot], size);
+      }
+      size += (table[slot] - 1) >>> 31;
+      table[slot] = id + 1;
+      ids[row] = id;
+    }
+    return size;
+  }
+
+  private int insertWords(long[][] words, int rows, int[] ids, long[][] stored, int size) {
+    int[] table = slots;
+    int mask = table.length - 1;
+    for (int row = 0; row < rows; row++) {
+      for (int word = 0; word < words.length; word++) {
+        stored[word][size] = words[word][row];
+      }
+      int slot = ids[row];
+      int id = idOrNew(table[slot], size);
+      while (difference(stored, id, words, row) != 0) {
+        slot = (slot + 1) & mask;
+        id = idOrNew(table[slot], size);
+      }
+      size += (table[slot] - 1) >>> 31;
+      table[slot] = id + 1;
+      ids[row] = id;
+    }
+    return size;
+  }
+
+  private static int idOrNew(int slot, int size) {
+    int id = slot - 1;
+    return id + ((id >> 31) & (size + 1));
+  }
+
+  private static long difference(long[][] stored, int id, long[][] words, int row) {
+    long bits = (stored[0][id] ^ words[0][row]) | (stored[1][id] ^ words[1][row]);
+    for (int word = 2; word < words.length; word++) {
+      bits |= stored[word][id] ^ words[word][row];
+    }
+    return bits;
+  }
+
+  @Override
+  public void clear() {
+    Arrays.fill(slots, 0);
+  }
+
+  @Override
+  public long bytes() {
+    return (long) Integer.BYTES * slots.length;
+  }
+}

@@ -40,7 +40,7 @@ public final class SharesCommand implements Callable<Integer> {
   private static final int USERS = 30;
   private static final int FAVOURED_USERS = 2;
   private static final int FAVOURED_SHARE = 3;
-  private static final int SMALLEST_JOBS_PER_TABLE = 200;
+  private static final int SMALLEST_JOBS_PER_TABLE = 600;
   private static final int CLIENTS_PER_CORE = 4;
 
   @Mixin OneCoreClusterOptions options;

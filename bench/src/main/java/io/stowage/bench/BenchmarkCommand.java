@@ -5,6 +5,7 @@ import io.stowage.bench.arrivals.ReferenceChecksumsCommand;
 import io.stowage.bench.controlplane.ControlPlaneThroughputCommand;
 import io.stowage.bench.controlplane.JobLatencyCommand;
 import io.stowage.bench.faults.FaultTestCommand;
+import io.stowage.bench.features.FeaturesCommand;
 import io.stowage.bench.freight.FreightWorkload;
 import io.stowage.bench.hostile.HostileStatementFuzzer;
 import io.stowage.bench.kernels.KernelBenchmarksCommand;
@@ -36,6 +37,7 @@ import picocli.CommandLine.ScopeType;
       ScoreboardCommand.class,
       SmallBesideLargeCommand.class,
       LateFaultCommand.class,
+      FeaturesCommand.class,
       SharesCommand.class,
       MultiNightBenchmarkCommand.class,
       JobArrivalsBenchmarkCommand.class,

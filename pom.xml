@@ -211,11 +211,6 @@
         <version>33.8.0-jre</version>
       </dependency>
       <dependency>
-        <groupId>com.google.re2j</groupId>
-        <artifactId>re2j</artifactId>
-        <version>1.8</version>
-      </dependency>
-      <dependency>
         <groupId>com.ongres.scram</groupId>
         <artifactId>scram-common</artifactId>
         <version>3.4</version>

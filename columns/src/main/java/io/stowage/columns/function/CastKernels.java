@@ -3,6 +3,8 @@ package io.stowage.columns.function;
 import io.stowage.columns.number.DoubleArithmetic;
 import io.stowage.columns.number.IntegerArithmetic;
 import io.stowage.columns.number.SinglePrecisionMath;
+import io.stowage.columns.text.FastValueFormatter;
+import io.stowage.columns.text.FastValueParser;
 import io.stowage.columns.time.DateTimeArithmetic;
 import io.stowage.columns.time.DateTimeVectors;
 import io.stowage.columns.vector.LongVector;
@@ -15,15 +17,11 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.SqlTimeZone;
-import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
 import java.util.Optional;
 
 /** The kernels for CAST, between every two types that PostgreSQL converts. */
 final class CastKernels {
-  /** A number with this many digits cannot overflow a long. */
-  private static final int SAFE_DIGITS = 18;
-
   private CastKernels() {}
 
   static ScalarKernel between(DataType from, DataType to) {
@@ -91,12 +89,12 @@ final class CastKernels {
 
   static Vector format(Vector values, DataType type) {
     TextVectorBuilder out = new TextVectorBuilder(values.size(), 8L * values.size());
-    byte[] scratch = new byte[SAFE_DIGITS + 2];
+    var usual = new FastValueFormatter();
     for (int row = 0; row < values.size(); row++) {
-      if (type.isInteger()) {
-        out.append(scratch, digits(((LongVector) values).values()[row], scratch), scratch.length);
-      } else if (type.equals(DataType.BOOLEAN)) {
+      if (type.equals(DataType.BOOLEAN)) {
         out.append(Boolean.toString(((LongVector) values).values()[row] != 0));
+      } else if (usual.tryFormat(values, row, type)) {
+        out.append(usual.bytes(), 0, usual.length());
       } else if (values instanceof TextVector bytes
           && type.equals(DataType.UUID)
           && bytes.length(row) == 0) {
@@ -109,50 +107,14 @@ final class CastKernels {
     return out.build();
   }
 
-  /** Writes an integer at the end of the buffer, and returns where it starts. */
-  private static int digits(long value, byte[] buffer) {
-    int at = buffer.length;
-    long rest = value;
-    do {
-      buffer[--at] = (byte) ('0' + Math.abs(rest % 10));
-      rest /= 10;
-    } while (rest != 0);
-    if (value < 0) {
-      buffer[--at] = '-';
-    }
-    return at;
-  }
-
   static Vector parse(TextVector text, DataType type) {
-    if (type.isInteger()) {
-      return LongVector.generate(text.size(), row -> parseInteger(text, row, type));
-    }
     VectorBuilder out = VectorBuilder.of(type, text.size());
     for (int row = 0; row < text.size(); row++) {
-      RowSizeAndCancellationGuard.checkCancelled();
-      out.append(ValueTextFormat.parse(type, text.string(row)));
+      if (!FastValueParser.tryAppend(type, text.bytes(), text.start(row), text.end(row), out)) {
+        RowSizeAndCancellationGuard.checkCancelled();
+        out.append(ValueTextFormat.parse(type, text.string(row)));
+      }
     }
     return out.build();
-  }
-
-  /**
-   * Reads plain digits itself, and leaves every other form and every error to {@link
-   * ValueTextFormat}.
-   */
-  private static long parseInteger(TextVector text, int row, DataType type) {
-    byte[] bytes = text.bytes();
-    int end = text.end(row);
-    boolean negative = text.length(row) > 0 && bytes[text.start(row)] == '-';
-    int at = text.start(row) + (negative ? 1 : 0);
-    boolean plain = at < end && end - at <= SAFE_DIGITS;
-    long magnitude = 0;
-    for (; plain && at < end; at++) {
-      plain = '0' <= bytes[at] && bytes[at] <= '9';
-      magnitude = 10 * magnitude + bytes[at] - '0';
-    }
-    if (plain && magnitude >> (Byte.SIZE * type.width() - 1) == 0) {
-      return negative ? -magnitude : magnitude;
-    }
-    return ((Value.Whole) ValueTextFormat.parse(type, text.string(row))).value();
   }
 }

@@ -55,6 +55,8 @@ final class DateTimeFunctions {
                             DateTimeArithmetic.makeDate(
                                 in.longs(0)[i], in.longs(1)[i], in.longs(2)[i]))),
         define(ScalarFunction.TO_CHAR, NEGLIGIBLE).kernel(_ -> PatternMatchKernels.toChar()),
+        define(ScalarFunction.PARSE_TIMESTAMP, RuntimeErrorRisk.ERROR)
+            .kernel(_ -> PatternMatchKernels.parseTimestamp()),
         define(ScalarFunction.TO_LOCAL_TIME, CallRisks::ofZone)
             .kernel(_ -> new TimeZoneKernels().toLocalTime()),
         define(ScalarFunction.FROM_LOCAL_TIME, CallRisks::ofZone)

@@ -4,6 +4,7 @@ import io.stowage.columns.text.LikePattern;
 import io.stowage.columns.text.RegexMatcher;
 import io.stowage.columns.text.Utf8Slice;
 import io.stowage.columns.time.TimestampFormatter;
+import io.stowage.columns.time.TimestampParser;
 import io.stowage.columns.vector.TextEntryBuffer;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.TextVectorBuilder;
@@ -29,14 +30,13 @@ final class PatternMatchKernels {
   static ScalarKernel regexLike() {
     CompiledPatternCache<RegexMatcher> patterns = new CompiledPatternCache<>(2, RegexMatcher::new);
     return TextKernels.returningLong(
-        (in, row) -> patterns.at(in, row).isFoundIn(in.texts(0).string(row)) ? 1 : 0);
+        (in, row) -> patterns.at(in, row).isFoundIn(in.text(0, row)) ? 1 : 0);
   }
 
   static ScalarKernel regexReplace() {
     CompiledPatternCache<RegexMatcher> patterns = new CompiledPatternCache<>(3, RegexMatcher::new);
     return TextKernels.writingText(
-        (in, row, out) ->
-            patterns.at(in, row).replace(in.texts(0).string(row), in.texts(2).string(row), out));
+        (in, row, out) -> patterns.at(in, row).replace(in.text(0, row), in.text(2, row), out));
   }
 
   static ScalarKernel regexGroup() {
@@ -44,10 +44,13 @@ final class PatternMatchKernels {
     return in -> {
       TextVectorBuilder out = new TextVectorBuilder(in.rows());
       for (int row = 0; row < in.rows(); row++) {
-        patterns
-            .at(in, row)
-            .group(in.texts(0).string(row), in.longs(3)[row])
-            .ifPresentOrElse(out::append, out::appendNull);
+        Utf8Slice group = patterns.at(in, row).group(in.text(0, row), in.longs(3)[row]);
+        if (group == null) {
+          out.appendNull();
+        } else {
+          group.writeTo(out);
+          out.endRow();
+        }
       }
       return out.build();
     };
@@ -58,6 +61,12 @@ final class PatternMatchKernels {
         new CompiledPatternCache<>(1, (text, _) -> new TimestampFormatter(text));
     return TextKernels.returningText(
         (in, row) -> Utf8Slice.of(patterns.at(in, row).format(in.longs(0)[row])));
+  }
+
+  static ScalarKernel parseTimestamp() {
+    CompiledPatternCache<TimestampParser> patterns =
+        new CompiledPatternCache<>(1, (text, _) -> TimestampParser.of(text).orElseThrow());
+    return TextKernels.returningLong((in, row) -> patterns.at(in, row).parse(in.string(0, row)));
   }
 
   /**

@@ -7,73 +7,143 @@ import io.stowage.columns.text.RegexNode.Group;
 import io.stowage.columns.text.RegexNode.Preference;
 import io.stowage.columns.text.RegexNode.Repeat;
 import io.stowage.columns.text.RegexNode.Sequence;
-import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Divides a match among the groups of its expression by PostgreSQL's rule: from left to right, each
  * part takes as much as leaves the rest a match, or as little if it prefers the shortest. So in
- * {@code (Mr|Mrs).*} the group takes {@code Mrs}, where RE2 would take the first branch.
+ * {@code (Mr|Mrs).*} the group takes {@code Mrs}, where most libraries would take the first branch.
  *
- * <p>It works on sets of positions, which count from the start of the match.
+ * <p>To divide a text between two parts, it reads the first forwards and the rest backwards, and
+ * chooses among the positions at which both are complete.
  */
 final class RegexDissector {
-  private final String text;
-  private final int offset;
-  private final int length;
-  private final Map<Integer, String> groups = new HashMap<>();
+  /** Beyond this many instructions in all, automata are made for one use. */
+  private static final int MOST_KEPT_INSTRUCTIONS = 50_000;
 
-  /** For a match that starts at {@code start}, and ends at {@code end} at the latest. */
-  RegexDissector(String text, int start, int end) {
-    this.text = text;
-    this.offset = start;
-    this.length = end - start;
+  private static final int INSTRUCTIONS_PER_AUTOMATON = 500;
+  private static final int AUTOMATON_BYTES = 32 << 10;
+
+  private final Step whole;
+  private final int[] bounds;
+  private final BitSet ends = new BitSet();
+  private final BitSet restStarts = new BitSet();
+  private Utf8Slice text = Utf8Slice.of("");
+  private double keptInstructions;
+
+  /** Finds the groups within a part that has matched between two positions. */
+  private interface Step {
+    void dissect(int from, int to);
   }
 
-  /** Where in the text the shortest match ends. */
-  int shortestEnd(RegexNode whole) {
-    return offset + reach(whole, only(0), true).nextSetBit(0);
-  }
+  /** A part of the expression, whose automaton is made when it is first needed. */
+  private final class Part {
+    private final Supplier<RegexNode> node;
+    private final boolean forwards;
+    private @Nullable RegexAutomaton kept;
 
-  /** What each group has matched, by its number. */
-  Map<Integer, String> groups(RegexNode whole) {
-    dissect(whole, 0, length);
-    return groups;
-  }
-
-  private void dissect(RegexNode node, int from, int to) {
-    if (!node.hasGroups()) {
-      return;
+    Part(Supplier<RegexNode> node, boolean forwards) {
+      this.node = node;
+      this.forwards = forwards;
     }
-    switch (node) {
-      case Characters _, Anchor _ -> {}
-      case Group(int number, RegexNode body) -> {
-        groups.put(number, text.substring(offset + from, offset + to));
-        dissect(body, from, to);
+
+    /** Sets the positions, counted from {@code from}, at which a match from one end is complete. */
+    BitSet reach(int from, int to, BitSet positions) {
+      positions.clear();
+      var _ = automaton().run(text, forwards ? from : to, forwards ? to : from, false, positions);
+      return positions;
+    }
+
+    private RegexAutomaton automaton() {
+      if (kept != null) {
+        return kept;
       }
-      case Alternatives(List<RegexNode> branches) ->
-          branches.stream()
-              .filter(branch -> matches(branch, from, to))
-              .findFirst()
-              .ifPresent(branch -> dissect(branch, from, to));
-      case Sequence(List<RegexNode> parts) -> dissectSequence(chunks(parts), from, to);
-      case Repeat repeat -> dissectRepeat(repeat, from, to);
+      var made = new RegexAutomaton(node.get(), forwards, false, AUTOMATON_BYTES);
+      keptInstructions += INSTRUCTIONS_PER_AUTOMATON + node.get().size();
+      kept = keptInstructions <= MOST_KEPT_INSTRUCTIONS ? made : null;
+      return made;
     }
   }
 
-  private void dissectSequence(List<RegexNode> parts, int from, int to) {
-    int start = from;
-    for (int i = 0; i < parts.size(); i++) {
-      RegexNode part = parts.get(i);
-      BitSet restStarts = reach(new Sequence(parts.subList(i + 1, parts.size())), only(to), false);
-      int end = endOf(part, start, restStarts, part.preference());
-      dissect(part, start, end);
-      start = end;
+  RegexDissector(RegexNode tree, int groups) {
+    bounds = new int[2 * (groups + 1)];
+    whole = stepOf(new Group(0, tree));
+  }
+
+  /** Divides a match. */
+  void dissect(Utf8Slice matched, int from, int to) {
+    text = matched;
+    Arrays.fill(bounds, -1);
+    whole.dissect(from, to);
+  }
+
+  /** What a group has taken of the latest match, or null if it had no part in that. */
+  @Nullable Utf8Slice group(int number) {
+    return bounds[2 * number] < 0
+        ? null
+        : new Utf8Slice(text.bytes, bounds[2 * number], bounds[2 * number + 1]);
+  }
+
+  private Step stepOf(RegexNode node) {
+    Step nothing = (_, _) -> {};
+    if (!node.hasGroups()) {
+      return nothing;
     }
+    return switch (node) {
+      case Characters _, Anchor _ -> nothing;
+      case Group(int number, RegexNode body) -> {
+        Step inner = stepOf(body);
+        yield (from, to) -> {
+          bounds[2 * number] = from;
+          bounds[2 * number + 1] = to;
+          inner.dissect(from, to);
+        };
+      }
+      case Alternatives(List<RegexNode> branches) -> stepOfAlternatives(branches);
+      case Sequence(List<RegexNode> parts) -> stepOfSequence(chunks(parts));
+      case Repeat repeat ->
+          repeat.fewest() > 0 ? stepOfLastRepetition(repeat) : stepOfRepetitions(repeat);
+    };
+  }
+
+  private Step stepOfAlternatives(List<RegexNode> branches) {
+    List<Part> parts = branches.stream().map(branch -> new Part(() -> branch, true)).toList();
+    List<Step> steps = branches.stream().map(this::stepOf).toList();
+    return (from, to) -> {
+      int branch = 0;
+      while (branch < parts.size() - 1 && !matches(parts.get(branch), from, to)) {
+        branch++;
+      }
+      steps.get(branch).dissect(from, to);
+    };
+  }
+
+  private Step stepOfSequence(List<RegexNode> nodes) {
+    List<Part> parts = nodes.stream().map(node -> new Part(() -> node, true)).toList();
+    List<Part> rests =
+        IntStream.range(1, nodes.size())
+            .mapToObj(i -> new Part(() -> new Sequence(nodes.subList(i, nodes.size())), false))
+            .toList();
+    List<Preference> preferences = nodes.stream().map(RegexNode::preference).toList();
+    List<Step> steps = nodes.stream().map(this::stepOf).toList();
+    return (from, to) -> {
+      int start = from;
+      for (int i = 0; i < rests.size(); i++) {
+        int end = divide(parts.get(i), rests.get(i), start, to, preferences.get(i));
+        steps.get(i).dissect(start, end);
+        start = end;
+      }
+      steps.getLast().dissect(start, to);
+    };
   }
 
   /** Neighbours without groups count as one part, as long as their preferences agree. */
@@ -103,134 +173,73 @@ final class RegexDissector {
   }
 
   /** Only the last repetition counts for the groups. */
-  private void dissectRepeat(Repeat repeat, int from, int to) {
-    RegexNode body = repeat.body();
-    if (repeat.fewest() > 0) {
-      dissect(
-          body,
-          endOf(repeat.lessOne(), from, reach(body, only(to), false), repeat.preference()),
-          to);
-    } else if (from < to) {
+  private Step stepOfLastRepetition(Repeat repeat) {
+    Part earlier = new Part(repeat::lessOne, true);
+    Part last = new Part(repeat::body, false);
+    Preference preference = repeat.preference();
+    Step inner = stepOf(repeat.body());
+    return (from, to) -> inner.dissect(divide(earlier, last, from, to, preference), to);
+  }
+
+  /** Where there may be no repetition, each in turn takes what it prefers, but something. */
+  private Step stepOfRepetitions(Repeat repeat) {
+    Part body = new Part(repeat::body, true);
+    Map<Integer, Part> rests = new HashMap<>();
+    Preference preference = repeat.body().preference();
+    Step inner = stepOf(repeat.body());
+    return (from, to) -> {
+      if (from == to) {
+        if (preference != Preference.SHORTEST && matches(body, from, to)) {
+          inner.dissect(from, to);
+        }
+        return;
+      }
       int start = from;
-      Repeat rest = repeat.lessOne();
-      BitSet restStarts = reach(rest, only(to), false);
-      while (true) {
-        restStarts.clear(start);
-        int end = endOf(body, start, restStarts, body.preference());
-        if (end == to) {
-          break;
-        }
+      int end = from;
+      for (Repeat rest = repeat.lessOne(); end < to; rest = rest.lessOne()) {
         start = end;
-        if (rest.most() != Repeat.UNBOUNDED) {
-          rest = rest.lessOne();
-          restStarts = reach(rest, only(to), false);
+        if (start == from || rest.most() != Repeat.UNBOUNDED) {
+          Repeat own = rest;
+          var _ =
+              rests
+                  .computeIfAbsent(rest.most(), _ -> new Part(() -> own, false))
+                  .reach(from, to, restStarts);
         }
+        restStarts.clear(start - from);
+        end = choose(body, start, to, from, preference);
       }
-      dissect(body, start, to);
-    } else if (body.preference() != Preference.SHORTEST && matches(body, from, to)) {
-      dissect(body, from, to);
-    }
-  }
-
-  private int endOf(RegexNode node, int from, BitSet allowed, Preference preference) {
-    BitSet ends = reach(node, only(from), true);
-    ends.and(allowed);
-    return preference == Preference.SHORTEST ? ends.nextSetBit(0) : ends.length() - 1;
-  }
-
-  private boolean matches(RegexNode node, int from, int to) {
-    return reach(node, only(from), true).get(to);
-  }
-
-  /**
-   * A new set of the positions at which the node's matches end if they start at these, or
-   * backwards, start if they end at these.
-   */
-  private BitSet reach(RegexNode node, BitSet positions, boolean forwards) {
-    RowSizeAndCancellationGuard.checkCancelled();
-    BitSet reached = new BitSet();
-    switch (node) {
-      case Characters characters ->
-          positions.stream()
-              .map(at -> step(characters, at, forwards))
-              .filter(at -> at >= 0)
-              .forEach(reached::set);
-      case Anchor anchor ->
-          positions.stream().filter(at -> holds(anchor, offset + at)).forEach(reached::set);
-      case Group(int _, RegexNode body) -> reached = reach(body, positions, forwards);
-      case Alternatives(List<RegexNode> branches) -> {
-        for (RegexNode branch : branches) {
-          reached.or(reach(branch, positions, forwards));
-        }
-      }
-      case Sequence(List<RegexNode> parts) -> {
-        reached.or(positions);
-        for (RegexNode part : forwards ? parts : parts.reversed()) {
-          reached = reach(part, reached, forwards);
-        }
-      }
-      case Repeat repeat -> reached = repeated(repeat, positions, forwards);
-    }
-    return reached;
-  }
-
-  private BitSet repeated(Repeat repeat, BitSet positions, boolean forwards) {
-    BitSet fresh = positions;
-    for (int count = 0; count < repeat.fewest(); count++) {
-      fresh = reach(repeat.body(), fresh, forwards);
-    }
-    BitSet reached = new BitSet();
-    if (repeat.body() instanceof Characters characters && repeat.most() == Repeat.UNBOUNDED) {
-      fresh.stream()
-          .forEach(
-              start -> {
-                for (int at = start;
-                    at >= 0 && !reached.get(at);
-                    at = step(characters, at, forwards)) {
-                  reached.set(at);
-                }
-              });
-      return reached;
-    }
-    reached.or(fresh);
-    for (int count = repeat.fewest(); count < repeat.most() && !fresh.isEmpty(); count++) {
-      fresh = reach(repeat.body(), fresh, forwards);
-      fresh.andNot(reached);
-      reached.or(fresh);
-    }
-    return reached;
-  }
-
-  /** The position beyond the next character if that is one of these, and otherwise -1. */
-  private int step(Characters characters, int at, boolean forwards) {
-    if (at == (forwards ? length : 0)) {
-      return -1;
-    }
-    int character = forwards ? text.codePointAt(offset + at) : text.codePointBefore(offset + at);
-    return characters.has(character)
-        ? at + (forwards ? 1 : -1) * Character.charCount(character)
-        : -1;
-  }
-
-  private boolean holds(Anchor anchor, int at) {
-    return switch (anchor) {
-      case TEXT_START -> at == 0;
-      case TEXT_END -> at == text.length();
-      case LINE_START -> at == 0 || text.charAt(at - 1) == '\n';
-      case LINE_END -> at == text.length() || text.charAt(at) == '\n';
-      case WORD_EDGE -> isInWord(at - 1) != isInWord(at);
-      case NO_WORD_EDGE -> isInWord(at - 1) == isInWord(at);
+      inner.dissect(start, to);
     };
   }
 
-  private boolean isInWord(int at) {
-    char character = 0 <= at && at < text.length() ? text.charAt(at) : ' ';
-    return character == '_' || (character < 0x80 && Character.isLetterOrDigit(character));
+  private int divide(Part first, Part rest, int from, int to, Preference preference) {
+    if (first.reach(from, to, ends).cardinality() == 1) {
+      return from + ends.nextSetBit(0);
+    }
+    var _ = rest.reach(from, to, restStarts);
+    return from + common(0, preference);
   }
 
-  private static BitSet only(int position) {
-    BitSet set = new BitSet();
-    set.set(position);
-    return set;
+  /**
+   * Where a part ends that starts at {@code start}, given the starts of the rest from {@code
+   * origin} on.
+   */
+  private int choose(Part part, int start, int to, int origin, Preference preference) {
+    var _ = part.reach(start, to, ends);
+    return start + common(start - origin, preference);
+  }
+
+  /** The preferred end at which the rest can start. There is one, since the whole has matched. */
+  private int common(int shift, Preference preference) {
+    boolean shortest = preference == Preference.SHORTEST;
+    int end = shortest ? ends.nextSetBit(0) : ends.length() - 1;
+    while (!restStarts.get(Objects.checkIndex(end, Integer.MAX_VALUE) + shift)) {
+      end = shortest ? ends.nextSetBit(end + 1) : ends.previousSetBit(end - 1);
+    }
+    return end;
+  }
+
+  private boolean matches(Part part, int from, int to) {
+    return part.reach(from, to, ends).get(to - from);
   }
 }

@@ -1,42 +1,37 @@
 package io.stowage.columns.text;
 
-import com.google.re2j.Matcher;
-import com.google.re2j.Pattern;
-import com.google.re2j.PatternSyntaxException;
 import io.stowage.columns.vector.TextVectorBuilder;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.function.Supplier;
+import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A regular expression of PostgreSQL. RE2 finds its matches in linear time, which rules out
- * back-references and look-around, and {@link RegexDissector} finds its groups.
+ * A regular expression of PostgreSQL. Automata find its matches in linear time, which rules out
+ * back-references and look-around. One reads the text backwards and marks where matches start,
+ * another reads on from a start to its end, and {@link RegexDissector} finds the groups. For one
+ * thread at a time.
  */
 public final class RegexMatcher {
-
   /** The most characters of an expression, and the most instructions of its program. */
   private static final int LARGEST_PROGRAM = 20_000;
 
   /** The work of finding the groups grows with their number times the size of the program. */
   private static final int MOST_POSITIONS = 1 << 20;
 
-  /**
-   * A match that may take more steps than this, about a millisecond, checks for cancellation as it
-   * runs.
-   */
-  private static final int LONG_MATCH = 100_000;
+  private static final int AUTOMATON_BYTES = 256 << 10;
 
-  private final Pattern pattern;
-  private final RegexNode tree;
+  private final RegexAutomaton search;
+  private final RegexAutomaton toStarts;
+  private final RegexAutomaton toEnd;
+  private final RegexDissector dissector;
   private final int groupCount;
   private final boolean prefersShortest;
-  private final long size;
+  private final boolean isAnchored;
   private final boolean global;
+  private final BitSet starts = new BitSet();
 
   public RegexMatcher(String expression, String flags) {
     if (expression.length() > LARGEST_PROGRAM) {
@@ -44,24 +39,20 @@ public final class RegexMatcher {
     }
     try {
       RegexParser parser = new RegexParser(expression, flags);
-      tree = parser.parse();
+      RegexNode tree = parser.parse();
       groupCount = parser.groups();
-      prefersShortest = tree.preference() == RegexNode.Preference.SHORTEST;
-      StringBuilder re2 = new StringBuilder();
-      tree.writeTo(re2);
-      String syntax = re2.toString();
-      size = RegexSizeEstimator.of(syntax, LARGEST_PROGRAM);
-      if (size > LARGEST_PROGRAM) {
+      if (tree.size() > LARGEST_PROGRAM || (tree.size() + 1) * groupCount > MOST_POSITIONS) {
         throw tooComplex();
       }
-      pattern = Pattern.compile(syntax, prefersShortest ? 0 : Pattern.LONGEST_MATCH);
-    } catch (PatternSyntaxException e) {
-      throw new StowageException(
-          SqlState.INVALID_REGULAR_EXPRESSION, "invalid regular expression: " + e.getMessage(), e);
+      prefersShortest = tree.preference() == RegexNode.Preference.SHORTEST;
+      isAnchored =
+          tree instanceof RegexNode.Sequence(List<RegexNode> parts)
+              && parts.indexOf(RegexNode.Anchor.TEXT_START) == 0;
+      toEnd = new RegexAutomaton(tree, true, false, AUTOMATON_BYTES);
+      search = isAnchored ? toEnd : new RegexAutomaton(tree, true, true, AUTOMATON_BYTES);
+      toStarts = new RegexAutomaton(tree, false, true, AUTOMATON_BYTES);
+      dissector = new RegexDissector(tree, groupCount);
     } catch (StackOverflowError _) {
-      throw tooComplex();
-    }
-    if (size * groupCount > MOST_POSITIONS) {
       throw tooComplex();
     }
     global = flags.contains("g");
@@ -71,106 +62,98 @@ public final class RegexMatcher {
     return groupCount > 0;
   }
 
-  public boolean isFoundIn(String text) {
-    return find(matcher(text), 0);
+  public boolean isFoundIn(Utf8Slice text) {
+    return search.run(text, text.from, text.to, true, null) >= 0;
   }
 
-  /** A group of the first match, if there is one. */
-  public Optional<String> group(String text, long group) {
-    Matcher match = matcher(text);
-    return 0 <= group && group <= groupCount && find(match, 0)
-        ? Optional.ofNullable(new Match(text, match).group((int) group))
-        : Optional.empty();
+  /** A group of the first match, or null if there is none. */
+  public @Nullable Utf8Slice group(Utf8Slice text, long group) {
+    findStarts(text);
+    int start = nextStart(text, text.from);
+    int end = endFrom(text, start);
+    if (end < 0 || group < 0 || group > groupCount) {
+      return null;
+    }
+    if (group == 0) {
+      return new Utf8Slice(text.bytes, start, end);
+    }
+    dissect(text, start, end);
+    return dissector.group((int) group);
   }
 
   /**
    * Writes the text with its first match replaced, or with flag g all. {@code \1} and {@code \&}
    * name what matched.
    */
-  public void replace(String text, String replacement, TextVectorBuilder out) {
-    Matcher match = matcher(text);
-    int copied = 0;
-    int next = 0;
-    while (next <= text.length() && find(match, next)) {
-      write(text.substring(copied, match.start()), out);
-      Match found = new Match(text, match);
-      expand(replacement, found, out);
-      copied = found.end;
-      boolean empty = match.start() == copied;
-      if (!global || (empty && copied == text.length())) {
-        break;
-      }
-      next = empty ? text.offsetByCodePoints(copied, 1) : copied;
+  public void replace(Utf8Slice text, Utf8Slice replacement, TextVectorBuilder out) {
+    findStarts(text);
+    int copied = text.from;
+    int start = nextStart(text, text.from);
+    for (int end = endFrom(text, start); end >= 0; end = endFrom(text, start)) {
+      out.extend(text.bytes, copied, start);
+      expand(replacement, text, start, end, out);
+      copied = end;
+      start = global ? nextStart(text, Math.max(end, start + 1)) : -1;
     }
-    write(text.substring(copied), out);
+    out.extend(text.bytes, copied, text.to);
   }
 
-  private static void expand(String replacement, Match match, TextVectorBuilder out) {
-    int copied = 0;
-    for (int at = replacement.indexOf('\\');
-        at >= 0 && at + 1 < replacement.length();
-        at = replacement.indexOf('\\', at + 2)) {
-      char next = replacement.charAt(at + 1);
-      int group = "&123456789".indexOf(next);
-      if (group >= 0 || next == '\\') {
-        write(replacement.substring(copied, group >= 0 ? at : at + 1), out);
+  private void expand(
+      Utf8Slice replacement, Utf8Slice text, int start, int end, TextVectorBuilder out) {
+    RowSizeAndCancellationGuard.checkCancelled();
+    byte[] bytes = replacement.bytes;
+    boolean isDissected = false;
+    int copied = replacement.from;
+    int at = copied;
+    while (at + 1 < replacement.to) {
+      if (bytes[at] != '\\') {
+        at++;
+        continue;
+      }
+      int group = "&123456789".indexOf(bytes[at + 1]);
+      if (group >= 0 || bytes[at + 1] == '\\') {
+        out.extend(bytes, copied, group >= 0 ? at : at + 1);
         copied = at + 2;
       }
-      if (group >= 0) {
-        write(Objects.requireNonNullElse(match.group(group), ""), out);
+      if (group == 0) {
+        out.extend(text.bytes, start, end);
+      } else if (group > 0 && group <= groupCount) {
+        if (!isDissected) {
+          dissect(text, start, end);
+          isDissected = true;
+        }
+        Utf8Slice part = dissector.group(group);
+        if (part != null) {
+          part.writeTo(out);
+        }
       }
+      at += 2;
     }
-    write(replacement.substring(copied), out);
+    out.extend(bytes, copied, replacement.to);
   }
 
-  private static void write(String text, TextVectorBuilder out) {
-    Utf8Slice.of(text).writeTo(out);
-  }
-
-  private Matcher matcher(String text) {
-    return pattern.matcher(size * text.length() > LONG_MATCH ? new CancellableText(text) : text);
-  }
-
-  /**
-   * The library recurses along a sequence of optional parts. A worker's threads have enough stack
-   * for that.
-   */
-  private static boolean find(Matcher match, int from) {
-    RowSizeAndCancellationGuard.checkCancelled();
-    return withinStack(() -> match.find(from));
-  }
-
-  /** A match that RE2 has found, with the end and the groups that PostgreSQL gives it. */
-  private final class Match {
-    private final String text;
-    private final int start;
-    private final int end;
-    private @Nullable Map<Integer, String> groups;
-
-    Match(String text, Matcher found) {
-      this.text = text;
-      this.start = found.start();
-      this.end =
-          prefersShortest
-              ? withinStack(
-                  () -> new RegexDissector(text, found.start(), found.end()).shortestEnd(tree))
-              : found.end();
-    }
-
-    @Nullable String group(int number) {
-      if (number == 0) {
-        return text.substring(start, end);
-      }
-      if (groups == null) {
-        groups = withinStack(() -> new RegexDissector(text, start, end).groups(tree));
-      }
-      return groups.get(number);
+  /** An anchored expression has one candidate, from which there may be no match. */
+  private void findStarts(Utf8Slice text) {
+    starts.clear();
+    if (isAnchored) {
+      starts.set(0);
+    } else {
+      var _ = toStarts.run(text, text.to, text.from, false, starts);
     }
   }
 
-  private static <T> T withinStack(Supplier<T> work) {
+  private int nextStart(Utf8Slice text, int from) {
+    int found = starts.nextSetBit(from - text.from);
+    return found < 0 ? -1 : text.from + found;
+  }
+
+  private int endFrom(Utf8Slice text, int start) {
+    return start < 0 ? -1 : toEnd.run(text, start, text.to, prefersShortest, null);
+  }
+
+  private void dissect(Utf8Slice text, int start, int end) {
     try {
-      return work.get();
+      dissector.dissect(text, start, end);
     } catch (StackOverflowError _) {
       throw tooComplex();
     }
@@ -180,29 +163,5 @@ public final class RegexMatcher {
     return new StowageException(
         SqlState.PROGRAM_LIMIT_EXCEEDED,
         "the regular expression is too complex; use a shorter one, or smaller counts");
-  }
-
-  /** Makes a match cancellable, by checking whenever the library reads a character. */
-  private record CancellableText(String text) implements CharSequence {
-    @Override
-    public char charAt(int index) {
-      RowSizeAndCancellationGuard.checkCancelled();
-      return text.charAt(index);
-    }
-
-    @Override
-    public int length() {
-      return text.length();
-    }
-
-    @Override
-    public CharSequence subSequence(int start, int end) {
-      return text.substring(start, end);
-    }
-
-    @Override
-    public String toString() {
-      return text;
-    }
   }
 }

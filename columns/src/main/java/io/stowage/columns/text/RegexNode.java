@@ -1,7 +1,6 @@
 package io.stowage.columns.text;
 
 import java.util.List;
-import java.util.Map;
 
 /**
  * A parsed regular expression. Its flags have been applied, so a node means the same wherever it
@@ -30,19 +29,32 @@ sealed interface RegexNode {
     }
   }
 
+  /** What an anchor can tell of the character on one side of it. */
+  enum Neighbour {
+    NONE,
+    NEWLINE,
+    WORD,
+    OTHER
+  }
+
   /** A condition on a place in the text. */
   enum Anchor implements RegexNode {
-    TEXT_START("\\A"),
-    TEXT_END("\\z"),
-    LINE_START("(?m:^)"),
-    LINE_END("(?m:$)"),
-    WORD_EDGE("\\b"),
-    NO_WORD_EDGE("\\B");
+    TEXT_START,
+    TEXT_END,
+    LINE_START,
+    LINE_END,
+    WORD_EDGE,
+    NO_WORD_EDGE;
 
-    private final String inRe2;
-
-    Anchor(String inRe2) {
-      this.inRe2 = inRe2;
+    boolean holdsBetween(Neighbour before, Neighbour after) {
+      return switch (this) {
+        case TEXT_START -> before == Neighbour.NONE;
+        case TEXT_END -> after == Neighbour.NONE;
+        case LINE_START -> before == Neighbour.NONE || before == Neighbour.NEWLINE;
+        case LINE_END -> after == Neighbour.NONE || after == Neighbour.NEWLINE;
+        case WORD_EDGE -> (before == Neighbour.WORD) != (after == Neighbour.WORD);
+        case NO_WORD_EDGE -> (before == Neighbour.WORD) == (after == Neighbour.WORD);
+      };
     }
   }
 
@@ -55,6 +67,7 @@ sealed interface RegexNode {
   /** A quantified node. A plain count, as in {@code x{3}}, has no preference of its own. */
   record Repeat(RegexNode body, int fewest, int most, Preference own) implements RegexNode {
     static final int UNBOUNDED = Integer.MAX_VALUE;
+    static final int LARGEST_COUNT = 1000;
 
     /** What is left to match after one repetition. */
     Repeat lessOne() {
@@ -103,34 +116,22 @@ sealed interface RegexNode {
         || children().stream().anyMatch(child -> child.contains(wanted));
   }
 
-  /** Writes it for RE2, without its groups. */
-  default void writeTo(StringBuilder re2) {
-    switch (this) {
-      case Characters(List<Range> ranges) when ranges.isEmpty() ->
-          re2.append("[^\\x{0}-\\x{10ffff}]");
-      case Characters(List<Range> ranges) -> {
-        re2.append('[');
-        ranges.forEach(
-            range -> re2.append("\\x{%x}-\\x{%x}".formatted(range.first(), range.last())));
-        re2.append(']');
-      }
-      case Anchor anchor -> re2.append(anchor.inRe2);
-      case Sequence(List<RegexNode> parts) -> parts.forEach(part -> part.writeTo(re2));
-      case Alternatives(List<RegexNode> branches) -> {
-        for (int i = 0; i < branches.size(); i++) {
-          branches.get(i).writeTo(re2.append(i == 0 ? "(?:" : "|"));
-        }
-        re2.append(')');
-      }
-      case Repeat(RegexNode body, int fewest, int most, Preference own) -> {
-        boolean isAtom = body instanceof Characters || body instanceof Alternatives;
-        body.writeTo(re2.append(isAtom ? "" : "(?:"));
-        String count = "{%d,%s}".formatted(fewest, most == Repeat.UNBOUNDED ? "" : most);
-        re2.append(isAtom ? "" : ")")
-            .append(Map.of("{0,}", "*", "{1,}", "+", "{0,1}", "?").getOrDefault(count, count))
-            .append(own == Preference.SHORTEST ? "?" : "");
-      }
-      case Group(int _, RegexNode body) -> body.writeTo(re2);
+  /**
+   * About how many instructions its program has. A count is compiled as copies, so the 20
+   * characters of {@code ((a{999}){999}){999}} would make a billion.
+   */
+  default double size() {
+    double size = 0;
+    for (RegexNode child : children()) {
+      size += child.size();
     }
+    return switch (this) {
+      case Characters _, Anchor _ -> 1;
+      case Sequence _, Group _ -> size;
+      case Alternatives(List<RegexNode> branches) -> size + branches.size();
+      case Repeat repeat ->
+          (size + 1)
+              * Math.max(1, repeat.most() == Repeat.UNBOUNDED ? repeat.fewest() : repeat.most());
+    };
   }
 }

@@ -128,18 +128,25 @@ final class RegexParser {
       return new Repeat(
           atom, symbol.equals("+") ? 1 : 0, symbol.equals("?") ? 1 : Repeat.UNBOUNDED, preference);
     }
-    int fewest = Integer.parseInt(quantifier.group(2));
+    int fewest = count(quantifier.group(2));
     if (quantifier.group(3) == null) {
       return fewest == 0
           ? new Sequence(List.of())
           : new Repeat(atom, fewest, fewest, Preference.NONE);
     }
-    int most =
-        quantifier.group(4) == null ? Repeat.UNBOUNDED : Integer.parseInt(quantifier.group(4));
+    int most = quantifier.group(4) == null ? Repeat.UNBOUNDED : count(quantifier.group(4));
     if (most < fewest) {
       throw invalid("invalid repetition count(s)");
     }
     return most == 0 ? new Sequence(List.of()) : new Repeat(atom, fewest, most, preference);
+  }
+
+  private static int count(String digits) {
+    int count = Integer.parseInt(digits);
+    if (count > Repeat.LARGEST_COUNT) {
+      throw invalid("invalid repetition count(s)");
+    }
+    return count;
   }
 
   private RegexNode atom() {

@@ -70,12 +70,28 @@ public final class TextTransformFunctions {
 
   public static void translate(
       Utf8Slice text, Utf8Slice old, Utf8Slice replacements, TextVectorBuilder out) {
-    for (int at = text.from; at < text.to; at = text.after(at, 1)) {
-      Utf8Slice character = text.between(at, text.after(at, 1));
-      int position = SubstringFunctions.position(old, character);
-      (position == 0 ? character : SubstringFunctions.substring(replacements, position, 1))
-          .writeTo(out);
+    int copied = text.from;
+    for (int at = text.from; at < text.to; at++) {
+      if (!Utf8Slice.isContinuation(text.bytes[at]) && mayHaveByte(old, text.bytes[at])) {
+        Utf8Slice character = text.between(at, text.after(at, 1));
+        int position = SubstringFunctions.position(old, character);
+        if (position != 0) {
+          out.extend(text.bytes, copied, at);
+          SubstringFunctions.substring(replacements, position, 1).writeTo(out);
+          copied = character.to;
+        }
+      }
     }
+    out.extend(text.bytes, copied, text.to);
+  }
+
+  /** A long text is left to the search that can be cancelled. */
+  private static boolean mayHaveByte(Utf8Slice text, byte sought) {
+    boolean found = text.octets() > Byte.MAX_VALUE;
+    for (int at = text.from; at < text.to && !found; at++) {
+      found = text.bytes[at] == sought;
+    }
+    return found;
   }
 
   public static void reverse(Utf8Slice text, TextVectorBuilder out) {

@@ -165,7 +165,7 @@ public final class Utf8Slice {
         && ((long) WORDS.get(bytes, position) & HIGH_BITS) == 0;
   }
 
-  private static boolean isContinuation(byte octet) {
+  static boolean isContinuation(byte octet) {
     return octet < (byte) 0xC0;
   }
 }

@@ -1,5 +1,6 @@
 package io.stowage.columns.time;
 
+import io.stowage.columns.vector.UnscaledRegister;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import java.time.DayOfWeek;
@@ -10,6 +11,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
+import java.util.function.ObjLongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +48,7 @@ public final class TimestampFormatter {
 
   private static final int LONGEST_PATTERN = 10_000;
 
-  private final List<LongFunction<String>> parts = new ArrayList<>();
+  private final List<ObjLongConsumer<StringBuilder>> parts = new ArrayList<>();
 
   public TimestampFormatter(String pattern) {
     if (pattern.length() > LONGEST_PATTERN) {
@@ -64,7 +66,8 @@ public final class TimestampFormatter {
             SqlState.FEATURE_NOT_SUPPORTED,
             "to_char has no TZ, TZH, TZM or OF; use EXTRACT(TIMEZONE ...), and put other text in double quotes");
       } else if (token.group("name") != null) {
-        parts.add(name(token.group("name"), prefix));
+        LongFunction<String> name = name(token.group("name"), prefix);
+        parts.add((text, time) -> text.append(name.apply(time)));
       } else if (token.group("number") != null) {
         parts.add(number(token.group("number"), !prefix.equals("FM"), token.group("ordinal")));
       } else {
@@ -72,15 +75,15 @@ public final class TimestampFormatter {
             token.group("quoted") == null
                 ? Objects.requireNonNullElse(token.group("other"), "")
                 : token.group("quoted").replaceAll("(?s)\\\\(.)", "$1");
-        parts.add(_ -> literal);
+        parts.add((text, _) -> text.append(literal));
       }
     }
   }
 
   public String format(long timestamp) {
-    StringBuilder text = new StringBuilder();
-    for (LongFunction<String> part : parts) {
-      text.append(part.apply(timestamp));
+    StringBuilder text = new StringBuilder(32);
+    for (ObjLongConsumer<StringBuilder> part : parts) {
+      part.accept(text, timestamp);
     }
     return text.toString();
   }
@@ -141,20 +144,29 @@ public final class TimestampFormatter {
         .then(micros -> micros % DateTimeArithmetic.SECOND / Math.powExact(10, 6 - places));
   }
 
-  private static LongFunction<String> number(
+  private static ObjLongConsumer<StringBuilder> number(
       String written, boolean padded, @Nullable String ordinal) {
     String keyword = written.toUpperCase(Locale.ROOT);
     Digits digits = digits(keyword);
     int width = padded || keyword.matches("MS|US|FF.|Y,YYY") ? digits.width() : 0;
-    return time -> {
+    boolean hasComma = keyword.equals("Y,YYY");
+    return (text, time) -> {
       long value = digits.value().applyAsLong(time);
-      StringBuilder text = new StringBuilder(Long.toString(Math.abs(value)));
-      text.insert(0, "0".repeat(Math.max(0, width - text.length())))
-          .insert(0, value < 0 ? "-" : "");
-      if (keyword.equals("Y,YYY")) {
+      if (value < 0) {
+        text.append('-');
+      }
+      for (int length = Math.max(1, UnscaledRegister.digitsIn(Math.abs(value)));
+          length < width;
+          length++) {
+        text.append('0');
+      }
+      text.append(Math.abs(value));
+      if (hasComma) {
         text.insert(text.length() - 3, ',');
       }
-      return text + (ordinal == null ? "" : inCaseOf(ordinal, ordinalSuffix(Math.abs(value))));
+      if (ordinal != null) {
+        text.append(inCaseOf(ordinal, ordinalSuffix(Math.abs(value))));
+      }
     };
   }
 

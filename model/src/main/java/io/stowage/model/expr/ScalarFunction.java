@@ -169,6 +169,8 @@ public enum ScalarFunction {
   MAKE_DATE,
   /** A TIMESTAMP and a literal pattern. */
   TO_CHAR,
+  /** A TEXT and a literal pattern: the TIMESTAMP that it spells. */
+  PARSE_TIMESTAMP,
   /** Two TIMESTAMPs: the INTERVAL by which the first is later, in months, days and time. */
   AGE,
   /** A TIMESTAMP and an INTERVAL. */

@@ -153,6 +153,9 @@ public final class JsonText {
 
   /** A string's characters, nothing for null, and the text of any other value. */
   public static Optional<String> unquoted(String json) {
+    if (isPlainString(json)) {
+      return Optional.of(json.substring(1, json.length() - 1));
+    }
     return read(
         json,
         parser ->
@@ -164,6 +167,25 @@ public final class JsonText {
                 yield Optional.of(json);
               }
             });
+  }
+
+  /** Whether it is a string in which nothing is escaped, or should have been. */
+  private static boolean isPlainString(String json) {
+    int end = json.length() - 1;
+    return end > 0
+        && json.charAt(0) == '"'
+        && json.charAt(end) == '"'
+        && needsNoEscape(json, 1, end);
+  }
+
+  private static boolean needsNoEscape(String text, int from, int to) {
+    for (int at = from; at < to; at++) {
+      char c = text.charAt(at);
+      if (c < ' ' || c == '"' || c == '\\' || Character.isSurrogate(c)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** The text as jsonb writes it. */
@@ -269,6 +291,9 @@ public final class JsonText {
   }
 
   private static String quoted(String text) {
+    if (needsNoEscape(text, 0, text.length())) {
+      return "\"" + text + "\"";
+    }
     StringBuilder quoted = new StringBuilder("\"");
     text.chars()
         .forEach(
@@ -287,6 +312,9 @@ public final class JsonText {
 
   /** JSON can spell two things that a TEXT cannot hold: a zero, and half of a surrogate pair. */
   private static String storable(String text) {
+    if (needsNoEscape(text, 0, text.length())) {
+      return text;
+    }
     if (text.indexOf(0) >= 0) {
       throw new StowageException(
           SqlState.UNTRANSLATABLE_CHARACTER,

@@ -4,6 +4,7 @@ import static io.stowage.sql.typing.BoundExpression.text;
 import static io.stowage.sql.typing.BoundExpression.whole;
 import static io.stowage.sql.typing.ScalarFunctionResolver.call;
 
+import io.stowage.columns.time.TimestampParser;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Expr;
@@ -13,32 +14,11 @@ import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Interval;
 import io.stowage.model.type.Value;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** Declares the SQL functions that construct dates, times and timestamps. */
 final class DateTimeConstructorSignatures {
   private static final long SECONDS_TO_2000 = 946_684_800;
-
-  /** The fields that a pattern may have, in the order in which a timestamp is written. */
-  private static final List<String> FIELDS = List.of("YYYY", "MM", "DD", "HH24", "MI", "SS");
-
-  private static final List<String> IF_MISSING = List.of("0001", "01", "01", "00", "00", "00");
-
-  /** What each field may be if another follows it directly, and otherwise. */
-  private static final List<String> FULL_DIGITS =
-      List.of("\\d{4}", "\\d\\d", "\\d\\d", "[01]\\d|2[0-3]", "\\d\\d", "[0-5]\\d");
-
-  private static final List<String> DIGITS =
-      List.of("\\d{4}", "\\d\\d?", "\\d\\d?", "[01]?\\d|2[0-3]", "\\d\\d?", "[0-5]?\\d");
-  private static final Pattern FIELD =
-      Pattern.compile(
-          "\\G(%s|%s)([-/.:, ]*)"
-              .formatted(
-                  String.join("|", FIELDS), String.join("|", FIELDS).toLowerCase(Locale.ROOT)));
 
   private DateTimeConstructorSignatures() {}
 
@@ -106,56 +86,19 @@ final class DateTimeConstructorSignatures {
         TypeCoercion.to(micros, DataType.BIGINT));
   }
 
-  /**
-   * Rearranges the fields into the form that a cast reads. The text may end after any field. One
-   * that does not fit the pattern is turned into a text that no cast reads.
-   */
   private static Expr fromText(FunctionArguments a) {
     String pattern = a.constantText(1, "YYYY");
-    BoundExpression input = BoundExpression.of(a.text(0));
-    StringBuilder regex = new StringBuilder("^ *");
-    List<String> parts = new ArrayList<>(IF_MISSING);
-    List<BoundExpression> branches = new ArrayList<>();
-    Matcher field = FIELD.matcher(pattern);
-    int end = 0;
-    for (int group = 1; field.find(); group++) {
-      int position = FIELDS.indexOf(field.group(1).toUpperCase(Locale.ROOT));
-      if (!parts.set(position, "\\" + group).equals(IF_MISSING.get(position))) {
-        break;
-      }
-      end = field.end();
-      String separators = field.group(2);
-      boolean isLast = end == pattern.length();
-      regex
-          .append("(")
-          .append((separators.isEmpty() && !isLast ? FULL_DIGITS : DIGITS).get(position))
-          .append(")");
-      if (parts.getFirst().startsWith("\\")) {
-        BoundExpression upToHere = text(regex + (isLast ? "(?:\\D.*)?$" : " *$"));
-        branches.addAll(
-            0,
-            List.of(
-                call("~", input, upToHere),
-                call(
-                    "regexp_replace",
-                    input,
-                    upToHere,
-                    text("%s-%s-%s %s:%s:%s".formatted(parts.toArray())))));
-      }
-      regex.append(
-          separators.isEmpty()
-              ? ""
-              : "(?: +| *[[:punct:]]{1,%d} *)".formatted(Math.min(separators.length(), 9)));
-    }
-    if (end < pattern.length() || branches.isEmpty()) {
+    if (TimestampParser.of(pattern).isEmpty()) {
       throw new StowageException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "%s takes a pattern of punctuation and %s, each at most once, with the year"
-              .formatted(a.function(), String.join(", ", FIELDS)));
+              .formatted(a.function(), String.join(", ", TimestampParser.FIELDS)));
     }
-    branches.add(
-        call("||", input, text(" (which does not fit the pattern %s)".formatted(pattern))));
-    return TypeCoercion.to(ScalarFunctionResolver.apply("case", branches), DataType.TIMESTAMP);
+    return FunctionCall.of(
+        ScalarFunction.PARSE_TIMESTAMP,
+        DataType.TIMESTAMP,
+        a.text(0),
+        new Literal(new Value.Text(pattern), DataType.TEXT));
   }
 
   private static BoundExpression bin(FunctionArguments a) {

@@ -1,5 +1,6 @@
 package io.stowage.storage.external;
 
+import io.stowage.columns.text.FastValueParser;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.external.ValueConvention;
 import io.stowage.model.type.DataType;

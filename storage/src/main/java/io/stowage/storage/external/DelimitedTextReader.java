@@ -1,10 +1,8 @@
 package io.stowage.storage.external;
 
 import io.stowage.columns.function.DeclaredTypeFitter;
+import io.stowage.columns.text.FastValueParser;
 import io.stowage.columns.vector.Batch;
-import io.stowage.columns.vector.DoubleVectorBuilder;
-import io.stowage.columns.vector.LongVectorBuilder;
-import io.stowage.columns.vector.NumericVectorBuilder;
 import io.stowage.columns.vector.TextVectorBuilder;
 import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.VectorBuilder;
@@ -110,16 +108,9 @@ public final class DelimitedTextReader implements ExternalRowReader {
         values.appendNull();
         continue;
       }
-      long usual = FastValueParser.read(type, cells.bytes(), cells.start(cell), cells.end(cell));
-      if (usual == FastValueParser.NOT_PARSED) {
+      if (!FastValueParser.tryAppend(
+          type, cells.bytes(), cells.start(cell), cells.end(cell), values)) {
         values.append(value(cells, cell, field));
-      } else if (values instanceof LongVectorBuilder longs) {
-        longs.append(usual);
-      } else if (values instanceof NumericVectorBuilder numbers) {
-        numbers.append(
-            usual, FastValueParser.scale(type, cells.bytes(), cells.start(cell), cells.end(cell)));
-      } else {
-        ((DoubleVectorBuilder) values).append(Double.longBitsToDouble(usual));
       }
     }
     return values.build();

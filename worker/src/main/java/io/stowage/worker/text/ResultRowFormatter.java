@@ -1,7 +1,9 @@
 package io.stowage.worker.text;
 
 import io.stowage.columns.codec.BlockCodec;
+import io.stowage.columns.text.FastValueFormatter;
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.external.ExternalFileFormat;
 import io.stowage.model.stage.ImmutableBytes;
@@ -71,23 +73,29 @@ public final class ResultRowFormatter {
   private static EncodedResultRows values(List<DataType> types, List<Batch> batches, int rows) {
     ByteSink out =
         new ByteSink(Math.clamp((long) rows * types.size() * BYTES_PER_VALUE, 0, LARGEST_GUESS));
+    var usual = new FastValueFormatter();
     DataType[] typeOf = types.toArray(DataType[]::new);
     for (Batch batch : batches) {
       Vector[] columns = batch.columns().toArray(Vector[]::new);
       for (int row = 0; row < batch.rows(); row++) {
         for (int c = 0; c < columns.length; c++) {
-          append(columns[c], row, typeOf[c], out);
+          append(columns[c], row, typeOf[c], usual, out);
         }
       }
     }
     return new EncodedResultRows(rows, ImmutableBytes.adopt(out.toArray()));
   }
 
-  private static void append(Vector column, int row, DataType type, ByteSink out) {
+  private static void append(
+      Vector column, int row, DataType type, FastValueFormatter usual, ByteSink out) {
     int at = out.claim(Integer.BYTES);
     int length = EncodedResultRows.NULL_LENGTH;
     if (!column.isNull(row)) {
-      if (!FastValueFormatter.tryWrite(column, row, type, out)) {
+      if (column instanceof TextVector text && type.isText()) {
+        out.put(text.bytes(), text.start(row), text.length(row));
+      } else if (usual.tryFormat(column, row, type)) {
+        out.put(usual.bytes(), 0, usual.length());
+      } else {
         out.put(
             ValueTextFormat.format(type, column.value(row, type)).getBytes(StandardCharsets.UTF_8));
       }

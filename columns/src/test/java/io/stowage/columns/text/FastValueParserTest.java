@@ -1,4 +1,4 @@
-package io.stowage.storage.external;
+package io.stowage.columns.text;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,23 +1,20 @@
-package io.stowage.worker.text;
+package io.stowage.columns.text;
 
 import io.stowage.columns.time.GregorianDateMath;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.NumericVector;
-import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.UnscaledRegister;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.ValueTextFormat;
-import io.stowage.storage.encoding.ByteSink;
-import io.stowage.storage.encoding.LittleEndianBytes;
 
 /**
  * Formats the most common values directly from a vector into bytes, with the same result as {@link
- * ValueTextFormat}: text, numbers that fit 64 bits, doubles with few digits, and dates in the years
- * 1 to 9999.
+ * ValueTextFormat}: numbers that fit 64 bits, doubles with few digits, and dates in the years 1 to
+ * 9999.
  */
-final class FastValueFormatter {
+public final class FastValueFormatter {
   private static final long MICROS_PER_SECOND = 1_000_000;
   private static final long MICROS_PER_DAY = 86_400 * MICROS_PER_SECOND;
   private static final long FIRST_DAY = GregorianDateMath.day(1, 1, 1);
@@ -26,35 +23,44 @@ final class FastValueFormatter {
   /** No two numbers of so many digits are read as the same double. */
   private static final int DISTINCT_DIGITS = 15;
 
-  private FastValueFormatter() {}
+  private static final int MOST_PLACES = 40;
 
-  /** Writes nothing, and returns false, for a value that needs the general way. */
-  static boolean tryWrite(Vector column, int row, DataType type, ByteSink out) {
+  private final byte[] bytes = new byte[2 * MOST_PLACES];
+  private int length;
+
+  /** Holds the latest value's text, from its start. */
+  public byte[] bytes() {
+    return bytes;
+  }
+
+  public int length() {
+    return length;
+  }
+
+  /** Returns false for a value that needs the general way. */
+  public boolean tryFormat(Vector column, int row, DataType type) {
+    length = 0;
     if (column instanceof LongVector longs) {
-      return whole(longs.values()[row], type, out);
+      return whole(longs.values()[row], type);
     }
     if (column instanceof NumericVector numbers) {
       long low = numbers.low()[row];
       return !numbers.isExceptional(row)
           && numbers.high(row) == low >> 63
-          && number(low, numbers.scale(row), out);
-    }
-    if (column instanceof TextVector text && type.isText()) {
-      out.put(text.bytes(), text.start(row), text.length(row));
-      return true;
+          && number(low, numbers.scale(row));
     }
     return column instanceof DoubleVector doubles
         && type.equals(DataType.DOUBLE)
-        && real(doubles.values()[row], out);
+        && real(doubles.values()[row]);
   }
 
-  private static boolean whole(long value, DataType type, ByteSink out) {
+  private boolean whole(long value, DataType type) {
     return switch (type.kind()) {
-      case SMALLINT, INTEGER, BIGINT -> number(value, 0, out);
-      case DATE -> date(value, out);
-      case TIMESTAMP -> timestamp(value, out);
+      case SMALLINT, INTEGER, BIGINT -> number(value, 0);
+      case DATE -> date(value);
+      case TIMESTAMP -> timestamp(value);
       case BOOLEAN -> {
-        out.putByte(value == 0 ? 'f' : 't');
+        put(value == 0 ? 'f' : 't');
         yield true;
       }
       case DECIMAL,
@@ -73,18 +79,17 @@ final class FastValueFormatter {
     };
   }
 
-  private static boolean number(long unscaled, int scale, ByteSink out) {
-    if (unscaled == Long.MIN_VALUE) {
+  private boolean number(long unscaled, int scale) {
+    if (unscaled == Long.MIN_VALUE || scale > MOST_PLACES) {
       return false;
     }
     if (unscaled < 0) {
-      out.putByte('-');
+      put('-');
     }
     long magnitude = Math.abs(unscaled);
-    digits(magnitude, Math.max(UnscaledRegister.digitsIn(magnitude), scale + 1), out);
+    digits(magnitude, Math.max(UnscaledRegister.digitsIn(magnitude), scale + 1));
     if (scale > 0) {
-      int at = out.claim(1);
-      byte[] bytes = out.array();
+      int at = claim(1);
       for (int moved = 0; moved < scale; moved++, at--) {
         bytes[at] = bytes[at - 1];
       }
@@ -97,10 +102,10 @@ final class FastValueFormatter {
    * Writes a double if fifteen digits are enough to read it back. Without their trailing zeros,
    * those are then its shortest form.
    */
-  private static boolean real(double value, ByteSink out) {
+  private boolean real(double value) {
     double magnitude = Math.abs(value);
     if (!(magnitude >= 1e-4 && magnitude < 1e15)) {
-      return Double.doubleToRawLongBits(value) == 0 && number(0, 0, out);
+      return Double.doubleToRawLongBits(value) == 0 && number(0, 0);
     }
     int scale = DISTINCT_DIGITS - UnscaledRegister.digitsIn((long) magnitude);
     long unscaled = Math.round(value * UnscaledRegister.powerOfTen(scale));
@@ -113,54 +118,63 @@ final class FastValueFormatter {
     for (; scale > 0 && unscaled % 10 == 0; scale--) {
       unscaled /= 10;
     }
-    return number(unscaled, scale, out);
+    return number(unscaled, scale);
   }
 
-  private static boolean date(long day, ByteSink out) {
+  private boolean date(long day) {
     if (day < FIRST_DAY || day > LAST_DAY) {
       return false;
     }
-    digits(GregorianDateMath.year(day), 4, out);
-    field('-', GregorianDateMath.month(day), out);
-    field('-', GregorianDateMath.dayOfMonth(day), out);
+    digits(GregorianDateMath.year(day), 4);
+    field('-', GregorianDateMath.month(day));
+    field('-', GregorianDateMath.dayOfMonth(day));
     return true;
   }
 
-  private static boolean timestamp(long micros, ByteSink out) {
-    if (!date(Math.floorDiv(micros, MICROS_PER_DAY), out)) {
+  private boolean timestamp(long micros) {
+    if (!date(Math.floorDiv(micros, MICROS_PER_DAY))) {
       return false;
     }
     int second = (int) (Math.floorMod(micros, MICROS_PER_DAY) / MICROS_PER_SECOND);
-    field(' ', second / 3600, out);
-    field(':', second / 60 % 60, out);
-    field(':', second % 60, out);
+    field(' ', second / 3600);
+    field(':', second / 60 % 60);
+    field(':', second % 60);
     long fraction = Math.floorMod(micros, MICROS_PER_SECOND);
     if (fraction != 0) {
       int width = 6;
       for (; fraction % 10 == 0; fraction /= 10) {
         width--;
       }
-      out.putByte('.');
-      digits(fraction, width, out);
+      put('.');
+      digits(fraction, width);
     }
     return true;
   }
 
-  private static void field(char separator, int value, ByteSink out) {
-    int at = out.claim(3);
-    LittleEndianBytes.putInt(
-        out.array(), at, separator | ('0' + value / 10) << 8 | ('0' + value % 10) << 16);
+  private void field(char separator, int value) {
+    int at = claim(3);
+    Utf8Slice.WORDS.set(
+        bytes, at, (long) (separator | ('0' + value / 10) << 8 | ('0' + value % 10) << 16));
+  }
+
+  private void put(char character) {
+    bytes[length++] = (byte) character;
+  }
+
+  private int claim(int count) {
+    length += count;
+    return length - count;
   }
 
   /** Exactly {@code width} digits, with leading zeros. */
-  private static void digits(long value, int width, ByteSink out) {
+  private void digits(long value, int width) {
     if (width > Long.BYTES) {
-      digits(value / 100_000_000, width - Long.BYTES, out);
+      digits(value / 100_000_000, width - Long.BYTES);
     }
     int count = Math.min(width, Long.BYTES);
-    int at = out.claim(count);
-    LittleEndianBytes.putLong(
-        out.array(), at, eightDigits(value % 100_000_000) >>> (Byte.SIZE * (Long.BYTES - count)));
+    int at = claim(count);
+    Utf8Slice.WORDS.set(
+        bytes, at, eightDigits(value % 100_000_000) >>> (Byte.SIZE * (Long.BYTES - count)));
   }
 
   /**

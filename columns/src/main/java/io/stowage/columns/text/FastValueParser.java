@@ -1,6 +1,10 @@
-package io.stowage.storage.external;
+package io.stowage.columns.text;
 
 import io.stowage.columns.time.GregorianDateMath;
+import io.stowage.columns.vector.DoubleVectorBuilder;
+import io.stowage.columns.vector.LongVectorBuilder;
+import io.stowage.columns.vector.NumericVectorBuilder;
+import io.stowage.columns.vector.VectorBuilder;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.NumericType;
 import io.stowage.model.type.ValueTextFormat;
@@ -11,11 +15,11 @@ import java.util.stream.LongStream;
  * A fast path that parses values directly from their bytes, if they are written the way PostgreSQL
  * itself writes them. All other text, and so every error, is left to {@link ValueTextFormat}.
  */
-final class FastValueParser {
+public final class FastValueParser {
   /**
    * Returned for text that the fast path does not parse. No text that it does parse has this value.
    */
-  static final long NOT_PARSED = Long.MIN_VALUE;
+  public static final long NOT_PARSED = Long.MIN_VALUE;
 
   private static final int MOST_DIGITS = 18;
   private static final long[] TENS =
@@ -29,7 +33,7 @@ final class FastValueParser {
   /**
    * Returns the value as a vector stores it, or the bits of a DOUBLE, or else {@link #NOT_PARSED}.
    */
-  static long read(DataType type, byte[] bytes, int from, int to) {
+  public static long read(DataType type, byte[] bytes, int from, int to) {
     return switch (type.kind()) {
       case BOOLEAN -> truth(bytes, from, to);
       case SMALLINT -> within(unscaled(bytes, from, to, 0), Short.MAX_VALUE);
@@ -42,6 +46,23 @@ final class FastValueParser {
       case TIMESTAMPTZ -> instant(bytes, from, to);
       case REAL, TEXT, UUID, BYTEA, BYTES, TIME, INTERVAL, JSON, JSONB -> NOT_PARSED;
     };
+  }
+
+  /** Appends nothing, and returns false, for text that needs the general way. */
+  public static boolean tryAppend(
+      DataType type, byte[] bytes, int from, int to, VectorBuilder values) {
+    long usual = read(type, bytes, from, to);
+    if (usual == NOT_PARSED) {
+      return false;
+    }
+    if (values instanceof LongVectorBuilder longs) {
+      longs.append(usual);
+    } else if (values instanceof NumericVectorBuilder numbers) {
+      numbers.append(usual, scale(type, bytes, from, to));
+    } else {
+      ((DoubleVectorBuilder) values).append(Double.longBitsToDouble(usual));
+    }
+    return true;
   }
 
   /** The scale of the unscaled value that {@link #read} gives for a NUMERIC. */

@@ -99,8 +99,12 @@ final class ConditionalExpressionEvaluators {
               ? constant.single(context)
               : evaluator.evaluate(context.narrow(rows, count));
       int step = patch.size() == 1 ? 0 : 1;
-      for (int i = 0; i < count; i++) {
-        positionOfRow[rows[i]] = length + i * step;
+      if (length == 0 && count == context.rows() && step == 1) {
+        System.arraycopy(rows, 0, positionOfRow, 0, count);
+      } else {
+        for (int i = 0, position = length; i < count; i++, position += step) {
+          positionOfRow[rows[i]] = position;
+        }
       }
       patches.add(patch);
       length += patch.size();
@@ -116,10 +120,9 @@ final class ConditionalExpressionEvaluators {
       if (patch.size() == 1 || patch.nulls() == null) {
         return patch.isNull(0) ? count : 0;
       }
-      int left = 0;
-      for (int i = 0; i < count; i++) {
+      boolean[] nulls = patch.nulls(); int left = 0; for (int i = 0; i < count; i++) {
         rows[left] = rows[i];
-        left += patch.isNull(i) ? 1 : 0;
+        left += nulls[i] ? 1 : 0;
       }
       return left;
     }

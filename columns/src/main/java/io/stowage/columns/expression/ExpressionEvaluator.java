@@ -12,7 +12,8 @@ interface ExpressionEvaluator {
   record InputColumn(int position) implements ExpressionEvaluator {
     @Override
     public Vector evaluate(EvaluationContext context) {
-      return context.budget().admit(context.input().column(position));
+      Vector column = context.budget().admit(context.input().column(position));
+      return column.arena().lends() || !context.arena().lends() ? column : column.drawingFrom(context.arena());
     }
   }
 

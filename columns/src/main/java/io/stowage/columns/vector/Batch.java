@@ -79,14 +79,23 @@ public final class Batch {
 
   /** The rows of one or more batches of the same types, in order. */
   public static Batch concat(List<Batch> parts) {
+    return concat(parts, VectorArena.HEAP);
+  }
+
+  /** As {@link #concat(List)}, into the arrays of an arena. */
+  public static Batch concat(List<Batch> parts, VectorArena into) {
     if (parts.size() == 1) {
       return parts.getFirst();
     }
-    return of(
-        parts.stream().map(Batch::rows).reduce(0, Math::addExact),
-        IntStream.range(0, parts.getFirst().width())
-            .mapToObj(c -> Vector.concat(parts.stream().map(part -> part.column(c)).toList()))
-            .toList());
+    List<Vector> columns = new ArrayList<>();
+    for (int c = 0; c < parts.getFirst().width(); c++) {
+      List<Vector> ofColumn = new ArrayList<>(parts.size());
+      for (Batch part : parts) {
+        ofColumn.add(part.column(c));
+      }
+      columns.add(Vector.concat(ofColumn, into));
+    }
+    return of(parts.stream().mapToInt(Batch::rows).reduce(0, Math::addExact), columns);
   }
 
   public int rows() {

@@ -166,7 +166,7 @@ final class LazyColumn {
     ValueChangeMarker.mark(source.nulls(), changes);
   }
 
-  /** Returns the column's measured size. Values of a fixed width are not gathered for that. */
+  /** Returns the column's measured size. It is not gathered for that. */
   long weight(DataType type) {
     Weight known = weight;
     if (known == null || !known.type().equals(type)) {
@@ -177,14 +177,21 @@ final class LazyColumn {
   }
 
   private long weigh(DataType type) {
-    if (rows == null
-        || gathered != null
-        || padded
-        || source instanceof TextVector
-        || (source instanceof NumericVector numbers && !numbers.weighsWidth(type))) {
+    if (rows == null || gathered != null || (source instanceof NumericVector numbers && !numbers.weighsWidth(type))) {
       return vector().weight(type);
     }
-    return (long) (size - NullMasks.count(source.nulls(), rows, size)) * type.width();
+    int[] present = rows;
+    int count = size;
+    if (padded) {
+      present = arena.ints(size);
+      count = 0;
+      for (int i = 0; i < size; i++) {
+        present[count] = rows[i];
+        count += ~rows[i] >>> 31;
+      }
+    }
+    long fixed = (long) (count - NullMasks.count(source.nulls(), present, count)) * type.width();
+    return source instanceof TextVector text ? fixed + text.totalLength(present, count) : fixed;
   }
 
   /** What each row takes apart from its text: a value, or the offset of one. */

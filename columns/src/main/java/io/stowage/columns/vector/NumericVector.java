@@ -413,8 +413,9 @@ public final class NumericVector extends Vector {
             exceptions == null ? null : Arrays.copyOfRange(exceptions, from, to));
   }
 
-  @Override
-  public NumericVector head(int count) {
+  @Override public NumericVector drawingFrom(VectorArena other) { return new NumericVector(unscaled.drawingFrom(other), scale, scales, exceptions); }
+
+@Override public NumericVector head(int count) {
     return new NumericVector(unscaled.head(count), scale, scales, exceptions);
   }
 
@@ -470,6 +471,9 @@ public final class NumericVector extends Vector {
     int allHave = -1;
     int anyRow = 0;
     for (int i = 0; i < unscaled.size(); i++) {
+      if (exceptions == null && allHave != -1 && anyHas != allHave) {
+        return new NumericVector(unscaled, 0, scales, null);
+      }
       anyRow |= scales[i];
       if (!unscaled.isNull(i)) {
         anyHas |= scales[i];

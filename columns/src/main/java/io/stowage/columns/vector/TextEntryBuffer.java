@@ -1,5 +1,6 @@
 package io.stowage.columns.vector;
 
+import java.util.Arrays;
 import io.stowage.model.layout.KeyHash;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -12,11 +13,14 @@ import org.jspecify.annotations.Nullable;
 public final class TextEntryBuffer {
   static final TextEntryBuffer ONE_EMPTY = new TextEntryBuffer(new byte[0], new int[2], 1);
 
-  private final byte[] bytes;
+  private static final int FEW_ENTRIES = 256;
+
+private final byte[] bytes;
   private final int[] offsets;
   private final int count;
   private final boolean distinct;
   private volatile long @Nullable [] words;
+ private volatile int @Nullable [] lengths;
 
   // Negative until it is known. Racing readers may each compute it, which is harmless.
   private int longest = -1;
@@ -92,6 +96,17 @@ public final class TextEntryBuffer {
         known = Math.max(known, offsets[e + 1] - offsets[e]);
       }
       longest = known;
+    }
+    return known;
+  }
+
+  /** Each entry's length, computed on first use. Absent unless there are few entries. */
+  int @Nullable [] lengthsOfFew() {
+    int[] known = lengths;
+    if (known == null && count <= FEW_ENTRIES) {
+      known = new int[count];
+      Arrays.setAll(known, e -> offsets[e + 1] - offsets[e]);
+      lengths = known;
     }
     return known;
   }

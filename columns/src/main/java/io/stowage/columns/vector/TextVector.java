@@ -80,11 +80,39 @@ public final class TextVector extends Vector {
     if (codes == null && nulls() == null) {
       return (long) entries.offsets()[size()] - entries.offsets()[0];
     }
-    if (entries.count() <= size() && entries.areEquallyLong()) {
+    if ((entries.count() <= size() || entries.isDistinct()) && entries.areEquallyLong()) {
       return (long) (size() - nullCount()) * entries.longest();
     }
-    int[] offsets = entries.offsets();
-    return codes == null || nulls() != null ? lengthOfPresent() : lengthOf(offsets, codes, size());
+    int[] lengths = entries.lengthsOfFew();
+    if (codes == null || lengths == null) {
+      return lengthOfPresent();
+    }
+    boolean[] nulls = nulls();
+    long total = 0;
+    for (int row = 0; row < size(); row++) {
+      total += lengths[codes[row]] & ((nulls != null && nulls[row] ? 1 : 0) - 1);
+    }
+    return total;
+  }
+
+  /** As {@link #totalLength()}, for the first {@code count} of some rows. */
+  long totalLength(int[] rows, int count) {
+    boolean[] nulls = nulls();
+    if (entries.areEquallyLong()) {
+      return (long) (count - NullMasks.count(nulls, rows, count)) * entries.longest();
+    }
+    int[] lengths = entries.lengthsOfFew();
+    long total = 0;
+    if (codes != null && lengths != null && nulls == null) {
+      for (int i = 0; i < count; i++) {
+        total += lengths[codes[rows[i]]];
+      }
+      return total;
+    }
+    for (int i = 0; i < count; i++) {
+      total += length(rows[i]) & ((isNull(rows[i]) ? 1 : 0) - 1);
+    }
+    return total;
   }
 
   /** An upper bound on {@link #totalLength}, found without reading each row. */
@@ -102,16 +130,7 @@ public final class TextVector extends Vector {
   private long lengthOfPresent() {
     long total = 0;
     for (int row = 0; row < size(); row++) {
-      int length = length(row);
-      total += isNull(row) ? 0 : length;
-    }
-    return total;
-  }
-
-  private static long lengthOf(int[] offsets, int[] codes, int count) {
-    long total = 0;
-    for (int i = 0; i < count; i++) {
-      total += offsets[codes[i] + 1] - offsets[codes[i]];
+      total += length(row) & ((isNull(row) ? 1 : 0) - 1);
     }
     return total;
   }
@@ -146,8 +165,9 @@ public final class TextVector extends Vector {
         : new TextVector(entries, into.copyOf(codes, from, to), nulls, to - from, into);
   }
 
-  @Override
-  public TextVector head(int count) {
+  @Override public TextVector drawingFrom(VectorArena other) { return new TextVector(entries, codes, nulls(), size(), other); }
+
+@Override public TextVector head(int count) {
     return codes == null
         ? flat(bytes(), entries.offsets(), nulls(), count)
         : new TextVector(entries, codes, nulls(), count, arena());

@@ -55,18 +55,26 @@ public abstract sealed class Vector
     if (parts.size() == 1) {
       return parts.getFirst();
     }
-    int size = parts.stream().map(Vector::size).reduce(0, Math::addExact);
+    int size = 0; for (Vector part : parts) { size = Math.addExact(size, part.size()); }
     return switch (parts.getFirst()) {
       case LongVector _ ->
-          concatLongs(parts.stream().map(LongVector.class::cast).toList(), size, into);
+          concatLongs(each(LongVector.class, parts), size, into);
       case Int128Vector _ -> throw new IllegalArgumentException("unscaled values are no column");
       case NumericVector _ ->
-          concatNumbers(parts.stream().map(NumericVector.class::cast).toList(), size, into);
+          concatNumbers(each(NumericVector.class, parts), size, into);
       case DoubleVector _ -> copy(parts, new DoubleVectorBuilder(size));
       case TextVector _ ->
           TextVectorConcatenator.of(
-              parts.stream().map(TextVector.class::cast).toList(), size, into);
+              each(TextVector.class, parts), size, into);
     };
+  }
+
+  private static <V extends Vector> List<V> each(Class<V> form, List<Vector> parts) {
+    List<V> cast = new ArrayList<>(parts.size());
+    for (Vector part : parts) {
+      cast.add(form.cast(part));
+    }
+    return cast;
   }
 
   private static Vector concatLongs(List<LongVector> parts, int size, VectorArena into) {
@@ -130,6 +138,11 @@ public abstract sealed class Vector
   /** Where the arrays of vectors that are made from this one come from. */
   public final VectorArena arena() {
     return arena;
+  }
+
+  /** The same rows, with another {@link #arena()} if its kernels use one. */
+  public Vector drawingFrom(VectorArena other) {
+    return this;
   }
 
   /** True at each NULL row. Absent if there are none; if present, there may still be none. */

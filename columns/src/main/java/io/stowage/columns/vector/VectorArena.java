@@ -1,15 +1,18 @@
 package io.stowage.columns.vector;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.Consumer;
+import java.util.Deque;
 import java.util.function.IntFunction;
+import java.util.List;
+import java.lang.ref.SoftReference;
 
 /**
  * Where the arrays of vectors come from. {@link #HEAP} allocates each one, and it lasts. A {@link
- * #reusing} arena lends the same few arrays again and again, so that they stay in the processor's
- * cache, and are neither cleared nor collected.
+ * #reusing} arena lends arrays that its thread has used before, so that they stay in the
+ * processor's cache, and are neither cleared nor collected.
  *
  * <p>A vector knows its arena, and whatever is gathered or computed from it draws from that arena
  * too. So a scan, a filter and a projection share the scan's arena, and all their arrays are free
@@ -17,15 +20,14 @@ import java.util.function.IntFunction;
  * must copy them, as {@link Vector#compact} does.
  *
  * <p>An array may be longer than was asked for, and its content is arbitrary. A reusing arena
- * belongs to one thread. When assertions are enabled it overwrites what it takes back, so that
- * tests and fuzzers catch an operator that keeps a lent array.
+ * belongs to one thread at a time. When assertions are enabled it overwrites what it takes back, so
+ * that tests and fuzzers catch an operator that keeps a lent array.
  */
 public final class VectorArena {
-  public static final VectorArena HEAP = new VectorArena(0);
-
   /**
-   * The length of every lent array. It is an unusual one, so that a lent array is recognized even
-   * in a vector that has forgotten its arena. Another array of this length is only copied in vain.
+   * The length of every lent array, with room for a batch that has some rows put before it. It is
+   * an unusual one, so that a lent array is recognized even in a vector that has forgotten its
+   * arena. Another array of this length is only copied in vain.
    */
   private static final int LENGTH = Batch.TARGET_ROWS * 5 / 4 + 76;
 
@@ -34,18 +36,22 @@ public final class VectorArena {
 
   private static final boolean OVERWRITES = VectorArena.class.desiredAssertionStatus();
 
-  /** A task of a few rows should not pay for whole arrays. Tests have few rows, and must lend. */
+  /** A few rows should not take a whole array. Tests have few rows, and must lend. */
   private static final int FEWEST_ROWS = OVERWRITES ? 0 : 128;
 
   private static final int GARBAGE = 0x5A5A5A5A;
 
-  private final Pool<int[]> ints =
-      new Pool<>(Integer.BYTES, int[]::new, a -> Arrays.fill(a, GARBAGE));
-  private final Pool<long[]> longs =
-      new Pool<>(Long.BYTES, long[]::new, a -> Arrays.fill(a, GARBAGE));
-  private final Pool<double[]> doubles =
-      new Pool<>(Double.BYTES, double[]::new, a -> Arrays.fill(a, GARBAGE));
-  private final Pool<boolean[]> flags = new Pool<>(1, boolean[]::new, a -> Arrays.fill(a, true));
+  private static final SpareArrays<int[]> INTS = new SpareArrays<>(Integer.BYTES, int[]::new, a -> Arrays.fill(a, GARBAGE));
+  private static final SpareArrays<long[]> LONGS = new SpareArrays<>(Long.BYTES, long[]::new, a -> Arrays.fill(a, GARBAGE));
+  private static final SpareArrays<double[]> DOUBLES = new SpareArrays<>(Double.BYTES, double[]::new, a -> Arrays.fill(a, GARBAGE));
+  private static final SpareArrays<boolean[]> FLAGS = new SpareArrays<>(1, boolean[]::new, a -> Arrays.fill(a, true));
+
+  public static final VectorArena HEAP = new VectorArena(0);
+
+  private final LentArrays<int[]> ints = new LentArrays<>(INTS);
+  private final LentArrays<long[]> longs = new LentArrays<>(LONGS);
+  private final LentArrays<double[]> doubles = new LentArrays<>(DOUBLES);
+  private final LentArrays<boolean[]> flags = new LentArrays<>(FLAGS);
   private final int mostBytes;
   private int bytes;
 
@@ -107,11 +113,12 @@ public final class VectorArena {
       ints.recycle();
       longs.recycle();
       doubles.recycle();
-      flags.recycle();
+      flags.recycle(); bytes = 0;
     }
   }
 
-  public long retainedBytes() {
+  /** The bytes of the arrays that are lent now. */
+ public long retainedBytes() {
     return bytes;
   }
 
@@ -120,35 +127,57 @@ public final class VectorArena {
     return length == LENGTH;
   }
 
-  /** The arrays of one element type, of which the first few are lent. */
-  private final class Pool<A> {
-    private final int arrayBytes;
-    private final IntFunction<A> allocator;
-    private final Consumer<A> overwriter;
-    private final List<A> arrays = new ArrayList<>();
-    private int lent;
+  
+  /**
+   * Each thread's arrays of one element type that no arena has lent. They outlast a task, which may
+   * have only a few batches. The collector takes them if the heap runs short.
+   */
+  private static final class SpareArrays<A> {
+    final int arrayBytes;
+    final IntFunction<A> allocator;
+    final Consumer<A> overwriter;
 
-    Pool(int elementBytes, IntFunction<A> allocator, Consumer<A> overwriter) {
+    @SuppressWarnings("ThreadLocalUsage") // All instances are static.
+    private final ThreadLocal<SoftReference<Deque<A>>> ofThreads = new ThreadLocal<>();
+
+    SpareArrays(int elementBytes, IntFunction<A> allocator, Consumer<A> overwriter) {
       this.arrayBytes = elementBytes * LENGTH;
       this.allocator = allocator;
       this.overwriter = overwriter;
     }
 
+    Deque<A> ofThisThread() {
+      SoftReference<Deque<A>> known = ofThreads.get();
+      Deque<A> arrays = known == null ? null : known.get();
+      if (arrays == null) {
+        arrays = new ArrayDeque<>();
+        ofThreads.set(new SoftReference<>(arrays));
+      }
+      return arrays;
+    }
+  }
+
+  /** The arrays of one element type that this arena has lent. */
+  private final class LentArrays<A> {
+    private final SpareArrays<A> spares;
+    private final List<A> lent = new ArrayList<>();
+
+    LentArrays(SpareArrays<A> spares) {
+      this.spares = spares;
+    }
+
     boolean canLend(int count) {
-      return count >= FEWEST_ROWS
-          && count <= LENGTH
-          && (lent < arrays.size() || bytes + arrayBytes <= mostBytes);
+      return count >= FEWEST_ROWS && count <= LENGTH && bytes + spares.arrayBytes <= mostBytes;
     }
 
     A lend() {
-      if (lent == arrays.size()) {
-        bytes += arrayBytes;
-        arrays.add(allocator.apply(LENGTH));
-        if (OVERWRITES) {
-          overwriter.accept(arrays.getLast());
-        }
+      A array = spares.ofThisThread().pollLast();
+      if (array == null) {
+        array = spares.allocator.apply(LENGTH);
       }
-      return arrays.get(lent++);
+      bytes += spares.arrayBytes;
+      lent.add(array);
+      return array;
     }
 
     A lendCopy(A source, int from, int to) {
@@ -159,9 +188,13 @@ public final class VectorArena {
 
     void recycle() {
       if (OVERWRITES) {
-        arrays.subList(0, lent).forEach(overwriter);
+        lent.forEach(spares.overwriter);
       }
-      lent = 0;
+      Deque<A> kept = spares.ofThisThread();
+      while (!lent.isEmpty() && kept.size() < MOST_BYTES / spares.arrayBytes) {
+        kept.addLast(lent.removeLast());
+      }
+      lent.clear();
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.stowage.execution.join;
 
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.columns.vector.Batch;
 
 /**
@@ -22,6 +23,8 @@ final class JoinRowPairs {
   int row;
 
   private int listed;
+
+ private final VectorArena arena = VectorArena.reusing();
 
   void start(int firstRow) {
     row = firstRow;
@@ -111,19 +114,23 @@ final class JoinRowPairs {
 
   /** The pairs' probe rows beside their build rows, gathered only when read. */
   Batch rows(Batch probeRows, Batch buildRows, boolean padded) {
-    Batch probeSide = isWhole(probeRows) ? probeRows : probeRows.select(probe, size);
-    return probeSide.beside(
-        padded ? buildRows.selectOrNull(build, size) : buildRows.select(build, size));
+    // Where an input is lent, so is the output, and nobody reads the pairs before these any more.
+    arena.recycle();
+    VectorArena into = probeRows.arena().lends() || buildRows.arena().lends() ? arena : VectorArena.HEAP;
+    Batch buildSide = buildRows.drawingFrom(into);
+    return select(probeRows.drawingFrom(into), probe).beside(padded ? buildSide.selectOrNull(build, size) : select(buildSide, build));
   }
 
-  private boolean isWhole(Batch probeRows) {
-    if (size != probeRows.rows()) {
-      return false;
+  /** Consecutive rows, as of the side on which each has one match, need not be gathered. */
+  private Batch select(Batch rows, int[] chosen) {
+    int first = chosen[0];
+    if (size == 0 || chosen[size - 1] != first + size - 1) {
+      return rows.select(chosen, size);
     }
     int misplaced = 0;
     for (int i = 0; i < size; i++) {
-      misplaced |= probe[i] ^ i;
+      misplaced |= (chosen[i] - first) ^ i;
     }
-    return misplaced == 0;
+    return misplaced == 0 ? rows.slice(first, first + size) : rows.select(chosen, size);
   }
 }

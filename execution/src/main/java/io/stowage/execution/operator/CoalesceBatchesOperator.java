@@ -1,5 +1,6 @@
 package io.stowage.execution.operator;
 
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.columns.vector.Batch;
 import io.stowage.model.expr.Column;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ public final class CoalesceBatchesOperator extends SingleInputOperator {
   private static final int SMALL_BYTES = Batch.TARGET_BYTES / 4;
 
   private @Nullable Batch waiting;
+ private VectorArena arena = VectorArena.HEAP;
   private boolean keepsBuckets;
 
   public CoalesceBatchesOperator(BatchOperator input) {
@@ -21,7 +23,7 @@ public final class CoalesceBatchesOperator extends SingleInputOperator {
 
   @Override
   public void allowReuse() {
-    input.allowReuse();
+    arena = VectorArena.reusing(); input.allowReuse();
   }
 
   @Override
@@ -32,7 +34,7 @@ public final class CoalesceBatchesOperator extends SingleInputOperator {
   }
 
   @Override
-  public @Nullable Batch next() {
+  public @Nullable Batch next() { arena.recycle();
     Batch first = waiting != null ? waiting : input.next();
     waiting = null;
     if (first == null || keepsBuckets || isLarge(first)) {
@@ -53,7 +55,7 @@ public final class CoalesceBatchesOperator extends SingleInputOperator {
         break;
       }
     }
-    return Batch.concat(parts);
+    return Batch.concat(parts, arena);
   }
 
   private static boolean isLarge(Batch batch) {

@@ -1,5 +1,6 @@
 package io.stowage.execution.rowwise;
 
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.columns.expression.CompiledProjection;
 import io.stowage.columns.vector.Batch;
 import io.stowage.execution.operator.BatchOperator;
@@ -16,6 +17,7 @@ public final class ProjectOperator extends SingleInputOperator {
   private final BatchProjection projection;
   private Batch batch = Batch.of(0);
   private int position;
+ private VectorArena arena = VectorArena.HEAP;
 
   /** Computes the new columns for at least one of a batch's rows, from a given one on. */
   private interface BatchProjection {
@@ -52,11 +54,11 @@ public final class ProjectOperator extends SingleInputOperator {
 
   @Override
   public void allowReuse() {
-    input.allowReuse();
+    arena = VectorArena.reusing(); input.allowReuse();
   }
 
   @Override
-  public @Nullable Batch next() {
+  public @Nullable Batch next() { arena.recycle();
     if (position == batch.rows()) {
       Batch next = input.next();
       if (next == null) {
@@ -65,7 +67,7 @@ public final class ProjectOperator extends SingleInputOperator {
       batch = next;
       position = 0;
     }
-    Batch results = projection.apply(batch, position);
+    Batch results = projection.apply(batch.drawingFrom(arena), position);
     position += results.rows();
     if (position == batch.rows()) {
       batch = Batch.of(0);

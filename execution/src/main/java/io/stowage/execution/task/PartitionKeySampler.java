@@ -1,5 +1,7 @@
 package io.stowage.execution.task;
 
+import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.Vector;
 import io.stowage.columns.text.Utf8Slice;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.TextVector;
@@ -33,10 +35,12 @@ final class PartitionKeySampler {
    */
   private static final int LONGEST_TEXT = 256;
 
-  private final int size;
+  private record SampledKey(List<Value> values, long bytes) {}
+
+private final int size;
   private final int[] positions;
   private final List<DataType> types;
-  private List<List<Value>> kept = new ArrayList<>();
+  private List<SampledKey> kept = new ArrayList<>();
   private long stride = 1;
   private long seen;
   private long keptBytes;
@@ -58,7 +62,7 @@ final class PartitionKeySampler {
     Batch keys = batch.project(positions);
     for (long row = kept.size() * stride; row < end; row = kept.size() * stride) {
       kept.add(valuesOf(keys, (int) (row - seen)));
-      keptBytes += bytesOf(kept.getLast());
+      keptBytes += kept.getLast().bytes();
       if (keptBytes > MOST_BYTES) {
         thin();
       }
@@ -69,7 +73,7 @@ final class PartitionKeySampler {
   private void thin() {
     stride *= 2;
     kept = pick(Math.ceilDiv(kept.size(), 2), i -> 2 * i);
-    keptBytes = kept.stream().mapToLong(PartitionKeySampler::bytesOf).sum();
+    keptBytes = kept.stream().mapToLong(SampledKey::bytes).sum();
   }
 
   private static Value prefixOf(TextVector text, int row, DataType type) {
@@ -81,26 +85,23 @@ final class PartitionKeySampler {
             text.start(row) + Math.min(text.length(row), LONGEST_TEXT));
   }
 
-  private List<Value> valuesOf(Batch keys, int row) {
-    return IntStream.range(0, keys.width())
-        .mapToObj(
-            c ->
-                keys.column(c) instanceof TextVector text && !text.isNull(row)
-                    ? prefixOf(text, row, types.get(c))
-                    : keys.column(c).value(row, types.get(c)))
-        .toList();
-  }
-
-  private static long bytesOf(List<Value> row) {
-    return row.stream().mapToLong(value -> BYTES_PER_VALUE + 2L * Value.characters(value)).sum();
+  private SampledKey valuesOf(Batch keys, int row) {
+    Value[] values = new Value[keys.width()];
+    long bytes = (long) BYTES_PER_VALUE * values.length;
+    for (int c = 0; c < values.length; c++) {
+      Vector key = keys.column(c);
+      values[c] = key instanceof TextVector text && !text.isNull(row) ? prefixOf(text, row, types.get(c)) : key.value(row, types.get(c));
+      bytes += key instanceof LongVector ? 0 : 2L * Value.characters(values[c]);
+    }
+    return new SampledKey(List.of(values), bytes);
   }
 
   List<List<Value>> keys() {
     int count = Math.min(size, kept.size());
-    return pick(count, i -> (int) ((2L * i + 1) * kept.size() / (2L * count)));
+    return pick(count, i -> (int) ((2L * i + 1) * kept.size() / (2L * count))).stream().map(SampledKey::values).toList();
   }
 
-  private List<List<Value>> pick(int count, IntUnaryOperator index) {
+  private List<SampledKey> pick(int count, IntUnaryOperator index) {
     return IntStream.range(0, count)
         .map(index)
         .mapToObj(kept::get)

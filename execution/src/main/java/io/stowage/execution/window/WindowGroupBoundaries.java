@@ -60,7 +60,7 @@ final class WindowGroupBoundaries {
       long start = carriedStart;
       int shift = Integer.numberOfTrailingZeros(mark.bit);
       for (int i = 0; i < rows; i++) {
-        start = choose(marks[i] >> shift, pageStart + i, start);
+        start = Math.max(start, (pageStart + i) & -(marks[i] >> shift & 1));
         starts[i] = start;
       }
       hasStarts = true;
@@ -80,16 +80,11 @@ final class WindowGroupBoundaries {
       int shift = Integer.numberOfTrailingZeros(mark.bit);
       for (int i = rows - 1; i >= 0; i--) {
         ends[i] = end;
-        end = choose(marks[i] >> shift, pageStart + i, end);
+        end = Math.min(end, pageStart + i + ALL_THE_WAY * (~marks[i] >> shift & 1));
       }
       hasEnds = true;
     }
     return ends;
-  }
-
-  /** Chooses by the lowest bit without a branch, which small groups would make unpredictable. */
-  private static long choose(long bits, long ifSet, long otherwise) {
-    return otherwise ^ ((otherwise ^ ifSet) & -(bits & 1));
   }
 
   private void follow(long limit) {

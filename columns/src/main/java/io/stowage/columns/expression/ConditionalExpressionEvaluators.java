@@ -120,7 +120,9 @@ final class ConditionalExpressionEvaluators {
       if (patch.size() == 1 || patch.nulls() == null) {
         return patch.isNull(0) ? count : 0;
       }
-      boolean[] nulls = patch.nulls(); int left = 0; for (int i = 0; i < count; i++) {
+      boolean[] nulls = patch.nulls();
+      int left = 0;
+      for (int i = 0; i < count; i++) {
         rows[left] = rows[i];
         left += nulls[i] ? 1 : 0;
       }

@@ -13,7 +13,9 @@ interface ExpressionEvaluator {
     @Override
     public Vector evaluate(EvaluationContext context) {
       Vector column = context.budget().admit(context.input().column(position));
-      return column.arena().lends() || !context.arena().lends() ? column : column.drawingFrom(context.arena());
+      return column.arena().lends() || !context.arena().lends()
+          ? column
+          : column.drawingFrom(context.arena());
     }
   }
 

@@ -68,9 +68,13 @@ public final class DoubleVector extends Vector {
         into.copyOf(values, from, to), NullMasks.slice(nulls(), from, to), to - from, into);
   }
 
-  @Override public DoubleVector drawingFrom(VectorArena other) { return new DoubleVector(values, nulls(), size(), other); }
+  @Override
+  public DoubleVector drawingFrom(VectorArena other) {
+    return new DoubleVector(values, nulls(), size(), other);
+  }
 
-@Override public DoubleVector head(int count) {
+  @Override
+  public DoubleVector head(int count) {
     return new DoubleVector(values, nulls(), count, arena());
   }
 

@@ -177,7 +177,9 @@ final class LazyColumn {
   }
 
   private long weigh(DataType type) {
-    if (rows == null || gathered != null || (source instanceof NumericVector numbers && !numbers.weighsWidth(type))) {
+    if (rows == null
+        || gathered != null
+        || (source instanceof NumericVector numbers && !numbers.weighsWidth(type))) {
       return vector().weight(type);
     }
     int[] present = rows;

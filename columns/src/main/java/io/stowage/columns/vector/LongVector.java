@@ -204,7 +204,9 @@ public final class LongVector extends Vector {
 
   private static void widen(
       int[] codes, int from, long base, long step, long[] into, int at, int count) {
-    for (int i = 0; i < count; i++) { into[at + i] = base + step * codes[from + i]; }
+    for (int i = 0; i < count; i++) {
+      into[at + i] = base + step * codes[from + i];
+    }
   }
 
   /** The same rows, with bounds that some of them reach. If all are NULL, the bounds stay. */
@@ -264,7 +266,9 @@ public final class LongVector extends Vector {
       return ofNulls(count);
     }
     boolean[] nulls = NullMasks.gather(nulls(), rows, count, into);
- if (codes != null && maxCode == 0) { return constant(base, count).withNulls(nulls); }
+    if (codes != null && maxCode == 0) {
+      return constant(base, count).withNulls(nulls);
+    }
     return codes == null
         ? with(ArrayGathers.gather(values, rows, count, into), null, nulls, count, into)
         : with(NO_VALUES, ArrayGathers.gather(codes, rows, count, into), nulls, count, into);
@@ -290,9 +294,13 @@ public final class LongVector extends Vector {
             into);
   }
 
-  @Override public LongVector drawingFrom(VectorArena other) { return with(values, codes, nulls(), size(), other); }
+  @Override
+  public LongVector drawingFrom(VectorArena other) {
+    return with(values, codes, nulls(), size(), other);
+  }
 
-@Override public LongVector head(int count) {
+  @Override
+  public LongVector head(int count) {
     return count == size() ? this : with(values, codes, nulls(), count, arena());
   }
 

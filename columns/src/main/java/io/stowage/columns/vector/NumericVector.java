@@ -413,9 +413,13 @@ public final class NumericVector extends Vector {
             exceptions == null ? null : Arrays.copyOfRange(exceptions, from, to));
   }
 
-  @Override public NumericVector drawingFrom(VectorArena other) { return new NumericVector(unscaled.drawingFrom(other), scale, scales, exceptions); }
+  @Override
+  public NumericVector drawingFrom(VectorArena other) {
+    return new NumericVector(unscaled.drawingFrom(other), scale, scales, exceptions);
+  }
 
-@Override public NumericVector head(int count) {
+  @Override
+  public NumericVector head(int count) {
     return new NumericVector(unscaled.head(count), scale, scales, exceptions);
   }
 

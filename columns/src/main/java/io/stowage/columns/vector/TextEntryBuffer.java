@@ -1,7 +1,7 @@
 package io.stowage.columns.vector;
 
-import java.util.Arrays;
 import io.stowage.model.layout.KeyHash;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -15,12 +15,12 @@ public final class TextEntryBuffer {
 
   private static final int FEW_ENTRIES = 256;
 
-private final byte[] bytes;
+  private final byte[] bytes;
   private final int[] offsets;
   private final int count;
   private final boolean distinct;
   private volatile long @Nullable [] words;
- private volatile int @Nullable [] lengths;
+  private volatile int @Nullable [] lengths;
 
   // Negative until it is known. Racing readers may each compute it, which is harmless.
   private int longest = -1;

@@ -165,9 +165,13 @@ public final class TextVector extends Vector {
         : new TextVector(entries, into.copyOf(codes, from, to), nulls, to - from, into);
   }
 
-  @Override public TextVector drawingFrom(VectorArena other) { return new TextVector(entries, codes, nulls(), size(), other); }
+  @Override
+  public TextVector drawingFrom(VectorArena other) {
+    return new TextVector(entries, codes, nulls(), size(), other);
+  }
 
-@Override public TextVector head(int count) {
+  @Override
+  public TextVector head(int count) {
     return codes == null
         ? flat(bytes(), entries.offsets(), nulls(), count)
         : new TextVector(entries, codes, nulls(), count, arena());

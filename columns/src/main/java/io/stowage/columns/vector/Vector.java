@@ -55,17 +55,16 @@ public abstract sealed class Vector
     if (parts.size() == 1) {
       return parts.getFirst();
     }
-    int size = 0; for (Vector part : parts) { size = Math.addExact(size, part.size()); }
+    int size = 0;
+    for (Vector part : parts) {
+      size = Math.addExact(size, part.size());
+    }
     return switch (parts.getFirst()) {
-      case LongVector _ ->
-          concatLongs(each(LongVector.class, parts), size, into);
+      case LongVector _ -> concatLongs(each(LongVector.class, parts), size, into);
       case Int128Vector _ -> throw new IllegalArgumentException("unscaled values are no column");
-      case NumericVector _ ->
-          concatNumbers(each(NumericVector.class, parts), size, into);
+      case NumericVector _ -> concatNumbers(each(NumericVector.class, parts), size, into);
       case DoubleVector _ -> copy(parts, new DoubleVectorBuilder(size));
-      case TextVector _ ->
-          TextVectorConcatenator.of(
-              each(TextVector.class, parts), size, into);
+      case TextVector _ -> TextVectorConcatenator.of(each(TextVector.class, parts), size, into);
     };
   }
 

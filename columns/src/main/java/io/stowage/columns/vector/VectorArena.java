@@ -1,13 +1,13 @@
 package io.stowage.columns.vector;
 
+import java.lang.ref.SoftReference;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.function.Consumer;
 import java.util.Deque;
-import java.util.function.IntFunction;
 import java.util.List;
-import java.lang.ref.SoftReference;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
 
 /**
  * Where the arrays of vectors come from. {@link #HEAP} allocates each one, and it lasts. A {@link
@@ -41,10 +41,14 @@ public final class VectorArena {
 
   private static final int GARBAGE = 0x5A5A5A5A;
 
-  private static final SpareArrays<int[]> INTS = new SpareArrays<>(Integer.BYTES, int[]::new, a -> Arrays.fill(a, GARBAGE));
-  private static final SpareArrays<long[]> LONGS = new SpareArrays<>(Long.BYTES, long[]::new, a -> Arrays.fill(a, GARBAGE));
-  private static final SpareArrays<double[]> DOUBLES = new SpareArrays<>(Double.BYTES, double[]::new, a -> Arrays.fill(a, GARBAGE));
-  private static final SpareArrays<boolean[]> FLAGS = new SpareArrays<>(1, boolean[]::new, a -> Arrays.fill(a, true));
+  private static final SpareArrays<int[]> INTS =
+      new SpareArrays<>(Integer.BYTES, int[]::new, a -> Arrays.fill(a, GARBAGE));
+  private static final SpareArrays<long[]> LONGS =
+      new SpareArrays<>(Long.BYTES, long[]::new, a -> Arrays.fill(a, GARBAGE));
+  private static final SpareArrays<double[]> DOUBLES =
+      new SpareArrays<>(Double.BYTES, double[]::new, a -> Arrays.fill(a, GARBAGE));
+  private static final SpareArrays<boolean[]> FLAGS =
+      new SpareArrays<>(1, boolean[]::new, a -> Arrays.fill(a, true));
 
   public static final VectorArena HEAP = new VectorArena(0);
 
@@ -113,12 +117,13 @@ public final class VectorArena {
       ints.recycle();
       longs.recycle();
       doubles.recycle();
-      flags.recycle(); bytes = 0;
+      flags.recycle();
+      bytes = 0;
     }
   }
 
   /** The bytes of the arrays that are lent now. */
- public long retainedBytes() {
+  public long retainedBytes() {
     return bytes;
   }
 
@@ -127,7 +132,6 @@ public final class VectorArena {
     return length == LENGTH;
   }
 
-  
   /**
    * Each thread's arrays of one element type that no arena has lent. They outlast a task, which may
    * have only a few batches. The collector takes them if the heap runs short.

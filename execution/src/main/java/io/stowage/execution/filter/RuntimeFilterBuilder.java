@@ -33,6 +33,7 @@ public final class RuntimeFilterBuilder extends SingleInputOperator {
   private final List<ObservedKey> observedKeys = new ArrayList<>();
   private final Deque<Batch> ahead = new ArrayDeque<>();
   private final MemoryReservation memory;
+  private boolean mayReadAhead;
   private boolean ended;
 
   /**
@@ -57,6 +58,14 @@ public final class RuntimeFilterBuilder extends SingleInputOperator {
     }
   }
 
+  /** Observes a sorted input, for {@link #buildFiltersFromSorted}. */
+  public static RuntimeFilterBuilder ofSorted(
+      TaskContext context, Join join, JoinSide side, BatchOperator input) {
+    RuntimeFilterBuilder builder = new RuntimeFilterBuilder(context, join, side, input);
+    builder.mayReadAhead = true;
+    return builder;
+  }
+
   @Override
   public void allowReuse() {
     input.allowReuse();
@@ -66,7 +75,11 @@ public final class RuntimeFilterBuilder extends SingleInputOperator {
   public @Nullable Batch next() {
     if (ahead.isEmpty()) {
       memory.close();
-      return read();
+      Batch batch = read();
+      // Reading ahead would take a lent batch back while the join still has it.
+      return batch != null && mayReadAhead && !observedKeys.isEmpty()
+          ? batch.copy(0, batch.rows())
+          : batch;
     }
     return ahead.removeFirst();
   }

@@ -1,7 +1,7 @@
 package io.stowage.execution.join;
 
-import io.stowage.columns.vector.VectorArena;
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.VectorArena;
 
 /**
  * Up to one batch of pairs of row numbers, each a probe row and a build row, in the order of the
@@ -24,7 +24,7 @@ final class JoinRowPairs {
 
   private int listed;
 
- private final VectorArena arena = VectorArena.reusing();
+  private final VectorArena arena = VectorArena.reusing();
 
   void start(int firstRow) {
     row = firstRow;
@@ -116,9 +116,11 @@ final class JoinRowPairs {
   Batch rows(Batch probeRows, Batch buildRows, boolean padded) {
     // Where an input is lent, so is the output, and nobody reads the pairs before these any more.
     arena.recycle();
-    VectorArena into = probeRows.arena().lends() || buildRows.arena().lends() ? arena : VectorArena.HEAP;
+    VectorArena into =
+        probeRows.arena().lends() || buildRows.arena().lends() ? arena : VectorArena.HEAP;
     Batch buildSide = buildRows.drawingFrom(into);
-    return select(probeRows.drawingFrom(into), probe).beside(padded ? buildSide.selectOrNull(build, size) : select(buildSide, build));
+    return select(probeRows.drawingFrom(into), probe)
+        .beside(padded ? buildSide.selectOrNull(build, size) : select(buildSide, build));
   }
 
   /** Consecutive rows, as of the side on which each has one match, need not be gathered. */

@@ -1,7 +1,7 @@
 package io.stowage.execution.operator;
 
-import io.stowage.columns.vector.VectorArena;
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.model.expr.Column;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +14,7 @@ public final class CoalesceBatchesOperator extends SingleInputOperator {
   private static final int SMALL_BYTES = Batch.TARGET_BYTES / 4;
 
   private @Nullable Batch waiting;
- private VectorArena arena = VectorArena.HEAP;
+  private VectorArena arena = VectorArena.HEAP;
   private boolean keepsBuckets;
 
   public CoalesceBatchesOperator(BatchOperator input) {
@@ -23,7 +23,8 @@ public final class CoalesceBatchesOperator extends SingleInputOperator {
 
   @Override
   public void allowReuse() {
-    arena = VectorArena.reusing(); input.allowReuse();
+    arena = VectorArena.reusing();
+    input.allowReuse();
   }
 
   @Override
@@ -34,7 +35,8 @@ public final class CoalesceBatchesOperator extends SingleInputOperator {
   }
 
   @Override
-  public @Nullable Batch next() { arena.recycle();
+  public @Nullable Batch next() {
+    arena.recycle();
     Batch first = waiting != null ? waiting : input.next();
     waiting = null;
     if (first == null || keepsBuckets || isLarge(first)) {

@@ -59,7 +59,8 @@ public final class WholeRunsOperator extends SingleInputOperator {
         return rows.slice(0, end);
       }
     }
-    arena.recycle(); Batch last = held;
+    arena.recycle();
+    Batch last = held;
     held = null;
     if (last != null) {
       runs.find(last.project(keys));

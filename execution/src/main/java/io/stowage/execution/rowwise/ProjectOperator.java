@@ -1,8 +1,8 @@
 package io.stowage.execution.rowwise;
 
-import io.stowage.columns.vector.VectorArena;
 import io.stowage.columns.expression.CompiledProjection;
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.operator.SingleInputOperator;
 import io.stowage.model.expr.Column;
@@ -17,7 +17,7 @@ public final class ProjectOperator extends SingleInputOperator {
   private final BatchProjection projection;
   private Batch batch = Batch.of(0);
   private int position;
- private VectorArena arena = VectorArena.HEAP;
+  private VectorArena arena = VectorArena.HEAP;
 
   /** Computes the new columns for at least one of a batch's rows, from a given one on. */
   private interface BatchProjection {
@@ -54,11 +54,13 @@ public final class ProjectOperator extends SingleInputOperator {
 
   @Override
   public void allowReuse() {
-    arena = VectorArena.reusing(); input.allowReuse();
+    arena = VectorArena.reusing();
+    input.allowReuse();
   }
 
   @Override
-  public @Nullable Batch next() { arena.recycle();
+  public @Nullable Batch next() {
+    arena.recycle();
     if (position == batch.rows()) {
       Batch next = input.next();
       if (next == null) {

@@ -193,7 +193,7 @@ final class OperatorTreeBuilder {
     boolean sparse =
         leader.plan().estimate().rows() < follower.plan().estimate().rows() / SPARSE_ONE_IN;
     RuntimeFilterBuilder filterBuilder =
-        new RuntimeFilterBuilder(context, join, first, coalesced(leader));
+        RuntimeFilterBuilder.ofSorted(context, join, first, coalesced(leader));
     BatchOperator second =
         filtered(
             follower,

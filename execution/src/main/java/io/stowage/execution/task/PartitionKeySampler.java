@@ -1,10 +1,10 @@
 package io.stowage.execution.task;
 
-import io.stowage.columns.vector.LongVector;
-import io.stowage.columns.vector.Vector;
 import io.stowage.columns.text.Utf8Slice;
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.TextVector;
+import io.stowage.columns.vector.Vector;
 import io.stowage.execution.operator.ColumnPositions;
 import io.stowage.model.expr.Column;
 import io.stowage.model.stage.Stage;
@@ -37,7 +37,7 @@ final class PartitionKeySampler {
 
   private record SampledKey(List<Value> values, long bytes) {}
 
-private final int size;
+  private final int size;
   private final int[] positions;
   private final List<DataType> types;
   private List<SampledKey> kept = new ArrayList<>();
@@ -90,7 +90,10 @@ private final int size;
     long bytes = (long) BYTES_PER_VALUE * values.length;
     for (int c = 0; c < values.length; c++) {
       Vector key = keys.column(c);
-      values[c] = key instanceof TextVector text && !text.isNull(row) ? prefixOf(text, row, types.get(c)) : key.value(row, types.get(c));
+      values[c] =
+          key instanceof TextVector text && !text.isNull(row)
+              ? prefixOf(text, row, types.get(c))
+              : key.value(row, types.get(c));
       bytes += key instanceof LongVector ? 0 : 2L * Value.characters(values[c]);
     }
     return new SampledKey(List.of(values), bytes);
@@ -98,7 +101,9 @@ private final int size;
 
   List<List<Value>> keys() {
     int count = Math.min(size, kept.size());
-    return pick(count, i -> (int) ((2L * i + 1) * kept.size() / (2L * count))).stream().map(SampledKey::values).toList();
+    return pick(count, i -> (int) ((2L * i + 1) * kept.size() / (2L * count))).stream()
+        .map(SampledKey::values)
+        .toList();
   }
 
   private List<SampledKey> pick(int count, IntUnaryOperator index) {

@@ -10,6 +10,7 @@ import io.stowage.model.table.TableLookup;
 import io.stowage.model.table.TableVersionAssumption;
 import io.stowage.optimizer.check.PlanChecker;
 import io.stowage.optimizer.check.StoredJoinEquivalenceVerifier;
+import io.stowage.optimizer.search.KeptSearchChoices;
 import io.stowage.optimizer.search.SearchBudget;
 import java.util.HashMap;
 import java.util.List;
@@ -25,8 +26,18 @@ public final class Optimizer {
   private final TableLookup tables;
   private final ClusterShape cluster;
   private final OptimizerSettings settings;
+  private final KeptSearchChoices kept;
 
   public Optimizer(TableLookup tables, ClusterShape cluster, OptimizerSettings settings) {
+    this(tables, cluster, settings, KeptSearchChoices.SHARED);
+  }
+
+  public Optimizer(
+      TableLookup tables,
+      ClusterShape cluster,
+      OptimizerSettings settings,
+      KeptSearchChoices kept) {
+    this.kept = kept;
     this.tables =
         settings.closedTables().isEmpty()
             ? tables
@@ -146,7 +157,8 @@ public final class Optimizer {
 
   private OptimizerSearchPass planning(
       DraftJobPlan draft, OptimizerSettings with, RuntimeFeedback feedback, SearchBudget budget) {
-    return new OptimizerSearchPass(draft, feedback.view(tables), cluster, with, feedback, budget);
+    return new OptimizerSearchPass(
+        draft, feedback.view(tables), cluster, with, feedback, budget, kept);
   }
 
   private CheckedPlan checked(

@@ -12,15 +12,16 @@ import io.stowage.optimizer.cost.CostModel;
 import io.stowage.optimizer.estimate.CardinalityEstimator;
 import io.stowage.optimizer.memo.MaterializedSubplan;
 import io.stowage.optimizer.memo.Memo;
+import io.stowage.optimizer.memo.MemoFingerprint;
 import io.stowage.optimizer.memo.MemoGroup;
 import io.stowage.optimizer.memo.PlannerTableView;
 import io.stowage.optimizer.property.RequiredProperties;
 import io.stowage.optimizer.rule.ImplementationRulePolicy;
 import io.stowage.optimizer.rule.ImplementationRules;
 import io.stowage.optimizer.search.CostedPlan;
+import io.stowage.optimizer.search.KeptSearchChoices;
 import io.stowage.optimizer.search.OptimizationGoal;
 import io.stowage.optimizer.search.SearchBudget;
-import io.stowage.optimizer.search.TopDownSearch;
 import io.stowage.optimizer.transform.RereadSubplans;
 import io.stowage.optimizer.transform.TransformationExplorer;
 import io.stowage.optimizer.transform.rules.TransformationRules;
@@ -29,6 +30,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -40,6 +42,7 @@ final class OptimizerSearchPass {
   private final DraftJobPlan draft;
   private final RuntimeFeedback feedback;
   private final SearchBudget budget;
+  private final KeptSearchChoices kept;
   private final Memo memo;
   private final ImplementationRules rules;
   private final TransformationExplorer explorer;
@@ -55,7 +58,9 @@ final class OptimizerSearchPass {
       ClusterShape cluster,
       OptimizerSettings settings,
       RuntimeFeedback feedback,
-      SearchBudget budget) {
+      SearchBudget budget,
+      KeptSearchChoices kept) {
+    this.kept = kept;
     this.draft = draft;
     this.feedback = feedback;
     this.budget = budget;
@@ -71,6 +76,16 @@ final class OptimizerSearchPass {
     explorer =
         new TransformationExplorer(
             memo, TransformationRules.ALL, settings.transformations(), reread);
+    memo.fingerprint()
+        .add(
+            settings,
+            feedback.unbroadcastable(),
+            feedback.bounds(),
+            cluster.workers(),
+            cluster.slices(),
+            cluster.workerMemory(),
+            cluster.group().id(),
+            cluster.widths());
     rules =
         new ImplementationRules(
             memo,
@@ -213,16 +228,20 @@ final class OptimizerSearchPass {
   /** The best plan that has the preferred properties, or the best plan of all if none has them. */
   private CostedPlan best(MemoGroup group, RequiredProperties preferred) {
     CostedPlan best =
-        TopDownSearch.best(OptimizationGoal.inPlace(group, preferred), rules, explorer, budget)
-            .or(
-                () ->
-                    TopDownSearch.best(
-                        OptimizationGoal.unconstrained(group), rules, explorer, budget))
+        search(OptimizationGoal.inPlace(group, preferred))
+            .or(() -> search(OptimizationGoal.unconstrained(group)))
             .orElseThrow(
                 () ->
                     new IllegalStateException(
                         "the search found no plan, although repartitioning every input always gives one"));
     best.nodes().forEach(node -> transformations.addAll(node.transformations()));
     return best;
+  }
+
+  private Optional<CostedPlan> search(OptimizationGoal goal) {
+    MemoFingerprint fingerprint = memo.fingerprint();
+    fingerprint.add(goal.group().columns(), goal.required(), budget.spent());
+    return fingerprint.ignoring(
+        () -> kept.best(fingerprint.value(), goal, rules, explorer, budget));
   }
 }

@@ -2,6 +2,7 @@ package io.stowage.coordinator.adaptive;
 
 import com.google.common.math.LongMath;
 import io.stowage.coordinator.taskplanning.ExchangeRelayPlan;
+import io.stowage.model.limit.PlanningClock;
 import java.time.Duration;
 
 /**
@@ -23,8 +24,9 @@ public record AdaptiveThresholds(
   public static final long REPLICATED_BYTES = 256 << 20;
 
   public static AdaptiveThresholds of(long workerMemory) {
-    return new AdaptiveThresholds(
-        1 << 19, REPLICATED_BYTES, workerMemory, 64, Duration.ofMillis(500));
+    // Re-plans count as planning too, so a job whose first plan used up the time keeps that plan.
+    Duration replanning = Duration.ofMillis(PlanningClock.isRunningOut() ? 0 : 500);
+    return new AdaptiveThresholds(1 << 19, REPLICATED_BYTES, workerMemory, 64, replanning);
   }
 
   public ExchangeRelayPlan.Limits relayLimits() {

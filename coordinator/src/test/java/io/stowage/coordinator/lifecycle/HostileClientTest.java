@@ -20,6 +20,7 @@ import io.stowage.model.plan.LogicalQuery;
 import io.stowage.optimizer.CheckedPlan;
 import io.stowage.optimizer.Optimizer;
 import io.stowage.optimizer.OptimizerSettings;
+import io.stowage.optimizer.search.KeptSearchChoices;
 import io.stowage.sql.bind.StatementBinder;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
@@ -211,7 +212,8 @@ class HostileClientTest extends InMemoryClusterTestBase {
             Instant.EPOCH);
     LogicalQuery query = binder.bind((SqlStatement.Planned) StatementParser.parseOne(join));
     Optimizer optimizer =
-        new Optimizer(binder.tables(), binder.cluster(), OptimizerSettings.DEFAULT);
+        new Optimizer(
+            binder.tables(), binder.cluster(), OptimizerSettings.DEFAULT, new KeptSearchChoices(0));
     LongFunction<CheckedPlan> planAfter =
         seconds -> {
           AtomicLong now = new AtomicLong();

@@ -9,7 +9,9 @@ import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.table.Table;
 import io.stowage.optimizer.estimate.OutputEstimate;
+import io.stowage.optimizer.estimate.RoundEstimates;
 import io.stowage.optimizer.property.RequiredDistribution;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,8 +57,13 @@ public final class CostModel {
         && spread.slices().routing() instanceof Routing.Range) {
       double share =
           (double) table.statistics().largestSliceRows() / Math.max(1, table.statistics().rows());
-      largestShares.merge(spread.slices(), share, Math::max);
+      largestShares.merge(spread.slices(), RoundEstimates.of(share), Math::max);
     }
+  }
+
+  /** For the ranges of each table that was observed, the share of the rows in the fullest. */
+  public Map<Scheme, Double> observed() {
+    return Collections.unmodifiableMap(largestShares);
   }
 
   /** The cost of work on rows that are spread as given. */

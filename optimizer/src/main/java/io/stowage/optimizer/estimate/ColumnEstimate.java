@@ -93,7 +93,7 @@ public record ColumnEstimate(
     for (double share : heavy.values()) {
       top = Math.max(top, share);
     }
-    return top;
+    return RoundEstimates.of(top);
   }
 
   /**
@@ -120,6 +120,11 @@ public record ColumnEstimate(
     return source.isPresent() && source.get().rows() > rows
         ? withDistinct(rows).from(Optional.of(new SourceRelation(source.get().id(), rows)))
         : withDistinct(rows);
+  }
+
+  ColumnEstimate rounded() {
+    return new ColumnEstimate(
+        RoundEstimates.of(distinct), nullShare, RoundEstimates.of(bytes), span, heavy, source);
   }
 
   ColumnEstimate from(Optional<SourceRelation> other) {

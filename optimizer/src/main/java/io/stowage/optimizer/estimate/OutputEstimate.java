@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.DoubleConsumer;
 import java.util.function.Function;
 
 /** The estimated output of an operator: its rows, bytes and column statistics. */
@@ -117,6 +118,24 @@ public final class OutputEstimate {
       }
     }
     return Math.max(share, 1 / rows);
+  }
+
+  /** See {@link RoundEstimates}. */
+  public OutputEstimate rounded() {
+    Map<Column, ColumnEstimate> rounded = new LinkedHashMap<>(columns);
+    rounded.replaceAll((_, column) -> column.rounded());
+    return new OutputEstimate(RoundEstimates.of(rows), rounded);
+  }
+
+  /** Hands over every figure that a cost can depend on. */
+  public void forEachFigure(DoubleConsumer consumer) {
+    consumer.accept(rows);
+    for (ColumnEstimate column : columns.values()) {
+      consumer.accept(column.distinct());
+      consumer.accept(column.bytes());
+      consumer.accept(column.topShare());
+      consumer.accept(column.source().map(ColumnEstimate.SourceRelation::rows).orElse(0.0));
+    }
   }
 
   public OutputEstimate withRows(double count) {

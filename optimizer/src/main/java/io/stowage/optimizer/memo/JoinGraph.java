@@ -14,6 +14,7 @@ import io.stowage.model.plan.LogicalPlan;
 import io.stowage.optimizer.estimate.ColumnEstimate;
 import io.stowage.optimizer.estimate.JoinKeySelectivity;
 import io.stowage.optimizer.estimate.OutputEstimate;
+import io.stowage.optimizer.estimate.RoundEstimates;
 import io.stowage.optimizer.estimate.SelectivityEstimator;
 import io.stowage.optimizer.fact.LogicalFacts;
 import java.util.ArrayList;
@@ -77,12 +78,14 @@ final class JoinGraph {
     this.output = output;
   }
 
-  static JoinGraph of(LogicalPlan tree, Function<LogicalPlan, MemoGroup> relation) {
+  static JoinGraph of(
+      LogicalPlan tree, Function<LogicalPlan, MemoGroup> relation, MemoFingerprint fingerprint) {
     JoinGraph graph = new JoinGraph(tree.columns());
     List<Join> joins = new ArrayList<>();
     graph.takeApart(tree, joins, relation);
     EquatedColumns equated = new EquatedColumns();
     for (Join join : joins) {
+      fingerprint.addOperator(join);
       join.residual().conjuncts().forEach(graph::addCondition);
       for (Join.Key key : join.keys()) {
         if (key.nullSafe()) {
@@ -95,6 +98,8 @@ final class JoinGraph {
     }
     equated.classes.values().forEach(graph::addClass);
     graph.findSearchedPairs();
+    graph.relations.forEach(input -> fingerprint.add(input.columns(), input.estimate().rows()));
+    graph.conditions.forEach(condition -> fingerprint.add(condition.selectivity()));
     return graph;
   }
 
@@ -171,7 +176,10 @@ final class JoinGraph {
   private void addCondition(Expr test) {
     long read = relationsOf(test.columns());
     conditions.add(
-        new Condition(test, read == 0 ? 1 : read, SelectivityEstimator.of(test, this::estimate)));
+        new Condition(
+            test,
+            read == 0 ? 1 : read,
+            RoundEstimates.of(SelectivityEstimator.of(test, this::estimate))));
   }
 
   int size() {

@@ -16,6 +16,7 @@ import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
+import io.stowage.model.property.Distribution;
 import io.stowage.model.type.DataType;
 import io.stowage.optimizer.cost.CostModel;
 import io.stowage.optimizer.estimate.CardinalityEstimator;
@@ -47,6 +48,7 @@ public final class Memo {
   private final StoredJoinReads storedJoinReads = new StoredJoinReads(this);
   private final IdentityHashMap<LogicalPlan, MemoGroup> groupsByPlan = new IdentityHashMap<>();
   private final Map<MemoGroup, LogicalPlan> plansByGroup = new HashMap<>();
+  private final MemoFingerprint fingerprint = new MemoFingerprint();
   private int nextColumnId;
 
   /** A memo that numbers the columns that it has to invent from {@code firstFreeColumnId}. */
@@ -64,6 +66,11 @@ public final class Memo {
     return costs;
   }
 
+  /** Of all that has been added so far. */
+  public MemoFingerprint fingerprint() {
+    return fingerprint;
+  }
+
   public SecondLayoutReads secondLayoutReads() {
     return secondLayoutReads;
   }
@@ -74,6 +81,12 @@ public final class Memo {
 
   public void registerMaterialized(int id, MaterializedSubplan output) {
     materialized.put(id, output);
+    if (output instanceof MaterializedSubplan.Planned planned) {
+      fingerprint.add(
+          planned.plan().operator().getClass(),
+          planned.plan().distribution() instanceof Distribution.Partitioned spread
+              && spread.nullsTogether());
+    }
   }
 
   public MaterializedSubplan materialized(MaterializedScan scan) {
@@ -124,7 +137,10 @@ public final class Memo {
 
   private MemoGroup newReorderingGroup(LogicalPlan plan) {
     if (plan.isInnerJoin()) {
-      return new JoinGroupBuilder(JoinGraph.of(plan, this::addReordering), this).whole();
+      MemoGroup whole =
+          new JoinGroupBuilder(JoinGraph.of(plan, this::addReordering, fingerprint), this).whole();
+      fingerprint.addGroup(whole);
+      return whole;
     }
     return group(
         new MemoExpression(
@@ -151,12 +167,27 @@ public final class Memo {
     double lowerBound = only.inputs().stream().mapToDouble(MemoGroup::lowerBound).sum();
     if (only.operator() instanceof Scan scan) {
       costs.observe(tableView.tables().get(scan.table()));
+      fingerprint.add(
+          tableView.layoutOf(scan),
+          tableView.uniqueKeysOf(scan),
+          tableView.filesOf(scan),
+          tableView.isExternal(scan),
+          costs.observed());
       lowerBound =
           secondLayoutReads.ofScan(scan).stream()
               .mapToDouble(SecondLayoutReads.Read::lowerBound)
               .reduce(tableView.readCostOf(scan), Math::min);
     }
-    return group(only, Collections.emptyIterator(), columns, estimate(only, columns), lowerBound);
+    MemoGroup group =
+        group(
+            only,
+            Collections.emptyIterator(),
+            columns,
+            estimate(only, columns).rounded(),
+            lowerBound);
+    fingerprint.addOperator(only.operator());
+    fingerprint.addGroup(group);
+    return group;
   }
 
   MemoGroup group(
@@ -202,6 +233,7 @@ public final class Memo {
     return switch (expression.operator()) {
       case Scan scan ->
           CardinalityEstimator.filter(scan.filter(), columns, tableView.storedRowsOf(scan))
+              .rounded()
               .asSource();
       case MaterializedScan scan ->
           CardinalityEstimator.materialized(

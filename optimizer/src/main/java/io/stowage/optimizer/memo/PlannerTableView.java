@@ -15,6 +15,7 @@ import io.stowage.model.table.TablePart;
 import io.stowage.optimizer.cost.OperatorCosts;
 import io.stowage.optimizer.estimate.CardinalityEstimator;
 import io.stowage.optimizer.estimate.OutputEstimate;
+import io.stowage.optimizer.estimate.RoundEstimates;
 import io.stowage.optimizer.property.OfferedPartitioning;
 import io.stowage.optimizer.property.OfferedProperties;
 import io.stowage.optimizer.prune.ScanPruningEstimator;
@@ -58,17 +59,22 @@ public record PlannerTableView(
   /** The cost of reading what a scan cannot skip. */
   public double readCostOf(Scan scan) {
     OutputEstimate stored = storedRowsOf(scan);
-    return OperatorCosts.scan(stored)
-        * (isExternal(scan) ? 1 : ScanPruningEstimator.shareRead(scan, layoutOf(scan), stored));
+    return RoundEstimates.of(
+        OperatorCosts.scan(stored)
+            * (isExternal(scan)
+                ? 1
+                : ScanPruningEstimator.shareRead(scan, layoutOf(scan), stored)));
   }
 
   public int filesOf(Scan scan) {
     Table table = tables.get(scan.table());
-    return switch (scan.part()) {
-      case TablePart.Whole _, TablePart.OmittedKeys _ -> table.statistics().files();
-      case TablePart.InLayout(String name) -> table.secondLayout(name).statistics().files();
-      case TablePart.Remainder(String name) -> table.secondLayout(name).remainderFiles();
-    };
+    int files =
+        switch (scan.part()) {
+          case TablePart.Whole _, TablePart.OmittedKeys _ -> table.statistics().files();
+          case TablePart.InLayout(String name) -> table.secondLayout(name).statistics().files();
+          case TablePart.Remainder(String name) -> table.secondLayout(name).remainderFiles();
+        };
+    return (int) RoundEstimates.of(files);
   }
 
   /** The second layouts that the planner may read in place of a scan's own files. */
@@ -109,7 +115,7 @@ public record PlannerTableView(
             spread.keys().stream()
                 .<ColumnOrLiteral>map(key -> scan.columnOf(key).orElseThrow())
                 .toList();
-        double bytes = (double) tables.get(scan.table()).statistics().bytes();
+        double bytes = RoundEstimates.of((double) tables.get(scan.table()).statistics().bytes());
         List<Scheme> schemes =
             isExternal(scan)
                 ? IcebergBucketHash.withCoarserModuli(spread.slices())

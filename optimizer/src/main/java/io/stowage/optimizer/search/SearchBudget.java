@@ -38,6 +38,18 @@ public final class SearchBudget {
     firstPlanCost += cost;
   }
 
+  /** What the searches of a job have spent and found so far. */
+  record Spending(long alternatives, double firstPlanCost) {}
+
+  Spending spending() {
+    return new Spending(spent, firstPlanCost);
+  }
+
+  void continueFrom(Spending spending) {
+    spent = spending.alternatives();
+    firstPlanCost = spending.firstPlanCost();
+  }
+
   void spend() {
     RowSizeAndCancellationGuard.checkCancelled();
     spent++;

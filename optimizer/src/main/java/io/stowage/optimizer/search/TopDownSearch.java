@@ -9,6 +9,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +43,12 @@ public final class TopDownSearch {
   private Map<OptimizationGoal, Optional<CostedPlan>> winners = new HashMap<>();
 
   private Map<OptimizationGoal, Optional<CostedPlan>> earlierWinners = Map.of();
+
+  /**
+   * What the rules have listed for each goal, by its source. Every pass asks for the same again.
+   */
+  private final Map<OptimizationGoal, Map<Integer, List<PlanAlternative>>> listed = new HashMap<>();
+
   private int breadth = 1;
   private boolean firstPass = true;
   private boolean transforming;
@@ -127,35 +135,38 @@ public final class TopDownSearch {
         passedOverTransformations |= !transformed.isEmpty();
       }
     }
-    return mustStop() ? best : cheapest(rules.enforcers(goal), best);
+    return mustStop()
+        ? best
+        : cheapest(goal, SearchChoice.ENFORCER, () -> rules.enforcers(goal), best);
   }
 
   private @Nullable CostedPlan cheapestExpression(
       OptimizationGoal goal, @Nullable CostedPlan incumbent) {
     CostedPlan best = incumbent;
     passedOverExpressions |= goal.group().hasMoreThan(breadth);
-    for (MemoExpression expression : goal.group().expressions(breadth)) {
+    List<MemoExpression> expressions = goal.group().expressions(breadth);
+    for (int source = 0; source < expressions.size(); source++) {
+      MemoExpression expression = expressions.get(source);
       if (!mustStop() && lowerBound(expression) < costOf(best)) {
-        best = cheapest(rules.implementations(goal, expression), best);
+        best = cheapest(goal, source, () -> rules.implementations(goal, expression), best);
       }
     }
     return best;
   }
 
-  /** An equivalent group has the same columns, so it can be asked for the same properties. */
   private @Nullable CostedPlan cheapestTransformed(
       OptimizationGoal goal, List<Transformed> alternatives, @Nullable CostedPlan incumbent) {
     CostedPlan best = incumbent;
-    for (Transformed alternative : alternatives) {
+    for (int position = 0; position < alternatives.size(); position++) {
+      Transformed alternative = alternatives.get(position);
       if (mustStop() || (best != null && isGreedy())) {
         break;
       }
       budget.spend();
-      CostedPlan candidate =
-          costAlternative(
-              OptimizationGoal.inPlace(alternative.group(), goal.required()), costOf(best));
+      CostedPlan candidate = costAlternative(alternative.askedFor(goal), costOf(best));
       if (candidate != null && (incumbent == null || isClearlyBetter(candidate, incumbent))) {
-        best = candidate.proposedBy(alternative.rule());
+        best =
+            candidate.proposedBy(alternative.rule()).chosenAs(SearchChoice.TRANSFORMED, position);
       }
     }
     return best;
@@ -173,17 +184,23 @@ public final class TopDownSearch {
   }
 
   private @Nullable CostedPlan cheapest(
-      List<PlanAlternative> alternatives, @Nullable CostedPlan incumbent) {
+      OptimizationGoal goal,
+      int source,
+      Supplier<List<PlanAlternative>> rule,
+      @Nullable CostedPlan incumbent) {
+    List<PlanAlternative> alternatives =
+        listed.computeIfAbsent(goal, _ -> new HashMap<>()).computeIfAbsent(source, _ -> rule.get());
+    int[] order = isGreedy() ? mostPromisingFirst(alternatives) : null;
     CostedPlan best = incumbent;
-    for (PlanAlternative alternative :
-        isGreedy() ? mostPromisingFirst(alternatives) : alternatives) {
+    for (int next = 0; next < alternatives.size(); next++) {
+      int position = order == null ? next : order[next];
       if (best != null && isGreedy()) {
         break;
       }
       budget.spend();
-      CostedPlan candidate = costAlternative(alternative, costOf(best));
+      CostedPlan candidate = costAlternative(alternatives.get(position), costOf(best));
       if (candidate != null) {
-        best = candidate;
+        best = candidate.chosenAs(source, position);
       }
     }
     return best;
@@ -218,7 +235,7 @@ public final class TopDownSearch {
       inputs.add(input);
       cost += input.cost();
     }
-    return cost < bound ? new CostedPlan(step, inputs, cost, List.of()) : null;
+    return cost < bound ? CostedPlan.of(step, inputs) : null;
   }
 
   private double lowerBound(PlanAlternative alternative) {
@@ -245,8 +262,12 @@ public final class TopDownSearch {
     return candidate == null ? Double.POSITIVE_INFINITY : candidate.cost();
   }
 
-  private List<PlanAlternative> mostPromisingFirst(List<PlanAlternative> alternatives) {
-    return alternatives.stream().sorted(Comparator.comparingDouble(this::lowerBound)).toList();
+  private int[] mostPromisingFirst(List<PlanAlternative> alternatives) {
+    return IntStream.range(0, alternatives.size())
+        .boxed()
+        .sorted(Comparator.comparingDouble(position -> lowerBound(alternatives.get(position))))
+        .mapToInt(Integer::intValue)
+        .toArray();
   }
 
   private boolean isGreedy() {

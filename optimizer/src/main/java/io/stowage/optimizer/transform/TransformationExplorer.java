@@ -104,6 +104,7 @@ public final class TransformationExplorer implements EquivalentGroupLookup {
         LogicalPlan pruned = context.narrowed(proposal, next.group().columns());
         operators += pruned.nodes().count();
         MemoGroup alternative = memo.addReordering(pruned);
+        memo.fingerprint().add(rule.getClass(), next.group().columns());
         alternatives
             .computeIfAbsent(next.group(), _ -> new ArrayList<>())
             .add(new Transformed(rule.name(), alternative));

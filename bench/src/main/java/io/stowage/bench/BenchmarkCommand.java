@@ -1,5 +1,6 @@
 package io.stowage.bench;
 
+import io.stowage.bench.controlplane.DurabilityCommand;
 import io.stowage.bench.arrivals.JobArrivalsBenchmarkCommand;
 import io.stowage.bench.arrivals.ReferenceChecksumsCommand;
 import io.stowage.bench.controlplane.ControlPlaneThroughputCommand;
@@ -45,6 +46,7 @@ import picocli.CommandLine.ScopeType;
       FaultTestCommand.class,
       HostileStatementFuzzer.class,
       ControlPlaneThroughputCommand.class,
+      DurabilityCommand.class,
       JobLatencyCommand.class,
       LoadScalingCommand.class,
       KernelBenchmarksCommand.class

@@ -1,5 +1,7 @@
 package io.stowage.catalog.client;
 
+import io.stowage.catalog.state.CommandLog;
+import java.util.Optional;
 import io.stowage.catalog.request.CatalogCommand;
 import io.stowage.catalog.request.CatalogRead;
 import io.stowage.catalog.request.CatalogRequest;
@@ -20,7 +22,7 @@ public final class InMemoryCatalog implements Catalog {
   @Override
   public <R> R call(CatalogRequest<R> request) {
     return switch (request) {
-      case CatalogCommand<R> command -> state.apply(command, CatalogTime.exactly(clock.millis()));
+      case CatalogCommand<R> command -> state.propose(command, CommandLog.of(each -> Optional.of(state.apply(each, CatalogTime.exactly(clock.millis()))))).orElseThrow();
       case CatalogRead<R> query -> state.read(query);
     };
   }

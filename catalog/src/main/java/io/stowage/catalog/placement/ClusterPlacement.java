@@ -65,15 +65,21 @@ public record ClusterPlacement(int firstSlices, int slices, List<Copyset> homes)
     if (workers.isEmpty()) {
       return this;
     }
+    ClusterPlacement finer = splitFor(workers, 0);
+    return new ClusterPlacement(firstSlices, finer.slices, CopysetMemberAssigner.adjust(finer.homes, workers));
+  }
+
+  /** The same copysets, split until there are enough slices for these workers, and so many homes. */
+  ClusterPlacement splitFor(List<WorkerSpec> workers, int fewestHomes) {
     List<Copyset> finer = homes;
-    while (finer.size() < workers.size()) {
+    while (finer.size() < Math.max(fewestHomes, workers.size())) {
       finer = repeat(finer, 2);
     }
     int count = Math.max(slices, finer.size());
     while (2 * count <= cores(workers)) {
       count *= 2;
     }
-    return new ClusterPlacement(firstSlices, count, CopysetMemberAssigner.adjust(finer, workers));
+    return new ClusterPlacement(firstSlices, count, finer);
   }
 
   public List<RoutingPoint> sliceBounds() {
@@ -211,7 +217,7 @@ public record ClusterPlacement(int firstSlices, int slices, List<Copyset> homes)
     return start + index * Long.divideUnsigned(-1, count);
   }
 
-  private static int cores(List<WorkerSpec> workers) {
+  static int cores(List<WorkerSpec> workers) {
     return workers.stream().mapToInt(WorkerSpec::cores).sum();
   }
 

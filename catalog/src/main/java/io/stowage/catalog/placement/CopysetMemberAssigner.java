@@ -1,5 +1,9 @@
 package io.stowage.catalog.placement;
 
+import java.util.BitSet;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
 import io.stowage.catalog.node.WorkerSpec;
 import io.stowage.model.table.WorkerId;
 import java.util.ArrayDeque;
@@ -15,38 +19,55 @@ import java.util.function.Function;
 
 /**
  * Assigns workers to copysets. Its goals, most important first, are distinct machines in each
- * copyset, at least two racks, equal loads, and as few changes as possible.
+ * copyset, at least two racks, equal loads, and as few changes as possible. Among equally loaded
+ * workers it takes the next one of a ring, or else asks a {@link RepairLoadMatrix}.
+ *
+ * <p>Logs of cluster versions up to 5 are replayed with the ring, so its choices must never change.
  */
 final class CopysetMemberAssigner {
+  /** A large cluster has a perfect candidate among so many, and a small one has no more. */
+  private static final int MOST_CANDIDATES = 256;
+
   /** A worker, with the number of copysets that it belongs to and the number that it leads. */
   private static final class WorkerLoadCount {
-    final WorkerSpec spec;
+    final WorkerId id;
     final int position;
+    final int machine;
+    final int rack;
     int memberships;
     int leads;
 
-    WorkerLoadCount(WorkerSpec spec, int position) {
-      this.spec = spec;
+    WorkerLoadCount(WorkerId id, int position, int machine, int rack) {
+      this.id = id;
       this.position = position;
+      this.machine = machine;
+      this.rack = rack;
     }
   }
 
   private final List<WorkerLoadCount> members = new ArrayList<>();
   private final List<List<WorkerLoadCount>> sets = new ArrayList<>();
+
+  /** The positions of the workers that have each number of memberships. */
+  private final NavigableMap<Integer, BitSet> byMemberships = new TreeMap<>();
+
   private final int width;
   private final boolean oneRack;
-  private int fewestMemberships;
+  private final boolean scatters;
+  private final RepairLoadMatrix repairLoads;
 
-  private CopysetMemberAssigner(List<Copyset> homes, List<WorkerSpec> workers) {
+  private CopysetMemberAssigner(List<Copyset> homes, List<WorkerSpec> workers, boolean scatters) {
+    this.scatters = scatters;
     Map<WorkerId, WorkerLoadCount> byId = new HashMap<>();
+    Map<String, Integer> machines = new HashMap<>();
+    Map<String, Integer> racks = new HashMap<>();
     for (WorkerSpec worker : interleave(workers)) {
-      members.add(new WorkerLoadCount(worker, members.size()));
+      members.add(new WorkerLoadCount(worker.id(), members.size(), numberIn(machines, worker.machine()), numberIn(racks, worker.rack())));
       byId.put(worker.id(), members.getLast());
     }
-    width =
-        (int)
-            Math.min(Copyset.COPIES, workers.stream().map(WorkerSpec::machine).distinct().count());
-    oneRack = workers.stream().map(WorkerSpec::rack).distinct().count() == 1;
+    width = Math.min(Copyset.COPIES, machines.size());
+    oneRack = racks.size() == 1;
+    repairLoads = new RepairLoadMatrix(machines.size());
     for (Copyset home : homes) {
       List<WorkerLoadCount> set = new ArrayList<>();
       for (WorkerId id : home.members()) {
@@ -54,10 +75,19 @@ final class CopysetMemberAssigner {
         if (member != null && fits(member, set)) {
           set.add(member);
           member.memberships++;
+        } else {
+          repairLoads.spreadReceivers();
         }
       }
       sets.add(set);
+      countRepairLoad(set, 1);
     }
+    members.forEach(member -> levelOf(member).set(member.position));
+  }
+
+  private static int numberIn(Map<String, Integer> numbers, String name) {
+    int next = numbers.size();
+    return numbers.computeIfAbsent(name, _ -> next);
   }
 
   /** One copyset for each worker, led by it. */
@@ -67,13 +97,26 @@ final class CopysetMemberAssigner {
         workers);
   }
 
+  /** Fills free places from the ring, and evens the loads. */
   static List<Copyset> adjust(List<Copyset> homes, List<WorkerSpec> workers) {
-    CopysetMemberAssigner balancer = new CopysetMemberAssigner(homes, workers);
-    balancer.fill();
-    balancer.balanceMemberships();
-    balancer.balanceLeads();
-    return balancer.sets.stream()
-        .map(set -> new Copyset(set.stream().map(member -> member.spec.id()).toList()))
+    return new CopysetMemberAssigner(homes, workers, false).assign();
+  }
+
+  /** Fills free places so that a repair uses as many machines as it can, and evens the loads. */
+  static List<Copyset> scatter(List<Copyset> homes, List<WorkerSpec> workers) {
+    return new CopysetMemberAssigner(homes, workers, true).assign();
+  }
+
+  private List<Copyset> assign() {
+    fill();
+    balanceMemberships();
+    if (scatters) {
+      // A third member that took the lead would make a new pair, so that comes last.
+      balanceLeads(Copyset.SAFE_COPIES);
+    }
+    balanceLeads(Copyset.COPIES);
+    return sets.stream()
+        .map(set -> new Copyset(set.stream().map(member -> member.id).toList()))
         .toList();
   }
 
@@ -86,8 +129,7 @@ final class CopysetMemberAssigner {
     for (int size = 1; size <= width; size++) {
       for (List<WorkerLoadCount> set : sets) {
         if (set.size() < size) {
-          set.add(bestFor(set));
-          set.getLast().memberships++;
+          set.add(bestFor(set)); addMemberships(set.getLast(), 1); countRepairLoad(set, 1);
         }
       }
     }
@@ -98,9 +140,8 @@ final class CopysetMemberAssigner {
    * be given another.
    */
   private void balanceMemberships() {
-    var loads = loads();
-    fewestMemberships = loads.getMin();
-    for (int level = loads.getMax(); level >= loads.getMin(); level--) {
+    int fewest = byMemberships.firstKey();
+    for (int level = byMemberships.lastKey(); level >= fewest; level--) {
       for (List<WorkerLoadCount> set : sets) {
         relieve(set, level);
       }
@@ -108,51 +149,97 @@ final class CopysetMemberAssigner {
   }
 
   private void relieve(List<WorkerLoadCount> set, int level) {
-    for (WorkerLoadCount leaving : List.copyOf(set)) {
+    for (int place = 0; place < set.size(); place++) {
+      WorkerLoadCount leaving = set.get(place);
       if (leaving.memberships < level) {
         continue;
       }
       List<WorkerLoadCount> rest = new ArrayList<>(set);
       rest.remove(leaving);
       // This spares a search of all workers for nearly every member of a balanced placement.
-      if (fewestMemberships + 1 >= leaving.memberships && (oneRack || spansRacks(leaving, rest))) {
+      if (byMemberships.firstKey() + 1 >= leaving.memberships && (oneRack || spansRacks(leaving, rest))) {
         continue;
       }
       WorkerLoadCount best = bestFor(rest);
       int racksGained = Boolean.compare(spansRacks(best, rest), spansRacks(leaving, rest));
       if (racksGained > 0 || (racksGained == 0 && best.memberships + 1 < leaving.memberships)) {
-        set.set(set.indexOf(leaving), best);
-        leaving.memberships--;
-        best.memberships++;
-        fewestMemberships = loads().getMin();
+        countRepairLoad(set, -1);
+        set.set(place, best);
+        countRepairLoad(set, 1);
+        addMemberships(leaving, -1);
+        addMemberships(best, 1);
       }
     }
   }
 
-  private IntSummaryStatistics loads() {
-    return members.stream().mapToInt(member -> member.memberships).summaryStatistics();
+  private BitSet levelOf(WorkerLoadCount member) {
+    return byMemberships.computeIfAbsent(member.memberships, _ -> new BitSet());
+  }
+
+  private void addMemberships(WorkerLoadCount member, int count) {
+    levelOf(member).clear(member.position);
+    byMemberships.values().removeIf(BitSet::isEmpty);
+    member.memberships += count;
+    levelOf(member).set(member.position);
+    repairLoads.receive(member.machine, count);
+  }
+
+  private void countRepairLoad(List<WorkerLoadCount> set, int times) {
+    if (scatters && set.size() == Copyset.COPIES) {
+      repairLoads.add(set.get(0).machine, set.get(1).machine, set.get(2).machine, times);
+    }
   }
 
   private WorkerLoadCount bestFor(List<WorkerLoadCount> set) {
-    int start = set.isEmpty() ? 0 : set.getFirst().position;
-    return members.stream()
-        .filter(member -> fits(member, set))
-        .min(
-            Comparator.<WorkerLoadCount, Boolean>comparing(member -> !spansRacks(member, set))
-                .thenComparingInt(member -> member.memberships)
-                .thenComparingInt(member -> Math.floorMod(member.position - start, members.size())))
+    return (oneRack || set.isEmpty() ? Optional.<WorkerLoadCount>empty() : leastLoadedFor(set, true))
+        .or(() -> leastLoadedFor(set, false))
         .orElseThrow();
   }
 
+  /** Searches round the ring from the set's leader, among the workers of one load after another. */
+  private Optional<WorkerLoadCount> leastLoadedFor(List<WorkerLoadCount> set, boolean mustSpanRacks) {
+    int start = set.isEmpty() ? 0 : set.getFirst().position;
+    for (BitSet level : byMemberships.values()) {
+      WorkerLoadCount best = null;
+      int least = Integer.MAX_VALUE;
+      int tries = MOST_CANDIDATES;
+      int position = start - 1;
+      for (int left = level.cardinality(); left > 0 && least > 0 && tries > 0; left--) {
+        position = level.nextSetBit(position + 1);
+        position = position < 0 ? level.nextSetBit(0) : position;
+        WorkerLoadCount member = members.get(position);
+        if (fits(member, set) && (!mustSpanRacks || spansRacks(member, set))) {
+          tries--;
+          int cost = scatters ? repairCost(member, set) : 0;
+          best = cost < least ? member : best;
+          least = Math.min(least, cost);
+        }
+      }
+      if (best != null) {
+        return Optional.of(best);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private int repairCost(WorkerLoadCount member, List<WorkerLoadCount> set) {
+    int cost = 0;
+    for (WorkerLoadCount other : set) {
+      cost += repairLoads.costOfJoining(member.machine, other.machine);
+    }
+    return cost;
+  }
+
   /**
-   * Balances how many copysets each worker leads. It changes only the order within copysets, and so
+   * Balances how many copysets each worker leads. It changes only the order of their first {@code places}, and so
    * moves no data.
    */
-  private void balanceLeads() {
+  private void balanceLeads(int places) {
+ members.forEach(member -> member.leads = 0);
     Map<WorkerLoadCount, List<List<WorkerLoadCount>>> setsOf = new HashMap<>();
     for (List<WorkerLoadCount> set : sets) {
       set.getFirst().leads++;
-      set.forEach(member -> setsOf.computeIfAbsent(member, _ -> new ArrayList<>()).add(set));
+      set.subList(0, Math.min(places, set.size())).forEach(member -> setsOf.computeIfAbsent(member, _ -> new ArrayList<>()).add(set));
     }
     for (boolean moved = true; moved; ) {
       moved = false;
@@ -198,7 +285,7 @@ final class CopysetMemberAssigner {
 
   private static boolean fits(WorkerLoadCount member, List<WorkerLoadCount> set) {
     for (WorkerLoadCount other : set) {
-      if (other.spec.machine().equals(member.spec.machine())) {
+      if (other.machine == member.machine) {
         return false;
       }
     }
@@ -207,7 +294,7 @@ final class CopysetMemberAssigner {
 
   private static boolean spansRacks(WorkerLoadCount member, List<WorkerLoadCount> set) {
     for (WorkerLoadCount other : set) {
-      if (!other.spec.rack().equals(member.spec.rack())) {
+      if (other.rack != member.rack) {
         return true;
       }
     }
@@ -215,7 +302,7 @@ final class CopysetMemberAssigner {
   }
 
   /** Orders workers so that neighbours are on different machines and racks. */
-  private static List<WorkerSpec> interleave(List<WorkerSpec> workers) {
+  static List<WorkerSpec> interleave(List<WorkerSpec> workers) {
     List<WorkerSpec> byName =
         workers.stream().sorted(Comparator.comparing(WorkerSpec::id)).toList();
     return alternate(alternate(byName, WorkerSpec::machine), WorkerSpec::rack);

@@ -1,5 +1,6 @@
 package io.stowage.catalog.request;
 
+import io.stowage.catalog.placement.PlacementChange;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.node.WorkerSpec;
@@ -91,6 +92,12 @@ public sealed interface MembershipCatalogCommand<R> extends CatalogCommand<R> {
    * topology's version.
    */
   record Rebalance(long patienceMs) implements MembershipCatalogCommand<Long> {}
+
+  /**
+   * Stores the first placement, or one that other commands have made due. It is ignored if the topology has changed
+   * since it was computed. Replies with the topology's version.
+   */
+  record StorePlacement(long topologyVersion, PlacementChange change) implements MembershipCatalogCommand<Long> {}
 
   /**
    * Starts a new incarnation. The jobs of earlier ones can be taken over.

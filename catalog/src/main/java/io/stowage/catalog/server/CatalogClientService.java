@@ -1,5 +1,6 @@
 package io.stowage.catalog.server;
 
+import io.stowage.catalog.state.CommandLog;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnsafeByteOperations;
@@ -238,10 +239,7 @@ final class CatalogClientService {
   private <R> Optional<R> answer(RaftReplica replica, CatalogRequest<R> request) {
     return switch (request) {
       case CatalogCommand<R> command ->
-          clock
-              .now()
-              .flatMap(
-                  now -> replica.apply(locations.encryptIn(command), now, smallestHeap.bytes()));
+          replica.appliedState().propose(locations.encryptIn(command), CommandLog.of(each -> clock.now().flatMap(now -> replica.apply(each, now, smallestHeap.bytes()))));
       case CatalogRead<R> query ->
           replica.currentState().map(state -> locations.decryptIn(state.read(query)));
     };

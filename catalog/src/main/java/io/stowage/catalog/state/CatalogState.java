@@ -114,6 +114,7 @@ public final class CatalogState {
   private final OvergrownTableFinder overgrownTables = new OvergrownTableFinder();
   private final ReplicaTracker replicas;
   private final GarbageHintLog garbageHints;
+  private final CommandProposer proposer;
 
   /** The backups that this member is serving. It is no part of the replicated state. */
   private final Map<Long, Optional<CatalogImage>> awaitedImages = new ConcurrentHashMap<>();
@@ -181,6 +182,7 @@ public final class CatalogState {
             stagedFiles);
     replicas =
         new ReplicaTracker(image.head.replicas(), sequence, nodes, tables, jobs.liveAttempts());
+ proposer = new CommandProposer(this, nodes);
   }
 
   public synchronized CatalogImage image() {
@@ -266,6 +268,13 @@ public final class CatalogState {
     Map<String, TableVersionSet> all = new TreeMap<>(tables.versionSets());
     all.putAll(tables.privateVersionSets());
     return all;
+  }
+
+  /**
+   * Has a client's command logged, along with those that the leader adds to it. Empty if the log has not taken it.
+   */
+  public <R> Optional<R> propose(CatalogCommand<R> command, CommandLog log) {
+    return proposer.propose(command, log);
   }
 
   /** Applies a command without a limit on memory. */
@@ -397,6 +406,11 @@ public final class CatalogState {
       case MembershipCatalogCommand.Drain drain -> nodes.drain(drain, now);
       case MembershipCatalogCommand.Rebalance rebalance -> {
         long version = nodes.rebalance(rebalance, now);
+        replicas.emptyLostLayouts();
+        yield version;
+      }
+      case MembershipCatalogCommand.StorePlacement store -> {
+        long version = nodes.store(store);
         replicas.emptyLostLayouts();
         yield version;
       }

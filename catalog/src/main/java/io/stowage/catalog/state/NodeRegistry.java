@@ -1,5 +1,9 @@
 package io.stowage.catalog.state;
 
+import io.stowage.catalog.placement.CopysetScatterPolicy;
+import io.stowage.catalog.placement.PlacementChange;
+import java.util.function.Supplier;
+import java.util.TreeSet;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.node.RegisteredCoordinator;
 import io.stowage.catalog.node.RegisteredWorker;
@@ -37,6 +41,9 @@ final class NodeRegistry {
   /** The cluster version from which a worker that returns gets its former places back. */
   private static final int FORMER_PLACES_VERSION = 3;
 
+  /** The cluster version from which placements are computed outside the log. */
+  private static final int STORED_PLACEMENTS_VERSION = 6;
+
   /** Some workers never return, so beyond this number the two oldest are made one. */
   private static final int MOST_FORMER_PLACEMENTS = 16;
 
@@ -49,9 +56,8 @@ final class NodeRegistry {
       int clusterVersion,
       List<FormerPlacement> formerPlacements,
       long lastUnrecordedPublisher,
-      boolean hasUnboundViews) {
-    static final Image EMPTY =
-        new Image(1, List.of(), List.of(), Optional.empty(), UNFOUNDED, List.of(), 0, false);
+      boolean hasUnboundViews, boolean placementDue, List<WorkerId> givenUp) { static final Image EMPTY =
+        new Image(1, List.of(), List.of(), Optional.empty(), UNFOUNDED, List.of(), 0, false, false, List.of());
   }
 
   private final CatalogSequence sequence;
@@ -61,7 +67,14 @@ final class NodeRegistry {
   /** Oldest first. */
   private final List<FormerPlacement> formerPlacements;
 
-  private Optional<ClusterPlacement> placement;
+  private volatile Optional<ClusterPlacement> placement;
+
+  /** Whether the workers have changed since the placement was stored. */
+  private volatile boolean placementDue;
+
+  /** The absent workers that are to lose their places in the next placement. */
+  private final Set<WorkerId> givenUp;
+
   private long version;
   private volatile int clusterVersion;
 
@@ -84,7 +97,7 @@ final class NodeRegistry {
     version = image.version();
     clusterVersion = image.clusterVersion();
     lastUnrecordedPublisher = image.lastUnrecordedPublisher();
-    hasUnboundViews = image.hasUnboundViews();
+    hasUnboundViews = image.hasUnboundViews(); placementDue = image.placementDue(); givenUp = new TreeSet<>(image.givenUp());
   }
 
   Image image() {
@@ -95,8 +108,7 @@ final class NodeRegistry {
         placement,
         clusterVersion,
         List.copyOf(formerPlacements),
-        lastUnrecordedPublisher,
-        hasUnboundViews);
+        lastUnrecordedPublisher, hasUnboundViews, placementDue, List.copyOf(givenUp));
   }
 
   long version() {
@@ -151,8 +163,7 @@ final class NodeRegistry {
               version,
               inOrder(),
               List.copyOf(coordinators.values()),
-              placement.orElseGet(
-                  () -> ClusterPlacement.over(specs(worker -> worker.state() == WorkerState.UP))),
+              placement.orElseGet(() -> CopysetScatterPolicy.of(upWorkers()).first()),
               clusterVersion);
     }
     return topology;
@@ -274,14 +285,65 @@ final class NodeRegistry {
     return version;
   }
 
-  /**
-   * Makes the provisional placement permanent, because the first table is about to be written
-   * according to it.
-   */
+  /** Gives a cluster whose first table is being written a placement, if none was stored in time. */
   void fixPlacement() {
-    if (placement.isEmpty() && !topology().placement().homes().isEmpty()) {
-      placement = Optional.of(topology().placement());
+    if (placement.isEmpty() && !upWorkers().isEmpty()) {
+      ClusterPlacement provisional = topology().placement();
+      placement = Optional.of(ClusterPlacement.over(upWorkers()));
+      topology = null;
+      if (clusterVersion >= STORED_PLACEMENTS_VERSION && !provisional.equals(placement.get())) {
+        version = sequence.next();
+        placementDue = true;
+      }
     }
+  }
+
+  private List<WorkerSpec> upWorkers() {
+    return specs(worker -> worker.state() == WorkerState.UP);
+  }
+
+  /** Whether a placement should be stored now. Reading it takes no lock. */
+  boolean needsPlacement(boolean forWriting) {
+    return clusterVersion >= STORED_PLACEMENTS_VERSION && (placement.isPresent() ? placementDue : forWriting);
+  }
+
+  boolean hasPlacement() { return placement.isPresent(); }
+
+ void askForPlacement() {
+    placementDue = placement.isPresent();
+  }
+
+  /** Notes what the next placement depends on. The result computes it, and needs no lock. */
+  Supplier<Optional<MembershipCatalogCommand.StorePlacement>> nextPlacement() {
+    Optional<ClusterPlacement> before = placement;
+    long asOf = version;
+    List<WorkerSpec> specs = before.isEmpty() ? upWorkers() : workersToPlace(absent -> !givenUp.contains(absent.id()));
+    return () -> {
+      var policy = CopysetScatterPolicy.of(specs);
+      return Optional.of(before.map(policy::adjust).orElseGet(policy::first))
+          .filter(after -> !after.homes().isEmpty())
+          .map(after -> PlacementChange.between(before.orElse(ClusterPlacement.NONE), after))
+          .map(change -> new MembershipCatalogCommand.StorePlacement(asOf, change));
+    };
+  }
+
+  /** A first placement is taken even if it is out of date, since a job is waiting for it. */
+  long store(MembershipCatalogCommand.StorePlacement command) {
+    boolean current = command.topologyVersion() == version;
+    if (placement.isEmpty() || (current && placementDue)) {
+      ClusterPlacement next = command.change().applyTo(placement.orElse(ClusterPlacement.NONE));
+      next.members().forEach(this::worker);
+      if (placement.isPresent()) {
+        replacePlacement(next);
+      } else {
+        placement = Optional.of(next);
+        topology = null;
+        version = current ? version : sequence.next();
+      }
+      placementDue = !current;
+      givenUp.clear();
+    }
+    return version;
   }
 
   /** The incarnation that this registration would end, if it is of the same process. */
@@ -315,20 +377,27 @@ final class NodeRegistry {
   }
 
   /**
-   * Adjusts the placement to the workers that serve. Absent workers that are still awaited keep
+   * Has the placement follow the workers that serve. Absent workers that are still awaited keep
    * their places.
    */
   private void adjustPlacement(Predicate<RegisteredWorker> awaited) {
+    if (clusterVersion < STORED_PLACEMENTS_VERSION) {
+      placement.map(fixed -> fixed.adjustedTo(workersToPlace(awaited))).ifPresent(this::replacePlacement);
+      return;
+    }
+    askForPlacement();
+    workers.values().stream().filter(worker -> !worker.serves() && !awaited.test(worker)).map(RegisteredWorker::id).forEach(givenUp::add);
+  }
+
+  private List<WorkerSpec> workersToPlace(Predicate<RegisteredWorker> awaited) {
     Set<WorkerId> placed = placedWorkers();
-    List<WorkerSpec> specs =
-        specs(
-            worker ->
-                !worker.leaving()
-                    && (worker.serves() || (placed.contains(worker.id()) && awaited.test(worker))));
-    Optional<ClusterPlacement> adjusted = placement.map(fixed -> fixed.adjustedTo(specs));
-    if (!adjusted.equals(placement)) {
-      rememberFormerPlacement(placement.orElseThrow(), adjusted.orElseThrow());
-      placement = adjusted;
+    return specs(worker -> !worker.leaving() && (worker.serves() || (placed.contains(worker.id()) && awaited.test(worker))));
+  }
+
+  private void replacePlacement(ClusterPlacement next) {
+    if (!next.equals(placement.orElseThrow())) {
+      rememberFormerPlacement(placement.orElseThrow(), next);
+      placement = Optional.of(next);
       version = sequence.next();
     }
   }

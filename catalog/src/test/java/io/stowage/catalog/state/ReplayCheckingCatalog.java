@@ -1,5 +1,6 @@
 package io.stowage.catalog.state;
 
+import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.catalog.client.Catalog;
@@ -28,8 +29,12 @@ final class ReplayCheckingCatalog implements Catalog {
   long doubt;
 
   @Override
+  public <R> R call(CatalogRequest<R> request) {
+    return request instanceof CatalogCommand<R> command ? state.propose(command, CommandLog.of(each -> Optional.of(checked(each)))).orElseThrow() : checked(request);
+  }
+
   @SuppressWarnings("unchecked")
-  public <R> R call(CatalogRequest<R> original) {
+  private <R> R checked(CatalogRequest<R> original) {
     CatalogRequest<R> request =
         (CatalogRequest<R>) CatalogRequestCodec.decode(CatalogRequestCodec.encode(original));
     assertThat(request).isEqualTo(original);

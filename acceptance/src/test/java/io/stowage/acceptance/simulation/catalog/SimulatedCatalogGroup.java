@@ -1,5 +1,6 @@
 package io.stowage.acceptance.simulation.catalog;
 
+import io.stowage.catalog.state.CommandLog;
 import io.stowage.acceptance.simulation.machine.SimulatedNetwork;
 import io.stowage.acceptance.simulation.machine.SimulatedProcess;
 import io.stowage.acceptance.simulation.machine.SimulationEventLoop;
@@ -144,7 +145,7 @@ public final class SimulatedCatalogGroup {
     R reply =
         switch (request) {
           case CatalogRead<R> query -> state.read(query);
-          case CatalogCommand<R> command -> state.apply(command, CatalogTime.exactly(millis));
+          case CatalogCommand<R> command -> state.propose(command, CommandLog.of(each -> Optional.of(state.apply(each, CatalogTime.exactly(millis))))).orElseThrow();
         };
     if (request instanceof CatalogCommand<R> command) {
       observer.applied(command, Objects.requireNonNull(reply));

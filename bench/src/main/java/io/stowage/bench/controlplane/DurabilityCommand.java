@@ -28,7 +28,8 @@ public final class DurabilityCommand implements Runnable {
   private static final double DEAD_AT_ONCE = 0.01;
   private static final int MACHINES_PER_RACK = 15;
   private static final int RING_WAIT_SECONDS = 20;
-  private static final int WAIT_SECONDS = 300;
+ private static final int LONGEST_WAIT_SECONDS = 300;
+  
 
   @Spec CommandSpec command;
 
@@ -52,7 +53,7 @@ public final class DurabilityCommand implements Runnable {
     command.commandLine().getOut().println(
         "placement  history         copysets  pairs  machine's repair, minutes  loss in a year: 3 copies, 2   1% at once: 3 copies, 2");
     compare("ring", ClusterPlacement::over, ClusterPlacement::adjustedTo, RING_WAIT_SECONDS);
-    compare("scattered", workers -> CopysetScatterPolicy.of(workers).first(), (before, workers) -> CopysetScatterPolicy.of(workers).adjust(before), WAIT_SECONDS);
+    compare("scattered", workers -> CopysetScatterPolicy.of(workers).first(), (before, workers) -> CopysetScatterPolicy.of(workers).adjust(before), LONGEST_WAIT_SECONDS);
   }
 
   private void compare(

@@ -1,5 +1,7 @@
 package io.stowage.catalog.raft;
 
+import io.stowage.catalog.paging.BytePager;
+import java.util.Objects;
 import com.google.common.base.Throwables;
 import io.stowage.catalog.disk.DurableFileOperations;
 import io.stowage.catalog.rejoin.RaftLogPosition;
@@ -88,6 +90,7 @@ public final class RaftReplica implements AutoCloseable {
 
   private final RaftMessageGate gate;
   private final Path termFile;
+ private final BytePager pager;
   private final boolean startedEmpty;
 
   /**
@@ -100,8 +103,9 @@ public final class RaftReplica implements AutoCloseable {
       throws IOException {
     this.group = group;
     this.status = status;
-    Path groupFolder = groupFolder(group, folder);
-    termFile = RaftFolderRecovery.termFile(groupFolder);
+    pager = BytePager.startIn(Objects.requireNonNull(folder.toAbsolutePath().getParent()));
+ Path groupFolder = groupFolder(group, folder);
+ termFile = RaftFolderRecovery.termFile(groupFolder);
     var snapshots = new RaftSnapshotStorage(groupFolder);
     HighWaterMarkFile applied;
     try {
@@ -251,7 +255,8 @@ public final class RaftReplica implements AutoCloseable {
     if (Files.notExists(termFile)) {
       machine.fail(new NoSuchFileException(termFile.toString()));
     }
-    machine.replaceSnapshotIfDamaged();
+    if (pager.isBroken()) { machine.fail(new IOException("its lists of files could not be written to its disk, or read back")); }
+ machine.replaceSnapshotIfDamaged();
     unreadableLog.step(division.getRaftLog());
   }
 

@@ -12,6 +12,7 @@ import io.stowage.catalog.time.CatalogTime;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.origin.HighWaterMarkFile;
 import io.stowage.protocol.version.SoftwareRelease;
+import java.io.IOError;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -168,10 +169,7 @@ final class RatisStateMachine extends BaseStateMachine {
     try {
       state = new CatalogState(snapshots.load());
       requireSupportedVersion();
-    } catch (IOException | RuntimeException e) {
-      fail(e);
-      throw e;
-    }
+    } catch (IOException | RuntimeException e) { fail(e); throw e; } catch (IOError e) { fail(e); throw new IOException(e.toString()); }
     SnapshotInfo snapshot = snapshots.getLatestSnapshot();
     if (snapshot != null) {
       setLastAppliedTermIndex(snapshot.getTermIndex());
@@ -194,7 +192,7 @@ final class RatisStateMachine extends BaseStateMachine {
         migrationIndex.set(OptionalLong.of(logged.getIndex()));
       }
       requireSupportedVersion();
-    } catch (RuntimeException unknown) {
+    } catch (RuntimeException | IOError unknown) {
       // Skipping the entry would leave this member with another state than the others.
       fail(unknown);
       throw unknown;

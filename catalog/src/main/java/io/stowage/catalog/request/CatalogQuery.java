@@ -202,6 +202,9 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
   /** How many live files each worker holds. A draining worker is empty when it is not listed. */
   record CountReplicasByWorker() implements CatalogQuery<Map<WorkerId, Long>> {}
 
+  /** The size of the live files that each worker holds. */
+  record SumReplicaBytesByWorker() implements CatalogQuery<Map<WorkerId, Long>> {}
+
   /**
    * Up to {@code limit} files to repair, of current tables and pinned snapshots alike.
    *

@@ -95,7 +95,7 @@ public final class CatalogMemoryLimit {
             .map(CatalogMemoryLimit::definitionBytes)
             .orElse(0L));
     requireRoom(
-        ownerOf(key, writer), next.heapBytes() - objects.tables().versionsOf(key).heapBytes());
+        ownerOf(key, writer), objects.tables().heapBytesOf(next) - objects.tables().heapBytesOf(objects.tables().versionsOf(key)));
   }
 
   /** Throws unless there is room for a schema, a view or comments, in place of any with its key. */
@@ -204,7 +204,7 @@ public final class CatalogMemoryLimit {
 
   private long bytesOf(String key) {
     return objects.directory().heapBytesOf(objects.directory().scopedNameOf(key))
-        + objects.tables().versionsOf(key).heapBytes()
+        + objects.tables().heapBytesOf(objects.tables().versionsOf(key))
         + objects.definitions().heapBytesOf(key)
         + (long) MetadataSize.ENTRY * objects.accessControl().countGrantsOn(key);
   }

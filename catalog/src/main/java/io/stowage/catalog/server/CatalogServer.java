@@ -1,5 +1,6 @@
 package io.stowage.catalog.server;
 
+import io.stowage.catalog.paging.BytePager;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.stowage.catalog.disk.CatalogImageFile;
@@ -88,7 +89,8 @@ public final class CatalogServer implements AutoCloseable {
             SqlState.IO_ERROR,
             "%s already holds a catalog; move it away before restoring".formatted(config.data()));
       }
-      long now = System.currentTimeMillis();
+      var _ = BytePager.startIn(config.data());
+ long now = System.currentTimeMillis();
       // Otherwise a disk from before the restore could pass for the best log.
       folder.promise(RaftTermEpochs.beyondAllBefore(Instant.ofEpochMilli(now)));
       RaftReplica.seed(

@@ -1,5 +1,7 @@
 package io.stowage.catalog.state;
 
+import java.util.Objects;
+import io.stowage.catalog.table.ReplicaSurvey;
 import static com.google.common.collect.ImmutableSortedMap.toImmutableSortedMap;
 
 import com.google.common.base.Suppliers;
@@ -50,7 +52,7 @@ import io.stowage.catalog.table.MetadataSize;
 import io.stowage.catalog.table.MisplacedTableFinder;
 import io.stowage.catalog.table.OvergrownTableFinder;
 import io.stowage.catalog.table.RepairObstacles;
-import io.stowage.catalog.table.ReplicaRepairFinder;
+import java.lang.ref.SoftReference;
 import io.stowage.catalog.table.TableMetadataStore;
 import io.stowage.catalog.table.TableSummaryBuilder;
 import io.stowage.catalog.table.TableVersionSet;
@@ -125,7 +127,9 @@ public final class CatalogState {
   private final Lock growthSearch = new ReentrantLock();
   private final Lock partitionListing = new ReentrantLock();
   private volatile CatalogOriginState originState;
-  private @Nullable ReplicaRepairFinder repairFinder;
+  /** A member that has stopped leading would otherwise keep the tables of that time for ever. */
+ private SoftReference<@Nullable ReplicaSurvey> replicaSurvey = new SoftReference<>(null);
+
   private @Nullable FragmentedTableFinder fragmentedTableFinder;
 
   public CatalogState() {
@@ -182,7 +186,7 @@ public final class CatalogState {
             stagedFiles);
     replicas =
         new ReplicaTracker(image.head.replicas(), sequence, nodes, tables, jobs.liveAttempts());
- proposer = new CommandProposer(this, nodes);
+ proposer = new CommandProposer(this, nodes, tables);
   }
 
   public synchronized CatalogImage image() {
@@ -533,6 +537,7 @@ public final class CatalogState {
       case CatalogQuery.ListWrittenHolders(SessionScope writer) ->
           ready(new TransactionCommitter(workspaces.namespaceOf(writer)).writtenHolders());
       case CatalogQuery.CountReplicasByWorker() -> ready(tables.replicaCounts());
+ case CatalogQuery.SumReplicaBytesByWorker() -> ready(tables.replicaBytes());
       case CatalogQuery.FindFragmentedTables(int limit) ->
           inTurn(compactionSearch, () -> fragmentedTables(pageSize(limit)));
       case CatalogQuery.ReadGoals(String name) ->
@@ -672,10 +677,9 @@ public final class CatalogState {
 
   private synchronized Supplier<ReplicaRepairList> repairs(CatalogQuery.FindRepairs query) {
     int limit = Math.clamp(query.limit(), 0, MAX_REPAIRS);
-    if (repairFinder == null || repairFinder.topologyVersion() != nodes.version()) {
-      repairFinder = new ReplicaRepairFinder(nodes.topology());
-    }
-    ReplicaRepairFinder current = repairFinder;
+    ClusterTopology topology = nodes.topology();
+    ReplicaSurvey survey = Objects.requireNonNullElseGet(replicaSurvey.get(), () -> new ReplicaSurvey(topology));
+    replicaSurvey = new SoftReference<>(survey);
     Map<String, TableVersionSet> versionSets = allVersionSets();
     var obstacles =
         new RepairObstacles(
@@ -685,7 +689,7 @@ public final class CatalogState {
         new ReplicaRepairList(
             asOf,
             MetadataSize.firstPage(
-                current.find(versionSets, limit, obstacles).stream(),
+                survey.find(topology, versionSets, limit, obstacles).stream(),
                 repair -> MetadataSize.of(repair.table()) + MetadataSize.of(repair.file())));
   }
 

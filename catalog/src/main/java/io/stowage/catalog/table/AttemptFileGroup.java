@@ -1,5 +1,10 @@
 package io.stowage.catalog.table;
 
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import com.google.common.collect.Lists;
+import java.util.Objects;
+import io.stowage.catalog.paging.PackedColumns;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.layout.RoutingPoint;
@@ -22,54 +27,74 @@ import java.util.stream.Stream;
 /**
  * The files that one attempt published, in the order of their ids. It is immutable.
  *
- * <p>To save memory, a file is not an object but a position in a few arrays, and its interval is
+ * <p>To save memory, a file is not an object but a position in some {@link PackedColumns}, and its interval is
  * two positions in a shared list of bounds, called the edges.
  */
 public final class AttemptFileGroup {
-  /**
-   * The attributes of the files that never change, with one array element for each file.
-   *
-   * @param names task and sequence, as one number
-   * @param first the first partition of the edges that a file covers; without edges, its partition
-   * @param last the last such partition
-   * @param subpartitions empty if the files have none
-   */
-  @SuppressWarnings("ArrayRecordComponent") // Never compared, and never leaves the package.
-  record FileAttributeArrays(
-      long[] names,
-      int[] first,
-      int[] last,
-      long[] rows,
-      long[] sizes,
-      int[] checksums,
-      List<Value> subpartitions) {
-    FileAttributeArrays(int files, List<Value> subpartitions) {
-      this(
-          new long[files],
-          new int[files],
-          new int[files],
-          new long[files],
-          new long[files],
-          new int[files],
-          subpartitions.stream().map(MetadataInterner::subpartition).toList());
+  /** What never changes about a file. */
+  enum Attribute {
+    TASK,
+    SEQUENCE,
+    /** The first partition of the edges that it covers; without edges, its partition. */
+    FIRST_PARTITION,
+    FURTHER_PARTITIONS,
+    ROWS,
+    SIZE,
+    CHECKSUM,
+    /** A position among the group's distinct subpartitions. */
+    SUBPARTITION;
+
+    @SuppressWarnings("EnumOrdinal") // The columns never leave the process.
+    int column() {
+      return ordinal();
     }
   }
 
+  /** Collects a group's files, which must come in the order of their ids. */
+  static final class Builder {
+    private final long[][] attributes;
+    private final Map<Value, Integer> subpartitions = new LinkedHashMap<>();
+
+    Builder(int files) {
+      attributes = new long[Attribute.values().length][files];
+    }
+
+    Builder set(int index, Attribute attribute, long value) {
+      attributes[attribute.column()][index] = value;
+      return this;
+    }
+
+    /** See {@link AttemptFileGroup#name}. */
+    Builder setName(int index, long name) {
+      return set(index, Attribute.TASK, name >> Integer.SIZE).set(index, Attribute.SEQUENCE, (int) name);
+    }
+
+    void setSubpartition(int index, Value value) {
+      int next = subpartitions.size();
+      set(index, Attribute.SUBPARTITION, subpartitions.computeIfAbsent(value, _ -> next));
+    }
+
+    AttemptFileGroup build(long attempt, Optional<Scheme> edges, List<List<WorkerId>> holders) {
+      return new AttemptFileGroup(attempt, edges, new PackedColumns(attributes),
+          List.copyOf(subpartitions.keySet().stream().map(MetadataInterner::subpartition).toList()), FileHolderLists.of(holders));
+    }
+  }
+
+  /** Beyond so many files, a group takes only some bits of the heap for each. */
+  private static final int MOST_FILES_IN_HEAP = 48;
+
   final long attempt;
   final Optional<Scheme> edges;
-  final FileAttributeArrays columns;
-  private final List<List<WorkerId>> holders;
-  private volatile long heapBytes = -1;
+  private final PackedColumns attributes;
+  private final List<Value> subpartitions;
+  private final FileHolderLists holders;
 
-  AttemptFileGroup(
-      long attempt,
-      Optional<Scheme> edges,
-      FileAttributeArrays columns,
-      List<List<WorkerId>> holders) {
+  private AttemptFileGroup(long attempt, Optional<Scheme> edges, PackedColumns attributes, List<Value> subpartitions, FileHolderLists holders) {
     this.attempt = attempt;
     this.edges = edges;
-    this.columns = columns;
-    this.holders = List.copyOf(holders);
+    this.attributes = attributes;
+    this.subpartitions = subpartitions;
+    this.holders = holders;
   }
 
   static AttemptFileGroup of(
@@ -84,82 +109,84 @@ public final class AttemptFileGroup {
                         .cuts()
                         .cutAt(files.stream().flatMap(AttemptFileGroup::ends).toList())))
             : Optional.empty();
-    FileAttributeArrays columns =
-        new FileAttributeArrays(
-            files.size(), files.stream().flatMap(file -> file.subpartition().stream()).toList());
+    Builder group = new Builder(files.size());
     for (int i = 0; i < files.size(); i++) {
       DataFile file = files.get(i);
-      columns.names[i] = name(file.id());
-      columns.first[i] = file.partition();
-      columns.last[i] = file.partition();
+      int first = file.partition();
+      int last = file.partition();
       if (edges.isPresent()) {
         Scheme scheme = edges.get();
-        columns.first[i] = file.interval().from().map(scheme::partitionOf).orElse(0);
-        columns.last[i] =
-            file.interval().to().map(scheme::partitionOf).orElse(scheme.partitions()) - 1;
+        first = file.interval().from().map(scheme::partitionOf).orElse(0);
+        last = file.interval().to().map(scheme::partitionOf).orElse(scheme.partitions()) - 1;
       }
-      columns.rows[i] = file.rows();
-      columns.sizes[i] = file.size();
-      columns.checksums[i] = file.checksum();
+      group.setName(i, name(file.id())).set(i, Attribute.FIRST_PARTITION, first).set(i, Attribute.FURTHER_PARTITIONS, last - first)
+          .set(i, Attribute.ROWS, file.rows()).set(i, Attribute.SIZE, file.size()).set(i, Attribute.CHECKSUM, file.checksum());
+      if (file.subpartition().isPresent()) {
+        group.setSubpartition(i, file.subpartition().get());
+      }
     }
-    return new AttemptFileGroup(
-        attempt,
-        edges,
-        columns,
-        files.stream().map(file -> MetadataInterner.holders(file.holders())).toList());
+    return group.build(attempt, edges, Lists.transform(files, DataFile::holders));
   }
 
-  /** The heap that it takes, without its edges. */
+  /** The heap that it would take if none of it were paged out, without its edges. */
   long heapBytes() {
-    if (heapBytes < 0) {
-      heapBytes =
-          MetadataSize.OBJECT / 2
-              + (long) MetadataSize.FILE * size()
-              + MetadataSize.sum(Set.copyOf(columns.subpartitions), MetadataSize::of);
-    }
-    return heapBytes;
+    return MetadataSize.OBJECT / 2 + (long) MetadataSize.FILE * size() + MetadataSize.sum(subpartitions, MetadataSize::of);
+  }
+
+  /** The part of {@link #heapBytes} that need not be in the heap. */
+  long pageableBytes() {
+    long files = Math.max(0, size() - MOST_FILES_IN_HEAP);
+    return MetadataSize.FILE * files - files / 4;
   }
 
   public int size() {
     return holders.size();
   }
 
-  /** The position of one of this attempt's files; negative if it was not published. */
+  /** The position of one of this attempt's files; negative if it was not published, as in a binary search. */
   public int indexOf(FileId id) {
-    return Arrays.binarySearch(columns.names, name(id));
+    long wanted = name(id);
+    int low = 0;
+    for (int high = size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      long name = name(id(middle));
+      if (name == wanted) {
+        return middle;
+      } else if (name < wanted) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return -low - 1;
   }
 
   public List<WorkerId> holders(int index) {
     return holders.get(index);
   }
 
+  long get(int index, Attribute attribute) {
+    return attributes.get(attribute.column(), Objects.checkIndex(index, size()));
+  }
+
   public FileId id(int index) {
-    return new FileId(
-        attempt, (int) (columns.names[index] >> Integer.SIZE), (int) columns.names[index]);
+    return new FileId(attempt, (int) get(index, Attribute.TASK), (int) get(index, Attribute.SEQUENCE));
+  }
+
+  Optional<Value> subpartition(int index) {
+    return subpartitions.isEmpty() ? Optional.empty() : Optional.of(subpartitions.get((int) get(index, Attribute.SUBPARTITION)));
+  }
+
+  private int firstPartition(int index) {
+    return (int) get(index, Attribute.FIRST_PARTITION);
   }
 
   public DataFile file(int index) {
+    int first = firstPartition(index);
     RoutingInterval interval =
-        edges
-            .map(
-                scheme ->
-                    new RoutingInterval(
-                        scheme.interval(columns.first[index]).from(),
-                        scheme.interval(columns.last[index]).to()))
-            .orElse(RoutingInterval.ALL);
-    int partition = edges.isPresent() ? 0 : columns.first[index];
-    return new DataFile(
-            id(index),
-            interval,
-            partition,
-            columns.rows[index],
-            columns.sizes[index],
-            columns.checksums[index],
-            holders(index))
-        .inSubpartition(
-            columns.subpartitions.isEmpty()
-                ? Optional.empty()
-                : Optional.of(columns.subpartitions.get(index)));
+        edges.isEmpty() ? RoutingInterval.ALL : new RoutingInterval(edges.get().interval(first).from(), edges.get().interval(first + (int) get(index, Attribute.FURTHER_PARTITIONS)).to());
+    return new DataFile(id(index), interval, edges.isPresent() ? 0 : first, rows(index), get(index, Attribute.SIZE), (int) get(index, Attribute.CHECKSUM), holders(index))
+        .inSubpartition(subpartition(index));
   }
 
   /**
@@ -182,7 +209,7 @@ public final class AttemptFileGroup {
    * @param formerCuts see {@link TableVersion#formerCuts}
    */
   int slice(int index, Layout layout, Optional<Scheme> formerCuts) {
-    int first = columns.first[index];
+    int first = firstPartition(index);
     if (edges.isEmpty()) {
       return layout.partitioning() instanceof TablePartitioning.Partitioned ? 0 : first;
     }
@@ -197,41 +224,32 @@ public final class AttemptFileGroup {
   }
 
   private int partitionIn(Scheme scheme, int index) {
-    RoutingInterval interval = edges.orElseThrow().interval(columns.first[index]);
+    RoutingInterval interval = edges.orElseThrow().interval(firstPartition(index));
     return interval.from().map(scheme::partitionOf).orElse(0);
   }
 
   /** The rows that a file was written with. */
   long rows(int index) {
-    return columns.rows[index];
+    return get(index, Attribute.ROWS);
   }
 
   /** The same files, with new holders at some positions. */
   AttemptFileGroup withHolders(Map<Integer, List<WorkerId>> changes) {
-    List<List<WorkerId>> changed = changes.isEmpty() ? holders : new ArrayList<>(holders);
-    changes.forEach((index, workers) -> changed.set(index, MetadataInterner.holders(workers)));
-    var next = new AttemptFileGroup(attempt, edges, columns, changed);
-    next.heapBytes = heapBytes;
-    return next;
-  }
+    return new AttemptFileGroup(attempt, edges, attributes, subpartitions, changes.isEmpty() ? holders : holders.with(changes));}
 
   /** The same files. Those without holders here get them from another table's group. */
   AttemptFileGroup withMissingHoldersFrom(AttemptFileGroup other) {
-    return new AttemptFileGroup(
-        attempt,
-        edges,
-        columns,
-        IntStream.range(0, size())
-            .mapToObj(i -> holders(i).isEmpty() ? other.holders(i) : holders(i))
-            .toList());
-  }
+    Map<Integer, List<WorkerId>> missing = new HashMap<>();
+    holders.changedSince(other.holders).stream().filter(i -> holders(i).isEmpty()).forEach(i -> missing.put(i, other.holders(i)));
+    return withHolders(missing);}
 
   /** The holders of each file. */
-  List<List<WorkerId>> holderLists() {
+  FileHolderLists holderLists() {
     return holders;
   }
 
-  private static long name(FileId id) {
+  /** Task and sequence, as one number. */
+ static long name(FileId id) {
     return (long) id.task() << Integer.SIZE | Integer.toUnsignedLong(id.sequence());
   }
 

@@ -1,5 +1,10 @@
 package io.stowage.catalog.table;
 
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import com.google.common.collect.Maps;
+import java.util.function.ToLongFunction;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.stowage.model.table.FileId;
@@ -21,8 +26,14 @@ import java.util.stream.Stream;
  * that it needs have holders.
  */
 final class LiveFileIndex {
+  /** How many live files a worker holds, and their size. */
+  static final class Holdings {
+    long files;
+    long bytes;
+  }
+
   private final NavigableMap<Long, List<String>> keysOfAttempt = new TreeMap<>();
-  private final Multiset<WorkerId> replicaCounts = HashMultiset.create();
+  private final Map<WorkerId, Holdings> holdings = new HashMap<>();
   private final Function<String, TableVersionSet> versionsOf;
 
   LiveFileIndex(Function<String, TableVersionSet> versionsOf) {
@@ -48,8 +59,24 @@ final class LiveFileIndex {
     return keysOfAttempt.getOrDefault(attempt, List.of());
   }
 
-  Multiset<WorkerId> replicaCounts() {
-    return replicaCounts;
+  /** A figure for each worker that holds any file. */
+  Map<WorkerId, Long> byWorker(ToLongFunction<Holdings> figure) {
+    return Maps.transformValues(Maps.filterValues(holdings, held -> held.files > 0), figure::applyAsLong);
+  }
+
+  /** The attempts of a range in which a worker holds any file. It never reads the disk. */
+  Stream<Long> attemptsOf(WorkerId worker, FileIdRange range) {
+    BitSet number = WorkerNumbers.of(List.of(worker));
+    return attemptsIn(range).stream().filter(attempt -> isHeldByAny(attempt, number));
+  }
+
+  private boolean isHeldByAny(long attempt, BitSet workers) {
+    for (String key : keysOf(attempt)) {
+      if (versionsOf.apply(key).group(attempt).holderLists().hasAnyOf(workers)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Empty unless the file is live. */
@@ -88,13 +115,23 @@ final class LiveFileIndex {
       List<WorkerId> old = before.isPresent() ? before.get().holders(i) : List.of();
       List<WorkerId> now = after.isPresent() ? after.get().holders(i) : List.of();
       if (!old.equals(now)) {
-        uncount(old);
-        replicaCounts.addAll(now);
+        recount(before.isPresent() ? before.get() : after.orElseThrow(), i, old, now);
       }
     }
   }
 
-  void uncount(List<WorkerId> holders) {
-    holders.forEach(replicaCounts::remove);
+  /** Likewise, for one file. */
+  void recount(AttemptFileGroup group, int index, List<WorkerId> before, List<WorkerId> after) {
+    long size = group.get(index, AttemptFileGroup.Attribute.SIZE);
+    count(before, -1, size);
+    count(after, 1, size);
+  }
+
+  private void count(List<WorkerId> holders, int files, long size) {
+    for (WorkerId holder : holders) {
+      Holdings held = holdings.computeIfAbsent(holder, _ -> new Holdings());
+      held.files += files;
+      held.bytes += files * size;
+    }
   }
 }

@@ -1,5 +1,8 @@
 package io.stowage.catalog.table;
 
+import java.util.BitSet;
+import com.google.common.collect.Maps;
+import java.util.Objects;
 import com.google.common.collect.MapMaker;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.placement.ClusterTopology;
@@ -27,11 +30,10 @@ import java.util.stream.Stream;
 
 /**
  * Finds the files that have too few replicas, or are not on the workers of their copyset, under one
- * topology. It caches its result for each table, so asking again costs only as much as has changed.
+ * topology. The {@link ReplicaSurvey} tells it which files to examine.
  */
-public final class ReplicaRepairFinder {
-  private static final Urgency HEALTHY = new Urgency(Integer.MAX_VALUE, Long.MAX_VALUE);
-  private static final int MOST_GOALS = 100_000;
+final class ReplicaRepairFinder {
+private static final int MOST_GOALS = 100_000;
 
   /**
    * The rank of a repair that all its targets have lately refused, or that no holder could read.
@@ -42,7 +44,7 @@ public final class ReplicaRepairFinder {
    * Files with fewer copies come first, and among equals those that were written first. A deletion
    * vector has the urgency of its data file.
    */
-  private record Urgency(int copies, long attempt) implements Comparable<Urgency> {
+  record Urgency(int copies, long attempt) implements Comparable<Urgency> {
 
     @Override
     public int compareTo(Urgency other) {
@@ -52,7 +54,15 @@ public final class ReplicaRepairFinder {
     }
   }
 
-  private record RankedRepair(Urgency urgency, ReplicaRepairList.FileRepair repair) {}
+  record RankedRepair(Urgency urgency, ReplicaRepairList.FileRepair repair) {}
+
+  /**
+   * What an examination has found.
+   *
+   * @param unsettled for each attempt, the files that need a repair or are waiting for a worker. Any other file needs none
+   *     until something happens to one of its holders, or to that holder's copysets.
+   */
+  record Findings(List<RankedRepair> repairs, Map<Long, BitSet> unsettled) {}
 
   /** A data file or a deletion vector, with its holders that serve. */
   private record StoredFile(AttemptFileGroup group, int index, List<WorkerId> sources) {
@@ -62,7 +72,7 @@ public final class ReplicaRepairFinder {
   }
 
   /** The goal of all files that have these holders and this home, while nothing is in the way. */
-  private record UsualGoal(List<WorkerId> home, ReplicaGoal goal) {}
+  private record UsualGoal(List<WorkerId> home, ReplicaGoal goal, boolean awaitsNobody) {}
 
   /**
    * The files of a table, or of one of its second layouts.
@@ -84,97 +94,65 @@ public final class ReplicaRepairFinder {
   private final Optional<List<WorkerId>> everyWorker;
   private final Map<List<?>, UsualGoal> goals = new ConcurrentHashMap<>();
   private final Map<List<WorkerId>, List<WorkerId>> servingHolders = new ConcurrentHashMap<>();
-  private final Map<TableVersionSet, Urgency> urgencies = new MapMaker().weakKeys().makeMap();
-
-  public ReplicaRepairFinder(ClusterTopology topology) {
-    this.topology = topology;
+  
+ ReplicaRepairFinder(ClusterTopology topology) {this.topology = topology;
     this.placed = topology.placement().members();
     this.homesOfWorkers = topology.placement().homesOfWorkers();
     this.everyWorker = Optional.of(List.copyOf(placed));
   }
 
-  public long topologyVersion() {
-    return topology.version();
+  ClusterTopology topology() {
+    return topology;
   }
 
-  /** Returns up to {@code limit} repairs, the files with the fewest replicas first. */
-  public List<ReplicaRepairList.FileRepair> find(
-      Map<String, TableVersionSet> versionSets, int limit, RepairObstacles obstacles) {
-    record Ranked(String key, TableVersionSet versionSet, Urgency urgency) {}
+  Set<WorkerId> placed() {
+    return placed;
+  }
+
+  /**
+   * Examines the files of a table that are at the {@code chosen} positions of their groups. A file of several versions belongs where
+   * the newest of them wants it.
+   */
+  Findings examine(String key, TableVersionSet versionSet, StoredFileSet chosen, RepairObstacles obstacles) {
     if (goals.size() > MOST_GOALS) {
       goals.clear();
       servingHolders.clear();
     }
-    List<Ranked> unsettled =
-        versionSets.entrySet().stream()
-            .map(
-                each ->
-                    new Ranked(
-                        each.getKey(),
-                        each.getValue(),
-                        greatestUrgency(each.getKey(), each.getValue())))
-            .filter(ranked -> !ranked.urgency().equals(HEALTHY))
-            .sorted(Comparator.comparing(Ranked::urgency))
-            .toList();
-    List<RankedRepair> found = new ArrayList<>();
-    // A transaction's copy of a table has the same files as the table.
-    Set<FileId> seen = new HashSet<>();
-    for (Ranked next : unsettled) {
-      if (found.size() == limit
-          && (limit == 0 || found.getLast().urgency().compareTo(next.urgency()) <= 0)) {
-        break;
-      }
-      repairs(next.key(), next.versionSet(), obstacles).stream()
-          .filter(ranked -> seen.add(ranked.repair().file().id()))
-          .forEach(found::add);
-      found.sort(Comparator.comparing(RankedRepair::urgency));
-      found.subList(Math.min(limit, found.size()), found.size()).clear();
-    }
-    return found.stream().map(RankedRepair::repair).toList();
-  }
-
-  /** Obstacles make nothing more urgent, so this holds whatever they are. */
-  private Urgency greatestUrgency(String key, TableVersionSet versionSet) {
-    return urgencies.computeIfAbsent(
-        versionSet,
-        _ ->
-            repairs(key, versionSet, RepairObstacles.NONE).stream()
-                .map(RankedRepair::urgency)
-                .min(Comparator.naturalOrder())
-                .orElse(HEALTHY));
-  }
-
-  /** A file of several versions belongs where the newest of them wants it. */
-  private List<RankedRepair> repairs(
-      String key, TableVersionSet versionSet, RepairObstacles obstacles) {
-    List<RankedRepair> repairs = new ArrayList<>();
+    var findings = new Findings(new ArrayList<>(), new HashMap<>());
     List<TableVersion> newer = new ArrayList<>();
-    boolean hasVectors =
-        versionSet.versions().stream().anyMatch(version -> !version.deletionVectors().isEmpty());
+    boolean hasVectors = hasVectors(versionSet);
     for (TableVersion version : versionSet.versions()) {
       for (FilesToKeep kept :
           filesToKeep(key, version, newer.isEmpty() && versionSet.current().isPresent())) {
-        Map<List<?>, List<WorkerId>> holdersOfRuns = new HashMap<>();
-        kept.files()
+        Map<List<?>, List<WorkerId>> holdersOfRuns = holdersOfRuns(versionSet, kept, chosen);
+        kept.files().among(chosen)
             .map(versionSet::group, this::storedFile)
             .filter(file -> !file.sources().isEmpty())
-            .filter(
-                file ->
-                    newer.stream()
-                        .noneMatch(other -> other.has(file.group().attempt, file.index())))
-            .map(file -> hasVectors ? withVectors(versionSet, file) : List.of(file))
-            .forEach(
-                files ->
-                    repairs.addAll(
-                        repairs(
-                            kept,
-                            files,
-                            holdersToFollow(kept, files.getFirst(), holdersOfRuns),
-                            obstacles)));
+            .filter(file -> newer.stream().noneMatch(other -> other.has(file.group().attempt, file.index())))
+            .forEach(file -> examine(kept, hasVectors ? withVectors(versionSet, file) : List.of(file),
+                holdersOfRuns.isEmpty() ? file.group().holders(file.index()) : Objects.requireNonNull(holdersOfRuns.get(runOf(file))), obstacles, findings));
       }
       newer.add(version);
     }
-    return repairs;
+    return findings;
+  }
+
+  /** Whether a change of one file's holders can change where another belongs. */
+  static boolean hasLinkedFiles(TableVersionSet versionSet) {
+    return hasVectors(versionSet) || hasLayout(versionSet, TablePartitioning.Unpartitioned.class);
+  }
+
+  static boolean hasLayout(TableVersionSet versionSet, Class<? extends TablePartitioning> kind) {
+    if (versionSet.current().isEmpty()) {
+      return false;
+    }
+    Table table = versionSet.current().get().table();
+    return kind.isInstance(table.layout().partitioning())
+        || table.secondLayouts().stream().anyMatch(second -> kind.isInstance(second.layout().partitioning()));
+  }
+
+  private static boolean hasVectors(TableVersionSet versionSet) {
+    return versionSet.versions().stream().anyMatch(version -> !version.deletionVectors().isEmpty());
   }
 
   private static List<FilesToKeep> filesToKeep(String key, TableVersion version, boolean current) {
@@ -215,22 +193,24 @@ public final class ReplicaRepairFinder {
    * The holders around which a file that may be anywhere is kept. What one task wrote into one
    * partition follows its first file, since only a worker that has it all can compact it.
    */
-  private static List<WorkerId> holdersToFollow(
-      FilesToKeep kept, StoredFile stored, Map<List<?>, List<WorkerId>> holdersOfRuns) {
-    List<WorkerId> own = stored.group().holders(stored.index());
-    if (!kept.current()
-        || !(kept.layout().partitioning() instanceof TablePartitioning.Unpartitioned)) {
-      return own;
+  private Map<List<?>, List<WorkerId>> holdersOfRuns(TableVersionSet versionSet, FilesToKeep kept, StoredFileSet chosen) {
+    Map<List<?>, List<WorkerId>> holders = new HashMap<>();
+    if (kept.current() && kept.layout().partitioning() instanceof TablePartitioning.Unpartitioned) {
+      new StoredFileSet(Maps.filterKeys(kept.files().positions(), chosen.positions()::containsKey))
+          .map(versionSet::group, this::storedFile)
+          .filter(file -> !file.sources().isEmpty())
+          .forEach(file -> holders.putIfAbsent(runOf(file), file.group().holders(file.index())));
     }
-    DataFile file = stored.group().file(stored.index());
-    return holdersOfRuns.computeIfAbsent(
-        List.of(file.id().attempt(), file.id().task(), file.partition(), file.subpartition()),
-        _ -> own);
+    return holders;
   }
 
-  /** The repairs of one data file and its deletion vectors. */
-  private List<RankedRepair> repairs(
-      FilesToKeep kept, List<StoredFile> files, List<WorkerId> holders, RepairObstacles obstacles) {
+  private static List<?> runOf(StoredFile stored) {
+    DataFile file = stored.group().file(stored.index());
+    return List.of(file.id().attempt(), file.id().task(), file.partition(), file.subpartition());
+  }
+
+  /** Examines one data file and its deletion vectors. */
+  private void examine(FilesToKeep kept, List<StoredFile> files, List<WorkerId> holders, RepairObstacles obstacles, Findings findings) {
     Predicate<WorkerId> refuses =
         worker -> files.stream().anyMatch(file -> file.isKeptFrom(worker, obstacles));
     UsualGoal usual = usualGoal(kept, files, holders);
@@ -270,9 +250,11 @@ public final class ReplicaRepairFinder {
                     goal.copies(),
                     stuck ? lacking : willing,
                     surplus)));
-      }
+      } }
+    findings.repairs().addAll(repairs);
+    if (!repairs.isEmpty() || !usual.goal().reached() || !usual.awaitsNobody()) {
+      findings.unsettled().computeIfAbsent(files.getFirst().group().attempt, _ -> new BitSet()).set(files.getFirst().index());
     }
-    return repairs;
   }
 
   private static List<List<WorkerId>> sourcesOf(List<StoredFile> files) {
@@ -300,7 +282,7 @@ public final class ReplicaRepairFinder {
                       (kept.derived() ? firstTwoThatServe(copyset) : copyset).stream(), staying)
                   .distinct()
                   .toList();
-          return new UsualGoal(home, ReplicaGoal.of(topology, sources, home, _ -> false));
+          return new UsualGoal(home, ReplicaGoal.of(topology, sources, home, _ -> false), copyset.size() >= Copyset.COPIES && copyset.stream().allMatch(topology::serves));
         });
   }
 

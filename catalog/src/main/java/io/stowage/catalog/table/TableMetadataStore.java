@@ -1,5 +1,6 @@
 package io.stowage.catalog.table;
 
+import java.util.BitSet;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
@@ -47,6 +48,9 @@ import java.util.stream.Stream;
  * <p>A table is found by its {@linkplain StorageKeys key}.
  */
 public final class TableMetadataStore {
+ /** Commands from before this cluster version were refused as if every file were in the heap. */
+ private static final int PAGING_VERSION = 6;
+
   private final NavigableMap<String, TableVersionSet> versionSets = new TreeMap<>();
   private final NavigableMap<String, TableVersionSet> privateVersionSets = new TreeMap<>();
   private final LiveFileIndex liveFiles = new LiveFileIndex(this::versionsOf);
@@ -62,6 +66,7 @@ public final class TableMetadataStore {
   private final LongConsumer onLoss;
   private final IntSupplier clusterVersion;
   private long heapBytes;
+ private long pageableBytes;
 
   /** {@code onLoss} is told the attempt that wrote any files that stop being live. */
   public TableMetadataStore(
@@ -87,7 +92,12 @@ public final class TableMetadataStore {
 
   /** The heap that all tables take. */
   public long heapBytes() {
-    return heapBytes;
+    return heapBytes - (clusterVersion.getAsInt() < PAGING_VERSION ? 0 : pageableBytes);
+  }
+
+  /** The heap that a table takes, if it shares nothing with others. */
+  public long heapBytesOf(TableVersionSet table) {
+    return table.heapBytes() - (clusterVersion.getAsInt() < PAGING_VERSION ? 0 : table.pageableBytes());
   }
 
   public TableVersionSet versionsOf(String name) {
@@ -429,9 +439,17 @@ public final class TableMetadataStore {
 
   /** How many live files each worker holds. */
   public Map<WorkerId, Long> replicaCounts() {
-    Map<WorkerId, Long> counts = new TreeMap<>();
-    liveFiles.replicaCounts().forEachEntry((worker, count) -> counts.put(worker, (long) count));
-    return counts;
+    return new TreeMap<>(liveFiles.byWorker(held -> held.files));
+  }
+
+  /** The size of the live files that each worker holds. */
+  public Map<WorkerId, Long> replicaBytes() {
+    return new TreeMap<>(liveFiles.byWorker(held -> held.bytes));
+  }
+
+  /** The attempts of a range in which a worker is listed for any file, in order. */
+  public List<Long> attemptsOf(WorkerId worker, FileIdRange range) {
+    return liveFiles.byWorker(held -> held.files).containsKey(worker) ? liveFiles.attemptsOf(worker, range).toList() : List.of();
   }
 
   /**
@@ -461,8 +479,7 @@ public final class TableMetadataStore {
       if (holders(file).isPresent()) {
         List<WorkerId> holders = change.apply(file, group.holders(index));
         if (!holders.equals(group.holders(index)) && changes.put(index, holders) == null) {
-          liveFiles.uncount(group.holders(index));
-          liveFiles.replicaCounts().addAll(holders);
+          liveFiles.recount(group, index, group.holders(index), holders);
         }
       }
     }
@@ -483,22 +500,11 @@ public final class TableMetadataStore {
    * @param present the files that it has, and is listed for if they are live
    */
   public List<FileId> missingFrom(WorkerId worker, Set<FileId> present, FileIdRange range) {
-    // Compare the counts first, so that restarting a cluster does not scan all files for each
-    // worker.
-    if (present.stream().filter(file -> holders(file).isPresent()).count()
-        == liveFiles.replicaCounts().count(worker)) {
-      return List.of();
-    }
+    BitSet number = WorkerNumbers.of(List.of(worker));
     List<FileId> missing = new ArrayList<>();
-    for (long attempt : liveFiles.attemptsIn(range)) {
+    for (long attempt : attemptsOf(worker, range)) {
       AttemptFileGroup group = liveFiles.group(attempt).orElseThrow();
-      for (int i = 0; i < group.size(); i++) {
-        if (group.holders(i).contains(worker)
-            && range.contains(group.id(i))
-            && !present.contains(group.id(i))) {
-          missing.add(group.id(i));
-        }
-      }
+      group.holderLists().positionsOf(number).stream().mapToObj(group::id).filter(file -> range.contains(file) && !present.contains(file)).forEach(missing::add);
     }
     return missing;
   }
@@ -535,7 +541,8 @@ public final class TableMetadataStore {
   }
 
   private void store(String key, TableVersionSet next) {
-    Map<Long, AttemptFileGroup> old = versionsOf(key).groups();
+    if (next.equals(versionsOf(key))) { return; }
+ Map<Long, AttemptFileGroup> old = versionsOf(key).groups();
     Map<Long, Optional<AttemptFileGroup>> changed = new HashMap<>();
     for (long attempt : Sets.union(old.keySet(), next.groups().keySet())) {
       if (!Objects.equals(old.get(attempt), next.groups().get(attempt))) {
@@ -543,6 +550,7 @@ public final class TableMetadataStore {
       }
     }
     heapBytes += next.heapBytes() - versionsOf(key).heapBytes();
+ pageableBytes += next.pageableBytes() - versionsOf(key).pageableBytes();
     setsFor(key).compute(key, (_, _) -> next.versions().isEmpty() ? null : next);
     changed.forEach(
         (attempt, before) -> {

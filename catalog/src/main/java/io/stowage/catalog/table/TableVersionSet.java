@@ -1,5 +1,7 @@
 package io.stowage.catalog.table;
 
+import com.google.common.collect.ImmutableList;
+import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Streams;
 import io.stowage.catalog.job.TableGoals;
 import io.stowage.catalog.placement.ClusterTopology;
@@ -31,9 +33,11 @@ public final class TableVersionSet {
 
   private final Optional<TableVersion> current;
   private final List<TableVersion> retired;
+ private final List<TableVersion> versions;
   private final Map<Long, AttemptFileGroup> groups;
   private final TableGoals goals;
   private volatile long heapBytes = -1;
+ 
 
   TableVersionSet(
       Optional<TableVersion> current,
@@ -43,6 +47,7 @@ public final class TableVersionSet {
     this.goals = goals;
     this.current = current;
     this.retired = List.copyOf(retired);
+ versions = current.isEmpty() ? this.retired : ImmutableList.<TableVersion>builderWithExpectedSize(1 + retired.size()).add(current.get()).addAll(retired).build();
     this.groups = Map.copyOf(groups);
   }
 
@@ -63,17 +68,21 @@ public final class TableVersionSet {
               versions().stream().map(TableVersion::table).flatMap(MetadataSize::schemesOf),
               versions().stream().flatMap(version -> version.formerCuts().stream()),
               groups.values().stream().flatMap(group -> group.edges.stream()));
-      heapBytes =
-          MetadataSize.sum(versions(), TableVersion::heapBytes)
+ heapBytes = MetadataSize.sum(versions(), TableVersion::heapBytes)
               + MetadataSize.sum(groups.values(), AttemptFileGroup::heapBytes)
               + schemes.distinct().mapToLong(MetadataSize::of).sum();
     }
     return heapBytes;
   }
 
+  /** The part of {@link #heapBytes} that need not be in the heap. */
+  long pageableBytes() {
+    return MetadataSize.sum(groups.values(), AttemptFileGroup::pageableBytes);
+  }
+
   /** Newest first. */
   public List<TableVersion> versions() {
-    return Stream.concat(current.stream(), retired.stream()).toList();
+    return versions;
   }
 
   /** Returns the version that was current when this attempt began. The attempt must pin it. */
@@ -100,7 +109,7 @@ public final class TableVersionSet {
 
   long bytes(StoredFileSet files) {
     return files
-        .map(this::group, (group, index) -> group.columns.sizes()[index])
+        .map(this::group, (group, index) -> group.get(index, AttemptFileGroup.Attribute.SIZE))
         .mapToLong(Long::longValue)
         .sum();
   }

@@ -6,6 +6,7 @@ import io.stowage.catalog.codec.ImageProto;
 import io.stowage.catalog.codec.ProtoCodec;
 import io.stowage.catalog.codec.RecordsProto;
 import io.stowage.catalog.job.TableGoals;
+import io.stowage.catalog.table.AttemptFileGroup.Attribute;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.Table;
@@ -38,8 +39,8 @@ public final class TableVersionSetFormat {
 
   /** Turns the tables of one snapshot into messages. */
   public static final class Encoder {
-    private final IdentityHashMap<Scheme, Integer> schemes = new IdentityHashMap<>();
-    private final IdentityHashMap<List<WorkerId>, Integer> holderLists = new IdentityHashMap<>();
+    private final Map<Scheme, Integer> schemes = new IdentityHashMap<>();
+    private final Map<List<WorkerId>, Integer> holderLists = new HashMap<>();
 
     public ImageProto.TableVersionSet encode(TableVersionSet versionSet) {
       var message = ImageProto.TableVersionSet.newBuilder();
@@ -103,24 +104,19 @@ public final class TableVersionSetFormat {
       var message =
           ImageProto.TableVersionSet.AttemptFileGroup.newBuilder().setAttempt(group.attempt);
       group.edges.ifPresent(edges -> message.setEdges(number(schemes, edges, addScheme)));
-      AttemptFileGroup.FileAttributeArrays columns = group.columns;
-      columns
-          .subpartitions()
-          .forEach(value -> message.addSubpartitions(ValueMessageCodec.encode(value)));
+      long previous = 0;
       for (int i = 0; i < group.size(); i++) {
-        message
-            .addNameSteps(columns.names()[i] - (i == 0 ? 0 : columns.names()[i - 1]))
-            .addFirstPartitions(columns.first()[i])
-            .addFurtherPartitions(columns.last()[i] - columns.first()[i])
-            .addRows(columns.rows()[i])
-            .addSizes(columns.sizes()[i])
-            .addChecksums(columns.checksums()[i])
-            .addHolders(number(holderLists, group.holders(i), addHolders));
+        group.subpartition(i).map(ValueMessageCodec::encode).ifPresent(message::addSubpartitions);
+        long step = AttemptFileGroup.name(group.id(i)) - previous;
+        previous += step;
+        message.addNameSteps(step).addFirstPartitions((int) group.get(i, Attribute.FIRST_PARTITION))
+            .addFurtherPartitions((int) group.get(i, Attribute.FURTHER_PARTITIONS)).addRows(group.rows(i))
+            .addSizes(group.get(i, Attribute.SIZE)).addChecksums((int) group.get(i, Attribute.CHECKSUM)).addHolders(number(holderLists, group.holders(i), addHolders));
       }
       return message.build();
     }
 
-    private static <T> int number(IdentityHashMap<T, Integer> seen, T value, Consumer<T> ifNew) {
+    private static <T> int number(Map<T, Integer> seen, T value, Consumer<T> ifNew) {
       int next = seen.size();
       int number = seen.computeIfAbsent(value, _ -> next);
       if (number == next) {
@@ -188,24 +184,22 @@ public final class TableVersionSetFormat {
 
     private AttemptFileGroup group(ImageProto.TableVersionSet.AttemptFileGroup message) {
       int size = message.getNameStepsCount();
-      AttemptFileGroup.FileAttributeArrays columns =
-          new AttemptFileGroup.FileAttributeArrays(
-              size,
-              message.getSubpartitionsList().stream().map(ValueMessageCodec::decode).toList());
+      var group = new AttemptFileGroup.Builder(size);
       List<List<WorkerId>> holders = new ArrayList<>(size);
+      long name = 0;
       for (int i = 0; i < size; i++) {
-        columns.names()[i] = message.getNameSteps(i) + (i == 0 ? 0 : columns.names()[i - 1]);
-        columns.first()[i] = message.getFirstPartitions(i);
-        columns.last()[i] = message.getFirstPartitions(i) + message.getFurtherPartitions(i);
-        columns.rows()[i] = message.getRows(i);
-        columns.sizes()[i] = message.getSizes(i);
-        columns.checksums()[i] = message.getChecksums(i);
+        name += message.getNameSteps(i);
+        group.setName(i, name).set(i, Attribute.FIRST_PARTITION, message.getFirstPartitions(i))
+            .set(i, Attribute.FURTHER_PARTITIONS, message.getFurtherPartitions(i)).set(i, Attribute.ROWS, message.getRows(i))
+            .set(i, Attribute.SIZE, message.getSizes(i)).set(i, Attribute.CHECKSUM, message.getChecksums(i));
+        if (message.getSubpartitionsCount() > 0) {
+          group.setSubpartition(i, ValueMessageCodec.decode(message.getSubpartitions(i)));
+        }
         holders.add(holderLists.get(message.getHolders(i)));
       }
-      return new AttemptFileGroup(
+      return group.build(
           message.getAttempt(),
           message.hasEdges() ? Optional.of(schemes.get(message.getEdges())) : Optional.empty(),
-          columns,
           holders);
     }
   }

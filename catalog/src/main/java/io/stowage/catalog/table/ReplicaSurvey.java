@@ -1,0 +1,188 @@
+package io.stowage.catalog.table;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import io.stowage.catalog.placement.ClusterTopology;
+import java.util.stream.Collectors;
+import java.util.Comparator;
+import io.stowage.model.table.FileId;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import io.stowage.catalog.reply.ReplicaRepairList;
+import java.util.Set;
+import java.util.SortedMap;
+import io.stowage.model.layout.TablePartitioning;
+import java.util.TreeMap;
+import io.stowage.model.table.WorkerId;
+import io.stowage.catalog.table.ReplicaRepairFinder.RankedRepair;
+import io.stowage.catalog.table.ReplicaRepairFinder.Urgency;
+
+/**
+ * Lists the repairs that are due, at a cost that follows what has changed. For one thread at a time.
+ *
+ * <p>It remembers each table's unsettled files. After a change of the topology it examines only those, and the files of the
+ * workers that have changed, which the index by worker names. A new leader knows nothing yet. It starts with the absent
+ * workers' files, and gets through the others a part at a time, the newest first.
+ */
+public final class ReplicaSurvey {
+  /** About half a second's work. */
+  private static final int NEW_FILES_PER_CALL = 150_000;
+
+  private static final Urgency HEALTHY = new Urgency(Integer.MAX_VALUE, Long.MAX_VALUE);
+
+  /** What is known of one table. */
+  private static final class SurveyedTable {
+    final String key;
+    TableVersionSet files;
+    long topologyVersion;
+
+    /** Whether every file has been examined since the table's versions last changed. */
+    boolean complete;
+
+    Map<Long, BitSet> unsettled = Map.of();
+    Urgency urgency = HEALTHY;
+    Set<WorkerId> queues = Set.of();
+    int repairs;
+
+    SurveyedTable(String key, TableVersionSet files) {
+      this.key = key;
+      this.files = files;
+    }
+  }
+
+  private final Map<String, SurveyedTable> tables = new LinkedHashMap<>();
+  private final TopologyChangeTracker changes;
+  private ReplicaRepairFinder finder;
+
+  public ReplicaSurvey(ClusterTopology topology) {
+    finder = new ReplicaRepairFinder(topology);
+    changes = new TopologyChangeTracker(finder);
+  }
+
+  /**
+   * Returns up to {@code limit} repairs, the files with the fewest replicas first. If there are more, every worker that is to
+   * receive files gets an equal part of the list, so that no link idles.
+   */
+  public List<ReplicaRepairList.FileRepair> find(ClusterTopology topology, Map<String, TableVersionSet> versionSets, int limit, RepairObstacles obstacles) {
+    if (topology.version() != finder.topology().version()) {
+      var next = new ReplicaRepairFinder(topology);
+      changes.advance(finder, next);
+      finder = next;
+    }
+    versionSets.forEach((key, files) -> update(tables.computeIfAbsent(key, _ -> new SurveyedTable(key, files)), files));
+    if (tables.size() > versionSets.size()) {
+      tables.keySet().retainAll(versionSets.keySet());
+    }
+    completeSome();
+    return limit == 0 ? List.of() : mostUrgent(limit, obstacles);
+  }
+
+  /** Examines the files that may have been unsettled since the table was last seen. */
+  private void update(SurveyedTable table, TableVersionSet files) {
+    long seen = table.topologyVersion;
+    TableVersionSet before = table.files;
+    if (seen == finder.topology().version() && files.equals(before)) {
+      return;
+    }
+    table.topologyVersion = finder.topology().version();
+    table.files = files;
+    table.complete &= files.versions().equals(before.versions())
+        && !(changes.placedChangedSince(seen) && ReplicaRepairFinder.hasLayout(files, TablePartitioning.Replicated.class));
+
+    SortedMap<Long, BitSet> suspects = new TreeMap<>();
+    for (AttemptFileGroup group : files.groups().values()) {
+      BitSet positions = group.holderLists().positionsOf(changes.workersChangedSince(seen));
+      positions.or(table.unsettled.getOrDefault(group.attempt, positions));
+      AttemptFileGroup earlier = before.groups().getOrDefault(group.attempt, group);
+      if (!earlier.equals(group)) {
+        positions.or(group.holderLists().changedSince(earlier.holderLists()));
+      }
+      if (!positions.isEmpty()) {
+        suspects.put(group.attempt, positions);
+      }
+    }
+    if (!suspects.isEmpty() || !table.unsettled.isEmpty()) {
+      examine(table, ReplicaRepairFinder.hasLinkedFiles(files) ? allOf(files) : new StoredFileSet(suspects));
+    }
+  }
+
+  private void completeSome() {
+    Iterator<SurveyedTable> newestFirst = tables.values().stream().filter(table -> !table.complete)
+        .sorted(Comparator.comparingLong(table -> -table.files.versions().getFirst().number())).iterator();
+    for (long room = NEW_FILES_PER_CALL; room > 0 && newestFirst.hasNext(); ) {
+      SurveyedTable table = newestFirst.next();
+      examine(table, allOf(table.files));
+      table.complete = true;
+      room -= MetadataSize.sum(table.files.groups().values(), AttemptFileGroup::size);
+    }
+  }
+
+  private static StoredFileSet allOf(TableVersionSet files) {
+    SortedMap<Long, BitSet> all = new TreeMap<>();
+    files.groups().forEach((attempt, group) -> all.computeIfAbsent(attempt, _ -> new BitSet()).set(0, group.size()));
+    return new StoredFileSet(all);
+  }
+
+  private void examine(SurveyedTable table, StoredFileSet chosen) {
+    var findings = finder.examine(table.key, table.files, chosen, RepairObstacles.NONE);
+    table.unsettled = Map.copyOf(findings.unsettled());
+    table.repairs = findings.repairs().size();
+    table.urgency = findings.repairs().stream().map(RankedRepair::urgency).min(Comparator.naturalOrder()).orElse(HEALTHY);
+    table.queues = findings.repairs().stream().map(ReplicaSurvey::queueOf).collect(Collectors.toUnmodifiableSet());
+  }
+
+  private List<ReplicaRepairList.FileRepair> mostUrgent(int limit, RepairObstacles obstacles) {
+    List<SurveyedTable> due = tables.values().stream().filter(table -> table.repairs > 0)
+        .sorted(Comparator.<SurveyedTable, Urgency>comparing(table -> table.urgency).thenComparing(table -> table.key)).toList();
+    Set<WorkerId> workers = new HashSet<>();
+    due.forEach(table -> workers.addAll(table.queues));
+    int share = MetadataSize.sum(due, table -> table.repairs) <= limit ? limit : Math.max(1, limit / workers.size());
+
+    Map<WorkerId, List<RankedRepair>> queues = new LinkedHashMap<>();
+    // A transaction's copy of a table has the same files as the table.
+    Set<FileId> seen = new HashSet<>();
+    for (SurveyedTable table : due) {
+      if (!mayAddTo(queues, share, table)) {
+        continue;
+      }
+      var unsettled = new StoredFileSet(new TreeMap<>(table.unsettled));
+      finder.examine(table.key, table.files, unsettled, obstacles).repairs().stream()
+          .filter(ranked -> seen.add(ranked.repair().file().id()))
+          .forEach(ranked -> enqueue(queues.computeIfAbsent(queueOf(ranked), _ -> new ArrayList<>()), ranked, share));
+    }
+    return queues.values().stream().flatMap(List::stream)
+        .sorted(Comparator.comparing(RankedRepair::urgency).thenComparing(ranked -> ranked.repair().file().id()))
+        .limit(limit).map(RankedRepair::repair).toList();
+  }
+
+  /** Obstacles make nothing more urgent, so this holds whatever they are. */
+  private static boolean mayAddTo(Map<WorkerId, List<RankedRepair>> queues, int share, SurveyedTable table) {
+    for (WorkerId worker : table.queues) {
+      List<RankedRepair> queue = queues.getOrDefault(worker, List.of());
+      if (queue.size() < share || queue.getLast().urgency().compareTo(table.urgency) > 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static void enqueue(List<RankedRepair> queue, RankedRepair repair, int share) {
+    int place = queue.size();
+    while (place > 0 && queue.get(place - 1).urgency().compareTo(repair.urgency()) > 0) {
+      place--;
+    }
+    queue.add(place, repair);
+    if (queue.size() > share) {
+      queue.removeLast();
+    }
+  }
+
+  /** The worker that is to receive the file, or else to give it up. */
+  private static WorkerId queueOf(RankedRepair ranked) {
+    ReplicaRepairList.FileRepair repair = ranked.repair();
+    return (repair.targets().isEmpty() ? repair.surplus() : repair.targets()).getFirst();
+  }
+}

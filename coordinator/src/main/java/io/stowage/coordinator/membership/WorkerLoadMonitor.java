@@ -1,5 +1,6 @@
 package io.stowage.coordinator.membership;
 
+import java.util.Set;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.ClusterLoad;
@@ -23,7 +24,8 @@ public final class WorkerLoadMonitor implements ClusterLoad {
 
   private final Map<WorkerId, WorkerLoad> loads = new ConcurrentHashMap<>();
   private final Map<WorkerId, Double> averageTasks = new ConcurrentHashMap<>();
-  private final UnreachableWorkerList unreachable = new UnreachableWorkerList();
+  private final Set<WorkerId> saturated = ConcurrentHashMap.newKeySet();
+ private final UnreachableWorkerList unreachable = new UnreachableWorkerList();
 
   private final Map<WorkerId, Double> averageSentBytes = new ConcurrentHashMap<>();
 
@@ -35,6 +37,11 @@ public final class WorkerLoadMonitor implements ClusterLoad {
     }
     double before = tasksPerCore(worker);
     averageTasks.put(worker, before + RECENT_WEIGHT * (load.tasksPerCore() - before));
+    if (load.link().isSaturated() && !load.link().wasIdleSince(link(worker))) {
+      saturated.add(worker);
+    } else {
+      saturated.remove(worker);
+    }
     loads.put(worker, load);
     unreachable.heartbeat(worker);
   }
@@ -44,16 +51,16 @@ public final class WorkerLoadMonitor implements ClusterLoad {
     loads.keySet().removeIf(worker -> !topology.serves(worker));
     averageTasks.keySet().removeIf(worker -> !topology.serves(worker));
     averageSentBytes.keySet().removeIf(worker -> !topology.serves(worker));
-    unreachable.retain(topology::serves);
+    saturated.retainAll(loads.keySet());
+ unreachable.retain(topology::serves);
   }
 
   public NetworkLinkLoad link(WorkerId worker) {
     return loads.getOrDefault(worker, WorkerLoad.IDLE).link();
   }
 
-  public Stream<WorkerId> saturatedLinks() {
-    return loads.keySet().stream().filter(worker -> link(worker).isSaturated());
-  }
+  /** The links that are saturated, and were still in use before their last heartbeat. */
+ public Stream<WorkerId> saturatedLinks() { return saturated.stream(); }
 
   @Override
   public boolean networkMayDelay(WorkerId worker) {

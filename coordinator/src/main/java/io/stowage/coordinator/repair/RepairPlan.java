@@ -1,5 +1,6 @@
 package io.stowage.coordinator.repair;
 
+import com.google.common.collect.Iterables;
 import io.stowage.catalog.placement.CopyRoute;
 import io.stowage.catalog.reply.ReplicaRepairList;
 import io.stowage.model.table.DataFile;
@@ -15,14 +16,12 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * One round of repair.
+ * The copies to start now.
  *
- * @param transfers the files of each route, which go in one call
- * @param heaviestLoad the most bytes that any worker sends or takes in
+ * @param transfers the files of each route
  */
-record RepairPlan(Map<CopyRoute, List<DataFile>> transfers, long heaviestLoad) {
-
-  /** How much each worker may still send and receive in this round. The last file may exceed it. */
+record RepairPlan(Map<CopyRoute, List<DataFile>> transfers) {
+  /** How much more each worker may be told to send and to receive. The last file may exceed it. */
   static final class BandwidthBudget {
     private final long bytesPerWorker;
     private final Map<WorkerId, Long> sent = new HashMap<>();
@@ -37,9 +36,9 @@ record RepairPlan(Map<CopyRoute, List<DataFile>> transfers, long heaviestLoad) {
     }
 
     boolean allows(CopyRoute route) {
-      return sentBy(route.from()) < bytesPerWorker
-          && taken.getOrDefault(route.to(), 0L) < bytesPerWorker;
-    }
+      return sentBy(route.from()) < bytesPerWorker && mayReceive(route.to()); }
+
+    boolean mayReceive(WorkerId worker) { return taken.getOrDefault(worker, 0L) < bytesPerWorker; }
 
     void spend(CopyRoute route, long bytes) {
       sent.merge(route.from(), bytes, Long::sum);
@@ -50,12 +49,9 @@ record RepairPlan(Map<CopyRoute, List<DataFile>> transfers, long heaviestLoad) {
       spend(new CopyRoute(worker, worker), bytesPerWorker);
     }
 
-    long heaviestLoad() {
-      return Stream.concat(sent.values().stream(), taken.values().stream()).reduce(0L, Math::max);
     }
-  }
 
-  /**
+/**
    * Takes repairs in the order given, the most endangered first, for as long as their workers have
    * budget left. Each copy comes from the holder that has least to send, among those whose route
    * has not failed.
@@ -69,9 +65,10 @@ record RepairPlan(Map<CopyRoute, List<DataFile>> transfers, long heaviestLoad) {
       int round) {
     Map<CopyRoute, List<DataFile>> transfers = new LinkedHashMap<>();
 
-    BandwidthBudget added = new BandwidthBudget(Long.MAX_VALUE);
+    
     for (ReplicaRepairList.FileRepair repair : repairs) {
-      DataFile file = repair.file();
+      if (!Iterables.any(repair.targets(), budget::mayReceive)) { continue; }
+ DataFile file = repair.file();
       List<WorkerId> holders = new ArrayList<>(file.holders());
       Collections.rotate(holders, round);
       for (WorkerId to : repair.targets()) {
@@ -84,11 +81,11 @@ record RepairPlan(Map<CopyRoute, List<DataFile>> transfers, long heaviestLoad) {
                 .orElseThrow();
         if (budget.allows(route)) {
           budget.spend(route, file.size());
-          added.spend(route, file.size());
+          
           transfers.computeIfAbsent(route, _ -> new ArrayList<>()).add(file);
         }
       }
     }
-    return new RepairPlan(transfers, added.heaviestLoad());
+    return new RepairPlan(transfers);
   }
 }

@@ -1,5 +1,8 @@
 package io.stowage.coordinator.repair;
 
+import java.util.function.Predicate;
+import io.stowage.catalog.node.RegisteredWorker;
+import java.util.TreeMap;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.JobFilter;
 import io.stowage.catalog.placement.ClusterTopology;
@@ -41,12 +44,14 @@ import java.util.stream.Stream;
 
 /**
  * Carries out the repairs that the catalog lists. A file that is down to one copy, or has reached
- * its {@link ReplicaDeadlineTracker}, is copied with the priority of a job. Any other copy starts
- * only between workers whose links are not saturated, and yields to jobs as it goes. Transfers
+ * its {@link ReplicaDeadlineTracker}, is copied with the priority of a job. The {@link RepairDispatcher} paces the others. Transfers
  * outlast rounds, so a slow one never delays an urgent one. For one thread.
  */
 public final class ReplicaRepairer {
-  private static final Duration SHORTEST_ROUND = Duration.ofSeconds(1);
+  private static final Duration ROUND = Duration.ofSeconds(1);
+  private static final Duration BETWEEN_TOP_UPS = Duration.ofMillis(25);
+  private static final int REPAIRS_PER_ROUND = 4000;
+  private static final long VERIFIED_BYTES_AT_ONCE = 64 << 20;
 
   /**
    * The catalog knows an attempt's replicas this many rounds after the attempt and its writers'
@@ -67,7 +72,7 @@ public final class ReplicaRepairer {
   private final ReplicaDeadlineTracker deadline;
   private final SurplusReplicaRemover surplus;
   private final FailedRouteTracker failedRoutes = new FailedRouteTracker();
-  private final List<RepairTransfer> transfers = new ArrayList<>();
+  private final RepairDispatcher dispatcher;
   private final Deque<LiveAttempts> recentlyLive = new ArrayDeque<>();
 
   /** The files that no holder could read. They are tried again, but after all others. */
@@ -75,6 +80,9 @@ public final class ReplicaRepairer {
 
   private volatile List<RepairTransfer> published = List.of();
   private int round;
+
+ /** The files of all earlier attempts have once had all their copies. */
+ private long completeBefore;
 
   /** The clock must be monotonic, and may have any origin. */
   public ReplicaRepairer(
@@ -90,8 +98,9 @@ public final class ReplicaRepairer {
     this.settings = settings;
     this.clock = clock;
 
-    this.surplus = new SurplusReplicaRemover(catalog, workers, settings.repairBytesPerSecond());
-    this.deadline = new ReplicaDeadlineTracker(settings.copyDeadline());
+    this.surplus = new SurplusReplicaRemover(catalog, workers, VERIFIED_BYTES_AT_ONCE);
+ this.dispatcher = new RepairDispatcher(load, settings.bytesInFlight());
+ this.deadline = new ReplicaDeadlineTracker(settings.copyDeadline());
   }
 
   /** A scrubber whose reports of damage are checked against this one's. */
@@ -99,14 +108,12 @@ public final class ReplicaRepairer {
     return new ChecksumScrubber(catalog, workers, settings);
   }
 
-  /**
-   * Runs one round, and returns how long it should have taken to stay within the bandwidth limit.
-   */
+  /** Runs one round, and returns how long after its start the next is due. */
   public Duration round(ClusterTopology topology, Instant now) {
-    if (hasOverdueMember(topology, now)) {
-      catalog.call(new MembershipCatalogCommand.Rebalance(settings.patience().toMillis()));
-    }
-    transfers.forEach(transfer -> transfer.cancelIfStuck(load, clock.get()));
+    Set<WorkerId> members = topology.placement().members();
+    List<RegisteredWorker> absent = topology.workers().values().stream().filter(worker -> !worker.serves() && members.contains(worker.id())).toList();
+    giveUpOverdueMembers(absent, now);
+    dispatcher.running().forEach(transfer -> transfer.cancelIfStuck(load, clock.get()));
     reportEndedTransfers();
     surplus.reportEnded(this::noteUnreadable, unreadable::remove);
     noteLiveAttempts();
@@ -114,45 +121,65 @@ public final class ReplicaRepairer {
     ReplicaRepairList listed =
         catalog.call(
             new CatalogQuery.FindRepairs(
-                CatalogQuery.MAX_PAGE, List.copyOf(avoided), List.copyOf(unreadable)));
+                REPAIRS_PER_ROUND, List.copyOf(avoided), List.copyOf(unreadable)));
     if (listed.repairs().isEmpty()) {
       unreadable.clear();
     }
-    if (isComplete(topology)) {
+    // While a member is awaited, the copies that it should get are not listed.
+ if (!members.isEmpty() && absent.isEmpty()) {
       deadline.recall(
           listed, clock.get(), ago -> newestAttemptAt(now.minus(ago)).orElse(listed.asOf()));
     }
     deadline.observe(listed, clock.get());
+ noteCompleteAttempts(listed);
     List<ReplicaRepairList.FileRepair> due = listed.repairs().stream().filter(this::isDue).toList();
-    Map<Boolean, List<ReplicaRepairList.FileRepair>> byUnreadable =
-        due.stream().collect(Collectors.partitioningBy(it -> unreadable.contains(it.file().id())));
-    int earlier = transfers.size();
-    long heaviestLoad = 0;
-    for (boolean last : List.of(false, true)) {
-      Map<TransferPriority, List<ReplicaRepairList.FileRepair>> byPriority =
-          byUnreadable.getOrDefault(last, List.of()).stream()
-              .collect(Collectors.groupingBy(this::priorityOf));
-      for (TransferPriority priority : TransferPriority.values()) {
-        RepairPlan plan = plan(byPriority.getOrDefault(priority, List.of()), priority, avoided);
-        carryOut(plan, priority, topology, listed.asOf());
-        heaviestLoad = Math.max(heaviestLoad, plan.heaviestLoad());
-      }
-    }
-    round++;
-    published = List.copyOf(transfers);
     List<ReplicaRepairList.FileRepair> readableFirst =
-        due.stream()
-            .sorted(Comparator.comparing(it -> unreadable.contains(it.file().id())))
-            .toList();
-    List<CompletableFuture<Void>> started =
-        new ArrayList<>(surplus.start(readableFirst, listed.asOf()));
-    transfers.subList(earlier, transfers.size()).forEach(transfer -> started.add(transfer.ended()));
-    awaitBriefly(started);
+        due.stream().sorted(Comparator.comparing(it -> unreadable.contains(it.file().id()))).toList();
+    List<RepairTransfer> started = copy(queuesOf(due), avoided, surplus.start(readableFirst, listed.asOf()),
+        (route, files, priority) -> new RepairTransfer(route, files, priority, workers, verifier, topology, listed.asOf(), clock.get()));
+    round++;
+
     reportEndedTransfers();
     surplus.reportEnded(this::noteUnreadable, unreadable::remove);
-    return Collections.max(
-        List.of(
-            SHORTEST_ROUND, RepairSettings.timeFor(heaviestLoad, settings.repairBytesPerSecond())));
+    int made = started.stream().flatMap(RepairTransfer::made).mapToInt(report -> report.files().size()).sum();
+    return made >= REPAIRS_PER_ROUND / 2 ? Duration.ZERO : ROUND;
+  }
+
+  /** The queues in the order in which they get room. Unreadable files come after all others. */
+  private List<RepairDispatcher.Queue> queuesOf(List<ReplicaRepairList.FileRepair> due) {
+    List<RepairDispatcher.Queue> queues = new ArrayList<>();
+    for (boolean last : List.of(false, true)) {
+      due.stream().filter(repair -> unreadable.contains(repair.file().id()) == last)
+          .collect(Collectors.groupingBy(this::claimOf, TreeMap::new, Collectors.toList()))
+          .forEach((claim, repairs) -> queues.add(dispatcher.queueOf(claim, repairs)));
+    }
+    return queues;
+  }
+
+  /** Keeps the links full until the round is over, or nothing is left to start or to wait for. */
+  private List<RepairTransfer> copy(List<RepairDispatcher.Queue> queues, Set<CopyRoute> avoided, List<CompletableFuture<Void>> verifications, RepairDispatcher.Starter starter) {
+    List<RepairTransfer> started = new ArrayList<>();
+    for (long step = 0; step < ROUND.dividedBy(BETWEEN_TOP_UPS); step++) {
+      dispatcher.noteEndedTurns(clock.get());
+      if (step == 0 || published.stream().anyMatch(transfer -> transfer.ended().isDone())) {
+        List<RepairTransfer> watched = new ArrayList<>(dispatcher.running());
+        for (RepairDispatcher.Queue queue : queues) {
+          List<RepairTransfer> more = dispatcher.topUp(queue, avoided, round, clock.get(), starter);
+          started.addAll(more);
+          watched.addAll(more);
+        }
+        queues.removeIf(queue -> queue.waiting().isEmpty());
+        published = watched;
+      }
+      List<CompletableFuture<Void>> awaited = new ArrayList<>(verifications);
+      (queues.isEmpty() ? started : published).forEach(transfer -> awaited.add(transfer.ended()));
+      awaited.removeIf(CompletableFuture::isDone);
+      if (awaited.isEmpty() && (queues.isEmpty() || published.isEmpty())) {
+        break;
+      }
+      FutureCombinators.allOf(awaited).completeOnTimeout(null, BETWEEN_TOP_UPS.toMillis(), TimeUnit.MILLISECONDS).join();
+    }
+    return started;
   }
 
   /** The copies that have not ended. Unlike the rest of this class, any thread may ask. */
@@ -176,19 +203,15 @@ public final class ReplicaRepairer {
    * The catalog decides by its own clock. This check only avoids log entries that would change
    * nothing.
    */
-  private boolean hasOverdueMember(ClusterTopology topology, Instant now) {
-    return topology.placement().members().stream()
-        .flatMap(member -> topology.worker(member).stream())
-        .anyMatch(
-            worker ->
-                !worker.serves()
-                    && !worker.changedWithin(settings.patience().toMillis(), now.toEpochMilli()));
-  }
-
-  /** While a member is awaited, the copies that it should get are not listed. */
-  private static boolean isComplete(ClusterTopology topology) {
-    Set<WorkerId> members = topology.placement().members();
-    return !members.isEmpty() && members.stream().allMatch(topology::serves);
+  private void giveUpOverdueMembers(List<RegisteredWorker> absent, Instant now) {
+    Predicate<Duration> isExceeded = patience -> absent.stream().anyMatch(worker -> !worker.changedWithin(patience.toMillis(), now.toEpochMilli()));
+    if (isExceeded.test(settings.patience())) {
+      Map<WorkerId, Long> held = catalog.call(new CatalogQuery.SumReplicaBytesByWorker());
+      Duration patience = settings.patienceFor(absent.stream().mapToLong(worker -> held.getOrDefault(worker.id(), 0L)).sum());
+      if (isExceeded.test(patience)) {
+        catalog.call(new MembershipCatalogCommand.Rebalance(patience.toMillis()));
+      }
+    }
   }
 
   /** A number that no attempt had exceeded at this time, if any job has been begun since. */
@@ -225,61 +248,22 @@ public final class ReplicaRepairer {
         || recentlyLive.stream().allMatch(live -> live.hasEnded(repair.file().id().attempt()));
   }
 
-  private TransferPriority priorityOf(ReplicaRepairList.FileRepair repair) {
-    return repair.copies() < Copyset.SAFE_COPIES || deadline.isOverdue(repair.file().id())
-        ? TransferPriority.FOREGROUND
-        : TransferPriority.BACKGROUND;
-  }
-
-  /** A background transfer of a file that has become urgent is given up, and made again. */
-  private RepairPlan plan(
-      List<ReplicaRepairList.FileRepair> repairs,
-      TransferPriority priority,
-      Set<CopyRoute> avoided) {
-    boolean urgent = priority == TransferPriority.FOREGROUND;
-    Set<FileId> wanted =
-        repairs.stream().map(repair -> repair.file().id()).collect(Collectors.toSet());
-    RepairPlan.BandwidthBudget budget =
-        new RepairPlan.BandwidthBudget(settings.repairBytesPerSecond());
-    Set<FileId> underWay = new HashSet<>();
-    for (RepairTransfer transfer : transfers) {
-      List<FileId> files = transfer.files().stream().map(DataFile::id).toList();
-      if (!urgent || transfer.priority() == priority) {
-        budget.spend(transfer.route(), transfer.bytes());
-        underWay.addAll(files);
-      } else if (!Collections.disjoint(wanted, files)) {
-        transfer.cancel();
-      }
+  private RepairDispatcher.Claim claimOf(ReplicaRepairList.FileRepair repair) {
+    if (repair.copies() < Copyset.SAFE_COPIES || deadline.isOverdue(repair.file().id())) {
+      return RepairDispatcher.Claim.PRIORITY_OF_A_JOB;
     }
-    if (!urgent) {
-      load.saturatedLinks().forEach(budget::exhaust);
-    }
-    return RepairPlan.of(
-        repairs.stream().filter(repair -> !underWay.contains(repair.file().id())).toList(),
-        budget,
-        avoided,
-        round);
+    return repair.copies() >= Copyset.COPIES || repair.file().id().attempt() < completeBefore
+        ? RepairDispatcher.Claim.SHARE : RepairDispatcher.Claim.NOTHING;
   }
 
-  private void carryOut(
-      RepairPlan plan, TransferPriority priority, ClusterTopology topology, long asOf) {
-    plan.transfers()
-        .forEach(
-            (route, files) ->
-                transfers.add(
-                    new RepairTransfer(
-                        route, files, priority, workers, verifier, topology, asOf, clock.get())));
-  }
-
-  private static void awaitBriefly(List<CompletableFuture<Void>> started) {
-    FutureCombinators.allOf(started)
-        .completeOnTimeout(null, SHORTEST_ROUND.toMillis(), TimeUnit.MILLISECONDS)
-        .join();
+  private void noteCompleteAttempts(ReplicaRepairList listed) {
+    LiveAttempts live = recentlyLive.getLast();
+    Stream<Long> incomplete = Stream.concat(live.numbers().stream(), listed.repairs().stream().map(repair -> repair.file().id().attempt()));
+    completeBefore = Math.max(completeBefore, incomplete.reduce(live.asOf() + 1, Math::min));
   }
 
   private void reportEndedTransfers() {
-    List<RepairTransfer> ended = transfers.stream().filter(each -> each.ended().isDone()).toList();
-    transfers.removeAll(ended);
+    List<RepairTransfer> ended = dispatcher.takeEnded();
     for (RepairTransfer transfer : ended) {
       noteUnreadable(transfer.unreadable());
       transfer.made().forEach(made -> made.files().forEach(unreadable::remove));

@@ -306,6 +306,14 @@ class RepairAroundFaultsTest {
     assertThat(holders()).hasSize(copies);
   }
 
+  @Test
+  void noFixedRateHoldsFastLinksBack() {
+    commit(new JobReadWriteSet(List.of(), Optional.of("t")), new TableChange.Create(EMPTY), 20, 100_000_000, w(0), w(1));
+    rounds(1);
+
+    assertThat(files()).allMatch(file -> file.holders().size() == 3);
+  }
+
   private void scrub() {
     var _ = repairer.newScrubber().step(catalog.topology());
   }

@@ -36,7 +36,7 @@ class RepairPlanTest {
     assertThat(
             plan.transfers().values().stream().flatMap(List::stream).map(file -> file.id().task()))
         .containsExactlyInAnyOrder(0, 1, 2, 3);
-    assertThat(plan.heaviestLoad()).isEqualTo(100);
+    
   }
 
   @Test

@@ -134,6 +134,41 @@ class ReplicaRepairerTest {
     assertThat(orders).hasSize(1);
   }
 
+  @Test
+  void aLinkThatHasFallenIdleIsUsedAtOnce() {
+    load.report(C, WorkerLoad.of(new NetworkLinkLoad(1)));
+    load.report(C, WorkerLoad.of(new NetworkLinkLoad(0.9)));
+    listed = List.of(repair(50, 2));
+    round();
+
+    assertOrder(orders.getFirst(), 50, TransferPriority.BACKGROUND);
+  }
+
+  @Test
+  void aLostCopyGetsAQuarterOfAFullLinksTime() {
+    round();
+    load.report(C, WorkerLoad.of(new NetworkLinkLoad(1)));
+    listed = List.of(repair(50, 2));
+    for (int second = 0; second < 86; second++) {
+      now = Duration.ofSeconds(second);
+      if (repairer.underWay().stream().anyMatch(copy -> copy.runningMs() >= 10_000)) {
+        orders.getLast().outcome().complete(Optional.empty());
+      }
+      round();
+    }
+
+    assertThat(orders).hasSize(2).allSatisfy(order -> assertOrder(order, 50, TransferPriority.FOREGROUND));
+  }
+
+  @Test
+  void patienceGrowsWithTheBytesUpToAReboot() {
+    RepairSettings settings = RepairSettings.of(DEADLINE);
+
+    assertThat(settings.patienceFor(0)).hasSeconds(20);
+    assertThat(settings.patienceFor(10_000_000_000L)).hasSeconds(60);
+    assertThat(settings.patienceFor(1_400_000_000_000L)).hasMinutes(5);
+  }
+
   private void round() {
     var _ = repairer.round(TOPOLOGY, Instant.EPOCH);
   }

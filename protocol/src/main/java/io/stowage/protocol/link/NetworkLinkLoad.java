@@ -12,6 +12,9 @@ public record NetworkLinkLoad(double pressure) {
   private static final double BUSY = 0.1;
   private static final double SATURATED = 0.35;
 
+ /** An idle second takes a tenth off the pressure. */
+ private static final double LEFT_AFTER_IDLING = 0.92;
+
   /** Whether delays may well be the link's fault, so that sending anything twice would not help. */
   public boolean isBusy() {
     return pressure > BUSY;
@@ -21,4 +24,7 @@ public record NetworkLinkLoad(double pressure) {
   public boolean isSaturated() {
     return pressure > SATURATED;
   }
+
+/** Whether hardly anything has waited for the link since the heartbeat before. */
+ public boolean wasIdleSince(NetworkLinkLoad earlier) { return pressure < earlier.pressure * LEFT_AFTER_IDLING; }
 }

@@ -36,7 +36,7 @@ import java.util.stream.IntStream;
  * ones.
  *
  * @param firstSlices how many slices there were at the start
- * @param homes the copysets of equal ranges of the hash space. Their number divides {@code slices}.
+ * @param homes the copysets of equal ranges of the hash space. Their number divides {@code slices}, or is a multiple of it.
  *     The list is empty if no worker has ever been up.
  */
 public record ClusterPlacement(int firstSlices, int slices, List<Copyset> homes) {
@@ -65,21 +65,15 @@ public record ClusterPlacement(int firstSlices, int slices, List<Copyset> homes)
     if (workers.isEmpty()) {
       return this;
     }
-    ClusterPlacement finer = splitFor(workers, 0);
-    return new ClusterPlacement(firstSlices, finer.slices, CopysetMemberAssigner.adjust(finer.homes, workers));
-  }
-
-  /** The same copysets, split until there are enough slices for these workers, and so many homes. */
-  ClusterPlacement splitFor(List<WorkerSpec> workers, int fewestHomes) {
     List<Copyset> finer = homes;
-    while (finer.size() < Math.max(fewestHomes, workers.size())) {
+    while (finer.size() < workers.size()) {
       finer = repeat(finer, 2);
     }
     int count = Math.max(slices, finer.size());
     while (2 * count <= cores(workers)) {
       count *= 2;
     }
-    return new ClusterPlacement(firstSlices, count, finer);
+    return new ClusterPlacement(firstSlices, count, CopysetMemberAssigner.adjust(finer, workers));
   }
 
   public List<RoutingPoint> sliceBounds() {
@@ -221,7 +215,7 @@ public record ClusterPlacement(int firstSlices, int slices, List<Copyset> homes)
     return workers.stream().mapToInt(WorkerSpec::cores).sum();
   }
 
-  private static List<Copyset> repeat(List<Copyset> homes, int times) {
+  static List<Copyset> repeat(List<Copyset> homes, int times) {
     return homes.stream().flatMap(home -> Collections.nCopies(times, home).stream()).toList();
   }
 }

@@ -1,5 +1,8 @@
 package io.stowage.catalog.placement;
 
+import com.google.common.collect.HashMultiset;
+import java.util.stream.IntStream;
+import com.google.common.collect.Multiset;
 import java.util.BitSet;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -107,14 +110,31 @@ final class CopysetMemberAssigner {
     return new CopysetMemberAssigner(homes, workers, true).assign();
   }
 
-  private List<Copyset> assign() {
-    fill();
-    balanceMemberships();
+  /**
+   * Likewise, but the first of every {@code step} copysets stays as it is, and the others keep their first two members.
+   *
+   * @param receivers the workers that have just been given a place in those that stay
+   */
+  static List<Copyset> scatterAround(List<Copyset> homes, int step, List<WorkerId> receivers, List<WorkerSpec> workers) {
+    var assigner = new CopysetMemberAssigner(homes, workers, true);
+    Multiset<WorkerId> gains = HashMultiset.create(receivers);
+    assigner.members.forEach(member -> assigner.repairLoads.receive(member.machine, gains.count(member.id)));
+    List<List<WorkerLoadCount>> movable = IntStream.range(0, homes.size()).filter(home -> home % step != 0).mapToObj(assigner.sets::get).toList();
+    assigner.fill();
+    assigner.balanceMemberships(movable, Copyset.SAFE_COPIES);
+    assigner.balanceLeads(movable, Copyset.SAFE_COPIES);
+    return assigner.copysets();
+  }
+
+  private List<Copyset> assign() { fill(); balanceMemberships(sets, 0);
     if (scatters) {
       // A third member that took the lead would make a new pair, so that comes last.
-      balanceLeads(Copyset.SAFE_COPIES);
+      balanceLeads(sets, Copyset.SAFE_COPIES);
     }
-    balanceLeads(Copyset.COPIES);
+    balanceLeads(sets, Copyset.COPIES);
+ return copysets(); }
+
+ private List<Copyset> copysets() {
     return sets.stream()
         .map(set -> new Copyset(set.stream().map(member -> member.id).toList()))
         .toList();
@@ -139,17 +159,15 @@ final class CopysetMemberAssigner {
    * Moves memberships away from the busiest workers first, so that no worker gives one up only to
    * be given another.
    */
-  private void balanceMemberships() {
+  private void balanceMemberships(List<List<WorkerLoadCount>> movable, int firstPlace) {
     int fewest = byMemberships.firstKey();
     for (int level = byMemberships.lastKey(); level >= fewest; level--) {
-      for (List<WorkerLoadCount> set : sets) {
-        relieve(set, level);
+      for (List<WorkerLoadCount> set : movable) { relieve(set, firstPlace, level);
       }
     }
   }
 
-  private void relieve(List<WorkerLoadCount> set, int level) {
-    for (int place = 0; place < set.size(); place++) {
+  private void relieve(List<WorkerLoadCount> set, int firstPlace, int level) { for (int place = firstPlace; place < set.size(); place++) {
       WorkerLoadCount leaving = set.get(place);
       if (leaving.memberships < level) {
         continue;
@@ -234,11 +252,10 @@ final class CopysetMemberAssigner {
    * Balances how many copysets each worker leads. It changes only the order of their first {@code places}, and so
    * moves no data.
    */
-  private void balanceLeads(int places) {
- members.forEach(member -> member.leads = 0);
+  private void balanceLeads(List<List<WorkerLoadCount>> movable, int places) { members.forEach(member -> member.leads = 0);
+ sets.forEach(set -> set.getFirst().leads++);
     Map<WorkerLoadCount, List<List<WorkerLoadCount>>> setsOf = new HashMap<>();
-    for (List<WorkerLoadCount> set : sets) {
-      set.getFirst().leads++;
+    for (List<WorkerLoadCount> set : movable) {
       set.subList(0, Math.min(places, set.size())).forEach(member -> setsOf.computeIfAbsent(member, _ -> new ArrayList<>()).add(set));
     }
     for (boolean moved = true; moved; ) {

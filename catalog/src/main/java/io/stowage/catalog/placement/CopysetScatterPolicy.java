@@ -1,5 +1,8 @@
 package io.stowage.catalog.placement;
 
+import java.util.stream.Collectors;
+import com.google.common.collect.Lists;
+import java.util.stream.Stream;
 import java.util.stream.IntStream;
 import java.util.ArrayList;
 import com.google.common.collect.HashMultiset;
@@ -28,18 +31,18 @@ public record CopysetScatterPolicy(List<WorkerSpec> workers, int homesPerWorker,
   /** A machine then has 48 places. So many links of 100 Mbit/s carry 1.4 TB within an hour. */
   private static final int MOST_LEADS_PER_MACHINE = 16;
 
-  /** A smaller cluster has one slice for each core, since all its tables have a file in every slice. */
-  private static final int FEWEST_MACHINES_FOR_MORE_SLICES = 16;
+  /** In a smaller cluster no table has more slices than there are cores, so more homes would stay empty. */
+  private static final int FEWEST_MACHINES_FOR_MORE_HOMES = 16;
 
-  private static final int MOST_SLICES_PER_CORE = 8;
+  private static final int MOST_HOMES_PER_CORE = 8;
 
   public static CopysetScatterPolicy of(List<WorkerSpec> workers) {
     int count = Math.max(1, workers.size());
     int machines = machinesOf(workers);
-    int cores = Math.max(1, Math.round((float) ClusterPlacement.cores(workers) / count));
+    int cores = coresOfEach(workers);
     // With more places than there are other machines, some of those would have to receive two.
     int leadsPerMachine = Math.min(MOST_LEADS_PER_MACHINE, (machines - 1) / Copyset.COPIES);
-    int most = machines < FEWEST_MACHINES_FOR_MORE_SLICES ? cores : MOST_SLICES_PER_CORE * cores;
+    int most = machines < FEWEST_MACHINES_FOR_MORE_HOMES ? cores : MOST_HOMES_PER_CORE * cores;
     int scatter = Math.clamp(Math.round((float) leadsPerMachine * machines / count), 1, most);
     int homes = Math.max(1, scatter / cores) * cores;
     return new CopysetScatterPolicy(workers, homes, Math.min(scatter, homes));
@@ -60,23 +63,66 @@ public record CopysetScatterPolicy(List<WorkerSpec> workers, int homesPerWorker,
  int distance = 3 + 2 * (leader / machines * scatter + home * scatter / homesPerWorker);
         homes.add(new Copyset(IntStream.of(leader, leader + 1, leader + distance).mapToObj(position -> ring.get(position % ring.size()).id()).toList()));}
     }
-    return new ClusterPlacement(homes.size(), homes.size(), CopysetMemberAssigner.scatter(homes, workers));
+    int slices = workers.size() * coresOfEach(workers);
+    return assign(new ClusterPlacement(slices, slices, homes));
   }
 
   /** The placement for these workers that is closest to an earlier one. */
   public ClusterPlacement adjust(ClusterPlacement earlier) {
-    if (scatter == 1) {
+    if (workers.isEmpty() || (scatter == 1 && earlier.homes().size() <= earlier.slices())) {
       return earlier.adjustedTo(workers);
     }
-    // A few more workers are no reason to split every slice.
-    ClusterPlacement finer = earlier.splitFor(workers, workers.size() * scatter * 3 / 4);
-    int mostAlike = Math.ceilDiv(finer.homes().size(), workers.size() * scatter);
-    Multiset<Set<WorkerId>> seen = HashMultiset.create();
-    List<Copyset> homes = new ArrayList<>();
-    for (Copyset home : CopysetPairKeeper.withNewcomers(finer.homes(), workers)) {
-      homes.add(seen.add(Set.copyOf(home.members()), 1) < mostAlike ? home : firstTwoOf(home));
+    int slices = earlier.slices();
+    while (slices < workers.size() || 2 * slices <= ClusterPlacement.cores(workers)) {
+      slices *= 2;
     }
-    return new ClusterPlacement(finer.firstSlices(), finer.slices(), CopysetMemberAssigner.scatter(homes, workers));
+    List<Copyset> homes = earlier.homes();
+    // A few more workers are no reason to split every home.
+    int fewestHomes = Math.max(workers.size(), workers.size() * scatter * 3 / 4);
+    while (homes.size() < fewestHomes || Math.max(slices, homes.size()) % Math.min(slices, homes.size()) != 0) {
+      homes = ClusterPlacement.repeat(homes, 2);
+    }
+    return assign(new ClusterPlacement(earlier.firstSlices(), slices, homes));
+  }
+
+  /**
+   * A table with one slice for each core uses only the first home of each slice. So those are balanced by themselves, and
+   * the others then even out the total.
+   */
+  private ClusterPlacement assign(ClusterPlacement draft) {
+    int homesPerSlice = Math.max(1, draft.homes().size() / draft.slices());
+    List<Copyset> homes = withoutRepeatedThirds(draft.homes());
+    List<Copyset> firsts = CopysetMemberAssigner.scatter(Lists.partition(homes, homesPerSlice).stream().map(List::getFirst).toList(), workers);
+    if (homesPerSlice == 1) {
+      return new ClusterPlacement(draft.firstSlices(), draft.slices(), firsts);
+    }
+
+    Set<WorkerId> ids = workers.stream().map(WorkerSpec::id).collect(Collectors.toSet());
+    Set<WorkerId> placed = draft.members();
+    // A repair breaks pairs up, to use many links. They are joined again when the cluster grows.
+    boolean grows = ids.size() > placed.size() && ids.containsAll(placed);
+    List<WorkerId> receivers = new ArrayList<>();
+    for (int home = 0; home < homes.size(); home++) {
+      Copyset first = firsts.get(home / homesPerSlice);
+      List<WorkerId> present = homes.get(home).members();
+      if (home % homesPerSlice == 0) {
+        first.members().stream().filter(member -> !present.contains(member)).forEach(receivers::add);
+        homes.set(home, first);
+      } else if (grows) {
+        homes.set(home, new Copyset(Stream.concat(firstTwoOf(first).members().stream(), present.reversed().stream()).distinct().limit(present.size()).toList()));
+      }
+    }
+    return new ClusterPlacement(draft.firstSlices(), draft.slices(), CopysetMemberAssigner.scatterAround(homes, homesPerSlice, receivers, workers));
+  }
+
+  private List<Copyset> withoutRepeatedThirds(List<Copyset> homes) {
+    int mostAlike = Math.ceilDiv(homes.size(), workers.size() * scatter);
+    Multiset<Set<WorkerId>> seen = HashMultiset.create();
+    List<Copyset> thinned = new ArrayList<>();
+    for (Copyset home : homes) {
+      thinned.add(scatter == 1 || seen.add(Set.copyOf(home.members()), 1) < mostAlike ? home : firstTwoOf(home));
+    }
+    return thinned;
   }
 
   private static Copyset firstTwoOf(Copyset home) {
@@ -84,4 +130,6 @@ public record CopysetScatterPolicy(List<WorkerSpec> workers, int homesPerWorker,
   }
 
 private static int machinesOf(List<WorkerSpec> workers) { return (int) workers.stream().map(WorkerSpec::machine).distinct().count(); }
+
+private static int coresOfEach(List<WorkerSpec> workers) { return Math.max(1, Math.round((float) ClusterPlacement.cores(workers) / Math.max(1, workers.size()))); }
 }

@@ -29,7 +29,7 @@ public record PlacementChange(int firstSlices, int slices, int homes, SortedMap<
     List<Copyset> all =
         IntStream.range(0, homes).mapToObj(home -> changed.getOrDefault(home, parentIn(before, home, homes))).toList();
     if (all.isEmpty()
-        || slices % homes != 0
+        || slices < 1 || Math.max(slices, homes) % Math.min(slices, homes) != 0
         || slices % before.slices() != 0
         || homes % Math.max(1, before.homes().size()) != 0
         || all.stream().anyMatch(home -> home.members().isEmpty())) {

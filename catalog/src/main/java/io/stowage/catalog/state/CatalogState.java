@@ -553,7 +553,7 @@ public final class CatalogState {
       case CatalogQuery.FindMisplacedTables find -> misplacedTables(find);
       case CatalogQuery.FindRepairs find -> inTurn(repairSearch, () -> repairs(find));
       case CatalogQuery.FindGarbage(WorkerId worker, long since, List<FileId> files) ->
-          ready(replicas.garbage(worker, files, garbageHints.since(since)));
+          ready(replicas.garbage(worker, files, garbageHints.since(since, worker)));
       case CatalogQuery.ListLiveAttempts() ->
           ready(new LiveAttempts(sequence.last(), new TreeSet<>(jobs.liveAttempts().keySet())));
     };

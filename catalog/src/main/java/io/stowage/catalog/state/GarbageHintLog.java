@@ -1,5 +1,7 @@
 package io.stowage.catalog.state;
 
+import java.util.Set;
+import io.stowage.model.table.WorkerId;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
@@ -13,8 +15,12 @@ import java.util.TreeSet;
 final class GarbageHintLog {
   private static final int MOST = 4096;
 
-  /** A hint that was added when the catalog's sequence stood at {@code at}. */
-  record GarbageHint(long at, long attempt) {}
+  /**
+ * A hint that was added when the catalog's sequence stood at {@code at}.
+ *
+ * @param workers those that held the files; empty if any worker may
+ */
+ record GarbageHint(long at, long attempt, Set<WorkerId> workers) {}
 
   private final CatalogSequence sequence;
   private final NavigableSet<GarbageHint> latest =
@@ -30,15 +36,18 @@ final class GarbageHintLog {
     return List.copyOf(latest);
   }
 
-  void add(long attempt) {
-    latest.add(new GarbageHint(sequence.last(), attempt));
+  void add(long attempt) { add(attempt, Set.of()); }
+
+  void add(long attempt, Set<WorkerId> workers) {
+    var forAll = new GarbageHint(sequence.last(), attempt, Set.of());
+    latest.add(latest.remove(forAll) ? forAll : new GarbageHint(sequence.last(), attempt, workers));
     if (latest.size() > MOST) {
       latest.removeFirst();
     }
   }
 
-  List<Long> since(long asOf) {
-    return latest.tailSet(new GarbageHint(asOf, Long.MIN_VALUE)).stream()
+  List<Long> since(long asOf, WorkerId worker) {
+    return latest.tailSet(new GarbageHint(asOf, Long.MIN_VALUE, Set.of())).stream().filter(hint -> hint.workers().isEmpty() || hint.workers().contains(worker))
         .map(GarbageHint::attempt)
         .toList();
   }

@@ -1,79 +1,45 @@
 package io.stowage.catalog.table;
 
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.function.IntFunction;
 import java.util.List;
-import java.util.stream.LongStream;
+import com.google.common.collect.Lists;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.stowage.catalog.paging.PackedColumns;
 import io.stowage.model.table.WorkerId;
 import java.util.AbstractList;
 import java.util.RandomAccess;
 
 /**
- * The holders of each file of an {@link AttemptFileGroup}, and the index from workers to its files. It is immutable.
+ * The holders of each file of an {@link AttemptFileGroup}, and the index from workers to its files. It is immutable, and a
+ * change copies only the blocks that it touches.
  *
- * <p>The index has two levels. A bit for each worker, in the heap, says whether it holds any of the files. Only if
- * so are the lists read, which may be on disk.
+ * <p>The index has two levels. A bit for each worker, in the heap, says whether it holds any file of a block. Only if
+ * so is the block read, which may be on disk.
  */
 final class FileHolderLists extends AbstractList<List<WorkerId>> implements RandomAccess {
-  private static final int STARTS = 0;
-  private static final int WORKERS = 1;
-
-  /** So few are searched as quickly as a bit set, and take less room. */
-  private static final int MOST_UNINDEXED_REPLICAS = 32;
+  private static final int FILES_PER_BLOCK = 1024;
 
   private final int files;
-  private final PackedColumns lists;
-  private final @Nullable BitSet anyHolders;
+  private final List<FileHolderBlock> blocks;
 
-  private FileHolderLists(long[] starts, long[] workers) {
-    files = starts.length - 1;
-    lists = new PackedColumns(starts, workers);
-    BitSet any = new BitSet();
-    for (long worker : workers) {
-      any.set((int) worker);
-    }
-    anyHolders = workers.length > MOST_UNINDEXED_REPLICAS ? (BitSet) any.clone() : null;
+  private FileHolderLists(int files, List<FileHolderBlock> blocks) {
+    this.files = files;
+    this.blocks = List.copyOf(blocks);
   }
 
   static FileHolderLists of(List<List<WorkerId>> holders) {
-    long[] starts = new long[holders.size() + 1];
-    LongStream.Builder workers = LongStream.builder();
-    for (int i = 0; i < holders.size(); i++) {
-      starts[i + 1] = starts[i] + append(holders.get(i), workers);
-    }
-    return new FileHolderLists(starts, workers.build().toArray());
+    return new FileHolderLists(holders.size(), Lists.transform(Lists.partition(holders, FILES_PER_BLOCK), FileHolderBlock::of));
   }
 
   /** The same lists, with new ones at some positions. */
   FileHolderLists with(Map<Integer, List<WorkerId>> changes) {
-    BitSet changed = new BitSet();
-    changes.keySet().forEach(changed::set);
-    int[] oldStarts = starts();
-    int[] oldWorkers = workers();
-    long[] starts = new long[files + 1];
-    LongStream.Builder workers = LongStream.builder();
-    for (int i = 0; i < files; i++) {
-      if (changed.get(i)) {
-        starts[i + 1] = starts[i] + append(Objects.requireNonNull(changes.get(i)), workers);
-      } else {
-        starts[i + 1] = starts[i] + oldStarts[i + 1] - oldStarts[i];
-        for (int replica = oldStarts[i]; replica < oldStarts[i + 1]; replica++) {
-          workers.add(oldWorkers[replica]);
-        }
-      }
-    }
-    return new FileHolderLists(starts, workers.build().toArray());
-  }
-
-  private static int append(List<WorkerId> holders, LongStream.Builder workers) {
-    for (WorkerId holder : holders) {
-      workers.add(WorkerNumbers.of(holder));
-    }
-    return holders.size();
+    Map<Integer, Map<Integer, List<WorkerId>>> byBlock = new HashMap<>();
+    changes.forEach((index, holders) -> byBlock.computeIfAbsent(index / FILES_PER_BLOCK, _ -> new HashMap<>()).put(index % FILES_PER_BLOCK, holders));
+    List<FileHolderBlock> next = new ArrayList<>(blocks);
+    byBlock.forEach((block, own) -> next.set(block, blocks.get(block).with(own)));
+    return new FileHolderLists(files, next);
   }
 
   @Override
@@ -83,59 +49,37 @@ final class FileHolderLists extends AbstractList<List<WorkerId>> implements Rand
 
   @Override
   public List<WorkerId> get(int index) {
-    Objects.checkIndex(index, files);
-    int[] ends = lists.ints(STARTS, index, index + 2);
-    int[] numbers = lists.ints(WORKERS, ends[0], ends[1]);
-    WorkerId[] holders = new WorkerId[numbers.length];
-    for (int i = 0; i < numbers.length; i++) {
-      holders[i] = WorkerNumbers.worker(numbers[i]);
-    }
-    return List.of(holders);
+    return blocks.get(index / FILES_PER_BLOCK).get(index % FILES_PER_BLOCK);
   }
 
   /** Whether any of these {@link WorkerNumbers} holds a file. It never reads the disk. */
-  boolean hasAnyOf(BitSet wanted) {
-    return anyHolders == null ? !positionsOf(wanted).isEmpty() : anyHolders.intersects(wanted);
+  boolean hasAnyOf(BitSet workers) {
+    for (FileHolderBlock block : blocks) {
+      if (block.hasAnyOf(workers)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The positions of the files that any of these {@link WorkerNumbers} holds. */
-  BitSet positionsOf(BitSet wanted) {
-    BitSet positions = new BitSet();
-    if (anyHolders == null || anyHolders.intersects(wanted)) {
-      int[] starts = starts();
-      int[] workers = workers();
-      for (int replica = 0, file = 0; replica < workers.length; replica++) {
-        if (wanted.get(workers[replica])) {
-          while (starts[file + 1] <= replica) {
-            file++;
-          }
-          positions.set(file);
-        }
-      }
-    }
-    return positions;
+  BitSet positionsOf(BitSet workers) {
+    return positions(block -> blocks.get(block).positionsOf(workers));
   }
 
   /** The positions of the files whose holders were different in an earlier state. */
   BitSet changedSince(FileHolderLists earlier) {
-    int[] starts = starts();
-    int[] workers = workers();
-    int[] oldStarts = earlier.starts();
-    int[] oldWorkers = earlier.workers();
-    BitSet changed = new BitSet();
-    for (int i = 0; i < files; i++) {
-      if (!Arrays.equals(workers, starts[i], starts[i + 1], oldWorkers, oldStarts[i], oldStarts[i + 1])) {
-        changed.set(i);
+    return positions(block -> blocks.get(block).equals(earlier.blocks.get(block)) ? new BitSet() : blocks.get(block).changedSince(earlier.blocks.get(block)));
+  }
+
+  private BitSet positions(IntFunction<BitSet> inBlock) {
+    BitSet all = new BitSet();
+    for (int block = 0; block < blocks.size(); block++) {
+      BitSet own = inBlock.apply(block);
+      for (int i = own.nextSetBit(0); i >= 0; i = own.nextSetBit(i + 1)) {
+        all.set(block * FILES_PER_BLOCK + i);
       }
     }
-    return changed;
-  }
-
-  private int[] starts() {
-    return lists.ints(STARTS, 0, files + 1);
-  }
-
-  private int[] workers() {
-    return lists.ints(WORKERS, 0, (int) lists.get(STARTS, files));
+    return all;
   }
 }

@@ -110,13 +110,12 @@ final class LiveFileIndex {
 
   /** Updates the counts of replicas after an attempt's {@link #group} has changed. */
   void recount(Optional<AttemptFileGroup> before, Optional<AttemptFileGroup> after) {
-    int files = before.or(() -> after).map(AttemptFileGroup::size).orElse(0);
-    for (int i = 0; i < files; i++) {
-      List<WorkerId> old = before.isPresent() ? before.get().holders(i) : List.of();
-      List<WorkerId> now = after.isPresent() ? after.get().holders(i) : List.of();
-      if (!old.equals(now)) {
-        recount(before.isPresent() ? before.get() : after.orElseThrow(), i, old, now);
-      }
+    if (before.isPresent() && after.isPresent()) {
+      after.get().holderLists().changedSince(before.get().holderLists()).stream()
+          .forEach(i -> recount(after.get(), i, before.get().holders(i), after.get().holders(i)));
+    } else {
+      before.ifPresent(group -> count(group, -1));
+      after.ifPresent(group -> count(group, 1));
     }
   }
 
@@ -125,6 +124,12 @@ final class LiveFileIndex {
     long size = group.get(index, AttemptFileGroup.Attribute.SIZE);
     count(before, -1, size);
     count(after, 1, size);
+  }
+
+  private void count(AttemptFileGroup group, int times) {
+    for (int i = 0; i < group.size(); i++) {
+      count(group.holders(i), times, group.get(i, AttemptFileGroup.Attribute.SIZE));
+    }
   }
 
   private void count(List<WorkerId> holders, int files, long size) {

@@ -1,5 +1,9 @@
 package io.stowage.catalog.table;
 
+import com.google.common.collect.ImmutableSet;
+import java.util.function.BiConsumer;
+import io.stowage.catalog.placement.Copyset;
+import java.util.LinkedHashSet;
 import java.util.BitSet;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultiset;
@@ -51,6 +55,8 @@ public final class TableMetadataStore {
  /** Commands from before this cluster version were refused as if every file were in the heap. */
  private static final int PAGING_VERSION = 6;
 
+ private static final int MOST_HINTED_WORKERS = 100;
+
   private final NavigableMap<String, TableVersionSet> versionSets = new TreeMap<>();
   private final NavigableMap<String, TableVersionSet> privateVersionSets = new TreeMap<>();
   private final LiveFileIndex liveFiles = new LiveFileIndex(this::versionsOf);
@@ -63,16 +69,16 @@ public final class TableMetadataStore {
   private final Map<String, Long> sizes = new HashMap<>();
 
   private final UnaryOperator<String> nameOf;
-  private final LongConsumer onLoss;
+  private final BiConsumer<Long, Set<WorkerId>> onLoss;
   private final IntSupplier clusterVersion;
   private long heapBytes;
  private long pageableBytes;
 
-  /** {@code onLoss} is told the attempt that wrote any files that stop being live. */
+  /** {@code onLoss} is told the attempt that wrote any files that stop being live, and its {@link #fewHoldersOf}. */
   public TableMetadataStore(
       Map<String, TableVersionSet> stored,
       UnaryOperator<String> nameOf,
-      LongConsumer onLoss,
+      BiConsumer<Long, Set<WorkerId>> onLoss,
       IntSupplier clusterVersion) {
     this.nameOf = nameOf;
     this.onLoss = onLoss;
@@ -564,8 +570,20 @@ public final class TableMetadataStore {
                       .map(AttemptFileGroup::holderLists)
                       .equals(after.map(AttemptFileGroup::holderLists));
           if (old.containsKey(attempt) && !keptElsewhere) {
-            onLoss.accept(attempt);
+            onLoss.accept(attempt, fewHoldersOf(before.orElseThrow()));
           }
         });
+  }
+
+/** The workers that have a group's files. Empty if they are many, or if a copy may be on its way to another. */
+  private static Set<WorkerId> fewHoldersOf(AttemptFileGroup group) {
+    Set<WorkerId> workers = new LinkedHashSet<>();
+    for (List<WorkerId> holders : group.holderLists()) {
+      workers.addAll(holders);
+      if (holders.size() < Copyset.COPIES || Math.max(group.size(), workers.size()) > MOST_HINTED_WORKERS) {
+        return Set.of();
+      }
+    }
+    return ImmutableSet.copyOf(workers);
   }
 }

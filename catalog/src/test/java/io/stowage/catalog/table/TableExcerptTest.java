@@ -41,9 +41,9 @@ class TableExcerptTest {
   private final List<Long> losses = new ArrayList<>();
   private final List<Long> expectedLosses = new ArrayList<>();
   private TableMetadataStore tables =
-      new TableMetadataStore(Map.of(), name -> name, losses::add, NEWEST);
+      new TableMetadataStore(Map.of(), name -> name, (lost, _) -> losses.add(lost), NEWEST);
   private final TableMetadataStore expected =
-      new TableMetadataStore(Map.of(), name -> name, expectedLosses::add, NEWEST);
+      new TableMetadataStore(Map.of(), name -> name, (lost, _) -> expectedLosses.add(lost), NEWEST);
   private long attempt = 1;
   private int task;
 
@@ -81,7 +81,7 @@ class TableExcerptTest {
               new TableMetadataStore(
                   Map.of("t", new TableVersionSetFormat.Decoder().decode(saved)),
                   name -> name,
-                  losses::add,
+                  (lost, _) -> losses.add(lost),
                   NEWEST);
         }
       }

@@ -1,5 +1,7 @@
 package io.stowage.coordinator.membership;
 
+import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.model.table.WorkerId;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.node.RegisteredCoordinator;
 import io.stowage.catalog.node.RegisteredWorker;
@@ -44,6 +46,9 @@ public final class MembershipService implements CoordinatorApi {
   private final Supplier<Duration> clock;
   private final HeartbeatTracker tracker = new HeartbeatTracker();
   private final WorkerLoadMonitor loadMonitor = new WorkerLoadMonitor();
+ private volatile KnownNodes knownNodes = new KnownNodes(-1, List.of(), List.of());
+
+ private record KnownNodes(long topologyVersion, List<NodeAddress> coordinators, List<WorkerId> deadWorkers) {}
 
   /** The clock must be monotonic, and may have any origin. */
   public MembershipService(
@@ -155,7 +160,7 @@ public final class MembershipService implements CoordinatorApi {
       catalog.call(new ReplicaCatalogCommand.AddReplicas(List.of(found)));
     }
     return new DeletionVerdict(
-        garbage.asOf(), garbage.dead(), garbage.revoked(), garbage.suspects());
+        garbage.asOf(), garbage.dead(), garbage.revoked(), garbage.suspects(), view.topology().workers().size());
   }
 
   @Override
@@ -208,13 +213,21 @@ public final class MembershipService implements CoordinatorApi {
         || view.refresh().worker(member.worker()).filter(same).isPresent();
   }
 
+  /** Every heartbeat gets one, so it is made once for each topology. */
   private MembershipStatus status(boolean current) {
-    return new MembershipStatus(
-        current,
-        view.self().incarnation(),
-        view.topology().liveCoordinators().stream().map(RegisteredCoordinator::address).toList(),
-        view.topology().workers().values().stream()
-            .filter(worker -> worker.state() == WorkerState.DEAD)
+    ClusterTopology topology = view.topology();
+    KnownNodes known = knownNodes;
+    if (known.topologyVersion() != topology.version()) {
+      known = knownNodesOf(topology);
+      knownNodes = known;
+    }
+    return new MembershipStatus(current, view.self().incarnation(), known.coordinators(), known.deadWorkers());
+  }
+
+  private static KnownNodes knownNodesOf(ClusterTopology topology) {
+    return new KnownNodes(topology.version(),
+        topology.liveCoordinators().stream().map(RegisteredCoordinator::address).toList(),
+        topology.workers().values().stream().filter(worker -> worker.state() == WorkerState.DEAD)
             .map(RegisteredWorker::id)
             .toList());
   }

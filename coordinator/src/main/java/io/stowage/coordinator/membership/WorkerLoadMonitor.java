@@ -24,7 +24,8 @@ public final class WorkerLoadMonitor implements ClusterLoad {
 
   private final Map<WorkerId, WorkerLoad> loads = new ConcurrentHashMap<>();
   private final Map<WorkerId, Double> averageTasks = new ConcurrentHashMap<>();
-  private final Set<WorkerId> saturated = ConcurrentHashMap.newKeySet();
+  private final Set<WorkerId> busy = ConcurrentHashMap.newKeySet();
+ private final Set<WorkerId> saturated = ConcurrentHashMap.newKeySet();
  private final UnreachableWorkerList unreachable = new UnreachableWorkerList();
 
   private final Map<WorkerId, Double> averageSentBytes = new ConcurrentHashMap<>();
@@ -37,21 +38,21 @@ public final class WorkerLoadMonitor implements ClusterLoad {
     }
     double before = tasksPerCore(worker);
     averageTasks.put(worker, before + RECENT_WEIGHT * (load.tasksPerCore() - before));
-    if (load.link().isSaturated() && !load.link().wasIdleSince(link(worker))) {
-      saturated.add(worker);
-    } else {
-      saturated.remove(worker);
-    }
-    loads.put(worker, load);
+    note(saturated, worker, load.link().isSaturated() && !load.link().wasIdleSince(link(worker)));
+ note(busy, worker, load.link().isBusy());
+loads.put(worker, load);
     unreachable.heartbeat(worker);
   }
 
-  /** Forgets the workers that no longer serve. */
+  private static void note(Set<WorkerId> workers, WorkerId worker, boolean isAmong) { var _ = isAmong ? workers.add(worker) : workers.remove(worker); }
+
+ /** Forgets the workers that no longer serve. */
   void retain(ClusterTopology topology) {
     loads.keySet().removeIf(worker -> !topology.serves(worker));
     averageTasks.keySet().removeIf(worker -> !topology.serves(worker));
     averageSentBytes.keySet().removeIf(worker -> !topology.serves(worker));
     saturated.retainAll(loads.keySet());
+ busy.retainAll(loads.keySet());
  unreachable.retain(topology::serves);
   }
 
@@ -64,8 +65,8 @@ public final class WorkerLoadMonitor implements ClusterLoad {
 
   @Override
   public boolean networkMayDelay(WorkerId worker) {
-    long busy = loads.values().stream().filter(load -> load.link().isBusy()).count();
-    return link(worker).isBusy() || busy * WORKERS_FOR_EACH_BUSY_ONE > loads.size();
+    
+    return link(worker).isBusy() || busy.size() * WORKERS_FOR_EACH_BUSY_ONE > loads.size();
   }
 
   @Override

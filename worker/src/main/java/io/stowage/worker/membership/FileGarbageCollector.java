@@ -1,5 +1,6 @@
 package io.stowage.worker.membership;
 
+import java.util.Collections;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.FileId;
 import io.stowage.protocol.link.CoordinatorApi.DeletionVerdict;
@@ -24,6 +25,12 @@ final class FileGarbageCollector {
   private static final int MOST_LOGGED_FAILURES = 100;
   private static final Duration PAUSE = Duration.ofSeconds(4);
 
+  /** In a large cluster each worker asks less, so that all together stay within these. */
+  private static final int CLUSTER_CALLS_PER_SECOND = 200;
+
+  private static final int CLUSTER_PAGE_FILES = 50_000;
+
+
   private final WorkerFileInventory inventory;
   private final CoordinatorDirectory coordinators;
   private final WorkerIncarnation member;
@@ -31,6 +38,7 @@ final class FileGarbageCollector {
   private List<FileId> unreported = List.of();
   private Set<Long> suspects = Set.of();
   private long asOf;
+ private int workers = 1;
   private @Nullable DeletionVerdict unconfirmed;
 
   FileGarbageCollector(
@@ -52,7 +60,8 @@ final class FileGarbageCollector {
     if (unreported.isEmpty()) {
       unreported = listing;
     }
-    int count = Math.min(PAGE_FILES, unreported.size());
+    int pageFiles = Math.min(PAGE_FILES, Math.ceilDiv(CLUSTER_PAGE_FILES, workers));
+ int count = Math.min(pageFiles, unreported.size());
     // The catalog credits the worker with what it shows, and the listing may be old.
     List<FileId> swept = unreported.stream().limit(count).filter(inventory::has).toList();
     List<FileId> page =
@@ -68,7 +77,8 @@ final class FileGarbageCollector {
     unreported = unreported.subList(count, unreported.size());
     boolean missedMuch =
         delete(verdict.dead()).stream().filter(file -> !suspects.contains(file.attempt())).count()
-            > PAGE_FILES / 10;
+            > pageFiles / 10;
+ workers = missedMuch ? 1 : Math.max(1, verdict.workers());
     suspects = Set.copyOf(verdict.suspects());
     List<FileId> discarded = delete(verdict.revoked());
     if (!discarded.isEmpty()) {
@@ -76,7 +86,7 @@ final class FileGarbageCollector {
       confirm();
     }
 
-    return missedMuch ? Duration.ZERO : PAUSE;
+    return missedMuch ? Duration.ZERO : Collections.max(List.of(PAUSE, Duration.ofSeconds(workers / CLUSTER_CALLS_PER_SECOND)));
   }
 
   /** Returns the files that are gone. The others are named again by a later verdict. */

@@ -1,9 +1,9 @@
 package io.stowage.bench;
 
-import io.stowage.bench.controlplane.DurabilityCommand;
 import io.stowage.bench.arrivals.JobArrivalsBenchmarkCommand;
 import io.stowage.bench.arrivals.ReferenceChecksumsCommand;
 import io.stowage.bench.controlplane.ControlPlaneThroughputCommand;
+import io.stowage.bench.controlplane.DurabilityCommand;
 import io.stowage.bench.controlplane.JobLatencyCommand;
 import io.stowage.bench.faults.FaultTestCommand;
 import io.stowage.bench.features.FeaturesCommand;

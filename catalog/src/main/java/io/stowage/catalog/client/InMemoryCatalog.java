@@ -1,14 +1,14 @@
 package io.stowage.catalog.client;
 
-import io.stowage.catalog.state.CommandLog;
-import java.util.Optional;
 import io.stowage.catalog.request.CatalogCommand;
 import io.stowage.catalog.request.CatalogRead;
 import io.stowage.catalog.request.CatalogRequest;
 import io.stowage.catalog.state.CatalogImage;
 import io.stowage.catalog.state.CatalogState;
+import io.stowage.catalog.state.CommandLog;
 import io.stowage.catalog.time.CatalogTime;
 import java.time.InstantSource;
+import java.util.Optional;
 
 /** The production state machine without a log, for tests and simulation. */
 public final class InMemoryCatalog implements Catalog {
@@ -22,7 +22,13 @@ public final class InMemoryCatalog implements Catalog {
   @Override
   public <R> R call(CatalogRequest<R> request) {
     return switch (request) {
-      case CatalogCommand<R> command -> state.propose(command, CommandLog.of(each -> Optional.of(state.apply(each, CatalogTime.exactly(clock.millis()))))).orElseThrow();
+      case CatalogCommand<R> command ->
+          state
+              .propose(
+                  command,
+                  CommandLog.of(
+                      each -> Optional.of(state.apply(each, CatalogTime.exactly(clock.millis())))))
+              .orElseThrow();
       case CatalogRead<R> query -> state.read(query);
     };
   }

@@ -1,24 +1,24 @@
 package io.stowage.catalog.paging;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.zip.CRC32C;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.nio.file.Path;
-import java.util.function.Supplier;
 import java.io.IOError;
+import java.io.IOException;
 import java.lang.ref.Cleaner;
 import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps immutable byte arrays for as long as anything refers to them. They stay in the heap up to a budget, and
- * the rest go to a {@link ScratchStore}.
+ * Keeps immutable byte arrays for as long as anything refers to them. They stay in the heap up to a
+ * budget, and the rest go to a {@link ScratchStore}.
  *
- * <p>The file is no part of the catalog's durable state: the log and the snapshots have everything. If it
- * cannot be written or read, an {@link IOError} is thrown. That is no rejection of a command, which all members would have to
- * share. The member stops, and loads its state again.
+ * <p>The file is no part of the catalog's durable state: the log and the snapshots have everything.
+ * If it cannot be written or read, an {@link IOError} is thrown. That is no rejection of a command,
+ * which all members would have to share. The member stops, and loads its state again.
  */
 public final class BytePager {
   /** An array of this size takes hardly more of the heap than a reference into the file. */
@@ -27,7 +27,8 @@ public final class BytePager {
   private static final int HEAP_SHARE = 16;
   private static final Cleaner CLEANER = Cleaner.create();
 
-  private static volatile BytePager current = inFolder(Path.of(System.getProperty("java.io.tmpdir")));
+  private static volatile BytePager current =
+      inFolder(Path.of(System.getProperty("java.io.tmpdir")));
 
   private final Path folder;
   private final long budget;
@@ -49,7 +50,9 @@ public final class BytePager {
     return current;
   }
 
-  /** Gives new arrays a new file in this folder. The last file is closed once its arrays are unused. */
+  /**
+   * Gives new arrays a new file in this folder. The last file is closed once its arrays are unused.
+   */
   public static BytePager startIn(Path folder) {
     return start(inFolder(folder));
   }
@@ -105,7 +108,9 @@ public final class BytePager {
     return (int) checksum.getValue();
   }
 
-  /** An array in the file. A loop over it reads it once, and again only after a garbage collection. */
+  /**
+   * An array in the file. A loop over it reads it once, and again only after a garbage collection.
+   */
   private final class PagedArray implements Supplier<byte[]> {
     private final long key;
     private final int checksum;

@@ -1,16 +1,19 @@
 package io.stowage.catalog.paging;
 
-import java.nio.ByteOrder;
 import com.google.common.primitives.Longs;
 import java.lang.invoke.MethodHandles;
-import java.util.function.Supplier;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.function.Supplier;
+
 /**
- * Immutable columns of numbers, in one array that the {@link BytePager} keeps. A number takes as many bytes as
- * its column's range needs, so {@code 1000, 1007, 1200} take one each, and equal numbers none.
+ * Immutable columns of numbers, in one array that the {@link BytePager} keeps. A number takes as
+ * many bytes as its column's range needs, so {@code 1000, 1007, 1200} take one each, and equal
+ * numbers none.
  */
 public final class PackedColumns {
-  private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   /** For each column its least number, and then its offset with its width in the lowest byte. */
   private static final int HEADER_BYTES = 2 * Long.BYTES;
@@ -25,7 +28,9 @@ public final class PackedColumns {
     for (int column = 0; column < columns.length; column++) {
       if (columns[column].length > 0) {
         least[column] = Longs.min(columns[column]);
-        widths[column] = Long.BYTES - Long.numberOfLeadingZeros(Longs.max(columns[column]) - least[column]) / Byte.SIZE;
+        widths[column] =
+            Long.BYTES
+                - Long.numberOfLeadingZeros(Longs.max(columns[column]) - least[column]) / Byte.SIZE;
         length += widths[column] * columns[column].length;
       }
     }
@@ -33,7 +38,8 @@ public final class PackedColumns {
     byte[] bytes = new byte[length];
     for (int column = 0; column < columns.length; column++) {
       LONGS.set(bytes, HEADER_BYTES * column, least[column]);
-      LONGS.set(bytes, HEADER_BYTES * column + Long.BYTES, (long) offset << Byte.SIZE | widths[column]);
+      LONGS.set(
+          bytes, HEADER_BYTES * column + Long.BYTES, (long) offset << Byte.SIZE | widths[column]);
       for (long number : columns[column]) {
         LONGS.set(bytes, offset, number - least[column]);
         offset += widths[column];
@@ -67,6 +73,6 @@ public final class PackedColumns {
   }
 
   private static long maskOf(int width) {
-    return width == Long.BYTES ? -1 : (1L << Byte.SIZE * width) - 1;
+    return width == Long.BYTES ? -1 : (1L << (Byte.SIZE * width)) - 1;
   }
 }

@@ -1,17 +1,20 @@
 package io.stowage.catalog.paging;
 
-import java.nio.file.Files;
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.h2.mvstore.MVMap;
 import org.h2.mvstore.MVStore;
 import org.h2.mvstore.type.ByteArrayDataType;
 import org.h2.mvstore.type.LongDataType;
+import org.jspecify.annotations.Nullable;
 
-/** Byte arrays by number, in a file that has no name and so ends with its process. Safe for many threads. */
+/**
+ * Byte arrays by number, in a file that has no name and so ends with its process. Safe for many
+ * threads.
+ */
 final class ScratchStore implements AutoCloseable {
   private static final int WRITE_BUFFER_KILOBYTES = 2048;
 
@@ -24,15 +27,26 @@ final class ScratchStore implements AutoCloseable {
   ScratchStore(Path folder, int cacheMegabytes) throws IOException {
     Path file = Files.createTempFile(folder, "file-lists", ".scratch");
     try {
-      store = new MVStore.Builder().fileName(file.toString()).cacheSize(cacheMegabytes).cacheConcurrency(1)
-          .autoCommitBufferSize(WRITE_BUFFER_KILOBYTES).keysPerPage(VALUES_PER_PAGE).open();
+      store =
+          new MVStore.Builder()
+              .fileName(file.toString())
+              .cacheSize(cacheMegabytes)
+              .cacheConcurrency(1)
+              .autoCommitBufferSize(WRITE_BUFFER_KILOBYTES)
+              .keysPerPage(VALUES_PER_PAGE)
+              .open();
     } finally {
       Files.delete(file);
     }
     // Nothing is ever recovered from the file, so space can be used again at once.
     store.setRetentionTime(0);
     store.setVersionsToKeep(0);
-    values = store.openMap("values", new MVMap.Builder<Long, byte[]>().keyType(LongDataType.INSTANCE).valueType(ByteArrayDataType.INSTANCE));
+    values =
+        store.openMap(
+            "values",
+            new MVMap.Builder<Long, byte[]>()
+                .keyType(LongDataType.INSTANCE)
+                .valueType(ByteArrayDataType.INSTANCE));
   }
 
   void put(long key, byte[] value) {

@@ -36,8 +36,8 @@ import java.util.stream.IntStream;
  * ones.
  *
  * @param firstSlices how many slices there were at the start
- * @param homes the copysets of equal ranges of the hash space. Their number divides {@code slices}, or is a multiple of it.
- *     The list is empty if no worker has ever been up.
+ * @param homes the copysets of equal ranges of the hash space. Their number divides {@code slices},
+ *     or is a multiple of it. The list is empty if no worker has ever been up.
  */
 public record ClusterPlacement(int firstSlices, int slices, List<Copyset> homes) {
   public static final ClusterPlacement NONE = new ClusterPlacement(1, 1, List.of());

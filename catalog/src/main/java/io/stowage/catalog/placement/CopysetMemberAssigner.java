@@ -1,24 +1,23 @@
 package io.stowage.catalog.placement;
 
 import com.google.common.collect.HashMultiset;
-import java.util.stream.IntStream;
 import com.google.common.collect.Multiset;
-import java.util.BitSet;
-import java.util.NavigableMap;
-import java.util.Optional;
-import java.util.TreeMap;
 import io.stowage.catalog.node.WorkerSpec;
 import io.stowage.model.table.WorkerId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * Assigns workers to copysets. Its goals, most important first, are distinct machines in each
@@ -65,7 +64,12 @@ final class CopysetMemberAssigner {
     Map<String, Integer> machines = new HashMap<>();
     Map<String, Integer> racks = new HashMap<>();
     for (WorkerSpec worker : interleave(workers)) {
-      members.add(new WorkerLoadCount(worker.id(), members.size(), numberIn(machines, worker.machine()), numberIn(racks, worker.rack())));
+      members.add(
+          new WorkerLoadCount(
+              worker.id(),
+              members.size(),
+              numberIn(machines, worker.machine()),
+              numberIn(racks, worker.rack())));
       byId.put(worker.id(), members.getLast());
     }
     width = Math.min(Copyset.COPIES, machines.size());
@@ -111,30 +115,40 @@ final class CopysetMemberAssigner {
   }
 
   /**
-   * Likewise, but the first of every {@code step} copysets stays as it is, and the others keep their first two members.
+   * Likewise, but the first of every {@code step} copysets stays as it is, and the others keep
+   * their first two members.
    *
    * @param receivers the workers that have just been given a place in those that stay
    */
-  static List<Copyset> scatterAround(List<Copyset> homes, int step, List<WorkerId> receivers, List<WorkerSpec> workers) {
+  static List<Copyset> scatterAround(
+      List<Copyset> homes, int step, List<WorkerId> receivers, List<WorkerSpec> workers) {
     var assigner = new CopysetMemberAssigner(homes, workers, true);
     Multiset<WorkerId> gains = HashMultiset.create(receivers);
-    assigner.members.forEach(member -> assigner.repairLoads.receive(member.machine, gains.count(member.id)));
-    List<List<WorkerLoadCount>> movable = IntStream.range(0, homes.size()).filter(home -> home % step != 0).mapToObj(assigner.sets::get).toList();
+    assigner.members.forEach(
+        member -> assigner.repairLoads.receive(member.machine, gains.count(member.id)));
+    List<List<WorkerLoadCount>> movable =
+        IntStream.range(0, homes.size())
+            .filter(home -> home % step != 0)
+            .mapToObj(assigner.sets::get)
+            .toList();
     assigner.fill();
     assigner.balanceMemberships(movable, Copyset.SAFE_COPIES);
     assigner.balanceLeads(movable, Copyset.SAFE_COPIES);
     return assigner.copysets();
   }
 
-  private List<Copyset> assign() { fill(); balanceMemberships(sets, 0);
+  private List<Copyset> assign() {
+    fill();
+    balanceMemberships(sets, 0);
     if (scatters) {
       // A third member that took the lead would make a new pair, so that comes last.
       balanceLeads(sets, Copyset.SAFE_COPIES);
     }
     balanceLeads(sets, Copyset.COPIES);
- return copysets(); }
+    return copysets();
+  }
 
- private List<Copyset> copysets() {
+  private List<Copyset> copysets() {
     return sets.stream()
         .map(set -> new Copyset(set.stream().map(member -> member.id).toList()))
         .toList();
@@ -149,7 +163,9 @@ final class CopysetMemberAssigner {
     for (int size = 1; size <= width; size++) {
       for (List<WorkerLoadCount> set : sets) {
         if (set.size() < size) {
-          set.add(bestFor(set)); addMemberships(set.getLast(), 1); countRepairLoad(set, 1);
+          set.add(bestFor(set));
+          addMemberships(set.getLast(), 1);
+          countRepairLoad(set, 1);
         }
       }
     }
@@ -162,12 +178,14 @@ final class CopysetMemberAssigner {
   private void balanceMemberships(List<List<WorkerLoadCount>> movable, int firstPlace) {
     int fewest = byMemberships.firstKey();
     for (int level = byMemberships.lastKey(); level >= fewest; level--) {
-      for (List<WorkerLoadCount> set : movable) { relieve(set, firstPlace, level);
+      for (List<WorkerLoadCount> set : movable) {
+        relieve(set, firstPlace, level);
       }
     }
   }
 
-  private void relieve(List<WorkerLoadCount> set, int firstPlace, int level) { for (int place = firstPlace; place < set.size(); place++) {
+  private void relieve(List<WorkerLoadCount> set, int firstPlace, int level) {
+    for (int place = firstPlace; place < set.size(); place++) {
       WorkerLoadCount leaving = set.get(place);
       if (leaving.memberships < level) {
         continue;
@@ -175,7 +193,8 @@ final class CopysetMemberAssigner {
       List<WorkerLoadCount> rest = new ArrayList<>(set);
       rest.remove(leaving);
       // This spares a search of all workers for nearly every member of a balanced placement.
-      if (byMemberships.firstKey() + 1 >= leaving.memberships && (oneRack || spansRacks(leaving, rest))) {
+      if (byMemberships.firstKey() + 1 >= leaving.memberships
+          && (oneRack || spansRacks(leaving, rest))) {
         continue;
       }
       WorkerLoadCount best = bestFor(rest);
@@ -209,13 +228,16 @@ final class CopysetMemberAssigner {
   }
 
   private WorkerLoadCount bestFor(List<WorkerLoadCount> set) {
-    return (oneRack || set.isEmpty() ? Optional.<WorkerLoadCount>empty() : leastLoadedFor(set, true))
+    return (oneRack || set.isEmpty()
+            ? Optional.<WorkerLoadCount>empty()
+            : leastLoadedFor(set, true))
         .or(() -> leastLoadedFor(set, false))
         .orElseThrow();
   }
 
   /** Searches round the ring from the set's leader, among the workers of one load after another. */
-  private Optional<WorkerLoadCount> leastLoadedFor(List<WorkerLoadCount> set, boolean mustSpanRacks) {
+  private Optional<WorkerLoadCount> leastLoadedFor(
+      List<WorkerLoadCount> set, boolean mustSpanRacks) {
     int start = set.isEmpty() ? 0 : set.getFirst().position;
     for (BitSet level : byMemberships.values()) {
       WorkerLoadCount best = null;
@@ -249,14 +271,16 @@ final class CopysetMemberAssigner {
   }
 
   /**
-   * Balances how many copysets each worker leads. It changes only the order of their first {@code places}, and so
-   * moves no data.
+   * Balances how many copysets each worker leads. It changes only the order of their first {@code
+   * places}, and so moves no data.
    */
-  private void balanceLeads(List<List<WorkerLoadCount>> movable, int places) { members.forEach(member -> member.leads = 0);
- sets.forEach(set -> set.getFirst().leads++);
+  private void balanceLeads(List<List<WorkerLoadCount>> movable, int places) {
+    members.forEach(member -> member.leads = 0);
+    sets.forEach(set -> set.getFirst().leads++);
     Map<WorkerLoadCount, List<List<WorkerLoadCount>>> setsOf = new HashMap<>();
     for (List<WorkerLoadCount> set : movable) {
-      set.subList(0, Math.min(places, set.size())).forEach(member -> setsOf.computeIfAbsent(member, _ -> new ArrayList<>()).add(set));
+      set.subList(0, Math.min(places, set.size()))
+          .forEach(member -> setsOf.computeIfAbsent(member, _ -> new ArrayList<>()).add(set));
     }
     for (boolean moved = true; moved; ) {
       moved = false;

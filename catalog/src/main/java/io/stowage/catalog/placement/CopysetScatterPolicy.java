@@ -1,16 +1,17 @@
 package io.stowage.catalog.placement;
 
-import java.util.stream.Collectors;
-import com.google.common.collect.Lists;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import java.util.ArrayList;
 import com.google.common.collect.HashMultiset;
-import java.util.List;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
-import java.util.Set;
-import io.stowage.model.table.WorkerId;
 import io.stowage.catalog.node.WorkerSpec;
+import io.stowage.model.table.WorkerId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
 /**
  * Decides how many copysets each worker leads, and computes placements with so many.
  *
@@ -20,9 +21,9 @@ import io.stowage.catalog.node.WorkerSpec;
  *   (w0, w1, w3)  (w0, w1, w5)  (w0, w1, w7)  (w1, w2, w4)  (w1, w2, w6)  ...
  * </pre>
  *
- * <p>So a dead machine's files are sent by many machines, and go to as many. A file that has only two
- * copies so far is on the first two members, and there are no more such pairs than workers, which keeps
- * the chance of losing one low. journal/scattered-copysets.md has the figures.
+ * <p>So a dead machine's files are sent by many machines, and go to as many. A file that has only
+ * two copies so far is on the first two members, and there are no more such pairs than workers,
+ * which keeps the chance of losing one low. journal/scattered-copysets.md has the figures.
  *
  * @param homesPerWorker how many homes each worker leads
  * @param scatter how many different third members those have
@@ -31,7 +32,10 @@ public record CopysetScatterPolicy(List<WorkerSpec> workers, int homesPerWorker,
   /** A machine then has 48 places. So many links of 100 Mbit/s carry 1.4 TB within an hour. */
   private static final int MOST_LEADS_PER_MACHINE = 16;
 
-  /** In a smaller cluster no table has more slices than there are cores, so more homes would stay empty. */
+  /**
+   * In a smaller cluster no table has more slices than there are cores, so more homes would stay
+   * empty.
+   */
   private static final int FEWEST_MACHINES_FOR_MORE_HOMES = 16;
 
   private static final int MOST_HOMES_PER_CORE = 8;
@@ -54,17 +58,49 @@ public record CopysetScatterPolicy(List<WorkerSpec> workers, int homesPerWorker,
       return ClusterPlacement.over(workers);
     }
     List<WorkerSpec> ring = CopysetMemberAssigner.interleave(workers);
- int machines = machinesOf(workers);
+    int machines = machinesOf(workers);
     List<Copyset> homes = new ArrayList<>();
     for (int leader = 0; leader < ring.size(); leader++) {
       for (int home = 0; home < homesPerWorker; home++) {
         // At odd distances from the leader, and so at even ones from the second: no two are alike.
         // The ring passes each machine once for each of its workers, and goes on counting.
- int distance = 3 + 2 * (leader / machines * scatter + home * scatter / homesPerWorker);
-        homes.add(new Copyset(IntStream.of(leader, leader + 1, leader + distance).mapToObj(position -> ring.get(position % ring.size()).id()).toList()));}
+        int distance = 3 + 2 * (leader / machines * scatter + home * scatter / homesPerWorker);
+        int lap = leader - leader % machines;
+        int third = lap + (leader - lap + distance) % Math.min(machines, ring.size() - lap);
+        homes.add(
+            new Copyset(
+                IntStream.of(leader, leader + 1, third)
+                    .mapToObj(position -> ring.get(position % ring.size()).id())
+                    .toList()));
+      }
     }
     int slices = workers.size() * coresOfEach(workers);
     return assign(new ClusterPlacement(slices, slices, homes));
+  }
+
+  /**
+   * Gives new workers the former places of dead ones. A replacement then moves only its own files,
+   * and leaves the copysets as well scattered as they were.
+   */
+  public ClusterPlacement withHeirs(
+      ClusterPlacement present, List<FormerPlacement> formerPlacements) {
+    Set<WorkerId> placed = present.members();
+    List<WorkerSpec> newcomers = new ArrayList<>(workers);
+    newcomers.removeIf(worker -> scatter == 1 || placed.contains(worker.id()));
+    ClusterPlacement next = present;
+    for (FormerPlacement former : formerPlacements.reversed()) {
+      for (int i = 0; i < former.absent().size() && !newcomers.isEmpty(); i++) {
+        WorkerId heir = newcomers.getFirst().id();
+        ClusterPlacement restored =
+            former.leftTo(heir, former.absent().get(i)).restoreIn(next, heir);
+        // An earlier heir may have them already.
+        if (restored.members().contains(heir)) {
+          next = restored;
+          newcomers.removeFirst();
+        }
+      }
+    }
+    return next;
   }
 
   /** The placement for these workers that is closest to an earlier one. */
@@ -79,20 +115,23 @@ public record CopysetScatterPolicy(List<WorkerSpec> workers, int homesPerWorker,
     List<Copyset> homes = earlier.homes();
     // A few more workers are no reason to split every home.
     int fewestHomes = Math.max(workers.size(), workers.size() * scatter * 3 / 4);
-    while (homes.size() < fewestHomes || Math.max(slices, homes.size()) % Math.min(slices, homes.size()) != 0) {
+    while (homes.size() < fewestHomes
+        || Math.max(slices, homes.size()) % Math.min(slices, homes.size()) != 0) {
       homes = ClusterPlacement.repeat(homes, 2);
     }
     return assign(new ClusterPlacement(earlier.firstSlices(), slices, homes));
   }
 
   /**
-   * A table with one slice for each core uses only the first home of each slice. So those are balanced by themselves, and
-   * the others then even out the total.
+   * A table with one slice for each core uses only the first home of each slice. So those are
+   * balanced by themselves, and the others then even out the total.
    */
   private ClusterPlacement assign(ClusterPlacement draft) {
     int homesPerSlice = Math.max(1, draft.homes().size() / draft.slices());
     List<Copyset> homes = withoutRepeatedThirds(draft.homes());
-    List<Copyset> firsts = CopysetMemberAssigner.scatter(Lists.partition(homes, homesPerSlice).stream().map(List::getFirst).toList(), workers);
+    List<Copyset> firsts =
+        CopysetMemberAssigner.scatter(
+            Lists.partition(homes, homesPerSlice).stream().map(List::getFirst).toList(), workers);
     if (homesPerSlice == 1) {
       return new ClusterPlacement(draft.firstSlices(), draft.slices(), firsts);
     }
@@ -106,13 +145,24 @@ public record CopysetScatterPolicy(List<WorkerSpec> workers, int homesPerWorker,
       Copyset first = firsts.get(home / homesPerSlice);
       List<WorkerId> present = homes.get(home).members();
       if (home % homesPerSlice == 0) {
-        first.members().stream().filter(member -> !present.contains(member)).forEach(receivers::add);
+        first.members().stream()
+            .filter(member -> !present.contains(member))
+            .forEach(receivers::add);
         homes.set(home, first);
       } else if (grows) {
-        homes.set(home, new Copyset(Stream.concat(firstTwoOf(first).members().stream(), present.reversed().stream()).distinct().limit(present.size()).toList()));
+        homes.set(
+            home,
+            new Copyset(
+                Stream.concat(firstTwoOf(first).members().stream(), present.reversed().stream())
+                    .distinct()
+                    .limit(present.size())
+                    .toList()));
       }
     }
-    return new ClusterPlacement(draft.firstSlices(), draft.slices(), CopysetMemberAssigner.scatterAround(homes, homesPerSlice, receivers, workers));
+    return new ClusterPlacement(
+        draft.firstSlices(),
+        draft.slices(),
+        CopysetMemberAssigner.scatterAround(homes, homesPerSlice, receivers, workers));
   }
 
   private List<Copyset> withoutRepeatedThirds(List<Copyset> homes) {
@@ -120,7 +170,10 @@ public record CopysetScatterPolicy(List<WorkerSpec> workers, int homesPerWorker,
     Multiset<Set<WorkerId>> seen = HashMultiset.create();
     List<Copyset> thinned = new ArrayList<>();
     for (Copyset home : homes) {
-      thinned.add(scatter == 1 || seen.add(Set.copyOf(home.members()), 1) < mostAlike ? home : firstTwoOf(home));
+      thinned.add(
+          scatter == 1 || seen.add(Set.copyOf(home.members()), 1) < mostAlike
+              ? home
+              : firstTwoOf(home));
     }
     return thinned;
   }
@@ -129,7 +182,12 @@ public record CopysetScatterPolicy(List<WorkerSpec> workers, int homesPerWorker,
     return new Copyset(home.members().stream().limit(Copyset.SAFE_COPIES).toList());
   }
 
-private static int machinesOf(List<WorkerSpec> workers) { return (int) workers.stream().map(WorkerSpec::machine).distinct().count(); }
+  private static int machinesOf(List<WorkerSpec> workers) {
+    return (int) workers.stream().map(WorkerSpec::machine).distinct().count();
+  }
 
-private static int coresOfEach(List<WorkerSpec> workers) { return Math.max(1, Math.round((float) ClusterPlacement.cores(workers) / Math.max(1, workers.size()))); }
+  private static int coresOfEach(List<WorkerSpec> workers) {
+    return Math.max(
+        1, Math.round((float) ClusterPlacement.cores(workers) / Math.max(1, workers.size())));
+  }
 }

@@ -1,5 +1,6 @@
 package io.stowage.catalog.placement;
 
+import com.google.common.collect.Lists;
 import io.stowage.model.table.WorkerId;
 import java.util.List;
 import java.util.Set;
@@ -67,5 +68,19 @@ public record FormerPlacement(List<WorkerId> absent, ClusterPlacement placement)
   public FormerPlacement without(WorkerId returned) {
     return new FormerPlacement(
         absent.stream().filter(worker -> !worker.equals(returned)).toList(), placement);
+  }
+
+  /** This placement as if another worker had had the places of an absent one. */
+  FormerPlacement leftTo(WorkerId heir, WorkerId dead) {
+    List<Copyset> homes =
+        placement.homes().stream()
+            .map(
+                home ->
+                    new Copyset(
+                        Lists.transform(
+                            home.members(), member -> member.equals(dead) ? heir : member)))
+            .toList();
+    return new FormerPlacement(
+        List.of(heir), new ClusterPlacement(placement.firstSlices(), placement.slices(), homes));
   }
 }

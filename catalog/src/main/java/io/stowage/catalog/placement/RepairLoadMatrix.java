@@ -1,12 +1,13 @@
 package io.stowage.catalog.placement;
 
 import com.google.common.collect.HashMultiset;
-import java.util.List;
 import com.google.common.collect.Multiset;
+import java.util.List;
 import java.util.stream.Stream;
+
 /**
- * How much each machine would have to send if another one died, for choosing the members of copysets. Machines
- * are numbered from zero.
+ * How much each machine would have to send if another one died, for choosing the members of
+ * copysets. Machines are numbered from zero.
  *
  * <p>In the copyset (a, b, t), a and b are together in many other copysets too. So if a dies, b's
  * link is full at once, and t must send the whole slice. If t dies, a and b can each send half.
@@ -29,7 +30,9 @@ final class RepairLoadMatrix {
     received = new int[machines];
   }
 
-  /** Notes that a worker has left, so that whoever takes one of its places must receive its files. */
+  /**
+   * Notes that a worker has left, so that whoever takes one of its places must receive its files.
+   */
   void spreadReceivers() {
     spreadsReceivers = true;
   }

@@ -1,9 +1,8 @@
 package io.stowage.catalog.raft;
 
-import io.stowage.catalog.paging.BytePager;
-import java.util.Objects;
 import com.google.common.base.Throwables;
 import io.stowage.catalog.disk.DurableFileOperations;
+import io.stowage.catalog.paging.BytePager;
 import io.stowage.catalog.rejoin.RaftLogPosition;
 import io.stowage.catalog.rejoin.RejoinStatus;
 import io.stowage.catalog.request.CatalogCommand;
@@ -22,6 +21,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -90,7 +90,7 @@ public final class RaftReplica implements AutoCloseable {
 
   private final RaftMessageGate gate;
   private final Path termFile;
- private final BytePager pager;
+  private final BytePager pager;
   private final boolean startedEmpty;
 
   /**
@@ -104,8 +104,8 @@ public final class RaftReplica implements AutoCloseable {
     this.group = group;
     this.status = status;
     pager = BytePager.startIn(Objects.requireNonNull(folder.toAbsolutePath().getParent()));
- Path groupFolder = groupFolder(group, folder);
- termFile = RaftFolderRecovery.termFile(groupFolder);
+    Path groupFolder = groupFolder(group, folder);
+    termFile = RaftFolderRecovery.termFile(groupFolder);
     var snapshots = new RaftSnapshotStorage(groupFolder);
     HighWaterMarkFile applied;
     try {
@@ -255,8 +255,11 @@ public final class RaftReplica implements AutoCloseable {
     if (Files.notExists(termFile)) {
       machine.fail(new NoSuchFileException(termFile.toString()));
     }
-    if (pager.isBroken()) { machine.fail(new IOException("its lists of files could not be written to its disk, or read back")); }
- machine.replaceSnapshotIfDamaged();
+    if (pager.isBroken()) {
+      machine.fail(
+          new IOException("its lists of files could not be written to its disk, or read back"));
+    }
+    machine.replaceSnapshotIfDamaged();
     unreadableLog.step(division.getRaftLog());
   }
 

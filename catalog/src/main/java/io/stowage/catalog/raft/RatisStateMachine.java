@@ -169,7 +169,13 @@ final class RatisStateMachine extends BaseStateMachine {
     try {
       state = new CatalogState(snapshots.load());
       requireSupportedVersion();
-    } catch (IOException | RuntimeException e) { fail(e); throw e; } catch (IOError e) { fail(e); throw new IOException(e.toString()); }
+    } catch (IOException | RuntimeException e) {
+      fail(e);
+      throw e;
+    } catch (IOError e) {
+      fail(e);
+      throw new IOException(e.toString());
+    }
     SnapshotInfo snapshot = snapshots.getLatestSnapshot();
     if (snapshot != null) {
       setLastAppliedTermIndex(snapshot.getTermIndex());

@@ -1,9 +1,9 @@
 package io.stowage.catalog.request;
 
-import io.stowage.catalog.placement.PlacementChange;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.node.WorkerSpec;
+import io.stowage.catalog.placement.PlacementChange;
 import io.stowage.model.external.Location;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.FileId;
@@ -94,10 +94,11 @@ public sealed interface MembershipCatalogCommand<R> extends CatalogCommand<R> {
   record Rebalance(long patienceMs) implements MembershipCatalogCommand<Long> {}
 
   /**
-   * Stores the first placement, or one that other commands have made due. It is ignored if the topology has changed
-   * since it was computed. Replies with the topology's version.
+   * Stores the first placement, or one that other commands have made due. It is ignored if the
+   * topology has changed since it was computed. Replies with the topology's version.
    */
-  record StorePlacement(long topologyVersion, PlacementChange change) implements MembershipCatalogCommand<Long> {}
+  record StorePlacement(long topologyVersion, PlacementChange change)
+      implements MembershipCatalogCommand<Long> {}
 
   /**
    * Starts a new incarnation. The jobs of earlier ones can be taken over.

@@ -95,7 +95,9 @@ public final class CatalogMemoryLimit {
             .map(CatalogMemoryLimit::definitionBytes)
             .orElse(0L));
     requireRoom(
-        ownerOf(key, writer), objects.tables().heapBytesOf(next) - objects.tables().heapBytesOf(objects.tables().versionsOf(key)));
+        ownerOf(key, writer),
+        objects.tables().heapBytesOf(next)
+            - objects.tables().heapBytesOf(objects.tables().versionsOf(key)));
   }
 
   /** Throws unless there is room for a schema, a view or comments, in place of any with its key. */

@@ -1,6 +1,5 @@
 package io.stowage.catalog.server;
 
-import io.stowage.catalog.state.CommandLog;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnsafeByteOperations;
@@ -16,6 +15,7 @@ import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.catalog.schema.CatalogMemoryLimit;
 import io.stowage.catalog.state.CatalogImage;
 import io.stowage.catalog.state.CatalogState;
+import io.stowage.catalog.state.CommandLog;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -239,7 +239,15 @@ final class CatalogClientService {
   private <R> Optional<R> answer(RaftReplica replica, CatalogRequest<R> request) {
     return switch (request) {
       case CatalogCommand<R> command ->
-          replica.appliedState().propose(locations.encryptIn(command), CommandLog.of(each -> clock.now().flatMap(now -> replica.apply(each, now, smallestHeap.bytes()))));
+          replica
+              .appliedState()
+              .propose(
+                  locations.encryptIn(command),
+                  CommandLog.of(
+                      each ->
+                          clock
+                              .now()
+                              .flatMap(now -> replica.apply(each, now, smallestHeap.bytes()))));
       case CatalogRead<R> query ->
           replica.currentState().map(state -> locations.decryptIn(state.read(query)));
     };

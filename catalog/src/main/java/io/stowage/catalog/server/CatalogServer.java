@@ -1,10 +1,10 @@
 package io.stowage.catalog.server;
 
-import io.stowage.catalog.paging.BytePager;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.stowage.catalog.disk.CatalogImageFile;
 import io.stowage.catalog.disk.CatalogMemberFolder;
+import io.stowage.catalog.paging.BytePager;
 import io.stowage.catalog.raft.RaftReplica;
 import io.stowage.catalog.rejoin.RaftTermEpochs;
 import io.stowage.model.error.SqlState;
@@ -90,7 +90,7 @@ public final class CatalogServer implements AutoCloseable {
             "%s already holds a catalog; move it away before restoring".formatted(config.data()));
       }
       var _ = BytePager.startIn(config.data());
- long now = System.currentTimeMillis();
+      long now = System.currentTimeMillis();
       // Otherwise a disk from before the restore could pass for the best log.
       folder.promise(RaftTermEpochs.beyondAllBefore(Instant.ofEpochMilli(now)));
       RaftReplica.seed(

@@ -176,7 +176,9 @@ public final class CatalogImage {
             nodes.clusterVersion(),
             List.of(),
             nodes.lastUnrecordedPublisher(),
-            nodes.hasUnboundViews(), nodes.placementDue(), List.of());
+            nodes.hasUnboundViews(),
+            nodes.placementDue(),
+            List.of());
     // Forget the revocations: a revoked replica may since have become one of the last.
     // Of the backups, only this one still has its files.
     var copies =

@@ -1,7 +1,5 @@
 package io.stowage.catalog.state;
 
-import java.util.Objects;
-import io.stowage.catalog.table.ReplicaSurvey;
 import static com.google.common.collect.ImmutableSortedMap.toImmutableSortedMap;
 
 import com.google.common.base.Suppliers;
@@ -52,7 +50,7 @@ import io.stowage.catalog.table.MetadataSize;
 import io.stowage.catalog.table.MisplacedTableFinder;
 import io.stowage.catalog.table.OvergrownTableFinder;
 import io.stowage.catalog.table.RepairObstacles;
-import java.lang.ref.SoftReference;
+import io.stowage.catalog.table.ReplicaSurvey;
 import io.stowage.catalog.table.TableMetadataStore;
 import io.stowage.catalog.table.TableSummaryBuilder;
 import io.stowage.catalog.table.TableVersionSet;
@@ -74,9 +72,11 @@ import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.origin.CatalogOrigin;
 import io.stowage.protocol.version.SoftwareRelease;
+import java.lang.ref.SoftReference;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
@@ -127,8 +127,9 @@ public final class CatalogState {
   private final Lock growthSearch = new ReentrantLock();
   private final Lock partitionListing = new ReentrantLock();
   private volatile CatalogOriginState originState;
+
   /** A member that has stopped leading would otherwise keep the tables of that time for ever. */
- private SoftReference<@Nullable ReplicaSurvey> replicaSurvey = new SoftReference<>(null);
+  private SoftReference<@Nullable ReplicaSurvey> replicaSurvey = new SoftReference<>(null);
 
   private @Nullable FragmentedTableFinder fragmentedTableFinder;
 
@@ -186,7 +187,7 @@ public final class CatalogState {
             stagedFiles);
     replicas =
         new ReplicaTracker(image.head.replicas(), sequence, nodes, tables, jobs.liveAttempts());
- proposer = new CommandProposer(this, nodes, tables);
+    proposer = new CommandProposer(this, nodes, tables);
   }
 
   public synchronized CatalogImage image() {
@@ -275,7 +276,8 @@ public final class CatalogState {
   }
 
   /**
-   * Has a client's command logged, along with those that the leader adds to it. Empty if the log has not taken it.
+   * Has a client's command logged, along with those that the leader adds to it. Empty if the log
+   * has not taken it.
    */
   public <R> Optional<R> propose(CatalogCommand<R> command, CommandLog log) {
     return proposer.propose(command, log);
@@ -537,7 +539,7 @@ public final class CatalogState {
       case CatalogQuery.ListWrittenHolders(SessionScope writer) ->
           ready(new TransactionCommitter(workspaces.namespaceOf(writer)).writtenHolders());
       case CatalogQuery.CountReplicasByWorker() -> ready(tables.replicaCounts());
- case CatalogQuery.SumReplicaBytesByWorker() -> ready(tables.replicaBytes());
+      case CatalogQuery.SumReplicaBytesByWorker() -> ready(tables.replicaBytes());
       case CatalogQuery.FindFragmentedTables(int limit) ->
           inTurn(compactionSearch, () -> fragmentedTables(pageSize(limit)));
       case CatalogQuery.ReadGoals(String name) ->
@@ -678,7 +680,8 @@ public final class CatalogState {
   private synchronized Supplier<ReplicaRepairList> repairs(CatalogQuery.FindRepairs query) {
     int limit = Math.clamp(query.limit(), 0, MAX_REPAIRS);
     ClusterTopology topology = nodes.topology();
-    ReplicaSurvey survey = Objects.requireNonNullElseGet(replicaSurvey.get(), () -> new ReplicaSurvey(topology));
+    ReplicaSurvey survey =
+        Objects.requireNonNullElseGet(replicaSurvey.get(), () -> new ReplicaSurvey(topology));
     replicaSurvey = new SoftReference<>(survey);
     Map<String, TableVersionSet> versionSets = allVersionSets();
     var obstacles =

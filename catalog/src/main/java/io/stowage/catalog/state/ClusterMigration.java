@@ -38,7 +38,7 @@ record ClusterMigration(
   private void toVersion6() {
     replicas.keepFilesForUpgrade();
     nodes.setUnboundViews(true);
- nodes.askForPlacement();
+    nodes.askForPlacement();
     objects.tables().assumeGoals();
     jobs.pinByIds(IdMigration.apply(objects, workspaces));
   }

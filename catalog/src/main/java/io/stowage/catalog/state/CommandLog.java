@@ -1,8 +1,9 @@
 package io.stowage.catalog.state;
 
 import io.stowage.catalog.request.CatalogCommand;
-import java.util.function.Function;
 import java.util.Optional;
+import java.util.function.Function;
+
 /** Where the leader commits commands. */
 public interface CommandLog {
   /** Returns once the command has been applied here. Empty if this member has stopped leading. */

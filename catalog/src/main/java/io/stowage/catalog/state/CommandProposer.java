@@ -1,43 +1,47 @@
 package io.stowage.catalog.state;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import io.stowage.model.table.FileId;
-import io.stowage.model.table.FileIdRange;
-import java.util.List;
 import com.google.common.collect.Lists;
-import java.util.SortedMap;
-import io.stowage.catalog.table.TableMetadataStore;
-import java.util.TreeMap;
+import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.catalog.request.CatalogCommand;
 import io.stowage.catalog.request.JobCatalogCommand;
-import io.stowage.catalog.job.JobReadWriteSet;
-import java.util.concurrent.locks.Lock;
 import io.stowage.catalog.request.MembershipCatalogCommand;
+import io.stowage.catalog.table.TableMetadataStore;
+import io.stowage.model.table.FileId;
+import io.stowage.model.table.FileIdRange;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
 /**
- * The leader's work around a client's command. It computes placements on the caller's thread, and logs
- * only their result. So no search holds up other commands, and a later release may search in
- * another way and still replay the log. It also cuts long inventories into pages, between which other commands pass.
+ * The leader's work around a client's command. It computes placements on the caller's thread, and
+ * logs only their result. So no search holds up other commands, and a later release may search in
+ * another way and still replay the log. It also cuts long inventories into pages, between which
+ * other commands pass.
  *
- * <p>That a placement is due is part of the replicated state. If the leader dies before it has stored
- * one, the next leader does so after its first command.
+ * <p>That a placement is due is part of the replicated state. If the leader dies before it has
+ * stored one, the next leader does so after its first command.
  */
 final class CommandProposer {
   /** Each try fails only because yet another node has joined or left, whose command tries again. */
   private static final int MOST_TRIES = 3;
 
   /** Each attempt may cost a read and a write of the disk, while no other command is applied. */
- private static final int ATTEMPTS_PER_INVENTORY_PAGE = 500;
+  private static final int ATTEMPTS_PER_INVENTORY_PAGE = 500;
 
- private final Object stateLock;
- private final TableMetadataStore tables;
+  private final Object stateLock;
+  private final TableMetadataStore tables;
   private final NodeRegistry nodes;
   private final Lock placing = new ReentrantLock();
 
-  CommandProposer(Object stateLock, NodeRegistry nodes, TableMetadataStore tables) { this.tables = tables; this.stateLock = stateLock;
+  CommandProposer(Object stateLock, NodeRegistry nodes, TableMetadataStore tables) {
+    this.tables = tables;
+    this.stateLock = stateLock;
     this.nodes = nodes;
   }
 
@@ -66,7 +70,8 @@ final class CommandProposer {
 
   private static boolean beginsToWrite(CatalogCommand<?> command) {
     return switch (command) {
-      case JobCatalogCommand.Submit submit -> submit.readWriteSet().flatMap(JobReadWriteSet::target).isPresent();
+      case JobCatalogCommand.Submit submit ->
+          submit.readWriteSet().flatMap(JobReadWriteSet::target).isPresent();
       case JobCatalogCommand.Begin begin -> begin.readWriteSet().target().isPresent();
       default -> false;
     };
@@ -88,7 +93,6 @@ final class CommandProposer {
     }
   }
 
-
   @SuppressWarnings("unchecked") // The pages of an inventory are inventories.
   private <R> List<CatalogCommand<R>> partsOf(CatalogCommand<R> command) {
     return command instanceof MembershipCatalogCommand.ReportInventory inventory
@@ -96,22 +100,32 @@ final class CommandProposer {
         : List.of(command);
   }
 
-  private List<MembershipCatalogCommand.ReportInventory> pagesOf(MembershipCatalogCommand.ReportInventory whole) {
+  private List<MembershipCatalogCommand.ReportInventory> pagesOf(
+      MembershipCatalogCommand.ReportInventory whole) {
     var range = new FileIdRange(whole.from(), whole.before());
     List<Long> listed;
     synchronized (stateLock) {
       listed = tables.attemptsOf(whole.worker(), range);
     }
-    SortedMap<Long, List<FileId>> byAttempt = whole.files().stream().collect(Collectors.groupingBy(FileId::attempt, TreeMap::new, Collectors.toList()));
+    SortedMap<Long, List<FileId>> byAttempt =
+        whole.files().stream()
+            .collect(Collectors.groupingBy(FileId::attempt, TreeMap::new, Collectors.toList()));
     listed.forEach(attempt -> byAttempt.putIfAbsent(attempt, List.of()));
-    List<List<Long>> attempts = Lists.partition(List.copyOf(byAttempt.keySet()), ATTEMPTS_PER_INVENTORY_PAGE);
+    List<List<Long>> attempts =
+        Lists.partition(List.copyOf(byAttempt.keySet()), ATTEMPTS_PER_INVENTORY_PAGE);
 
     List<MembershipCatalogCommand.ReportInventory> pages = new ArrayList<>();
     for (int page = 0; page < attempts.size(); page++) {
-      pages.add(new MembershipCatalogCommand.ReportInventory(whole.worker(), whole.incarnation(),
-          attempts.get(page).stream().map(byAttempt::get).flatMap(List::stream).toList(),
-          page == 0 ? whole.from() : pages.getLast().before(),
-          page + 1 == attempts.size() ? whole.before() : Optional.of(new FileId(attempts.get(page + 1).getFirst(), Integer.MIN_VALUE, 0))));
+      pages.add(
+          new MembershipCatalogCommand.ReportInventory(
+              whole.worker(),
+              whole.incarnation(),
+              attempts.get(page).stream().map(byAttempt::get).flatMap(List::stream).toList(),
+              page == 0 ? whole.from() : pages.getLast().before(),
+              page + 1 == attempts.size()
+                  ? whole.before()
+                  : Optional.of(
+                      new FileId(attempts.get(page + 1).getFirst(), Integer.MIN_VALUE, 0))));
     }
     return pages.size() > 1 ? pages : List.of(whole);
   }

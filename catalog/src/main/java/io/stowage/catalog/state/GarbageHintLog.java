@@ -1,10 +1,10 @@
 package io.stowage.catalog.state;
 
-import java.util.Set;
 import io.stowage.model.table.WorkerId;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 
 /**
@@ -16,11 +16,11 @@ final class GarbageHintLog {
   private static final int MOST = 4096;
 
   /**
- * A hint that was added when the catalog's sequence stood at {@code at}.
- *
- * @param workers those that held the files; empty if any worker may
- */
- record GarbageHint(long at, long attempt, Set<WorkerId> workers) {}
+   * A hint that was added when the catalog's sequence stood at {@code at}.
+   *
+   * @param workers those that held the files; empty if any worker may
+   */
+  record GarbageHint(long at, long attempt, Set<WorkerId> workers) {}
 
   private final CatalogSequence sequence;
   private final NavigableSet<GarbageHint> latest =
@@ -36,7 +36,9 @@ final class GarbageHintLog {
     return List.copyOf(latest);
   }
 
-  void add(long attempt) { add(attempt, Set.of()); }
+  void add(long attempt) {
+    add(attempt, Set.of());
+  }
 
   void add(long attempt, Set<WorkerId> workers) {
     var forAll = new GarbageHint(sequence.last(), attempt, Set.of());
@@ -47,7 +49,8 @@ final class GarbageHintLog {
   }
 
   List<Long> since(long asOf, WorkerId worker) {
-    return latest.tailSet(new GarbageHint(asOf, Long.MIN_VALUE, Set.of())).stream().filter(hint -> hint.workers().isEmpty() || hint.workers().contains(worker))
+    return latest.tailSet(new GarbageHint(asOf, Long.MIN_VALUE, Set.of())).stream()
+        .filter(hint -> hint.workers().isEmpty() || hint.workers().contains(worker))
         .map(GarbageHint::attempt)
         .toList();
   }

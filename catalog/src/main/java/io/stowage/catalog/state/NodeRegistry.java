@@ -1,9 +1,5 @@
 package io.stowage.catalog.state;
 
-import io.stowage.catalog.placement.CopysetScatterPolicy;
-import io.stowage.catalog.placement.PlacementChange;
-import java.util.function.Supplier;
-import java.util.TreeSet;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.node.RegisteredCoordinator;
 import io.stowage.catalog.node.RegisteredWorker;
@@ -12,7 +8,9 @@ import io.stowage.catalog.node.WorkerState;
 import io.stowage.catalog.placement.ClusterPlacement;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.Copyset;
+import io.stowage.catalog.placement.CopysetScatterPolicy;
 import io.stowage.catalog.placement.FormerPlacement;
+import io.stowage.catalog.placement.PlacementChange;
 import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -26,7 +24,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -56,8 +56,21 @@ final class NodeRegistry {
       int clusterVersion,
       List<FormerPlacement> formerPlacements,
       long lastUnrecordedPublisher,
-      boolean hasUnboundViews, boolean placementDue, List<WorkerId> givenUp) { static final Image EMPTY =
-        new Image(1, List.of(), List.of(), Optional.empty(), UNFOUNDED, List.of(), 0, false, false, List.of());
+      boolean hasUnboundViews,
+      boolean placementDue,
+      List<WorkerId> givenUp) {
+    static final Image EMPTY =
+        new Image(
+            1,
+            List.of(),
+            List.of(),
+            Optional.empty(),
+            UNFOUNDED,
+            List.of(),
+            0,
+            false,
+            false,
+            List.of());
   }
 
   private final CatalogSequence sequence;
@@ -97,7 +110,9 @@ final class NodeRegistry {
     version = image.version();
     clusterVersion = image.clusterVersion();
     lastUnrecordedPublisher = image.lastUnrecordedPublisher();
-    hasUnboundViews = image.hasUnboundViews(); placementDue = image.placementDue(); givenUp = new TreeSet<>(image.givenUp());
+    hasUnboundViews = image.hasUnboundViews();
+    placementDue = image.placementDue();
+    givenUp = new TreeSet<>(image.givenUp());
   }
 
   Image image() {
@@ -108,7 +123,10 @@ final class NodeRegistry {
         placement,
         clusterVersion,
         List.copyOf(formerPlacements),
-        lastUnrecordedPublisher, hasUnboundViews, placementDue, List.copyOf(givenUp));
+        lastUnrecordedPublisher,
+        hasUnboundViews,
+        placementDue,
+        List.copyOf(givenUp));
   }
 
   long version() {
@@ -304,12 +322,15 @@ final class NodeRegistry {
 
   /** Whether a placement should be stored now. Reading it takes no lock. */
   boolean needsPlacement(boolean forWriting) {
-    return clusterVersion >= STORED_PLACEMENTS_VERSION && (placement.isPresent() ? placementDue : forWriting);
+    return clusterVersion >= STORED_PLACEMENTS_VERSION
+        && (placement.isPresent() ? placementDue : forWriting);
   }
 
-  boolean hasPlacement() { return placement.isPresent(); }
+  boolean hasPlacement() {
+    return placement.isPresent();
+  }
 
- void askForPlacement() {
+  void askForPlacement() {
     placementDue = placement.isPresent();
   }
 
@@ -317,10 +338,15 @@ final class NodeRegistry {
   Supplier<Optional<MembershipCatalogCommand.StorePlacement>> nextPlacement() {
     Optional<ClusterPlacement> before = placement;
     long asOf = version;
-    List<WorkerSpec> specs = before.isEmpty() ? upWorkers() : workersToPlace(absent -> !givenUp.contains(absent.id()));
+    List<FormerPlacement> former = List.copyOf(formerPlacements);
+    List<WorkerSpec> specs =
+        before.isEmpty() ? upWorkers() : workersToPlace(absent -> !givenUp.contains(absent.id()));
     return () -> {
       var policy = CopysetScatterPolicy.of(specs);
-      return Optional.of(before.map(policy::adjust).orElseGet(policy::first))
+      return Optional.of(
+              before
+                  .map(present -> policy.adjust(policy.withHeirs(present, former)))
+                  .orElseGet(policy::first))
           .filter(after -> !after.homes().isEmpty())
           .map(after -> PlacementChange.between(before.orElse(ClusterPlacement.NONE), after))
           .map(change -> new MembershipCatalogCommand.StorePlacement(asOf, change));
@@ -382,16 +408,24 @@ final class NodeRegistry {
    */
   private void adjustPlacement(Predicate<RegisteredWorker> awaited) {
     if (clusterVersion < STORED_PLACEMENTS_VERSION) {
-      placement.map(fixed -> fixed.adjustedTo(workersToPlace(awaited))).ifPresent(this::replacePlacement);
+      placement
+          .map(fixed -> fixed.adjustedTo(workersToPlace(awaited)))
+          .ifPresent(this::replacePlacement);
       return;
     }
     askForPlacement();
-    workers.values().stream().filter(worker -> !worker.serves() && !awaited.test(worker)).map(RegisteredWorker::id).forEach(givenUp::add);
+    workers.values().stream()
+        .filter(worker -> !worker.serves() && !awaited.test(worker))
+        .map(RegisteredWorker::id)
+        .forEach(givenUp::add);
   }
 
   private List<WorkerSpec> workersToPlace(Predicate<RegisteredWorker> awaited) {
     Set<WorkerId> placed = placedWorkers();
-    return specs(worker -> !worker.leaving() && (worker.serves() || (placed.contains(worker.id()) && awaited.test(worker))));
+    return specs(
+        worker ->
+            !worker.leaving()
+                && (worker.serves() || (placed.contains(worker.id()) && awaited.test(worker))));
   }
 
   private void replacePlacement(ClusterPlacement next) {

@@ -1,9 +1,6 @@
 package io.stowage.catalog.table;
 
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import com.google.common.collect.Lists;
-import java.util.Objects;
 import io.stowage.catalog.paging.PackedColumns;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.RoutingInterval;
@@ -14,21 +11,20 @@ import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
 import io.stowage.model.type.Value;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * The files that one attempt published, in the order of their ids. It is immutable.
  *
- * <p>To save memory, a file is not an object but a position in some {@link PackedColumns}, and its interval is
- * two positions in a shared list of bounds, called the edges.
+ * <p>To save memory, a file is not an object but a position in some {@link PackedColumns}, and its
+ * interval is two positions in a shared list of bounds, called the edges.
  */
 public final class AttemptFileGroup {
   /** What never changes about a file. */
@@ -66,7 +62,8 @@ public final class AttemptFileGroup {
 
     /** See {@link AttemptFileGroup#name}. */
     Builder setName(int index, long name) {
-      return set(index, Attribute.TASK, name >> Integer.SIZE).set(index, Attribute.SEQUENCE, (int) name);
+      return set(index, Attribute.TASK, name >> Integer.SIZE)
+          .set(index, Attribute.SEQUENCE, Integer.toUnsignedLong((int) name));
     }
 
     void setSubpartition(int index, Value value) {
@@ -75,8 +72,12 @@ public final class AttemptFileGroup {
     }
 
     AttemptFileGroup build(long attempt, Optional<Scheme> edges, List<List<WorkerId>> holders) {
-      return new AttemptFileGroup(attempt, edges, new PackedColumns(attributes),
-          List.copyOf(subpartitions.keySet().stream().map(MetadataInterner::subpartition).toList()), FileHolderLists.of(holders));
+      return new AttemptFileGroup(
+          attempt,
+          edges,
+          new PackedColumns(attributes),
+          List.copyOf(subpartitions.keySet().stream().map(MetadataInterner::subpartition).toList()),
+          FileHolderLists.of(holders));
     }
   }
 
@@ -89,7 +90,12 @@ public final class AttemptFileGroup {
   private final List<Value> subpartitions;
   private final FileHolderLists holders;
 
-  private AttemptFileGroup(long attempt, Optional<Scheme> edges, PackedColumns attributes, List<Value> subpartitions, FileHolderLists holders) {
+  private AttemptFileGroup(
+      long attempt,
+      Optional<Scheme> edges,
+      PackedColumns attributes,
+      List<Value> subpartitions,
+      FileHolderLists holders) {
     this.attempt = attempt;
     this.edges = edges;
     this.attributes = attributes;
@@ -119,8 +125,13 @@ public final class AttemptFileGroup {
         first = file.interval().from().map(scheme::partitionOf).orElse(0);
         last = file.interval().to().map(scheme::partitionOf).orElse(scheme.partitions()) - 1;
       }
-      group.setName(i, name(file.id())).set(i, Attribute.FIRST_PARTITION, first).set(i, Attribute.FURTHER_PARTITIONS, last - first)
-          .set(i, Attribute.ROWS, file.rows()).set(i, Attribute.SIZE, file.size()).set(i, Attribute.CHECKSUM, file.checksum());
+      group
+          .setName(i, name(file.id()))
+          .set(i, Attribute.FIRST_PARTITION, first)
+          .set(i, Attribute.FURTHER_PARTITIONS, last - first)
+          .set(i, Attribute.ROWS, file.rows())
+          .set(i, Attribute.SIZE, file.size())
+          .set(i, Attribute.CHECKSUM, file.checksum());
       if (file.subpartition().isPresent()) {
         group.setSubpartition(i, file.subpartition().get());
       }
@@ -130,7 +141,9 @@ public final class AttemptFileGroup {
 
   /** The heap that it would take if none of it were paged out, without its edges. */
   long heapBytes() {
-    return MetadataSize.OBJECT / 2 + (long) MetadataSize.FILE * size() + MetadataSize.sum(subpartitions, MetadataSize::of);
+    return MetadataSize.OBJECT / 2
+        + (long) MetadataSize.FILE * size()
+        + MetadataSize.sum(subpartitions, MetadataSize::of);
   }
 
   /** The part of {@link #heapBytes} that need not be in the heap. */
@@ -143,7 +156,10 @@ public final class AttemptFileGroup {
     return holders.size();
   }
 
-  /** The position of one of this attempt's files; negative if it was not published, as in a binary search. */
+  /**
+   * The position of one of this attempt's files; negative if it was not published, as in a binary
+   * search.
+   */
   public int indexOf(FileId id) {
     long wanted = name(id);
     int low = 0;
@@ -170,11 +186,14 @@ public final class AttemptFileGroup {
   }
 
   public FileId id(int index) {
-    return new FileId(attempt, (int) get(index, Attribute.TASK), (int) get(index, Attribute.SEQUENCE));
+    return new FileId(
+        attempt, (int) get(index, Attribute.TASK), (int) get(index, Attribute.SEQUENCE));
   }
 
   Optional<Value> subpartition(int index) {
-    return subpartitions.isEmpty() ? Optional.empty() : Optional.of(subpartitions.get((int) get(index, Attribute.SUBPARTITION)));
+    return subpartitions.isEmpty()
+        ? Optional.empty()
+        : Optional.of(subpartitions.get((int) get(index, Attribute.SUBPARTITION)));
   }
 
   private int firstPartition(int index) {
@@ -184,8 +203,19 @@ public final class AttemptFileGroup {
   public DataFile file(int index) {
     int first = firstPartition(index);
     RoutingInterval interval =
-        edges.isEmpty() ? RoutingInterval.ALL : new RoutingInterval(edges.get().interval(first).from(), edges.get().interval(first + (int) get(index, Attribute.FURTHER_PARTITIONS)).to());
-    return new DataFile(id(index), interval, edges.isPresent() ? 0 : first, rows(index), get(index, Attribute.SIZE), (int) get(index, Attribute.CHECKSUM), holders(index))
+        edges.isEmpty()
+            ? RoutingInterval.ALL
+            : new RoutingInterval(
+                edges.get().interval(first).from(),
+                edges.get().interval(first + (int) get(index, Attribute.FURTHER_PARTITIONS)).to());
+    return new DataFile(
+            id(index),
+            interval,
+            edges.isPresent() ? 0 : first,
+            rows(index),
+            get(index, Attribute.SIZE),
+            (int) get(index, Attribute.CHECKSUM),
+            holders(index))
         .inSubpartition(subpartition(index));
   }
 
@@ -235,13 +265,22 @@ public final class AttemptFileGroup {
 
   /** The same files, with new holders at some positions. */
   AttemptFileGroup withHolders(Map<Integer, List<WorkerId>> changes) {
-    return new AttemptFileGroup(attempt, edges, attributes, subpartitions, changes.isEmpty() ? holders : holders.with(changes));}
+    return new AttemptFileGroup(
+        attempt,
+        edges,
+        attributes,
+        subpartitions,
+        changes.isEmpty() ? holders : holders.with(changes));
+  }
 
   /** The same files. Those without holders here get them from another table's group. */
   AttemptFileGroup withMissingHoldersFrom(AttemptFileGroup other) {
     Map<Integer, List<WorkerId>> missing = new HashMap<>();
-    holders.changedSince(other.holders).stream().filter(i -> holders(i).isEmpty()).forEach(i -> missing.put(i, other.holders(i)));
-    return withHolders(missing);}
+    holders.changedSince(other.holders).stream()
+        .filter(i -> holders(i).isEmpty())
+        .forEach(i -> missing.put(i, other.holders(i)));
+    return withHolders(missing);
+  }
 
   /** The holders of each file. */
   FileHolderLists holderLists() {
@@ -249,7 +288,7 @@ public final class AttemptFileGroup {
   }
 
   /** Task and sequence, as one number. */
- static long name(FileId id) {
+  static long name(FileId id) {
     return (long) id.task() << Integer.SIZE | Integer.toUnsignedLong(id.sequence());
   }
 

@@ -1,20 +1,18 @@
 package io.stowage.catalog.table;
 
+import io.stowage.catalog.paging.PackedColumns;
+import io.stowage.model.table.WorkerId;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.LongStream;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import io.stowage.catalog.paging.PackedColumns;
-import io.stowage.model.table.WorkerId;
-import java.util.AbstractList;
-import java.util.RandomAccess;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** One part of the {@link FileHolderLists} of a group, packed. It is immutable. */
 final class FileHolderBlock {
-private static final int STARTS = 0;
+  private static final int STARTS = 0;
   private static final int WORKERS = 1;
 
   /** So few are searched as quickly as a bit set, and take less room. */
@@ -72,7 +70,7 @@ private static final int STARTS = 0;
   }
 
   List<WorkerId> get(int index) {
-Objects.checkIndex(index, files);
+    Objects.checkIndex(index, files);
     int[] ends = lists.ints(STARTS, index, index + 2);
     int[] numbers = lists.ints(WORKERS, ends[0], ends[1]);
     WorkerId[] holders = new WorkerId[numbers.length];
@@ -113,7 +111,8 @@ Objects.checkIndex(index, files);
     int[] oldWorkers = earlier.workers();
     BitSet changed = new BitSet();
     for (int i = 0; i < files; i++) {
-      if (!Arrays.equals(workers, starts[i], starts[i + 1], oldWorkers, oldStarts[i], oldStarts[i + 1])) {
+      if (!Arrays.equals(
+          workers, starts[i], starts[i + 1], oldWorkers, oldStarts[i], oldStarts[i + 1])) {
         changed.set(i);
       }
     }

@@ -1,22 +1,22 @@
 package io.stowage.catalog.table;
 
+import com.google.common.collect.Lists;
+import io.stowage.model.table.WorkerId;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.function.IntFunction;
 import java.util.List;
-import com.google.common.collect.Lists;
 import java.util.Map;
-import io.stowage.model.table.WorkerId;
-import java.util.AbstractList;
 import java.util.RandomAccess;
+import java.util.function.IntFunction;
 
 /**
- * The holders of each file of an {@link AttemptFileGroup}, and the index from workers to its files. It is immutable, and a
- * change copies only the blocks that it touches.
+ * The holders of each file of an {@link AttemptFileGroup}, and the index from workers to its files.
+ * It is immutable, and a change copies only the blocks that it touches.
  *
- * <p>The index has two levels. A bit for each worker, in the heap, says whether it holds any file of a block. Only if
- * so is the block read, which may be on disk.
+ * <p>The index has two levels. A bit for each worker, in the heap, says whether it holds any file
+ * of a block. Only if so is the block read, which may be on disk.
  */
 final class FileHolderLists extends AbstractList<List<WorkerId>> implements RandomAccess {
   private static final int FILES_PER_BLOCK = 1024;
@@ -30,13 +30,19 @@ final class FileHolderLists extends AbstractList<List<WorkerId>> implements Rand
   }
 
   static FileHolderLists of(List<List<WorkerId>> holders) {
-    return new FileHolderLists(holders.size(), Lists.transform(Lists.partition(holders, FILES_PER_BLOCK), FileHolderBlock::of));
+    return new FileHolderLists(
+        holders.size(),
+        Lists.transform(Lists.partition(holders, FILES_PER_BLOCK), FileHolderBlock::of));
   }
 
   /** The same lists, with new ones at some positions. */
   FileHolderLists with(Map<Integer, List<WorkerId>> changes) {
     Map<Integer, Map<Integer, List<WorkerId>>> byBlock = new HashMap<>();
-    changes.forEach((index, holders) -> byBlock.computeIfAbsent(index / FILES_PER_BLOCK, _ -> new HashMap<>()).put(index % FILES_PER_BLOCK, holders));
+    changes.forEach(
+        (index, holders) ->
+            byBlock
+                .computeIfAbsent(index / FILES_PER_BLOCK, _ -> new HashMap<>())
+                .put(index % FILES_PER_BLOCK, holders));
     List<FileHolderBlock> next = new ArrayList<>(blocks);
     byBlock.forEach((block, own) -> next.set(block, blocks.get(block).with(own)));
     return new FileHolderLists(files, next);
@@ -69,7 +75,11 @@ final class FileHolderLists extends AbstractList<List<WorkerId>> implements Rand
 
   /** The positions of the files whose holders were different in an earlier state. */
   BitSet changedSince(FileHolderLists earlier) {
-    return positions(block -> blocks.get(block).equals(earlier.blocks.get(block)) ? new BitSet() : blocks.get(block).changedSince(earlier.blocks.get(block)));
+    return positions(
+        block ->
+            blocks.get(block).equals(earlier.blocks.get(block))
+                ? new BitSet()
+                : blocks.get(block).changedSince(earlier.blocks.get(block)));
   }
 
   private BitSet positions(IntFunction<BitSet> inBlock) {

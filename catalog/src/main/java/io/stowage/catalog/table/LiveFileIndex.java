@@ -1,21 +1,19 @@
 package io.stowage.catalog.table;
 
-import java.util.BitSet;
-import java.util.HashMap;
-import java.util.Map;
 import com.google.common.collect.Maps;
-import java.util.function.ToLongFunction;
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.FileIdRange;
 import io.stowage.model.table.WorkerId;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -61,7 +59,8 @@ final class LiveFileIndex {
 
   /** A figure for each worker that holds any file. */
   Map<WorkerId, Long> byWorker(ToLongFunction<Holdings> figure) {
-    return Maps.transformValues(Maps.filterValues(holdings, held -> held.files > 0), figure::applyAsLong);
+    return Maps.transformValues(
+        Maps.filterValues(holdings, held -> held.files > 0), figure::applyAsLong);
   }
 
   /** The attempts of a range in which a worker holds any file. It never reads the disk. */

@@ -1,9 +1,6 @@
 package io.stowage.catalog.table;
 
-import java.util.BitSet;
 import com.google.common.collect.Maps;
-import java.util.Objects;
-import com.google.common.collect.MapMaker;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.Copyset;
@@ -17,11 +14,13 @@ import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.WorkerId;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -33,7 +32,7 @@ import java.util.stream.Stream;
  * topology. The {@link ReplicaSurvey} tells it which files to examine.
  */
 final class ReplicaRepairFinder {
-private static final int MOST_GOALS = 100_000;
+  private static final int MOST_GOALS = 100_000;
 
   /**
    * The rank of a repair that all its targets have lately refused, or that no holder could read.
@@ -59,8 +58,9 @@ private static final int MOST_GOALS = 100_000;
   /**
    * What an examination has found.
    *
-   * @param unsettled for each attempt, the files that need a repair or are waiting for a worker. Any other file needs none
-   *     until something happens to one of its holders, or to that holder's copysets.
+   * @param unsettled for each attempt, the files that need a repair or are waiting for a worker.
+   *     Any other file needs none until something happens to one of its holders, or to that
+   *     holder's copysets.
    */
   record Findings(List<RankedRepair> repairs, Map<Long, BitSet> unsettled) {}
 
@@ -94,8 +94,9 @@ private static final int MOST_GOALS = 100_000;
   private final Optional<List<WorkerId>> everyWorker;
   private final Map<List<?>, UsualGoal> goals = new ConcurrentHashMap<>();
   private final Map<List<WorkerId>, List<WorkerId>> servingHolders = new ConcurrentHashMap<>();
-  
- ReplicaRepairFinder(ClusterTopology topology) {this.topology = topology;
+
+  ReplicaRepairFinder(ClusterTopology topology) {
+    this.topology = topology;
     this.placed = topology.placement().members();
     this.homesOfWorkers = topology.placement().homesOfWorkers();
     this.everyWorker = Optional.of(List.copyOf(placed));
@@ -110,10 +111,11 @@ private static final int MOST_GOALS = 100_000;
   }
 
   /**
-   * Examines the files of a table that are at the {@code chosen} positions of their groups. A file of several versions belongs where
-   * the newest of them wants it.
+   * Examines the files of a table that are at the {@code chosen} positions of their groups. A file
+   * of several versions belongs where the newest of them wants it.
    */
-  Findings examine(String key, TableVersionSet versionSet, StoredFileSet chosen, RepairObstacles obstacles) {
+  Findings examine(
+      String key, TableVersionSet versionSet, StoredFileSet chosen, RepairObstacles obstacles) {
     if (goals.size() > MOST_GOALS) {
       goals.clear();
       servingHolders.clear();
@@ -125,12 +127,24 @@ private static final int MOST_GOALS = 100_000;
       for (FilesToKeep kept :
           filesToKeep(key, version, newer.isEmpty() && versionSet.current().isPresent())) {
         Map<List<?>, List<WorkerId>> holdersOfRuns = holdersOfRuns(versionSet, kept, chosen);
-        kept.files().among(chosen)
+        kept.files()
+            .among(chosen)
             .map(versionSet::group, this::storedFile)
             .filter(file -> !file.sources().isEmpty())
-            .filter(file -> newer.stream().noneMatch(other -> other.has(file.group().attempt, file.index())))
-            .forEach(file -> examine(kept, hasVectors ? withVectors(versionSet, file) : List.of(file),
-                holdersOfRuns.isEmpty() ? file.group().holders(file.index()) : Objects.requireNonNull(holdersOfRuns.get(runOf(file))), obstacles, findings));
+            .filter(
+                file ->
+                    newer.stream()
+                        .noneMatch(other -> other.has(file.group().attempt, file.index())))
+            .forEach(
+                file ->
+                    examine(
+                        kept,
+                        hasVectors ? withVectors(versionSet, file) : List.of(file),
+                        holdersOfRuns.isEmpty()
+                            ? file.group().holders(file.index())
+                            : Objects.requireNonNull(holdersOfRuns.get(runOf(file))),
+                        obstacles,
+                        findings));
       }
       newer.add(version);
     }
@@ -148,7 +162,8 @@ private static final int MOST_GOALS = 100_000;
     }
     Table table = versionSet.current().get().table();
     return kind.isInstance(table.layout().partitioning())
-        || table.secondLayouts().stream().anyMatch(second -> kind.isInstance(second.layout().partitioning()));
+        || table.secondLayouts().stream()
+            .anyMatch(second -> kind.isInstance(second.layout().partitioning()));
   }
 
   private static boolean hasVectors(TableVersionSet versionSet) {
@@ -193,7 +208,8 @@ private static final int MOST_GOALS = 100_000;
    * The holders around which a file that may be anywhere is kept. What one task wrote into one
    * partition follows its first file, since only a worker that has it all can compact it.
    */
-  private Map<List<?>, List<WorkerId>> holdersOfRuns(TableVersionSet versionSet, FilesToKeep kept, StoredFileSet chosen) {
+  private Map<List<?>, List<WorkerId>> holdersOfRuns(
+      TableVersionSet versionSet, FilesToKeep kept, StoredFileSet chosen) {
     Map<List<?>, List<WorkerId>> holders = new HashMap<>();
     if (kept.current() && kept.layout().partitioning() instanceof TablePartitioning.Unpartitioned) {
       new StoredFileSet(Maps.filterKeys(kept.files().positions(), chosen.positions()::containsKey))
@@ -210,7 +226,12 @@ private static final int MOST_GOALS = 100_000;
   }
 
   /** Examines one data file and its deletion vectors. */
-  private void examine(FilesToKeep kept, List<StoredFile> files, List<WorkerId> holders, RepairObstacles obstacles, Findings findings) {
+  private void examine(
+      FilesToKeep kept,
+      List<StoredFile> files,
+      List<WorkerId> holders,
+      RepairObstacles obstacles,
+      Findings findings) {
     Predicate<WorkerId> refuses =
         worker -> files.stream().anyMatch(file -> file.isKeptFrom(worker, obstacles));
     UsualGoal usual = usualGoal(kept, files, holders);
@@ -250,10 +271,14 @@ private static final int MOST_GOALS = 100_000;
                     goal.copies(),
                     stuck ? lacking : willing,
                     surplus)));
-      } }
+      }
+    }
     findings.repairs().addAll(repairs);
     if (!repairs.isEmpty() || !usual.goal().reached() || !usual.awaitsNobody()) {
-      findings.unsettled().computeIfAbsent(files.getFirst().group().attempt, _ -> new BitSet()).set(files.getFirst().index());
+      findings
+          .unsettled()
+          .computeIfAbsent(files.getFirst().group().attempt, _ -> new BitSet())
+          .set(files.getFirst().index());
     }
   }
 
@@ -282,7 +307,10 @@ private static final int MOST_GOALS = 100_000;
                       (kept.derived() ? firstTwoThatServe(copyset) : copyset).stream(), staying)
                   .distinct()
                   .toList();
-          return new UsualGoal(home, ReplicaGoal.of(topology, sources, home, _ -> false), copyset.size() >= Copyset.COPIES && copyset.stream().allMatch(topology::serves));
+          return new UsualGoal(
+              home,
+              ReplicaGoal.of(topology, sources, home, _ -> false),
+              copyset.size() >= Copyset.COPIES && copyset.stream().allMatch(topology::serves));
         });
   }
 

@@ -1,31 +1,33 @@
 package io.stowage.catalog.table;
 
+import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.catalog.reply.ReplicaRepairList;
+import io.stowage.catalog.table.ReplicaRepairFinder.RankedRepair;
+import io.stowage.catalog.table.ReplicaRepairFinder.Urgency;
+import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.table.FileId;
+import io.stowage.model.table.WorkerId;
 import java.util.ArrayList;
 import java.util.BitSet;
-import io.stowage.catalog.placement.ClusterTopology;
-import java.util.stream.Collectors;
 import java.util.Comparator;
-import io.stowage.model.table.FileId;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.stowage.catalog.reply.ReplicaRepairList;
 import java.util.Set;
 import java.util.SortedMap;
-import io.stowage.model.layout.TablePartitioning;
 import java.util.TreeMap;
-import io.stowage.model.table.WorkerId;
-import io.stowage.catalog.table.ReplicaRepairFinder.RankedRepair;
-import io.stowage.catalog.table.ReplicaRepairFinder.Urgency;
+import java.util.stream.Collectors;
 
 /**
- * Lists the repairs that are due, at a cost that follows what has changed. For one thread at a time.
+ * Lists the repairs that are due, at a cost that follows what has changed. For one thread at a
+ * time.
  *
- * <p>It remembers each table's unsettled files. After a change of the topology it examines only those, and the files of the
- * workers that have changed, which the index by worker names. A new leader knows nothing yet. It starts with the absent
- * workers' files, and gets through the others a part at a time, the newest first.
+ * <p>It remembers each table's unsettled files. After a change of the topology it examines only
+ * those, and the files of the workers that have changed, which the index by worker names. A new
+ * leader knows nothing yet. It starts with the absent workers' files, and gets through the others a
+ * part at a time, the newest first.
  */
 public final class ReplicaSurvey {
   /** About half a second's work. */
@@ -63,16 +65,23 @@ public final class ReplicaSurvey {
   }
 
   /**
-   * Returns up to {@code limit} repairs, the files with the fewest replicas first. If there are more, every worker that is to
-   * receive files gets an equal part of the list, so that no link idles.
+   * Returns up to {@code limit} repairs, the files with the fewest replicas first. If there are
+   * more, every worker that is to receive files gets an equal part of the list, so that no link
+   * idles.
    */
-  public List<ReplicaRepairList.FileRepair> find(ClusterTopology topology, Map<String, TableVersionSet> versionSets, int limit, RepairObstacles obstacles) {
+  public List<ReplicaRepairList.FileRepair> find(
+      ClusterTopology topology,
+      Map<String, TableVersionSet> versionSets,
+      int limit,
+      RepairObstacles obstacles) {
     if (topology.version() != finder.topology().version()) {
       var next = new ReplicaRepairFinder(topology);
       changes.advance(finder, next);
       finder = next;
     }
-    versionSets.forEach((key, files) -> update(tables.computeIfAbsent(key, _ -> new SurveyedTable(key, files)), files));
+    versionSets.forEach(
+        (key, files) ->
+            update(tables.computeIfAbsent(key, _ -> new SurveyedTable(key, files)), files));
     if (tables.size() > versionSets.size()) {
       tables.keySet().retainAll(versionSets.keySet());
     }
@@ -89,8 +98,10 @@ public final class ReplicaSurvey {
     }
     table.topologyVersion = finder.topology().version();
     table.files = files;
-    table.complete &= files.versions().equals(before.versions())
-        && !(changes.placedChangedSince(seen) && ReplicaRepairFinder.hasLayout(files, TablePartitioning.Replicated.class));
+    table.complete &=
+        files.versions().equals(before.versions())
+            && !(changes.placedChangedSince(seen)
+                && ReplicaRepairFinder.hasLayout(files, TablePartitioning.Replicated.class));
 
     SortedMap<Long, BitSet> suspects = new TreeMap<>();
     for (AttemptFileGroup group : files.groups().values()) {
@@ -105,13 +116,18 @@ public final class ReplicaSurvey {
       }
     }
     if (!suspects.isEmpty() || !table.unsettled.isEmpty()) {
-      examine(table, ReplicaRepairFinder.hasLinkedFiles(files) ? allOf(files) : new StoredFileSet(suspects));
+      examine(
+          table,
+          ReplicaRepairFinder.hasLinkedFiles(files) ? allOf(files) : new StoredFileSet(suspects));
     }
   }
 
   private void completeSome() {
-    Iterator<SurveyedTable> newestFirst = tables.values().stream().filter(table -> !table.complete)
-        .sorted(Comparator.comparingLong(table -> -table.files.versions().getFirst().number())).iterator();
+    Iterator<SurveyedTable> newestFirst =
+        tables.values().stream()
+            .filter(table -> !table.complete)
+            .sorted(Comparator.comparingLong(table -> -table.files.versions().getFirst().number()))
+            .iterator();
     for (long room = NEW_FILES_PER_CALL; room > 0 && newestFirst.hasNext(); ) {
       SurveyedTable table = newestFirst.next();
       examine(table, allOf(table.files));
@@ -122,7 +138,11 @@ public final class ReplicaSurvey {
 
   private static StoredFileSet allOf(TableVersionSet files) {
     SortedMap<Long, BitSet> all = new TreeMap<>();
-    files.groups().forEach((attempt, group) -> all.computeIfAbsent(attempt, _ -> new BitSet()).set(0, group.size()));
+    files
+        .groups()
+        .forEach(
+            (attempt, group) ->
+                all.computeIfAbsent(attempt, _ -> new BitSet()).set(0, group.size()));
     return new StoredFileSet(all);
   }
 
@@ -130,16 +150,31 @@ public final class ReplicaSurvey {
     var findings = finder.examine(table.key, table.files, chosen, RepairObstacles.NONE);
     table.unsettled = Map.copyOf(findings.unsettled());
     table.repairs = findings.repairs().size();
-    table.urgency = findings.repairs().stream().map(RankedRepair::urgency).min(Comparator.naturalOrder()).orElse(HEALTHY);
-    table.queues = findings.repairs().stream().map(ReplicaSurvey::queueOf).collect(Collectors.toUnmodifiableSet());
+    table.urgency =
+        findings.repairs().stream()
+            .map(RankedRepair::urgency)
+            .min(Comparator.naturalOrder())
+            .orElse(HEALTHY);
+    table.queues =
+        findings.repairs().stream()
+            .map(ReplicaSurvey::queueOf)
+            .collect(Collectors.toUnmodifiableSet());
   }
 
   private List<ReplicaRepairList.FileRepair> mostUrgent(int limit, RepairObstacles obstacles) {
-    List<SurveyedTable> due = tables.values().stream().filter(table -> table.repairs > 0)
-        .sorted(Comparator.<SurveyedTable, Urgency>comparing(table -> table.urgency).thenComparing(table -> table.key)).toList();
+    List<SurveyedTable> due =
+        tables.values().stream()
+            .filter(table -> table.repairs > 0)
+            .sorted(
+                Comparator.<SurveyedTable, Urgency>comparing(table -> table.urgency)
+                    .thenComparing(table -> table.key))
+            .toList();
     Set<WorkerId> workers = new HashSet<>();
     due.forEach(table -> workers.addAll(table.queues));
-    int share = MetadataSize.sum(due, table -> table.repairs) <= limit ? limit : Math.max(1, limit / workers.size());
+    int share =
+        MetadataSize.sum(due, table -> table.repairs) <= limit
+            ? limit
+            : Math.max(1, limit / workers.size());
 
     Map<WorkerId, List<RankedRepair>> queues = new LinkedHashMap<>();
     // A transaction's copy of a table has the same files as the table.
@@ -151,15 +186,26 @@ public final class ReplicaSurvey {
       var unsettled = new StoredFileSet(new TreeMap<>(table.unsettled));
       finder.examine(table.key, table.files, unsettled, obstacles).repairs().stream()
           .filter(ranked -> seen.add(ranked.repair().file().id()))
-          .forEach(ranked -> enqueue(queues.computeIfAbsent(queueOf(ranked), _ -> new ArrayList<>()), ranked, share));
+          .forEach(
+              ranked ->
+                  enqueue(
+                      queues.computeIfAbsent(queueOf(ranked), _ -> new ArrayList<>()),
+                      ranked,
+                      share));
     }
-    return queues.values().stream().flatMap(List::stream)
-        .sorted(Comparator.comparing(RankedRepair::urgency).thenComparing(ranked -> ranked.repair().file().id()))
-        .limit(limit).map(RankedRepair::repair).toList();
+    return queues.values().stream()
+        .flatMap(List::stream)
+        .sorted(
+            Comparator.comparing(RankedRepair::urgency)
+                .thenComparing(ranked -> ranked.repair().file().id()))
+        .limit(limit)
+        .map(RankedRepair::repair)
+        .toList();
   }
 
   /** Obstacles make nothing more urgent, so this holds whatever they are. */
-  private static boolean mayAddTo(Map<WorkerId, List<RankedRepair>> queues, int share, SurveyedTable table) {
+  private static boolean mayAddTo(
+      Map<WorkerId, List<RankedRepair>> queues, int share, SurveyedTable table) {
     for (WorkerId worker : table.queues) {
       List<RankedRepair> queue = queues.getOrDefault(worker, List.of());
       if (queue.size() < share || queue.getLast().urgency().compareTo(table.urgency) > 0) {

@@ -1,18 +1,15 @@
 package io.stowage.catalog.table;
 
-import com.google.common.collect.ImmutableSet;
-import java.util.function.BiConsumer;
-import io.stowage.catalog.placement.Copyset;
-import java.util.LinkedHashSet;
-import java.util.BitSet;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.job.TableGoals;
 import io.stowage.catalog.naming.StorageKeys;
+import io.stowage.catalog.placement.Copyset;
 import io.stowage.catalog.reply.ManifestPage;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
@@ -24,10 +21,12 @@ import io.stowage.model.table.TablePart;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.version.SoftwareRelease;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -35,9 +34,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.IntSupplier;
-import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -52,10 +51,10 @@ import java.util.stream.Stream;
  * <p>A table is found by its {@linkplain StorageKeys key}.
  */
 public final class TableMetadataStore {
- /** Commands from before this cluster version were refused as if every file were in the heap. */
- private static final int PAGING_VERSION = 6;
+  /** Commands from before this cluster version were refused as if every file were in the heap. */
+  private static final int PAGING_VERSION = 6;
 
- private static final int MOST_HINTED_WORKERS = 100;
+  private static final int MOST_HINTED_WORKERS = 100;
 
   private final NavigableMap<String, TableVersionSet> versionSets = new TreeMap<>();
   private final NavigableMap<String, TableVersionSet> privateVersionSets = new TreeMap<>();
@@ -72,9 +71,12 @@ public final class TableMetadataStore {
   private final BiConsumer<Long, Set<WorkerId>> onLoss;
   private final IntSupplier clusterVersion;
   private long heapBytes;
- private long pageableBytes;
+  private long pageableBytes;
 
-  /** {@code onLoss} is told the attempt that wrote any files that stop being live, and its {@link #fewHoldersOf}. */
+  /**
+   * {@code onLoss} is told the attempt that wrote any files that stop being live, and its {@link
+   * #fewHoldersOf}.
+   */
   public TableMetadataStore(
       Map<String, TableVersionSet> stored,
       UnaryOperator<String> nameOf,
@@ -103,7 +105,8 @@ public final class TableMetadataStore {
 
   /** The heap that a table takes, if it shares nothing with others. */
   public long heapBytesOf(TableVersionSet table) {
-    return table.heapBytes() - (clusterVersion.getAsInt() < PAGING_VERSION ? 0 : table.pageableBytes());
+    return table.heapBytes()
+        - (clusterVersion.getAsInt() < PAGING_VERSION ? 0 : table.pageableBytes());
   }
 
   public TableVersionSet versionsOf(String name) {
@@ -455,7 +458,9 @@ public final class TableMetadataStore {
 
   /** The attempts of a range in which a worker is listed for any file, in order. */
   public List<Long> attemptsOf(WorkerId worker, FileIdRange range) {
-    return liveFiles.byWorker(held -> held.files).containsKey(worker) ? liveFiles.attemptsOf(worker, range).toList() : List.of();
+    return liveFiles.byWorker(held -> held.files).containsKey(worker)
+        ? liveFiles.attemptsOf(worker, range).toList()
+        : List.of();
   }
 
   /**
@@ -510,7 +515,10 @@ public final class TableMetadataStore {
     List<FileId> missing = new ArrayList<>();
     for (long attempt : attemptsOf(worker, range)) {
       AttemptFileGroup group = liveFiles.group(attempt).orElseThrow();
-      group.holderLists().positionsOf(number).stream().mapToObj(group::id).filter(file -> range.contains(file) && !present.contains(file)).forEach(missing::add);
+      group.holderLists().positionsOf(number).stream()
+          .mapToObj(group::id)
+          .filter(file -> range.contains(file) && !present.contains(file))
+          .forEach(missing::add);
     }
     return missing;
   }
@@ -547,8 +555,10 @@ public final class TableMetadataStore {
   }
 
   private void store(String key, TableVersionSet next) {
-    if (next.equals(versionsOf(key))) { return; }
- Map<Long, AttemptFileGroup> old = versionsOf(key).groups();
+    if (next.equals(versionsOf(key))) {
+      return;
+    }
+    Map<Long, AttemptFileGroup> old = versionsOf(key).groups();
     Map<Long, Optional<AttemptFileGroup>> changed = new HashMap<>();
     for (long attempt : Sets.union(old.keySet(), next.groups().keySet())) {
       if (!Objects.equals(old.get(attempt), next.groups().get(attempt))) {
@@ -556,7 +566,7 @@ public final class TableMetadataStore {
       }
     }
     heapBytes += next.heapBytes() - versionsOf(key).heapBytes();
- pageableBytes += next.pageableBytes() - versionsOf(key).pageableBytes();
+    pageableBytes += next.pageableBytes() - versionsOf(key).pageableBytes();
     setsFor(key).compute(key, (_, _) -> next.versions().isEmpty() ? null : next);
     changed.forEach(
         (attempt, before) -> {
@@ -575,12 +585,16 @@ public final class TableMetadataStore {
         });
   }
 
-/** The workers that have a group's files. Empty if they are many, or if a copy may be on its way to another. */
+  /**
+   * The workers that have a group's files. Empty if they are many, or if a copy may be on its way
+   * to another.
+   */
   private static Set<WorkerId> fewHoldersOf(AttemptFileGroup group) {
     Set<WorkerId> workers = new LinkedHashSet<>();
     for (List<WorkerId> holders : group.holderLists()) {
       workers.addAll(holders);
-      if (holders.size() < Copyset.COPIES || Math.max(group.size(), workers.size()) > MOST_HINTED_WORKERS) {
+      if (holders.size() < Copyset.COPIES
+          || Math.max(group.size(), workers.size()) > MOST_HINTED_WORKERS) {
         return Set.of();
       }
     }

@@ -1,7 +1,6 @@
 package io.stowage.catalog.table;
 
 import com.google.common.collect.ImmutableList;
-import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Streams;
 import io.stowage.catalog.job.TableGoals;
 import io.stowage.catalog.placement.ClusterTopology;
@@ -33,11 +32,10 @@ public final class TableVersionSet {
 
   private final Optional<TableVersion> current;
   private final List<TableVersion> retired;
- private final List<TableVersion> versions;
+  private final List<TableVersion> versions;
   private final Map<Long, AttemptFileGroup> groups;
   private final TableGoals goals;
   private volatile long heapBytes = -1;
- 
 
   TableVersionSet(
       Optional<TableVersion> current,
@@ -47,7 +45,13 @@ public final class TableVersionSet {
     this.goals = goals;
     this.current = current;
     this.retired = List.copyOf(retired);
- versions = current.isEmpty() ? this.retired : ImmutableList.<TableVersion>builderWithExpectedSize(1 + retired.size()).add(current.get()).addAll(retired).build();
+    versions =
+        current.isEmpty()
+            ? this.retired
+            : ImmutableList.<TableVersion>builderWithExpectedSize(1 + retired.size())
+                .add(current.get())
+                .addAll(retired)
+                .build();
     this.groups = Map.copyOf(groups);
   }
 
@@ -68,7 +72,8 @@ public final class TableVersionSet {
               versions().stream().map(TableVersion::table).flatMap(MetadataSize::schemesOf),
               versions().stream().flatMap(version -> version.formerCuts().stream()),
               groups.values().stream().flatMap(group -> group.edges.stream()));
- heapBytes = MetadataSize.sum(versions(), TableVersion::heapBytes)
+      heapBytes =
+          MetadataSize.sum(versions(), TableVersion::heapBytes)
               + MetadataSize.sum(groups.values(), AttemptFileGroup::heapBytes)
               + schemes.distinct().mapToLong(MetadataSize::of).sum();
     }

@@ -109,9 +109,14 @@ public final class TableVersionSetFormat {
         group.subpartition(i).map(ValueMessageCodec::encode).ifPresent(message::addSubpartitions);
         long step = AttemptFileGroup.name(group.id(i)) - previous;
         previous += step;
-        message.addNameSteps(step).addFirstPartitions((int) group.get(i, Attribute.FIRST_PARTITION))
-            .addFurtherPartitions((int) group.get(i, Attribute.FURTHER_PARTITIONS)).addRows(group.rows(i))
-            .addSizes(group.get(i, Attribute.SIZE)).addChecksums((int) group.get(i, Attribute.CHECKSUM)).addHolders(number(holderLists, group.holders(i), addHolders));
+        message
+            .addNameSteps(step)
+            .addFirstPartitions((int) group.get(i, Attribute.FIRST_PARTITION))
+            .addFurtherPartitions((int) group.get(i, Attribute.FURTHER_PARTITIONS))
+            .addRows(group.rows(i))
+            .addSizes(group.get(i, Attribute.SIZE))
+            .addChecksums((int) group.get(i, Attribute.CHECKSUM))
+            .addHolders(number(holderLists, group.holders(i), addHolders));
       }
       return message.build();
     }
@@ -189,9 +194,13 @@ public final class TableVersionSetFormat {
       long name = 0;
       for (int i = 0; i < size; i++) {
         name += message.getNameSteps(i);
-        group.setName(i, name).set(i, Attribute.FIRST_PARTITION, message.getFirstPartitions(i))
-            .set(i, Attribute.FURTHER_PARTITIONS, message.getFurtherPartitions(i)).set(i, Attribute.ROWS, message.getRows(i))
-            .set(i, Attribute.SIZE, message.getSizes(i)).set(i, Attribute.CHECKSUM, message.getChecksums(i));
+        group
+            .setName(i, name)
+            .set(i, Attribute.FIRST_PARTITION, message.getFirstPartitions(i))
+            .set(i, Attribute.FURTHER_PARTITIONS, message.getFurtherPartitions(i))
+            .set(i, Attribute.ROWS, message.getRows(i))
+            .set(i, Attribute.SIZE, message.getSizes(i))
+            .set(i, Attribute.CHECKSUM, message.getChecksums(i));
         if (message.getSubpartitionsCount() > 0) {
           group.setSubpartition(i, ValueMessageCodec.decode(message.getSubpartitions(i)));
         }

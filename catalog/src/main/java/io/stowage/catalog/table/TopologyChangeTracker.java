@@ -1,19 +1,21 @@
 package io.stowage.catalog.table;
 
-import java.util.BitSet;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.placement.Copyset;
+import io.stowage.model.table.WorkerId;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import com.google.common.collect.Maps;
 import java.util.Optional;
-import io.stowage.catalog.node.RegisteredWorker;
-import com.google.common.collect.Sets;
 import java.util.stream.Stream;
-import io.stowage.model.table.WorkerId;
+
 /**
- * Remembers, for each worker, the last topology that may have changed where its files belong. A file that was at home can
- * only be unsettled through one of its holders: that one has died, returned or moved, or has lost its place in a copyset.
+ * Remembers, for each worker, the last topology that may have changed where its files belong. A
+ * file that was at home can only be unsettled through one of its holders: that one has died,
+ * returned or moved, or has lost its place in a copyset.
  */
 final class TopologyChangeTracker {
   private final Map<WorkerId, Long> changedAt = new HashMap<>();
@@ -34,7 +36,8 @@ final class TopologyChangeTracker {
     changedSince.clear();
     if (!before.placed().equals(after.placed())) {
       placedChangedAt = version;
-      Sets.symmetricDifference(before.placed(), after.placed()).forEach(worker -> changedAt.put(worker, version));
+      Sets.symmetricDifference(before.placed(), after.placed())
+          .forEach(worker -> changedAt.put(worker, version));
     }
     for (RegisteredWorker worker : after.topology().workers().values()) {
       if (!before.topology().worker(worker.id()).equals(Optional.of(worker))) {
@@ -46,20 +49,30 @@ final class TopologyChangeTracker {
     for (int home = 0; home < homes.size() && !old.isEmpty(); home++) {
       Copyset was = old.get((int) ((long) home * old.size() / homes.size()));
       if (!was.equals(homes.get(home))) {
-        demoted(was.members(), homes.get(home).members()).forEach(worker -> changedAt.put(worker, version));
+        demoted(was.members(), homes.get(home).members())
+            .forEach(worker -> changedAt.put(worker, version));
       }
     }
   }
 
-  /** The members that have left, or are no longer among the first two, which hold second layouts. */
+  /**
+   * The members that have left, or are no longer among the first two, which hold second layouts.
+   */
   private static Stream<WorkerId> demoted(List<WorkerId> before, List<WorkerId> after) {
-    return before.stream().filter(member -> !after.contains(member)
-        || (before.indexOf(member) < Copyset.SAFE_COPIES && after.indexOf(member) >= Copyset.SAFE_COPIES));
+    return before.stream()
+        .filter(
+            member ->
+                !after.contains(member)
+                    || (before.indexOf(member) < Copyset.SAFE_COPIES
+                        && after.indexOf(member) >= Copyset.SAFE_COPIES));
   }
 
-  /** The {@link WorkerNumbers} of the workers whose files must be examined again since a topology. */
+  /**
+   * The {@link WorkerNumbers} of the workers whose files must be examined again since a topology.
+   */
   BitSet workersChangedSince(long version) {
-    return changedSince.computeIfAbsent(version, _ -> WorkerNumbers.of(Maps.filterValues(changedAt, at -> at > version).keySet()));
+    return changedSince.computeIfAbsent(
+        version, _ -> WorkerNumbers.of(Maps.filterValues(changedAt, at -> at > version).keySet()));
   }
 
   /** Whether a replicated table belongs on other workers than it did then. */

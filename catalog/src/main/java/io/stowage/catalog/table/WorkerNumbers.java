@@ -1,15 +1,16 @@
 package io.stowage.catalog.table;
 
+import io.stowage.model.table.WorkerId;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.List;
 import java.util.Map;
-import io.stowage.model.table.WorkerId;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+
 /**
- * Numbers the workers that have held a file, for packed lists and bit sets. The numbers are this process's own. They
- * are never stored or sent, and no outcome may depend on their order.
+ * Numbers the workers that have held a file, for packed lists and bit sets. The numbers are this
+ * process's own. They are never stored or sent, and no outcome may depend on their order.
  */
 final class WorkerNumbers {
   private static final Map<WorkerId, Integer> NUMBERS = new ConcurrentHashMap<>();

@@ -1,6 +1,5 @@
 package io.stowage.catalog.state;
 
-import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.catalog.client.Catalog;
@@ -14,6 +13,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Optional;
 
 /**
  * A catalog that checks, on every request of every test, what replication relies on: requests and
@@ -30,7 +30,9 @@ final class ReplayCheckingCatalog implements Catalog {
 
   @Override
   public <R> R call(CatalogRequest<R> request) {
-    return request instanceof CatalogCommand<R> command ? state.propose(command, CommandLog.of(each -> Optional.of(checked(each)))).orElseThrow() : checked(request);
+    return request instanceof CatalogCommand<R> command
+        ? state.propose(command, CommandLog.of(each -> Optional.of(checked(each)))).orElseThrow()
+        : checked(request);
   }
 
   @SuppressWarnings("unchecked")

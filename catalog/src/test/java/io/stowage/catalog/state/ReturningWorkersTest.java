@@ -71,6 +71,17 @@ class ReturningWorkersTest {
     assertThat(placesOf(0)).isNotEmpty();
   }
 
+  @Test
+  void aReplacementTakesExactlyTheDeadWorkersPlaces() {
+    start(20, 1);
+    List<Integer> places = placesOf(7);
+    s.kill(w(7));
+    rebalance();
+    join(20, 1);
+
+    assertThat(placesOf(20)).hasSize(18).isEqualTo(places);
+  }
+
   private void start(int workers, int rackSize) {
     IntStream.range(0, workers).forEach(worker -> join(worker, rackSize));
     s.write("t", w(0), w(1));

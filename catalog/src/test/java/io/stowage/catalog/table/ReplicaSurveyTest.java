@@ -1,47 +1,51 @@
 package io.stowage.catalog.table;
 
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import io.stowage.catalog.paging.BytePager;
-import io.stowage.catalog.state.CatalogImage;
-import io.stowage.catalog.request.CatalogQuery;
-import io.stowage.catalog.state.CatalogState;
-import io.stowage.catalog.client.CatalogTestDriver;
-import org.junit.jupiter.params.provider.CsvSource;
-import io.stowage.model.table.DataFile;
-import io.stowage.model.type.DataType;
-import io.stowage.model.table.FileId;
-import java.util.function.Function;
-import java.io.IOException;
-import io.stowage.catalog.client.InMemoryCatalog;
-import java.time.InstantSource;
-import java.util.stream.IntStream;
-import io.stowage.model.layout.Layout;
-import java.util.List;
-import com.google.common.collect.Lists;
-import io.stowage.catalog.request.MembershipCatalogCommand;
-import java.util.Objects;
-import java.util.Optional;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import java.util.Random;
-import io.stowage.catalog.request.ReplicaCatalogCommand;
-import io.stowage.catalog.reply.ReplicaRepairList;
-import io.stowage.catalog.request.ReplicaReport;
-import io.stowage.model.layout.RoutingInterval;
-import io.stowage.model.layout.Scheme;
-import io.stowage.catalog.job.TableChange;
-import io.stowage.model.layout.TablePartitioning;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import io.stowage.model.table.WorkerId;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.stowage.catalog.client.CatalogTestDriver.spec;
 import static io.stowage.catalog.client.CatalogTestDriver.w;
+import static org.assertj.core.api.Assertions.assertThat;
 
-/** The survey that remembers must agree with one that starts afresh, with all long lists of files on disk. */
+import com.google.common.collect.Lists;
+import io.stowage.catalog.client.CatalogTestDriver;
+import io.stowage.catalog.client.InMemoryCatalog;
+import io.stowage.catalog.job.TableChange;
+import io.stowage.catalog.paging.BytePager;
+import io.stowage.catalog.reply.ReplicaRepairList;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.request.MembershipCatalogCommand;
+import io.stowage.catalog.request.ReplicaCatalogCommand;
+import io.stowage.catalog.request.ReplicaReport;
+import io.stowage.catalog.state.CatalogImage;
+import io.stowage.catalog.state.CatalogState;
+import io.stowage.model.layout.Layout;
+import io.stowage.model.layout.RoutingInterval;
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.FileId;
+import io.stowage.model.table.WorkerId;
+import io.stowage.model.type.DataType;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Random;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * The survey that remembers must agree with one that starts afresh, with all long lists of files on
+ * disk.
+ */
 class ReplicaSurveyTest {
   private static final int ALL = 10_000;
 
@@ -69,8 +73,12 @@ class ReplicaSurveyTest {
     writeHashed(s, "changed", 40);
     s.deleteRow("changed", s.files("changed").getFirst().holders().toArray(WorkerId[]::new));
     CatalogTestDriver.RunningJob job = s.start("everywhere");
-    s.commit(job, new TableChange.Create(CatalogTestDriver.contents(new Layout(new TablePartitioning.Replicated(), List.of()),
-        List.of(CatalogTestDriver.file(job, 0, RoutingInterval.ALL, w(0), w(1))))));
+    s.commit(
+        job,
+        new TableChange.Create(
+            CatalogTestDriver.contents(
+                new Layout(new TablePartitioning.Replicated(), List.of()),
+                List.of(CatalogTestDriver.file(job, 0, RoutingInterval.ALL, w(0), w(1))))));
     s.write("anywhere", w(0), w(1));
 
     for (int step = 0, workers = firstWorkers; step < 80; step++) {
@@ -78,12 +86,16 @@ class ReplicaSurveyTest {
       switch (random.nextInt(10)) {
         case 0 -> s.kill(w(worker));
         case 1 -> catalog.call(new MembershipCatalogCommand.Rebalance(0));
-        case 2, 3 -> s.join(spec(worker, "m" + worker), random.nextInt(3) > 0 ? filesOf(w(worker)) : List.of());
+        case 2, 3 ->
+            s.join(
+                spec(worker, "m" + worker), random.nextInt(3) > 0 ? filesOf(w(worker)) : List.of());
         case 4 -> s.join(spec(workers, "m" + workers++), List.of());
         case 5 -> catalog.call(new MembershipCatalogCommand.Drain(w(worker), random.nextBoolean()));
         default -> repair(s, find(ALL));
       }
-      assertThat(find(ALL)).as("step " + step).isEqualTo(reloaded().read(new CatalogQuery.FindRepairs(ALL)).repairs());
+      assertThat(find(ALL))
+          .as("step " + step)
+          .isEqualTo(reloaded().read(new CatalogQuery.FindRepairs(ALL)).repairs());
     }
   }
 
@@ -91,7 +103,8 @@ class ReplicaSurveyTest {
   void aShortListHasWorkForEveryReceiver() {
     var s = new CatalogTestDriver(catalog, 24);
     writeHashed(s, "t", 20 * catalog.topology().placement().homes().size());
-    assertThat(catalog.call(new CatalogQuery.SumReplicaBytesByWorker())).containsEntry(w(3), 21 * 20 * 100L);
+    assertThat(catalog.call(new CatalogQuery.SumReplicaBytesByWorker()))
+        .containsEntry(w(3), 21 * 20 * 100L);
     s.kill(w(3));
     catalog.call(new MembershipCatalogCommand.Rebalance(0));
 
@@ -101,7 +114,8 @@ class ReplicaSurveyTest {
   @Test
   void aLongInventoryHasTheSameEffectInPages() {
     var s = new CatalogTestDriver(catalog, 3);
-    List<FileId> files = IntStream.range(0, 1200).mapToObj(i -> s.write("t" + i, w(0), w(1), w(2))).toList();
+    List<FileId> files =
+        IntStream.range(0, 1200).mapToObj(i -> s.write("t" + i, w(0), w(1), w(2))).toList();
     List<FileId> kept = Lists.partition(files, 3).stream().map(List::getLast).toList();
 
     assertThat(s.join(spec(0, "m0"), kept).serves()).isTrue();
@@ -115,12 +129,17 @@ class ReplicaSurveyTest {
     long since = catalog.call(new CatalogQuery.ListLiveAttempts()).asOf() + 1;
     s.write("t", w(0), w(1), w(2));
 
-    assertThat(catalog.call(new CatalogQuery.FindGarbage(w(2), since, List.of())).suspects()).contains(file.attempt());
-    assertThat(catalog.call(new CatalogQuery.FindGarbage(w(3), since, List.of())).suspects()).isEmpty();
+    assertThat(catalog.call(new CatalogQuery.FindGarbage(w(2), since, List.of())).suspects())
+        .contains(file.attempt());
+    assertThat(catalog.call(new CatalogQuery.FindGarbage(w(3), since, List.of())).suspects())
+        .isEmpty();
   }
 
   private void writeHashed(CatalogTestDriver s, String table, int slices) {
-    s.writeHashed(table, catalog.topology().placement(), CatalogTestDriver.partitioned(Scheme.hash(List.of(DataType.BIGINT), slices)));
+    s.writeHashed(
+        table,
+        catalog.topology().placement(),
+        CatalogTestDriver.partitioned(Scheme.hash(List.of(DataType.BIGINT), slices)));
   }
 
   private List<ReplicaRepairList.FileRepair> find(int limit) {
@@ -129,20 +148,37 @@ class ReplicaSurveyTest {
 
   private void repair(CatalogTestDriver s, List<ReplicaRepairList.FileRepair> repairs) {
     for (ReplicaRepairList.FileRepair repair : repairs) {
-      Function<WorkerId, ReplicaReport> report = worker -> new ReplicaReport(worker, s.worker(worker).incarnation(), Long.MAX_VALUE, List.of(repair.file().id()));
-      catalog.call(new ReplicaCatalogCommand.AddReplicas(repair.targets().stream().map(report).toList()));
-      catalog.call(new ReplicaCatalogCommand.DropSurplusReplicas(repair.surplus().stream().map(report).toList()));
-      repair.surplus().forEach(worker -> catalog.call(new ReplicaCatalogCommand.ConfirmDiscarded(report.apply(worker))));
+      Function<WorkerId, ReplicaReport> report =
+          worker ->
+              new ReplicaReport(
+                  worker,
+                  s.worker(worker).incarnation(),
+                  Long.MAX_VALUE,
+                  List.of(repair.file().id()));
+      catalog.call(
+          new ReplicaCatalogCommand.AddReplicas(repair.targets().stream().map(report).toList()));
+      catalog.call(
+          new ReplicaCatalogCommand.DropSurplusReplicas(
+              repair.surplus().stream().map(report).toList()));
+      repair
+          .surplus()
+          .forEach(
+              worker ->
+                  catalog.call(new ReplicaCatalogCommand.ConfirmDiscarded(report.apply(worker))));
     }
   }
 
   private List<FileId> filesOf(WorkerId worker) {
-    return catalog.call(new CatalogQuery.ListLiveFiles(Optional.empty())).stream().filter(file -> file.holders().contains(worker)).map(DataFile::id).toList();
+    return catalog.call(new CatalogQuery.ListLiveFiles(Optional.empty())).stream()
+        .filter(file -> file.holders().contains(worker))
+        .map(DataFile::id)
+        .toList();
   }
 
   private CatalogState reloaded() throws IOException {
     var snapshot = new ByteArrayOutputStream();
     catalog.image().writeTo(snapshot);
-    return new CatalogState(CatalogImage.readFrom(new ByteArrayInputStream(snapshot.toByteArray())));
+    return new CatalogState(
+        CatalogImage.readFrom(new ByteArrayInputStream(snapshot.toByteArray())));
   }
 }

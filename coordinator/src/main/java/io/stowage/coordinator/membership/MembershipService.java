@@ -1,12 +1,11 @@
 package io.stowage.coordinator.membership;
 
-import io.stowage.catalog.placement.ClusterTopology;
-import io.stowage.model.table.WorkerId;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.node.RegisteredCoordinator;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.node.WorkerSpec;
 import io.stowage.catalog.node.WorkerState;
+import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.reply.GarbageFileList;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.MembershipCatalogCommand;
@@ -16,6 +15,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.FileIdRange;
+import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.CoordinatorApi;
 import io.stowage.protocol.link.CoordinatorApi.DeletionVerdict;
 import io.stowage.protocol.link.CoordinatorApi.MembershipStatus;
@@ -46,9 +46,10 @@ public final class MembershipService implements CoordinatorApi {
   private final Supplier<Duration> clock;
   private final HeartbeatTracker tracker = new HeartbeatTracker();
   private final WorkerLoadMonitor loadMonitor = new WorkerLoadMonitor();
- private volatile KnownNodes knownNodes = new KnownNodes(-1, List.of(), List.of());
+  private volatile KnownNodes knownNodes = new KnownNodes(-1, List.of(), List.of());
 
- private record KnownNodes(long topologyVersion, List<NodeAddress> coordinators, List<WorkerId> deadWorkers) {}
+  private record KnownNodes(
+      long topologyVersion, List<NodeAddress> coordinators, List<WorkerId> deadWorkers) {}
 
   /** The clock must be monotonic, and may have any origin. */
   public MembershipService(
@@ -160,7 +161,11 @@ public final class MembershipService implements CoordinatorApi {
       catalog.call(new ReplicaCatalogCommand.AddReplicas(List.of(found)));
     }
     return new DeletionVerdict(
-        garbage.asOf(), garbage.dead(), garbage.revoked(), garbage.suspects(), view.topology().workers().size());
+        garbage.asOf(),
+        garbage.dead(),
+        garbage.revoked(),
+        garbage.suspects(),
+        view.topology().workers().size());
   }
 
   @Override
@@ -221,13 +226,16 @@ public final class MembershipService implements CoordinatorApi {
       known = knownNodesOf(topology);
       knownNodes = known;
     }
-    return new MembershipStatus(current, view.self().incarnation(), known.coordinators(), known.deadWorkers());
+    return new MembershipStatus(
+        current, view.self().incarnation(), known.coordinators(), known.deadWorkers());
   }
 
   private static KnownNodes knownNodesOf(ClusterTopology topology) {
-    return new KnownNodes(topology.version(),
+    return new KnownNodes(
+        topology.version(),
         topology.liveCoordinators().stream().map(RegisteredCoordinator::address).toList(),
-        topology.workers().values().stream().filter(worker -> worker.state() == WorkerState.DEAD)
+        topology.workers().values().stream()
+            .filter(worker -> worker.state() == WorkerState.DEAD)
             .map(RegisteredWorker::id)
             .toList());
   }

@@ -1,6 +1,5 @@
 package io.stowage.coordinator.membership;
 
-import java.util.Set;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.ClusterLoad;
@@ -10,6 +9,7 @@ import io.stowage.protocol.link.NetworkLinkLoad;
 import io.stowage.protocol.link.WorkerLoad;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -25,8 +25,8 @@ public final class WorkerLoadMonitor implements ClusterLoad {
   private final Map<WorkerId, WorkerLoad> loads = new ConcurrentHashMap<>();
   private final Map<WorkerId, Double> averageTasks = new ConcurrentHashMap<>();
   private final Set<WorkerId> busy = ConcurrentHashMap.newKeySet();
- private final Set<WorkerId> saturated = ConcurrentHashMap.newKeySet();
- private final UnreachableWorkerList unreachable = new UnreachableWorkerList();
+  private final Set<WorkerId> saturated = ConcurrentHashMap.newKeySet();
+  private final UnreachableWorkerList unreachable = new UnreachableWorkerList();
 
   private final Map<WorkerId, Double> averageSentBytes = new ConcurrentHashMap<>();
 
@@ -39,21 +39,23 @@ public final class WorkerLoadMonitor implements ClusterLoad {
     double before = tasksPerCore(worker);
     averageTasks.put(worker, before + RECENT_WEIGHT * (load.tasksPerCore() - before));
     note(saturated, worker, load.link().isSaturated() && !load.link().wasIdleSince(link(worker)));
- note(busy, worker, load.link().isBusy());
-loads.put(worker, load);
+    note(busy, worker, load.link().isBusy());
+    loads.put(worker, load);
     unreachable.heartbeat(worker);
   }
 
-  private static void note(Set<WorkerId> workers, WorkerId worker, boolean isAmong) { var _ = isAmong ? workers.add(worker) : workers.remove(worker); }
+  private static void note(Set<WorkerId> workers, WorkerId worker, boolean isAmong) {
+    var _ = isAmong ? workers.add(worker) : workers.remove(worker);
+  }
 
- /** Forgets the workers that no longer serve. */
+  /** Forgets the workers that no longer serve. */
   void retain(ClusterTopology topology) {
     loads.keySet().removeIf(worker -> !topology.serves(worker));
     averageTasks.keySet().removeIf(worker -> !topology.serves(worker));
     averageSentBytes.keySet().removeIf(worker -> !topology.serves(worker));
     saturated.retainAll(loads.keySet());
- busy.retainAll(loads.keySet());
- unreachable.retain(topology::serves);
+    busy.retainAll(loads.keySet());
+    unreachable.retain(topology::serves);
   }
 
   public NetworkLinkLoad link(WorkerId worker) {
@@ -61,11 +63,13 @@ loads.put(worker, load);
   }
 
   /** The links that are saturated, and were still in use before their last heartbeat. */
- public Stream<WorkerId> saturatedLinks() { return saturated.stream(); }
+  public Stream<WorkerId> saturatedLinks() {
+    return saturated.stream();
+  }
 
   @Override
   public boolean networkMayDelay(WorkerId worker) {
-    
+
     return link(worker).isBusy() || busy.size() * WORKERS_FOR_EACH_BUSY_ONE > loads.size();
   }
 

@@ -1,6 +1,7 @@
 package io.stowage.coordinator.repair;
 
 import io.stowage.catalog.placement.CopyRoute;
+import io.stowage.model.table.WorkerId;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -8,10 +9,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import io.stowage.model.table.WorkerId;
+
 /**
- * Gives repair its share of the links that jobs keep full, whatever their speed. A worker takes part in one such
- * transfer at a time, with the priority of a job, and then rests three times as long as that took. For one thread.
+ * Gives repair its share of the links that jobs keep full, whatever their speed. A worker takes
+ * part in one such transfer at a time, with the priority of a job, and then rests three times as
+ * long as that took. For one thread.
  */
 final class FullLinkShare {
   private static final int RESTS_PER_TURN = 3;
@@ -24,7 +26,8 @@ final class FullLinkShare {
   private final Set<WorkerId> busy = new HashSet<>();
 
   boolean isTurnOf(WorkerId worker, Duration now) {
-    return !busy.contains(worker) && restsUntil.computeIfAbsent(worker, _ -> now.plus(FIRST_REST)).compareTo(now) <= 0;
+    return !busy.contains(worker)
+        && restsUntil.computeIfAbsent(worker, _ -> now.plus(FIRST_REST)).compareTo(now) <= 0;
   }
 
   void started(RepairTransfer transfer) {
@@ -38,7 +41,8 @@ final class FullLinkShare {
         turns.remove(transfer.route());
         for (WorkerId worker : endsOf(transfer)) {
           busy.remove(worker);
-          restsUntil.put(worker, now.plusMillis(RESTS_PER_TURN * transfer.activity(now).runningMs()));
+          restsUntil.put(
+              worker, now.plusMillis(RESTS_PER_TURN * transfer.activity(now).runningMs()));
         }
       }
     }

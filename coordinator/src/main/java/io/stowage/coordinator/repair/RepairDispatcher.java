@@ -1,35 +1,41 @@
 package io.stowage.coordinator.repair;
 
+import io.stowage.catalog.placement.CopyRoute;
+import io.stowage.catalog.reply.ReplicaRepairList.FileRepair;
+import io.stowage.coordinator.membership.WorkerLoadMonitor;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.FileId;
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.link.TransferPriority;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.stream.Collectors;
-import io.stowage.catalog.placement.CopyRoute;
-import io.stowage.model.table.DataFile;
-import java.time.Duration;
-import io.stowage.model.table.FileId;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import io.stowage.protocol.link.TransferPriority;
-import io.stowage.model.table.WorkerId;
-import io.stowage.coordinator.membership.WorkerLoadMonitor;
-import io.stowage.catalog.reply.ReplicaRepairList.FileRepair;
+import java.util.stream.Collectors;
 
 /**
- * Starts the copies of one list of repairs, and more of them whenever some have ended, so that every link stays full. For one thread.
+ * Starts the copies of one list of repairs, and more of them whenever some have ended, so that
+ * every link stays full. For one thread.
  *
- * <p>An urgent copy has the priority of a job. Any other takes all that jobs leave of a link. Where they leave nothing, a copy that
- * replaces another gets the {@link FullLinkShare}, and a new file's third copy waits.
+ * <p>An urgent copy has the priority of a job. Any other takes all that jobs leave of a link. Where
+ * they leave nothing, a copy that replaces another gets the {@link FullLinkShare}, and a new file's
+ * third copy waits.
  */
 final class RepairDispatcher {
   /** With several in flight, a link has work while the end of one is noticed. */
   private static final int TRANSFERS_IN_FLIGHT = 4;
 
   /** What a copy may take of a full link. */
-  enum Claim { PRIORITY_OF_A_JOB, SHARE, NOTHING }
+  enum Claim {
+    PRIORITY_OF_A_JOB,
+    SHARE,
+    NOTHING
+  }
 
   /** Starts one transfer. */
   interface Starter {
@@ -62,17 +68,24 @@ final class RepairDispatcher {
   }
 
   /** Starts as much of a queue as the workers have room for, and returns it. */
-  List<RepairTransfer> topUp(Queue queue, Set<CopyRoute> avoided, int round, Duration now, Starter starter) {
+  List<RepairTransfer> topUp(
+      Queue queue, Set<CopyRoute> avoided, int round, Duration now, Starter starter) {
     int earlier = transfers.size();
     boolean urgent = queue.claim() == Claim.PRIORITY_OF_A_JOB;
     TransferPriority priority = urgent ? TransferPriority.FOREGROUND : TransferPriority.BACKGROUND;
     var budget = new RepairPlan.BandwidthBudget(bytesInFlight);
-    running().stream().filter(transfer -> !urgent || transfer.priority() == priority).forEach(transfer -> budget.spend(transfer.route(), transfer.bytes()));
+    running().stream()
+        .filter(transfer -> !urgent || transfer.priority() == priority)
+        .forEach(transfer -> budget.spend(transfer.route(), transfer.bytes()));
     Set<WorkerId> full = urgent ? Set.of() : load.saturatedLinks().collect(Collectors.toSet());
     full.forEach(budget::exhaust);
 
-    RepairPlan.of(queue.waiting(), budget, avoided, round).transfers()
-        .forEach((route, files) -> inBatches(files).forEach(batch -> transfers.add(starter.start(route, batch, priority))));
+    RepairPlan.of(queue.waiting(), budget, avoided, round)
+        .transfers()
+        .forEach(
+            (route, files) ->
+                inBatches(files)
+                    .forEach(batch -> transfers.add(starter.start(route, batch, priority))));
     removeStarted(queue, earlier);
     if (queue.claim() == Claim.SHARE && !full.isEmpty()) {
       startTurns(queue, full, avoided, now, starter);
@@ -82,11 +95,12 @@ final class RepairDispatcher {
   }
 
   /**
-   * A queue of those repairs that are not under way. A background transfer of a file that has become urgent is
-   * given up, to be made again.
+   * A queue of those repairs that are not under way. A background transfer of a file that has
+   * become urgent is given up, to be made again.
    */
   Queue queueOf(Claim claim, List<FileRepair> repairs) {
-    Set<FileId> wanted = repairs.stream().map(repair -> repair.file().id()).collect(Collectors.toSet());
+    Set<FileId> wanted =
+        repairs.stream().map(repair -> repair.file().id()).collect(Collectors.toSet());
     Set<FileId> underWay = new HashSet<>();
     for (RepairTransfer transfer : transfers) {
       List<FileId> files = transfer.files().stream().map(DataFile::id).toList();
@@ -106,23 +120,30 @@ final class RepairDispatcher {
     share.noteEndedTurns(now);
   }
 
-  private void startTurns(Queue queue, Set<WorkerId> full, Set<CopyRoute> avoided, Duration now, Starter starter) {
+  private void startTurns(
+      Queue queue, Set<WorkerId> full, Set<CopyRoute> avoided, Duration now, Starter starter) {
     Map<CopyRoute, List<DataFile>> byRoute = new LinkedHashMap<>();
     for (FileRepair repair : queue.waiting()) {
       WorkerId to = repair.targets().getFirst();
       List<WorkerId> holders = repair.file().holders();
       if (full.contains(to) || full.containsAll(holders)) {
-        holders.stream().filter(from -> share.isTurnOf(from, now)).map(from -> new CopyRoute(from, to))
-            .filter(route -> !avoided.contains(route)).findFirst()
-            .ifPresent(route -> byRoute.computeIfAbsent(route, _ -> new ArrayList<>()).add(repair.file()));
+        holders.stream()
+            .filter(from -> share.isTurnOf(from, now))
+            .map(from -> new CopyRoute(from, to))
+            .filter(route -> !avoided.contains(route))
+            .findFirst()
+            .ifPresent(
+                route -> byRoute.computeIfAbsent(route, _ -> new ArrayList<>()).add(repair.file()));
       }
     }
-    byRoute.forEach((route, files) -> {
-      if (share.isTurnOf(route.from(), now) && share.isTurnOf(route.to(), now)) {
-        transfers.add(starter.start(route, inBatches(files).getFirst(), TransferPriority.FOREGROUND));
-        share.started(transfers.getLast());
-      }
-    });
+    byRoute.forEach(
+        (route, files) -> {
+          if (share.isTurnOf(route.from(), now) && share.isTurnOf(route.to(), now)) {
+            transfers.add(
+                starter.start(route, inBatches(files).getFirst(), TransferPriority.FOREGROUND));
+            share.started(transfers.getLast());
+          }
+        });
   }
 
   private List<List<DataFile>> inBatches(List<DataFile> files) {
@@ -142,13 +163,28 @@ final class RepairDispatcher {
   private void removeStarted(Queue queue, int firstTransfer) {
     Map<FileId, Set<WorkerId>> started = new HashMap<>();
     for (RepairTransfer transfer : transfers.subList(firstTransfer, transfers.size())) {
-      transfer.files().forEach(file -> started.computeIfAbsent(file.id(), _ -> new HashSet<>()).add(transfer.route().to()));
+      transfer
+          .files()
+          .forEach(
+              file ->
+                  started
+                      .computeIfAbsent(file.id(), _ -> new HashSet<>())
+                      .add(transfer.route().to()));
     }
-    queue.waiting().replaceAll(repair -> {
-      Set<WorkerId> served = started.get(repair.file().id());
-      return served == null ? repair : new FileRepair(repair.table(), repair.file(), repair.copies(),
-          repair.targets().stream().filter(target -> !served.contains(target)).toList(), repair.surplus());
-    });
+    queue
+        .waiting()
+        .replaceAll(
+            repair -> {
+              Set<WorkerId> served = started.get(repair.file().id());
+              return served == null
+                  ? repair
+                  : new FileRepair(
+                      repair.table(),
+                      repair.file(),
+                      repair.copies(),
+                      repair.targets().stream().filter(target -> !served.contains(target)).toList(),
+                      repair.surplus());
+            });
     queue.waiting().removeIf(repair -> repair.targets().isEmpty());
   }
 }

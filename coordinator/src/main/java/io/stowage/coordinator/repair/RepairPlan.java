@@ -13,7 +13,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * The copies to start now.
@@ -36,9 +35,12 @@ record RepairPlan(Map<CopyRoute, List<DataFile>> transfers) {
     }
 
     boolean allows(CopyRoute route) {
-      return sentBy(route.from()) < bytesPerWorker && mayReceive(route.to()); }
+      return sentBy(route.from()) < bytesPerWorker && mayReceive(route.to());
+    }
 
-    boolean mayReceive(WorkerId worker) { return taken.getOrDefault(worker, 0L) < bytesPerWorker; }
+    boolean mayReceive(WorkerId worker) {
+      return taken.getOrDefault(worker, 0L) < bytesPerWorker;
+    }
 
     void spend(CopyRoute route, long bytes) {
       sent.merge(route.from(), bytes, Long::sum);
@@ -48,10 +50,9 @@ record RepairPlan(Map<CopyRoute, List<DataFile>> transfers) {
     void exhaust(WorkerId worker) {
       spend(new CopyRoute(worker, worker), bytesPerWorker);
     }
+  }
 
-    }
-
-/**
+  /**
    * Takes repairs in the order given, the most endangered first, for as long as their workers have
    * budget left. Each copy comes from the holder that has least to send, among those whose route
    * has not failed.
@@ -65,10 +66,11 @@ record RepairPlan(Map<CopyRoute, List<DataFile>> transfers) {
       int round) {
     Map<CopyRoute, List<DataFile>> transfers = new LinkedHashMap<>();
 
-    
     for (ReplicaRepairList.FileRepair repair : repairs) {
-      if (!Iterables.any(repair.targets(), budget::mayReceive)) { continue; }
- DataFile file = repair.file();
+      if (!Iterables.any(repair.targets(), budget::mayReceive)) {
+        continue;
+      }
+      DataFile file = repair.file();
       List<WorkerId> holders = new ArrayList<>(file.holders());
       Collections.rotate(holders, round);
       for (WorkerId to : repair.targets()) {
@@ -81,7 +83,7 @@ record RepairPlan(Map<CopyRoute, List<DataFile>> transfers) {
                 .orElseThrow();
         if (budget.allows(route)) {
           budget.spend(route, file.size());
-          
+
           transfers.computeIfAbsent(route, _ -> new ArrayList<>()).add(file);
         }
       }

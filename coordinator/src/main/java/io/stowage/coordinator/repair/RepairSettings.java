@@ -6,11 +6,11 @@ import java.time.Duration;
 /**
  * The time limits and bandwidth limits of repair and scrubbing.
  *
- * @param patience how long a dead worker stays in its copysets at least, before its files are rebuilt
- *     elsewhere. A file that is down to one replica never waits.
+ * @param patience how long a dead worker stays in its copysets at least, before its files are
+ *     rebuilt elsewhere. A file that is down to one replica never waits.
  * @param copyDeadline how long a third replica may wait for spare capacity on the network
- * @param bytesInFlight how much one worker may have been told to send, and to receive. More is ordered as
- *     copies end, so the links set the pace.
+ * @param bytesInFlight how much one worker may have been told to send, and to receive. More is
+ *     ordered as copies end, so the links set the pace.
  * @param scrubBytesPerSecond how much one worker may read
  * @param scrubPause the pause between two passes over all tables
  */
@@ -34,9 +34,15 @@ public record RepairSettings(
         Duration.ofSeconds(20), copyDeadline, 16 << 20, 8 << 20, Duration.ofSeconds(20));
   }
 
-  /** How long to wait for absent workers that hold so much. Waiting is worth about as long as rebuilding would take. */
+  /**
+   * How long to wait for absent workers that hold so much. Waiting is worth about as long as
+   * rebuilding would take.
+   */
   public Duration patienceFor(long bytes) {
-    return Comparators.max(patience, Comparators.min(patience.plus(timeFor(bytes, BYTES_PER_SECOND_OF_PATIENCE)), LONGEST_PATIENCE));
+    return Comparators.max(
+        patience,
+        Comparators.min(
+            patience.plus(timeFor(bytes, BYTES_PER_SECOND_OF_PATIENCE)), LONGEST_PATIENCE));
   }
 
   static Duration timeFor(long bytes, long bytesPerSecond) {

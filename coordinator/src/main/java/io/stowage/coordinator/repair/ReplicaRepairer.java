@@ -1,10 +1,8 @@
 package io.stowage.coordinator.repair;
 
-import java.util.function.Predicate;
-import io.stowage.catalog.node.RegisteredWorker;
-import java.util.TreeMap;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.JobFilter;
+import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.CopyRoute;
 import io.stowage.catalog.placement.Copyset;
@@ -15,37 +13,36 @@ import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.catalog.request.ReplicaReport;
 import io.stowage.coordinator.membership.WorkerLoadMonitor;
-import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.CoordinatorActivityApi;
 import io.stowage.protocol.link.FutureCombinators;
-import io.stowage.protocol.link.TransferPriority;
 import io.stowage.protocol.link.WorkerApiProvider;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * Carries out the repairs that the catalog lists. A file that is down to one copy, or has reached
- * its {@link ReplicaDeadlineTracker}, is copied with the priority of a job. The {@link RepairDispatcher} paces the others. Transfers
- * outlast rounds, so a slow one never delays an urgent one. For one thread.
+ * its {@link ReplicaDeadlineTracker}, is copied with the priority of a job. The {@link
+ * RepairDispatcher} paces the others. Transfers outlast rounds, so a slow one never delays an
+ * urgent one. For one thread.
  */
 public final class ReplicaRepairer {
   private static final Duration ROUND = Duration.ofSeconds(1);
@@ -81,8 +78,8 @@ public final class ReplicaRepairer {
   private volatile List<RepairTransfer> published = List.of();
   private int round;
 
- /** The files of all earlier attempts have once had all their copies. */
- private long completeBefore;
+  /** The files of all earlier attempts have once had all their copies. */
+  private long completeBefore;
 
   /** The clock must be monotonic, and may have any origin. */
   public ReplicaRepairer(
@@ -99,8 +96,8 @@ public final class ReplicaRepairer {
     this.clock = clock;
 
     this.surplus = new SurplusReplicaRemover(catalog, workers, VERIFIED_BYTES_AT_ONCE);
- this.dispatcher = new RepairDispatcher(load, settings.bytesInFlight());
- this.deadline = new ReplicaDeadlineTracker(settings.copyDeadline());
+    this.dispatcher = new RepairDispatcher(load, settings.bytesInFlight());
+    this.deadline = new ReplicaDeadlineTracker(settings.copyDeadline());
   }
 
   /** A scrubber whose reports of damage are checked against this one's. */
@@ -111,7 +108,10 @@ public final class ReplicaRepairer {
   /** Runs one round, and returns how long after its start the next is due. */
   public Duration round(ClusterTopology topology, Instant now) {
     Set<WorkerId> members = topology.placement().members();
-    List<RegisteredWorker> absent = topology.workers().values().stream().filter(worker -> !worker.serves() && members.contains(worker.id())).toList();
+    List<RegisteredWorker> absent =
+        topology.workers().values().stream()
+            .filter(worker -> !worker.serves() && members.contains(worker.id()))
+            .toList();
     giveUpOverdueMembers(absent, now);
     dispatcher.running().forEach(transfer -> transfer.cancelIfStuck(load, clock.get()));
     reportEndedTransfers();
@@ -126,22 +126,41 @@ public final class ReplicaRepairer {
       unreadable.clear();
     }
     // While a member is awaited, the copies that it should get are not listed.
- if (!members.isEmpty() && absent.isEmpty()) {
+    if (!members.isEmpty() && absent.isEmpty()) {
       deadline.recall(
           listed, clock.get(), ago -> newestAttemptAt(now.minus(ago)).orElse(listed.asOf()));
     }
     deadline.observe(listed, clock.get());
- noteCompleteAttempts(listed);
+    noteCompleteAttempts(listed);
     List<ReplicaRepairList.FileRepair> due = listed.repairs().stream().filter(this::isDue).toList();
     List<ReplicaRepairList.FileRepair> readableFirst =
-        due.stream().sorted(Comparator.comparing(it -> unreadable.contains(it.file().id()))).toList();
-    List<RepairTransfer> started = copy(queuesOf(due), avoided, surplus.start(readableFirst, listed.asOf()),
-        (route, files, priority) -> new RepairTransfer(route, files, priority, workers, verifier, topology, listed.asOf(), clock.get()));
+        due.stream()
+            .sorted(Comparator.comparing(it -> unreadable.contains(it.file().id())))
+            .toList();
+    List<RepairTransfer> started =
+        copy(
+            queuesOf(due),
+            avoided,
+            surplus.start(readableFirst, listed.asOf()),
+            (route, files, priority) ->
+                new RepairTransfer(
+                    route,
+                    files,
+                    priority,
+                    workers,
+                    verifier,
+                    topology,
+                    listed.asOf(),
+                    clock.get()));
     round++;
 
     reportEndedTransfers();
     surplus.reportEnded(this::noteUnreadable, unreadable::remove);
-    int made = started.stream().flatMap(RepairTransfer::made).mapToInt(report -> report.files().size()).sum();
+    int made =
+        started.stream()
+            .flatMap(RepairTransfer::made)
+            .mapToInt(report -> report.files().size())
+            .sum();
     return made >= REPAIRS_PER_ROUND / 2 ? Duration.ZERO : ROUND;
   }
 
@@ -149,7 +168,8 @@ public final class ReplicaRepairer {
   private List<RepairDispatcher.Queue> queuesOf(List<ReplicaRepairList.FileRepair> due) {
     List<RepairDispatcher.Queue> queues = new ArrayList<>();
     for (boolean last : List.of(false, true)) {
-      due.stream().filter(repair -> unreadable.contains(repair.file().id()) == last)
+      due.stream()
+          .filter(repair -> unreadable.contains(repair.file().id()) == last)
           .collect(Collectors.groupingBy(this::claimOf, TreeMap::new, Collectors.toList()))
           .forEach((claim, repairs) -> queues.add(dispatcher.queueOf(claim, repairs)));
     }
@@ -157,7 +177,11 @@ public final class ReplicaRepairer {
   }
 
   /** Keeps the links full until the round is over, or nothing is left to start or to wait for. */
-  private List<RepairTransfer> copy(List<RepairDispatcher.Queue> queues, Set<CopyRoute> avoided, List<CompletableFuture<Void>> verifications, RepairDispatcher.Starter starter) {
+  private List<RepairTransfer> copy(
+      List<RepairDispatcher.Queue> queues,
+      Set<CopyRoute> avoided,
+      List<CompletableFuture<Void>> verifications,
+      RepairDispatcher.Starter starter) {
     List<RepairTransfer> started = new ArrayList<>();
     for (long step = 0; step < ROUND.dividedBy(BETWEEN_TOP_UPS); step++) {
       dispatcher.noteEndedTurns(clock.get());
@@ -177,7 +201,9 @@ public final class ReplicaRepairer {
       if (awaited.isEmpty() && (queues.isEmpty() || published.isEmpty())) {
         break;
       }
-      FutureCombinators.allOf(awaited).completeOnTimeout(null, BETWEEN_TOP_UPS.toMillis(), TimeUnit.MILLISECONDS).join();
+      FutureCombinators.allOf(awaited)
+          .completeOnTimeout(null, BETWEEN_TOP_UPS.toMillis(), TimeUnit.MILLISECONDS)
+          .join();
     }
     return started;
   }
@@ -204,10 +230,15 @@ public final class ReplicaRepairer {
    * nothing.
    */
   private void giveUpOverdueMembers(List<RegisteredWorker> absent, Instant now) {
-    Predicate<Duration> isExceeded = patience -> absent.stream().anyMatch(worker -> !worker.changedWithin(patience.toMillis(), now.toEpochMilli()));
+    Predicate<Duration> isExceeded =
+        patience ->
+            absent.stream()
+                .anyMatch(worker -> !worker.changedWithin(patience.toMillis(), now.toEpochMilli()));
     if (isExceeded.test(settings.patience())) {
       Map<WorkerId, Long> held = catalog.call(new CatalogQuery.SumReplicaBytesByWorker());
-      Duration patience = settings.patienceFor(absent.stream().mapToLong(worker -> held.getOrDefault(worker.id(), 0L)).sum());
+      Duration patience =
+          settings.patienceFor(
+              absent.stream().mapToLong(worker -> held.getOrDefault(worker.id(), 0L)).sum());
       if (isExceeded.test(patience)) {
         catalog.call(new MembershipCatalogCommand.Rebalance(patience.toMillis()));
       }
@@ -253,12 +284,16 @@ public final class ReplicaRepairer {
       return RepairDispatcher.Claim.PRIORITY_OF_A_JOB;
     }
     return repair.copies() >= Copyset.COPIES || repair.file().id().attempt() < completeBefore
-        ? RepairDispatcher.Claim.SHARE : RepairDispatcher.Claim.NOTHING;
+        ? RepairDispatcher.Claim.SHARE
+        : RepairDispatcher.Claim.NOTHING;
   }
 
   private void noteCompleteAttempts(ReplicaRepairList listed) {
     LiveAttempts live = recentlyLive.getLast();
-    Stream<Long> incomplete = Stream.concat(live.numbers().stream(), listed.repairs().stream().map(repair -> repair.file().id().attempt()));
+    Stream<Long> incomplete =
+        Stream.concat(
+            live.numbers().stream(),
+            listed.repairs().stream().map(repair -> repair.file().id().attempt()));
     completeBefore = Math.max(completeBefore, incomplete.reduce(live.asOf() + 1, Math::min));
   }
 

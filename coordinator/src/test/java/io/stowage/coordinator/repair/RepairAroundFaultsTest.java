@@ -308,7 +308,13 @@ class RepairAroundFaultsTest {
 
   @Test
   void noFixedRateHoldsFastLinksBack() {
-    commit(new JobReadWriteSet(List.of(), Optional.of("t")), new TableChange.Create(EMPTY), 20, 100_000_000, w(0), w(1));
+    commit(
+        new JobReadWriteSet(List.of(), Optional.of("t")),
+        new TableChange.Create(EMPTY),
+        20,
+        100_000_000,
+        w(0),
+        w(1));
     rounds(1);
 
     assertThat(files()).allMatch(file -> file.holders().size() == 3);

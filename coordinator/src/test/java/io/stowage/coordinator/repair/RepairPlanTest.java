@@ -36,7 +36,6 @@ class RepairPlanTest {
     assertThat(
             plan.transfers().values().stream().flatMap(List::stream).map(file -> file.id().task()))
         .containsExactlyInAnyOrder(0, 1, 2, 3);
-    
   }
 
   @Test

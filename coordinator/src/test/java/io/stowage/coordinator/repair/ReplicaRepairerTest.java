@@ -157,7 +157,9 @@ class ReplicaRepairerTest {
       round();
     }
 
-    assertThat(orders).hasSize(2).allSatisfy(order -> assertOrder(order, 50, TransferPriority.FOREGROUND));
+    assertThat(orders)
+        .hasSize(2)
+        .allSatisfy(order -> assertOrder(order, 50, TransferPriority.FOREGROUND));
   }
 
   @Test

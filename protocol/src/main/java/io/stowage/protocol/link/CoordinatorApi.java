@@ -67,8 +67,12 @@ public interface CoordinatorApi {
    * @param suspects attempts whose files may have died since the last verdict
    * @param workers how many workers ask the same catalog
    */
-  record DeletionVerdict(long asOf, List<FileId> dead, List<FileId> revoked, List<Long> suspects, int workers) {
-    public DeletionVerdict(long asOf, List<FileId> dead, List<FileId> revoked, List<Long> suspects) { this(asOf, dead, revoked, suspects, 1); }
+  record DeletionVerdict(
+      long asOf, List<FileId> dead, List<FileId> revoked, List<Long> suspects, int workers) {
+    public DeletionVerdict(
+        long asOf, List<FileId> dead, List<FileId> revoked, List<Long> suspects) {
+      this(asOf, dead, revoked, suspects, 1);
+    }
   }
 
   /** The incarnations of which a coordinator has heard nothing for too long. */

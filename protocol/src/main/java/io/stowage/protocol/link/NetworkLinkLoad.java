@@ -12,8 +12,8 @@ public record NetworkLinkLoad(double pressure) {
   private static final double BUSY = 0.1;
   private static final double SATURATED = 0.35;
 
- /** An idle second takes a tenth off the pressure. */
- private static final double LEFT_AFTER_IDLING = 0.92;
+  /** An idle second takes a tenth off the pressure. */
+  private static final double LEFT_AFTER_IDLING = 0.92;
 
   /** Whether delays may well be the link's fault, so that sending anything twice would not help. */
   public boolean isBusy() {
@@ -25,6 +25,8 @@ public record NetworkLinkLoad(double pressure) {
     return pressure > SATURATED;
   }
 
-/** Whether hardly anything has waited for the link since the heartbeat before. */
- public boolean wasIdleSince(NetworkLinkLoad earlier) { return pressure < earlier.pressure * LEFT_AFTER_IDLING; }
+  /** Whether hardly anything has waited for the link since the heartbeat before. */
+  public boolean wasIdleSince(NetworkLinkLoad earlier) {
+    return pressure < earlier.pressure * LEFT_AFTER_IDLING;
+  }
 }

@@ -130,7 +130,8 @@ public final class MembershipMessageCodec {
         .setAsOf(verdict.asOf())
         .setDead(FileMessageCodec.encodeIds(verdict.dead()))
         .setRevoked(FileMessageCodec.encodeIds(verdict.revoked()))
-        .addAllSuspects(verdict.suspects()).setWorkers(verdict.workers())
+        .addAllSuspects(verdict.suspects())
+        .setWorkers(verdict.workers())
         .build();
   }
 
@@ -139,7 +140,8 @@ public final class MembershipMessageCodec {
         message.getAsOf(),
         FileMessageCodec.decode(message.getDead()),
         FileMessageCodec.decode(message.getRevoked()),
-        message.getSuspectsList(), message.getWorkers());
+        message.getSuspectsList(),
+        message.getWorkers());
   }
 
   public static MembershipProto.SilentNodeReport encode(SilentNodeReport report) {

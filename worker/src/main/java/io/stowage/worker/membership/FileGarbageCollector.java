@@ -1,12 +1,12 @@
 package io.stowage.worker.membership;
 
-import java.util.Collections;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.FileId;
 import io.stowage.protocol.link.CoordinatorApi.DeletionVerdict;
 import io.stowage.protocol.link.CoordinatorApi.WorkerIncarnation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -30,7 +30,6 @@ final class FileGarbageCollector {
 
   private static final int CLUSTER_PAGE_FILES = 50_000;
 
-
   private final WorkerFileInventory inventory;
   private final CoordinatorDirectory coordinators;
   private final WorkerIncarnation member;
@@ -38,7 +37,7 @@ final class FileGarbageCollector {
   private List<FileId> unreported = List.of();
   private Set<Long> suspects = Set.of();
   private long asOf;
- private int workers = 1;
+  private int workers = 1;
   private @Nullable DeletionVerdict unconfirmed;
 
   FileGarbageCollector(
@@ -61,7 +60,7 @@ final class FileGarbageCollector {
       unreported = listing;
     }
     int pageFiles = Math.min(PAGE_FILES, Math.ceilDiv(CLUSTER_PAGE_FILES, workers));
- int count = Math.min(pageFiles, unreported.size());
+    int count = Math.min(pageFiles, unreported.size());
     // The catalog credits the worker with what it shows, and the listing may be old.
     List<FileId> swept = unreported.stream().limit(count).filter(inventory::has).toList();
     List<FileId> page =
@@ -78,7 +77,7 @@ final class FileGarbageCollector {
     boolean missedMuch =
         delete(verdict.dead()).stream().filter(file -> !suspects.contains(file.attempt())).count()
             > pageFiles / 10;
- workers = missedMuch ? 1 : Math.max(1, verdict.workers());
+    workers = missedMuch ? 1 : Math.max(1, verdict.workers());
     suspects = Set.copyOf(verdict.suspects());
     List<FileId> discarded = delete(verdict.revoked());
     if (!discarded.isEmpty()) {
@@ -86,7 +85,9 @@ final class FileGarbageCollector {
       confirm();
     }
 
-    return missedMuch ? Duration.ZERO : Collections.max(List.of(PAUSE, Duration.ofSeconds(workers / CLUSTER_CALLS_PER_SECOND)));
+    return missedMuch
+        ? Duration.ZERO
+        : Collections.max(List.of(PAUSE, Duration.ofSeconds(workers / CLUSTER_CALLS_PER_SECOND)));
   }
 
   /** Returns the files that are gone. The others are named again by a later verdict. */

@@ -1,6 +1,5 @@
 package io.stowage.acceptance.simulation.catalog;
 
-import io.stowage.catalog.state.CommandLog;
 import io.stowage.acceptance.simulation.machine.SimulatedNetwork;
 import io.stowage.acceptance.simulation.machine.SimulatedProcess;
 import io.stowage.acceptance.simulation.machine.SimulationEventLoop;
@@ -14,6 +13,7 @@ import io.stowage.catalog.request.CatalogRequest;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.state.CatalogImage;
 import io.stowage.catalog.state.CatalogState;
+import io.stowage.catalog.state.CommandLog;
 import io.stowage.catalog.time.CatalogTime;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -145,7 +145,13 @@ public final class SimulatedCatalogGroup {
     R reply =
         switch (request) {
           case CatalogRead<R> query -> state.read(query);
-          case CatalogCommand<R> command -> state.propose(command, CommandLog.of(each -> Optional.of(state.apply(each, CatalogTime.exactly(millis))))).orElseThrow();
+          case CatalogCommand<R> command ->
+              state
+                  .propose(
+                      command,
+                      CommandLog.of(
+                          each -> Optional.of(state.apply(each, CatalogTime.exactly(millis)))))
+                  .orElseThrow();
         };
     if (request instanceof CatalogCommand<R> command) {
       observer.applied(command, Objects.requireNonNull(reply));

@@ -1,7 +1,7 @@
 package io.stowage.catalog.codec;
 
 import com.google.common.reflect.TypeToken;
-import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.WireFormat;
 import io.stowage.catalog.codec.RepliesProto.Reply;
 import io.stowage.catalog.request.CatalogRequest;
 import io.stowage.catalog.request.SessionQuery;
@@ -9,6 +9,7 @@ import io.stowage.catalog.request.SnapshotQuery;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.rpc.RpcTransport;
+import io.stowage.protocol.wire.CatalogProto.CatalogReply;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -19,8 +20,8 @@ public final class CatalogRequestCodec {
   private static final ProtoCodec<CatalogRequest, RequestsProto.CatalogRequest> REQUESTS =
       new ProtoCodec<>(CatalogRequest.class, RequestsProto.CatalogRequest.getDefaultInstance());
 
-  private static final Map<Class<?>, ProtoFieldBinding> REPLIES =
-      ProtoMessageBindings.records(CatalogRequest.class)
+  private static final Map<Class<?>, ProtoMessageBinding> REPLIES =
+      ProtoMessageBinder.records(CatalogRequest.class)
           .filter(request -> request != SessionQuery.class && request != SnapshotQuery.class)
           .collect(Collectors.toMap(request -> request, CatalogRequestCodec::bindReply));
 
@@ -35,14 +36,33 @@ public final class CatalogRequestCodec {
   }
 
   public static <R> byte[] encodeReply(CatalogRequest<R> request, R reply) {
-    return toMessage(request, reply).toByteArray();
+    return sendable(EncodedMessage.writtenBy(out -> replyTo(request).writer().accept(reply, out)))
+        .bytes()
+        .get();
   }
 
-  /** Refuses a reply that no message can carry, before its bytes take any memory. */
-  public static <R> Reply toMessage(CatalogRequest<R> request, R reply) {
-    var message =
-        (Reply) ProtoMessageBindings.messageOf(replyTo(request), reply, Reply.getDefaultInstance());
-    if (Integer.toUnsignedLong(message.getSerializedSize()) > RpcTransport.MAX_MESSAGE_BYTES) {
+  /**
+   * A whole {@link CatalogReply}. Refuses one that no message can carry, before its bytes take any
+   * memory.
+   */
+  public static <R> EncodedMessage answer(CatalogRequest<R> request, R reply, long lastNumber) {
+    EncodedMessage message =
+        EncodedMessage.writtenBy(
+            out -> {
+              out.varint(
+                  ProtoWriter.tag(
+                      CatalogReply.ANSWER_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED));
+              var _ = replyTo(request).nested().writer().write(reply, out);
+              out.varint(
+                  ProtoWriter.tag(
+                      CatalogReply.LAST_NUMBER_FIELD_NUMBER, WireFormat.WIRETYPE_VARINT));
+              out.varint(lastNumber);
+            });
+    return sendable(message);
+  }
+
+  private static EncodedMessage sendable(EncodedMessage message) {
+    if (message.size() > RpcTransport.MAX_MESSAGE_BYTES) {
       throw new StowageException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "the catalog's answer is too large to send; name fewer tables and views in one statement");
@@ -52,15 +72,10 @@ public final class CatalogRequestCodec {
 
   @SuppressWarnings("unchecked") // The field is bound to the request's own R.
   public static <R> R decodeReply(CatalogRequest<R> request, byte[] bytes) {
-    try {
-      return (R) replyTo(request).reader().apply(Reply.parseFrom(bytes));
-    } catch (InvalidProtocolBufferException e) {
-      throw new StowageException(
-          SqlState.PROTOCOL_VIOLATION, "the catalog's reply cannot be parsed", e);
-    }
+    return (R) replyTo(request).decode(bytes);
   }
 
-  private static ProtoFieldBinding replyTo(CatalogRequest<?> request) {
+  private static ProtoMessageBinding replyTo(CatalogRequest<?> request) {
     return switch (request) {
       case SessionQuery<?> scoped -> replyTo(scoped.query());
       case SnapshotQuery<?> earlier -> replyTo(earlier.query());
@@ -68,10 +83,12 @@ public final class CatalogRequestCodec {
     };
   }
 
-  private static ProtoFieldBinding bindReply(Class<?> request) {
-    return ProtoFieldBinding.of(
-        TypeToken.of(request).resolveType(CatalogRequest.class.getTypeParameters()[0]),
-        Reply.getDefaultInstance(),
-        ProtoMessageBindings.field(Reply.getDescriptor(), request.getSimpleName()));
+  private static ProtoMessageBinding bindReply(Class<?> request) {
+    return ProtoMessageBinding.ofOnly(
+        "Reply",
+        new ProtoFieldBinding(
+            TypeToken.of(request).resolveType(CatalogRequest.class.getTypeParameters()[0]),
+            Reply.getDefaultInstance(),
+            ProtoMessageBinder.field(Reply.getDescriptor(), request.getSimpleName())));
   }
 }

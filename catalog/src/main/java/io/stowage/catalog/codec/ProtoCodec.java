@@ -5,11 +5,13 @@ import com.google.protobuf.Message;
 import com.google.protobuf.UnsafeByteOperations;
 import io.stowage.protocol.rpc.RpcMessageCodec;
 import io.stowage.protocol.version.VersionedMessageCodec;
+import java.util.List;
 
 /**
- * Converts a Java type to a protobuf message and back. The two are matched by name when the codec
- * is made, which fails if either has something that the other lacks. Only field numbers are stored
- * or sent, so a name can be changed in both places at any time.
+ * Converts a Java type to the bytes of a protobuf message and back, without building the message.
+ * The two are matched by name when the codec is made, which fails if either has something that the
+ * other lacks. Only field numbers are stored or sent, so a name can be changed in both places at
+ * any time.
  *
  * <pre>
  * record Submit(Submission submission,      message Submit { Submission submission = 1;
@@ -26,35 +28,42 @@ import io.stowage.protocol.version.VersionedMessageCodec;
 public final class ProtoCodec<T, M extends Message> {
   private final Class<T> type;
   private final M prototype;
-  private final ProtoValueBinding binding;
+  private final ProtoMessageBinding binding;
 
   public ProtoCodec(Class<T> type, M prototype) {
     this.type = type;
     this.prototype = prototype;
-    binding = ProtoMessageBindings.of(TypeToken.of(type), prototype);
+    binding = ProtoMessageBinder.bind(TypeToken.of(type), prototype);
   }
 
   public Class<T> type() {
     return type;
   }
 
-  @SuppressWarnings("unchecked") // The binding builds from the prototype.
   public M toMessage(T value) {
-    return (M) binding.toProto().apply(value);
+    return VersionedMessageCodec.parseExactly(
+        UnsafeByteOperations.unsafeWrap(encode(value)), prototype);
   }
 
   public T fromMessage(M message) {
-    return type.cast(binding.fromProto().apply(message));
+    return decode(message.toByteArray());
   }
 
   public byte[] encode(T value) {
-    return toMessage(value).toByteArray();
+    return EncodedMessage.writtenBy(out -> binding.writer().accept(value, out)).bytes().get();
+  }
+
+  /** Each value after its length. */
+  public byte[] encodeAll(List<T> values) {
+    ProtoValueBinding.Writer delimited = binding.nested().writer();
+    return EncodedMessage.writtenBy(out -> values.forEach(value -> delimited.write(value, out)))
+        .bytes()
+        .get();
   }
 
   /** Refuses bytes that hold anything which this release does not know. */
   public T decode(byte[] bytes) {
-    return fromMessage(
-        VersionedMessageCodec.parseExactly(UnsafeByteOperations.unsafeWrap(bytes), prototype));
+    return type.cast(binding.decode(bytes));
   }
 
   public RpcMessageCodec<T> form() {

@@ -6,7 +6,6 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import io.stowage.catalog.codec.ImageProto;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -36,20 +35,12 @@ final class CompressedRecordBlock {
   }
 
   static <T> CompressedRecordBlock of(List<T> records, RecordLogSchema<T> schema) {
-    ByteArrayOutputStream plain = new ByteArrayOutputStream();
-    try {
-      for (T each : records) {
-        schema.codec().toMessage(each).writeDelimitedTo(plain);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
     return new CompressedRecordBlock(
         records.stream().mapToLong(schema.rank()).toArray(),
         records.stream()
             .flatMapToInt(each -> schema.tags().stream().mapToInt(tag -> tag.applyAsInt(each)))
             .toArray(),
-        Zstd.compress(plain.toByteArray()));
+        Zstd.compress(schema.codec().encodeAll(records)));
   }
 
   static CompressedRecordBlock fromMessage(ImageProto.CompressedRecordBlock message) {

@@ -95,7 +95,7 @@ public final class BytePager {
   private synchronized ScratchStore opened() throws IOException {
     ScratchStore opened = store;
     if (opened == null) {
-      opened = new ScratchStore(folder, Math.clamp(budget / 2 >> 20, 1, 1024));
+      opened = new ScratchStore(folder, Math.clamp((budget / 2) >> 20, 1, 1024));
       CLEANER.register(this, opened::close);
       store = opened;
     }

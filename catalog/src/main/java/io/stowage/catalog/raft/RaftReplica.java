@@ -300,10 +300,7 @@ public final class RaftReplica implements AutoCloseable {
       return Optional.empty();
     }
     machine.state().requireTrusted();
-    var message = RatisStateMachine.ENTRY.toMessage(machine.entryFor(command, now, heapBytes));
-
-    byte[] entry = message.toByteArray();
-
+    byte[] entry = RatisStateMachine.ENTRY.encode(machine.entryFor(command, now, heapBytes));
     if (entry.length > MAX_COMMAND_BYTES) {
       throw new StowageException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -18,9 +19,10 @@ import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -52,6 +54,7 @@ public final class RatisTransportAdapter implements RaftServerRpc, ServerFactory
   private static final Duration VOTE_DEADLINE = Duration.ofSeconds(1);
   private static final Duration SNAPSHOT_RETRY = Duration.ofMillis(250);
   private static final Duration ENTRIES_DEADLINE = Duration.ofSeconds(10);
+  private static final long HEDGE_MILLIS = 10;
 
   /** Ratis makes one of these by reflection. */
   public static final class Type implements RpcType {
@@ -75,6 +78,9 @@ public final class RatisTransportAdapter implements RaftServerRpc, ServerFactory
   /** The term in which this member last began to send its log to each of the others. */
   private final Map<RaftPeerId, Long> senderTerms = new ConcurrentHashMap<>();
 
+  /** The other members. */
+  private volatile List<NodeAddress> promptFirst;
+
   private volatile long abstainsUntil = System.nanoTime();
 
   RatisTransportAdapter(
@@ -88,6 +94,10 @@ public final class RatisTransportAdapter implements RaftServerRpc, ServerFactory
     this.group = group;
     this.transport = transport;
     this.status = status;
+    promptFirst =
+        group.members().stream()
+            .filter(member -> !member.equals(group.members().get(group.self())))
+            .toList();
   }
 
   Parameters asParameters() {
@@ -150,33 +160,49 @@ public final class RatisTransportAdapter implements RaftServerRpc, ServerFactory
     abstainsUntil = System.nanoTime() + time.toNanos();
   }
 
-  /** Asks the other members, and returns whether so many have seen no later term than this. */
+  /**
+   * Returns whether so many of the other members have seen no later term than this. It asks those
+   * that answered last time, and the others only if that is not soon enough.
+   */
   boolean othersAreNotPast(long term, int members) {
-    List<NodeAddress> others =
-        group.members().stream()
-            .filter(member -> !member.equals(group.members().get(group.self())))
-            .toList();
-    BlockingQueue<Future<Long>> answered = new ArrayBlockingQueue<>(group.members().size());
-    for (NodeAddress other : others) {
-      var call =
-          new RpcStub(transport, other, RaftPeerRpcMethods.SERVICE)
-              .start(
-                  RaftPeerRpcMethods.READ_TERM,
-                  new byte[0],
-                  Optional.of(VOTE_DEADLINE),
-                  seen -> seen);
-      var _ = call.whenComplete((_, _) -> answered.add(call));
-    }
-    int needed = members;
+    record Answer(NodeAddress member, boolean agrees) {}
+    List<NodeAddress> order = promptFirst;
+    BlockingQueue<Answer> answers = new ArrayBlockingQueue<>(group.members().size());
+    List<NodeAddress> agreeing = new ArrayList<>();
     try {
-      for (int left = others.size(); needed > 0 && left > 0; left--) {
-        Future<Long> call = answered.take();
-        needed -= call.state() == Future.State.SUCCESS && call.resultNow() <= term ? 1 : 0;
+      for (int asked = 0, answered = 0, wanted = members;
+          agreeing.size() < members && answered < order.size(); ) {
+        for (; asked < Math.min(wanted, order.size()); asked++) {
+          NodeAddress other = order.get(asked);
+          var _ =
+              new RpcStub(transport, other, RaftPeerRpcMethods.SERVICE)
+                  .start(
+                      RaftPeerRpcMethods.READ_TERM,
+                      new byte[0],
+                      Optional.of(VOTE_DEADLINE),
+                      seen -> seen <= term)
+                  .whenComplete(
+                      (agrees, failure) ->
+                          answers.add(new Answer(other, failure == null && agrees)));
+        }
+        Answer answer =
+            asked == order.size()
+                ? answers.take()
+                : answers.poll(HEDGE_MILLIS, TimeUnit.MILLISECONDS);
+        answered += answer == null ? 0 : 1;
+        if (answer != null && answer.agrees()) {
+          agreeing.add(answer.member());
+        } else {
+          wanted = order.size();
+        }
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
-    return needed == 0;
+    if (!order.subList(0, agreeing.size()).containsAll(agreeing)) {
+      promptFirst = Stream.concat(agreeing.stream(), order.stream()).distinct().toList();
+    }
+    return agreeing.size() == members;
   }
 
   private byte[] send(

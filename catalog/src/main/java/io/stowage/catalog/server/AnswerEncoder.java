@@ -1,6 +1,6 @@
 package io.stowage.catalog.server;
 
-import com.google.protobuf.MessageLite;
+import io.stowage.catalog.codec.EncodedMessage;
 import io.stowage.catalog.request.LargeRequestGate;
 import io.stowage.protocol.rpc.RpcDelivery;
 import java.time.Duration;
@@ -26,9 +26,9 @@ final class AnswerEncoder {
    * Empty if there was no room in time. An answer takes memory even before it is encoded, so one
    * that has to wait is dropped, and made again in its turn. Every request may be repeated.
    */
-  Optional<byte[]> encode(Supplier<MessageLite> answer, RpcDelivery delivery) {
-    MessageLite message = answer.get();
-    int bytes = message.getSerializedSize();
+  Optional<byte[]> encode(Supplier<EncodedMessage> answer, RpcDelivery delivery) {
+    EncodedMessage message = answer.get();
+    int bytes = (int) message.size();
     if (!gate.enter(bytes, Duration.ZERO)) {
       message = null;
       if (!gate.enter(bytes, patience)) {
@@ -36,7 +36,7 @@ final class AnswerEncoder {
       }
     }
     try {
-      return Optional.of((message == null ? answer.get() : message).toByteArray());
+      return Optional.of((message == null ? answer.get() : message).bytes().get());
     } finally {
       if (gate.charged(bytes) > 0) {
         delivery.whenEnded(() -> gate.leave(bytes));

@@ -1,10 +1,9 @@
 package io.stowage.catalog.server;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnsafeByteOperations;
 import io.stowage.catalog.codec.CatalogRequestCodec;
-import io.stowage.catalog.codec.RepliesProto;
+import io.stowage.catalog.codec.EncodedMessage;
 import io.stowage.catalog.raft.RaftReplica;
 import io.stowage.catalog.request.CatalogCommand;
 import io.stowage.catalog.request.CatalogQuery;
@@ -137,7 +136,7 @@ final class CatalogClientService {
     return list.build();
   }
 
-  private MessageLite call(CatalogCall call) {
+  private EncodedMessage call(CatalogCall call) {
     return runningMember
         .get()
         .flatMap(member -> member.replica().leader())
@@ -147,15 +146,19 @@ final class CatalogClientService {
         .or(
             () ->
                 largeRequests.pass(call.getRequest().size(), LONGEST_WAIT, () -> answerHere(call)))
-        .orElseGet(this::declined);
+        .orElseGet(() -> EncodedMessage.of(declined()));
   }
 
-  private MessageLite relay(CatalogCall call, NodeAddress leader) {
-    return new RpcStub(transport, leader, CatalogRpcMethods.SERVICE)
-        .call(CatalogRpcMethods.CALL, call.toBuilder().clearUnreachable().build(), RELAY_DEADLINE);
+  private EncodedMessage relay(CatalogCall call, NodeAddress leader) {
+    return EncodedMessage.of(
+        new RpcStub(transport, leader, CatalogRpcMethods.SERVICE)
+            .call(
+                CatalogRpcMethods.CALL,
+                call.toBuilder().clearUnreachable().build(),
+                RELAY_DEADLINE));
   }
 
-  private MessageLite answerHere(CatalogCall call) {
+  private EncodedMessage answerHere(CatalogCall call) {
     requireRoomForRequest(call.getRequest().size());
     CatalogRequest<?> request = CatalogRequestCodec.decode(call.getRequest().toByteArray());
     return runningMember
@@ -168,7 +171,7 @@ final class CatalogClientService {
                     || isMeant(replica, MembershipMessageCodec.decode(call.getOrigin())))
         .filter(replica -> remembersAll(replica, request, call.getWitnessed()))
         .flatMap(replica -> reply(replica, request))
-        .orElseGet(this::declined);
+        .orElseGet(() -> EncodedMessage.of(declined()));
   }
 
   /**
@@ -226,14 +229,11 @@ final class CatalogClientService {
             .isPresent();
   }
 
-  private <R> Optional<MessageLite> reply(RaftReplica replica, CatalogRequest<R> request) {
+  private <R> Optional<EncodedMessage> reply(RaftReplica replica, CatalogRequest<R> request) {
     return answer(replica, request)
         .map(
             answer ->
-                RepliesProto.AnsweredCall.newBuilder()
-                    .setAnswer(CatalogRequestCodec.toMessage(request, answer))
-                    .setLastNumber(replica.appliedState().lastNumber())
-                    .build());
+                CatalogRequestCodec.answer(request, answer, replica.appliedState().lastNumber()));
   }
 
   private <R> Optional<R> answer(RaftReplica replica, CatalogRequest<R> request) {

@@ -10,8 +10,8 @@ import io.stowage.model.table.FileId;
 import io.stowage.model.table.FileIdRange;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -107,7 +107,7 @@ final class CommandProposer {
     synchronized (stateLock) {
       listed = tables.attemptsOf(whole.worker(), range);
     }
-    SortedMap<Long, List<FileId>> byAttempt =
+    NavigableMap<Long, List<FileId>> byAttempt =
         whole.files().stream()
             .collect(Collectors.groupingBy(FileId::attempt, TreeMap::new, Collectors.toList()));
     listed.forEach(attempt -> byAttempt.putIfAbsent(attempt, List.of()));

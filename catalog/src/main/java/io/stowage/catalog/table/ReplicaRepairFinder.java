@@ -212,7 +212,9 @@ final class ReplicaRepairFinder {
       TableVersionSet versionSet, FilesToKeep kept, StoredFileSet chosen) {
     Map<List<?>, List<WorkerId>> holders = new HashMap<>();
     if (kept.current() && kept.layout().partitioning() instanceof TablePartitioning.Unpartitioned) {
-      new StoredFileSet(Maps.filterKeys(kept.files().positions(), chosen.positions()::containsKey))
+      new StoredFileSet(
+              Maps.filterKeys(
+                  kept.files().positions(), attempt -> chosen.positions().containsKey(attempt)))
           .map(versionSet::group, this::storedFile)
           .filter(file -> !file.sources().isEmpty())
           .forEach(file -> holders.putIfAbsent(runOf(file), file.group().holders(file.index())));

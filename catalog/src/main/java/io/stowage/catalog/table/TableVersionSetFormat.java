@@ -17,7 +17,6 @@ import io.stowage.protocol.wire.ValueMessageCodec;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +38,7 @@ public final class TableVersionSetFormat {
 
   /** Turns the tables of one snapshot into messages. */
   public static final class Encoder {
-    private final Map<Scheme, Integer> schemes = new IdentityHashMap<>();
+    private final Map<Scheme, Integer> schemes = new HashMap<>();
     private final Map<List<WorkerId>, Integer> holderLists = new HashMap<>();
 
     public ImageProto.TableVersionSet encode(TableVersionSet versionSet) {

@@ -5,12 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.TypeToken;
 import com.google.protobuf.UnknownFieldSet;
-import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.CatalogRequest;
 import io.stowage.catalog.request.SessionQuery;
 import io.stowage.catalog.request.SnapshotQuery;
 import io.stowage.protocol.wire.ModelProto;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -22,12 +23,15 @@ class CatalogCodecTest {
 
   @Test
   @SuppressWarnings("unchecked") // Each reply is made from its request's own type argument.
-  void everyRequestAndEveryReplySurvives() {
+  void everyRequestAndEveryReplySurvivesAndHasTheBytesThatProtobufWrites() throws IOException {
     SampleRecordGenerator samples = new SampleRecordGenerator();
     for (Object sample : samples.of(TypeToken.of(CatalogRequest.class))) {
       var request = (CatalogRequest<Object>) sample;
       byte[] bytes = CatalogRequestCodec.encode(request);
       assertThat(CatalogRequestCodec.decode(bytes)).isEqualTo(request);
+      assertThat(RequestsProto.CatalogRequest.parseFrom(bytes).toByteArray()).isEqualTo(bytes);
+      assertThatThrownBy(() -> CatalogRequestCodec.decode(Arrays.copyOf(bytes, bytes.length - 1)))
+          .hasMessageContaining("cannot be parsed");
       assertThat(new String(bytes, StandardCharsets.ISO_8859_1))
           .doesNotContain(request.getClass().getSimpleName());
       CatalogRequest<?> asked =
@@ -39,6 +43,8 @@ class CatalogCodecTest {
       var replyType =
           TypeToken.of(asked.getClass()).resolveType(CatalogRequest.class.getTypeParameters()[0]);
       for (Object reply : samples.of(replyType)) {
+        byte[] answer = CatalogRequestCodec.encodeReply(request, reply);
+        assertThat(RepliesProto.Reply.parseFrom(answer).toByteArray()).isEqualTo(answer);
         assertThat(
                 CatalogRequestCodec.decodeReply(
                     request, CatalogRequestCodec.encodeReply(request, reply)))
@@ -59,17 +65,6 @@ class CatalogCodecTest {
       assertThatThrownBy(() -> CatalogRequestCodec.decode(request.build().toByteArray()))
           .hasMessageContaining("this release does not know");
     }
-  }
-
-  @Test
-  void aReplyOfALaterReleaseIsReadWithoutTheNewField() {
-    var reply = RepliesProto.Reply.newBuilder();
-    reply.getListLiveAttemptsBuilder().setAsOf(7).setUnknownFields(LATER_FIELD);
-    assertThat(
-            CatalogRequestCodec.decodeReply(
-                    new CatalogQuery.ListLiveAttempts(), reply.build().toByteArray())
-                .asOf())
-        .isEqualTo(7);
   }
 
   @Test

@@ -102,7 +102,7 @@ public final class SampleRecordGenerator {
     } else if (raw.isEnum()) {
       return List.of(raw.getEnumConstants());
     }
-    return ProtoMessageBindings.records(raw).flatMap(this::records).toList();
+    return ProtoMessageBinder.records(raw).flatMap(this::records).toList();
   }
 
   private List<?> argument(TypeToken<?> type, int position) {

@@ -3,6 +3,7 @@ package io.stowage.catalog.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.stowage.catalog.codec.EncodedMessage;
 import io.stowage.protocol.rpc.RpcDelivery;
 import io.stowage.protocol.wire.CatalogProto.CatalogReply;
 import java.time.Duration;
@@ -25,6 +26,6 @@ class AnswerEncoderTest {
 
   private boolean isEncoded(int bytes, RpcDelivery delivery) {
     var answer = CatalogReply.newBuilder().setAnswer(ByteString.copyFrom(new byte[bytes])).build();
-    return encoder.encode(() -> answer, delivery).isPresent();
+    return encoder.encode(() -> EncodedMessage.of(answer), delivery).isPresent();
   }
 }

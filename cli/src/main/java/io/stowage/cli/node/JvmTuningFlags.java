@@ -23,6 +23,14 @@ record JvmTuningFlags(NodeRole role, int cores, NodeMemoryBudget budget) {
   private static final List<String> QUICK_COMPILER_ONLY = List.of("-XX:TieredStopAtLevel=1");
 
   /**
+   * Most of the control plane runs once for each job, and would be interpreted for the first 200
+   * jobs.
+   */
+  private static final List<String> QUICK_COMPILER_EARLY =
+      Stream.concat(QUICK_COMPILER_ONLY.stream(), Stream.of("-XX:CompileThresholdScaling=0.1"))
+          .toList();
+
+  /**
    * A kernel is called once per batch, so inlining it gains nothing and compiles it again in every
    * caller.
    */
@@ -84,14 +92,14 @@ record JvmTuningFlags(NodeRole role, int cores, NodeMemoryBudget budget) {
    */
   private List<String> compilers() {
     return switch (role) {
-      case CATALOG -> QUICK_COMPILER_ONLY;
+      case CATALOG -> QUICK_COMPILER_EARLY;
       // AOTReplayTraining warms a node up from its cache's profiles, without which a worker cost 6%
       // more; a coordinator's gain was not measured. It is off because those profiles would keep
       // each method with the quick compiler. Turn it on if coordinators are ever trained with both.
       // See journal/warm-up.md.
       case COORDINATOR ->
           cores < CORES_OF_A_BUSY_COORDINATOR
-              ? QUICK_COMPILER_ONLY
+              ? QUICK_COMPILER_EARLY
               : Stream.concat(MODEST_INLINING.stream(), Stream.of("-XX:-AOTReplayTraining"))
                   .toList();
       case WORKER -> budget.isSmall() ? QUICK_COMPILER_ONLY : MODEST_INLINING;
@@ -101,7 +109,8 @@ record JvmTuningFlags(NodeRole role, int cores, NodeMemoryBudget budget) {
   private List<String> collector() {
     return switch (role) {
       // A long pause would cause an election, or make the node look dead.
-      case CATALOG, COORDINATOR -> List.of("-XX:+UseG1GC", "-Xms64m");
+      case CATALOG, COORDINATOR ->
+          List.of("-XX:+UseG1GC", "-Xms64m", "-XX:+UseTransparentHugePages");
       case WORKER -> budget.isSmall() ? forFootprint() : forThroughput();
     };
   }

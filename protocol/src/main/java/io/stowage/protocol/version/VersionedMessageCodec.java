@@ -38,14 +38,18 @@ public final class VersionedMessageCodec {
     try {
       M known = (M) DiscardUnknownFieldsParser.wrap(prototype.getParserForType()).parseFrom(bytes);
       if (known.getSerializedSize() != bytes.size()) {
-        throw new StowageException(
-            SqlState.PROTOCOL_VIOLATION,
-            "a %s has fields that this release does not know".formatted(name));
+        throw unknownFields(name);
       }
       return known;
     } catch (InvalidProtocolBufferException e) {
       throw new StowageException(
           SqlState.PROTOCOL_VIOLATION, "a %s cannot be parsed".formatted(name), e);
     }
+  }
+
+  public static StowageException unknownFields(String messageName) {
+    return new StowageException(
+        SqlState.PROTOCOL_VIOLATION,
+        "a %s has fields that this release does not know".formatted(messageName));
   }
 }

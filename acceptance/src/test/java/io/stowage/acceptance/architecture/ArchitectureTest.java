@@ -78,6 +78,16 @@ final class ArchitectureTest {
 
   @ArchTest static final ArchRule DUCKDB_IS_ONLY_A_REFERENCE = confined("org.duckdb..", "bench");
 
+  /** A worker's process runs this package of the CLI with only the worker's own libraries. */
+  @ArchTest
+  static final ArchRule NODES_DO_WITHOUT_GUAVA =
+      noClasses()
+          .that()
+          .resideInAPackage("io.stowage.cli.node")
+          .should()
+          .dependOnClassesThat()
+          .resideInAPackage("com.google.common..");
+
   @ArchTest
   static final ArchRule MODEL_AND_OPTIMIZER_DO_NO_IO =
       noClasses()

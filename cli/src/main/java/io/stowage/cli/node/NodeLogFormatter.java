@@ -1,9 +1,11 @@
 package io.stowage.cli.node;
 
-import com.google.common.base.Throwables;
 import io.stowage.model.error.StowageException;
 import java.io.IOException;
 import java.time.ZoneId;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Set;
 import java.util.logging.Formatter;
 import java.util.logging.LogRecord;
 
@@ -23,7 +25,10 @@ public final class NodeLogFormatter extends Formatter {
                     formatMessage(record)));
     if (record.getThrown() != null) {
       String prefix = "";
-      for (Throwable cause : Throwables.getCausalChain(record.getThrown())) {
+      Set<Throwable> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+      for (Throwable cause = record.getThrown();
+          cause != null && seen.add(cause);
+          cause = cause.getCause()) {
         text.append(prefix).append(describe(cause)).append('\n');
         for (StackTraceElement frame : cause.getStackTrace()) {
           text.append("\tat ").append(frame).append('\n');

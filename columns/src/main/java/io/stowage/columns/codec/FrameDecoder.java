@@ -6,14 +6,21 @@ import java.util.Arrays;
 final class FrameDecoder {
   private static final int FRAME = FrameEncoder.FRAME;
 
-  private final PageInput in;
-  private final int[] positions;
+  private static final long EIGHT_IN_EACH_BYTE = 0x0808080808080808L;
+
+/** For each byte of a bitmap, the positions of its set bits, a byte each. */
+private static final long[] SET_BITS = new long[256];
+
+static { for (int bits = 1; bits < SET_BITS.length; bits++) { SET_BITS[bits] = Integer.numberOfTrailingZeros(bits) | SET_BITS[bits & (bits - 1)] << Byte.SIZE; } }
+
+private final PageInput in;
+  private final byte[] positions = new byte[FRAME + Long.BYTES];
   private final int[] highs;
   private int lastBase;
 
   private FrameDecoder(PageInput in) {
     this.in = in;
-    this.positions = in.scratch().ints(FRAME);
+    
     this.highs = in.scratch().ints(FRAME);
   }
 
@@ -41,7 +48,7 @@ final class FrameDecoder {
 
   /** Reads runs as differences, since summing those up has no branch that depends on the data. */
   private void readRuns(int[] steps, int count) {
-    int[] starts = in.scratch().ints(FRAME);
+    byte[] starts = new byte[positions.length];
     int[] heads = in.scratch().ints(FRAME);
     Arrays.fill(steps, 0, count, 0);
     int previous = 0;
@@ -52,7 +59,7 @@ final class FrameDecoder {
       }
       for (int k = 0; k < changes; k++) {
         int head = heads[k];
-        steps[from + starts[k]] = head - previous;
+        steps[from + (starts[k] & 0xFF)] = head - previous;
         previous = head;
       }
     }
@@ -81,33 +88,27 @@ final class FrameDecoder {
     int highWidth = in.readByte(Integer.SIZE);
     BitPacker.unpack(highs, 0, count, (int) in.readNumber(), highWidth, in);
     for (int k = 0; k < count; k++) {
-      values[from + positions[k]] += highs[k] << width;
+      values[from + (positions[k] & 0xFF)] += highs[k] << width;
     }
   }
 
   /** Reads positions within a frame of this size, and returns their number. */
-  private int readPositions(int[] found, int size) {
-    int count = in.readCount(size);
-    byte[] bytes = in.bytes();
-    int last = 0;
-    if (FrameEncoder.listsPositions(count, size)) {
-      int at = in.take(count);
-      for (int k = 0; k < count; k++) {
-        found[k] = bytes[at + k] & 0xFF;
-        last = Math.max(last, found[k]);
-      }
-    } else {
-      int at = in.take(Math.ceilDiv(size, Byte.SIZE));
-      int k = 0;
-      for (int first = 0; first < size; first += Long.SIZE) {
-        long word = BitPacker.load(bytes, at + first / Byte.SIZE);
-        for (word &= -1L >>> -Math.min(size - first, Long.SIZE); word != 0; word &= word - 1) {
-          found[k++] = first + Long.numberOfTrailingZeros(word);
-        }
-      }
-      PageInput.within(k, count, count);
-    }
-    PageInput.within(last, 0, size - 1);
-    return count;
+  private int readPositions(byte[] found, int size) {
+int count = in.readCount(size);
+byte[] bytes = in.bytes();
+if (FrameEncoder.listsPositions(count, size)) { System.arraycopy(bytes, in.take(count), found, 0, count); } else {
+  int length = Math.ceilDiv(size, Byte.SIZE);
+  int at = in.take(length);
+  int k = 0;
+  long firsts = 0;
+  for (int i = at; i < at + length; i++, firsts += EIGHT_IN_EACH_BYTE) {
+    int bits = bytes[i] & 0xFF;
+    BitPacker.store(found, k, SET_BITS[bits] + firsts);
+    k += Integer.bitCount(bits);
+  }
+  PageInput.within(k, count, count);
+}
+for (int k = 0; size < FRAME && k < count; k++) { PageInput.within(found[k] & 0xFF, 0, size - 1); }
+return count;
   }
 }

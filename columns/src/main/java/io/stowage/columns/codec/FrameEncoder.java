@@ -24,7 +24,11 @@ final class FrameEncoder {
 
   private final FramePlan plan;
   private final PageOutput out;
-  private final int[] positions;
+  
+
+/** A bit for each code of a frame that is an exception, or that begins a run. */
+private final long[] marks = new long[FRAME / Long.SIZE];
+
   private final int[] highs;
   private int lastBase;
 
@@ -34,7 +38,7 @@ final class FrameEncoder {
   private FrameEncoder(FramePlan plan, int count, PageOutput out) {
     this.plan = plan;
     this.out = out;
-    this.positions = out.scratch().ints(Math.min(count, FRAME));
+    
     this.highs = out.scratch().ints(Math.min(count, FRAME));
   }
 
@@ -71,29 +75,24 @@ final class FrameEncoder {
     int[] heads = out.scratch().ints(Math.min(count, FRAME));
     for (int from = 0; from < count; from += FRAME) {
       int size = Math.min(FRAME, count - from);
-      int changes = findChanges(codes, from, size);
-      writePositions(changes, size);
-      for (int k = 0; k < changes; k++) {
-        heads[k] = codes[from + positions[k]];
-      }
-      if (changes > 0) {
+      markChanges(codes, from, size); int changes = gatherMarked(codes, from, size, 0, 0, heads); writeMarks(changes, size); if (changes > 0) {
         writeFrame(heads, 0, changes);
       }
     }
   }
 
-  private int findChanges(int[] codes, int from, int size) {
-    int[] found = positions;
-    int previous = from == 0 ? 0 : codes[from - 1];
-    int count = 0;
-    for (int i = 0; i < size; i++) {
-      int step = codes[from + i] - previous;
-      previous = codes[from + i];
-      found[count] = i;
-      count += (step | -step) >>> 31;
-    }
-    return count;
+  private void markChanges(int[] codes, int from, int size) {
+int previous = from == 0 ? 0 : codes[from - 1];
+for (int first = 0; first < size; first += Long.SIZE) {
+  int length = Math.min(size - first, Long.SIZE);
+  long word = 0;
+  for (int i = from + first; i < from + first + length; i++) {
+    int code = codes[i];
+    word = 2 * word + (-Integer.toUnsignedLong(code ^ previous) >>> 63);
+    previous = code;
   }
+  marks[first / Long.SIZE] = Long.reverse(word) >>> -length;
+} }
 
   private void writeFrame(int[] values, int from, int to) {
     int fullWidth = measure(values, from, to);
@@ -101,12 +100,12 @@ final class FrameEncoder {
     int width = plan.width();
     if (width < fullWidth) {
       int base = plan.fromMinimum() ? minimum : plan.base();
-      int count = findExceptions(values, from, to, base, width);
+      markExceptions(values, from, to - from, base, width); int count = gatherMarked(values, from, to - from, base, width, highs);
       int highWidth = count == 0 ? 0 : measure(highs, 0, count);
       int cost = EXCEPTION_HEADER_BITS + Math.min(Byte.SIZE * count, to - from) + count * highWidth;
       if (count > 0 && cost < (to - from) * (fullWidth - width)) {
         pack(values, from, to, base, width | HAS_EXCEPTIONS, lastBase);
-        writePositions(count, to - from);
+        writeMarks(count, to - from);
         pack(highs, 0, count, least, highWidth, 0);
         lastBase = base;
         return;
@@ -134,43 +133,43 @@ final class FrameEncoder {
     return BitPacker.widthOf(max - min);
   }
 
-  private int findExceptions(int[] values, int from, int to, int base, int width) {
-    int[] found = positions;
-    int count = 0;
-    for (int i = 0; i < to - from; i++) {
-      int high = (values[from + i] - base) >> width;
-      found[count] = i;
-      count += (high | -high) >>> 31;
-    }
-    for (int k = 0; k < count; k++) {
-      highs[k] = (values[from + found[k]] - base) >> width;
-    }
-    return count;
+  private void markExceptions(int[] values, int from, int size, int base, int width) {
+long most = (1L << width) - 1;
+for (int first = 0; first < size; first += Long.SIZE) {
+  int length = Math.min(size - first, Long.SIZE);
+  long word = 0;
+  for (int i = from + first; i < from + first + length; i++) {
+    word = 2 * word + ((most - Integer.toUnsignedLong(values[i] - base)) >>> 63);
   }
+  marks[first / Long.SIZE] = Long.reverse(word) >>> -length;
+} }
+
+/** Collects the marked values' distances from a base, without their low bits. */
+private int gatherMarked(int[] values, int from, int size, int base, int lowBits, int[] into) {
+int count = 0;
+for (int first = 0; first < size; first += Long.SIZE) {
+  long word = marks[first / Long.SIZE];
+  for (int end = count + Long.bitCount(word); count < end; count++, word &= word - 1) {
+    into[count] = (values[from + first + Long.numberOfTrailingZeros(word)] - base) >> lowBits;
+  }
+}
+return count; }
 
   /** Whether a byte for each position is no longer than a bitmap. */
   static boolean listsPositions(int count, int size) {
     return Byte.SIZE * count <= size;
   }
 
-  private void writePositions(int count, int size) {
-    out.writeNumber(count);
-    byte[] bytes = out.reserve(FRAME / Byte.SIZE);
-    int at = out.position();
-    if (listsPositions(count, size)) {
-      for (int k = 0; k < count; k++) {
-        bytes[at + k] = (byte) positions[k];
-      }
-      out.advance(count);
-      return;
-    }
-    for (int first = 0, k = 0; first < size; first += Long.SIZE) {
-      long word = 0;
-      for (; k < count && positions[k] < first + Long.SIZE; k++) {
-        word |= 1L << positions[k];
-      }
-      BitPacker.store(bytes, at + first / Byte.SIZE, word);
-    }
-    out.advance(Math.ceilDiv(size, Byte.SIZE));
-  }
+  private void writeMarks(int count, int size) {
+out.writeNumber(count);
+byte[] bytes = out.reserve(FRAME / Byte.SIZE);
+int at = out.position();
+boolean lists = listsPositions(count, size);
+for (int first = 0; first < size; first += Long.SIZE) {
+  long word = marks[first / Long.SIZE];
+  if (lists) {
+    for (; word != 0; word &= word - 1) { bytes[at++] = (byte) (first + Long.numberOfTrailingZeros(word)); }
+  } else { BitPacker.store(bytes, at + first / Byte.SIZE, word); }
+}
+out.advance(lists ? count : Math.ceilDiv(size, Byte.SIZE)); }
 }

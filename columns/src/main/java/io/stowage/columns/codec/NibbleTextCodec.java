@@ -54,15 +54,16 @@ final class NibbleTextCodec {
     int symbols = in.take(SYMBOLS);
     int at = in.take(Math.ceilDiv(length, 2));
     byte[] text = new byte[length];
-    for (int i = 0; i < length / 2; i++) {
-      int pair = bytes[at + i];
-      text[2 * i] = bytes[symbols + (pair & 0xF)];
-      text[2 * i + 1] = bytes[symbols + (pair >>> 4 & 0xF)];
-    }
-    if (length % 2 == 1) {
-      text[length - 1] = bytes[symbols + (bytes[at + length / 2] & 0xF)];
-    }
-    return text;
+    // The two bytes of text that each packed byte stands for.
+char[] pairs = new char[SYMBOLS * SYMBOLS];
+for (int pair = 0; pair < pairs.length; pair++) { pairs[pair] = (char) ((bytes[symbols + pair % SYMBOLS] & 0xFF) | bytes[symbols + pair / SYMBOLS] << 8); }
+int words = length / Long.BYTES;
+for (int word = 0; word < words; word++) {
+  int packed = (int) BitPacker.load(bytes, at + Integer.BYTES * word);
+  BitPacker.store(text, Long.BYTES * word, pairs[packed & 0xFF] | (long) pairs[packed >>> 8 & 0xFF] << 16 | (long) pairs[packed >>> 16 & 0xFF] << 32 | (long) pairs[packed >>> 24] << 48);
+}
+for (int i = Long.BYTES * words; i < length; i++) { text[i] = (byte) (pairs[bytes[at + i / 2] & 0xFF] >>> (Byte.SIZE * (i % 2))); }
+return text;
   }
 
   private static void mark(byte[] text, int from, int to, boolean[] seen) {

@@ -1,5 +1,6 @@
 package io.stowage.storage.statistics;
 
+import io.stowage.model.type.NumericType;
 import io.stowage.columns.hash.RowHashes;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.NumericVector;
@@ -15,7 +16,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** Collects one field's statistics over all the files that a task writes. */
-public final class ColumnStatisticsCollector implements ColumnValueObserver {
+public final class ColumnStatisticsCollector  {
   /**
    * Fields beyond this number get no sample and report no sketch. For each, every task would hold
    * 20 KB and send 1 KB.
@@ -43,8 +44,8 @@ public final class ColumnStatisticsCollector implements ColumnValueObserver {
     this.sample = new HeavyHitterSampler(type);
   }
 
-  @Override
-  public void page(Vector present, MinMaxStatistics bounds) {
+  /** Takes the values of a page that are not NULL, and their minimum and maximum. */
+public void page(Vector present, MinMaxStatistics bounds) {
     all = all.plus(bounds);
     bytes += present.weight(type);
     if (detailed) {
@@ -52,14 +53,11 @@ public final class ColumnStatisticsCollector implements ColumnValueObserver {
     }
   }
 
-  @Override
-  public void candidates(Vector values) {
+  /** Takes values that may not have been seen. Each distinct value must come at least once. */
+public void candidates(Vector values) {
     // Sketches are merged with stored ones, in which a declared scale's values count unscaled.
-    distinct.add(
-        values instanceof NumericVector
-            ? new LongVector(
-                RowHashes.words(values, Routing.keyTypeWithScale(type)), null, values.size())
-            : values);
+    if (!(values instanceof NumericVector numbers)) { distinct.add(values); } else if (numbers.isNarrow() && !type.equals(NumericType.PLAIN) && numbers.scale() == type.scale()) { distinct.add(numbers.unscaled()); } else {
+distinct.add(new LongVector(RowHashes.words(values, Routing.keyTypeWithScale(type)), null, values.size())); }
   }
 
   /**

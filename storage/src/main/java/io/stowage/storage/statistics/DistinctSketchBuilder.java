@@ -15,7 +15,7 @@ import java.util.Arrays;
 final class DistinctSketchBuilder {
   private static final int LOG_BUCKETS = DistinctSketch.LOG_BUCKETS;
   private static final int BUCKETS = DistinctSketch.BUCKETS;
-  private static final int STRIDE = 256;
+  private static final int STRIDE = 1024;
 
   /** For each bucket, the least of the hashes' other bits: the one with most leading zeros. */
   private final long[] least = new long[BUCKETS];
@@ -38,7 +38,7 @@ final class DistinctSketchBuilder {
 
   private static void fillWords(Vector present, int from, int count, long[] words) {
     switch (present) {
-      case LongVector longs -> System.arraycopy(longs.values(), from, words, 0, count);
+      case LongVector longs -> longs.copyTo(from, words, 0, count);
       case DoubleVector doubles -> fillWords(doubles.values(), from, count, words);
       case NumericVector _, Int128Vector _ ->
           throw new IllegalArgumentException("NUMERICs come as their words");
@@ -74,7 +74,8 @@ final class DistinctSketchBuilder {
     for (int i = 0; i < count; i++) {
       int bucket = (int) (hashes[i] >>> (Long.SIZE - LOG_BUCKETS));
       long rest = hashes[i] & (-1L >>> LOG_BUCKETS);
-      least[bucket] = Math.min(least[bucket], rest);
+      // This soon stops happening, and then costs less than a store.
+if (rest < least[bucket]) { least[bucket] = rest; }
     }
   }
 

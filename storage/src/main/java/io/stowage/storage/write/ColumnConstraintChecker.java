@@ -1,5 +1,6 @@
 package io.stowage.storage.write;
 
+import io.stowage.columns.vector.NullMasks;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
@@ -27,17 +28,13 @@ public final class ColumnConstraintChecker {
   }
 
   private static void refuseNulls(Vector values, Field field) {
-    for (int row = 0; row < values.size(); row++) {
-      if (values.isNull(row)) {
+    if (NullMasks.ifAny(values.nulls(), values.size()) != null) {
         throw new StowageException(
             SqlState.NOT_NULL_VIOLATION,
-            "column \"%s\" is NOT NULL, but a row has no value for it".formatted(field.name()));
-      }
-    }
-  }
+            "column \"%s\" is NOT NULL, but a row has no value for it".formatted(field.name())); } }
 
   private static void refuseLonger(TextVector texts, int most, Field field) {
-    for (int row = 0; row < texts.size(); row++) {
+    for (int row = 0; texts.longestBound() > most && row < texts.size(); row++) {
       if (!texts.isNull(row)
           && texts.length(row) > most
           && texts.string(row).codePoints().count() > most) {

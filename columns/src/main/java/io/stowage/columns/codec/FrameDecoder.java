@@ -6,62 +6,79 @@ import java.util.Arrays;
 final class FrameDecoder {
   private static final int FRAME = FrameEncoder.FRAME;
 
-  private static final long EIGHT_IN_EACH_BYTE = 0x0808080808080808L;
-
-/** For each byte of a bitmap, the positions of its set bits, a byte each. */
-private static final long[] SET_BITS = new long[256];
-
-static { for (int bits = 1; bits < SET_BITS.length; bits++) { SET_BITS[bits] = Integer.numberOfTrailingZeros(bits) | SET_BITS[bits & (bits - 1)] << Byte.SIZE; } }
-
-private final PageInput in;
-  private final byte[] positions = new byte[FRAME + Long.BYTES];
-  private final int[] highs;
-  private int lastBase;
-
-  private FrameDecoder(PageInput in) {
-    this.in = in;
-    
-    this.highs = in.scratch().ints(FRAME);
-  }
+  private FrameDecoder() {}
 
   static void read(int[] codes, int count, PageInput in) {
-    FrameDecoder decoder = new FrameDecoder(in);
     switch (CodeTransform.read(in)) {
-      case NONE -> decoder.readFrames(codes, count);
+      case NONE -> readFrames(codes, count, true, in);
       case DIFFERENCES -> {
         int start = (int) in.readNumber();
-        decoder.readFrames(codes, count);
+        readFrames(codes, count, true, in);
         accumulate(codes, count, start);
       }
       case RUNS -> {
-        decoder.readRuns(codes, count);
+        readRuns(codes, count, in);
         accumulate(codes, count, 0);
       }
     }
   }
 
-  private void readFrames(int[] values, int count) {
-    for (int from = 0; from < count; from += FRAME) {
-      readFrame(values, from, Math.min(from + FRAME, count));
+  private static void readFrames(int[] values, int count, boolean allowsExceptions, PageInput in) {
+    int frames = Math.ceilDiv(count, FRAME);
+    int[] bases = new int[frames];
+    int[] widths = new int[frames];
+    FrameMarks exceptions = new FrameMarks(count, in);
+    for (int frame = 0, base = 0; frame < frames; frame++) {
+      int header = in.readByte(Integer.SIZE + (allowsExceptions ? FrameEncoder.HAS_EXCEPTIONS : 0));
+      widths[frame] = PageInput.within(header & ~FrameEncoder.HAS_EXCEPTIONS, 0, Integer.SIZE);
+      base += (int) in.readNumber();
+      bases[frame] = base;
+      if (header != widths[frame]) {
+        exceptions.skip(frame);
+      }
+    }
+    int whole = count / FRAME;
+    LanePacker.unpack(values, whole, bases, widths, in);
+    if (whole < frames) {
+      BitPacker.unpack(values, whole * FRAME, count, bases[whole], widths[whole], in);
+    }
+    if (exceptions.total() > 0) {
+      addHighBits(values, widths, exceptions, in);
+    }
+  }
+
+  private static void addHighBits(int[] values, int[] widths, FrameMarks exceptions, PageInput in) {
+    int[] highs = in.scratch().ints(exceptions.total());
+    readFrames(highs, exceptions.total(), false, in);
+    byte[] positions = new byte[FrameMarks.POSITION_BYTES];
+    for (int frame = 0, done = 0; frame < widths.length; frame++) {
+      int count = exceptions.read(frame, positions);
+      int width = widths[frame];
+      for (int k = 0; k < count; k++) {
+        values[frame * FRAME + (positions[k] & 0xFF)] += highs[done + k] << width;
+      }
+      done += count;
     }
   }
 
   /** Reads runs as differences, since summing those up has no branch that depends on the data. */
-  private void readRuns(int[] steps, int count) {
-    byte[] starts = new byte[positions.length];
-    int[] heads = in.scratch().ints(FRAME);
+  private static void readRuns(int[] steps, int count, PageInput in) {
+    FrameMarks changes = new FrameMarks(count, in);
+    for (int frame = 0; frame * FRAME < count; frame++) {
+      changes.skip(frame);
+    }
+    int[] heads = in.scratch().ints(changes.total());
+    readFrames(heads, changes.total(), true, in);
     Arrays.fill(steps, 0, count, 0);
-    int previous = 0;
-    for (int from = 0; from < count; from += FRAME) {
-      int changes = readPositions(starts, Math.min(FRAME, count - from));
-      if (changes > 0) {
-        readFrame(heads, 0, changes);
-      }
-      for (int k = 0; k < changes; k++) {
-        int head = heads[k];
-        steps[from + (starts[k] & 0xFF)] = head - previous;
+    byte[] starts = new byte[FrameMarks.POSITION_BYTES];
+    for (int frame = 0, done = 0, previous = 0; frame * FRAME < count; frame++) {
+      int runs = changes.read(frame, starts);
+      for (int k = 0; k < runs; k++) {
+        int head = heads[done + k];
+        steps[frame * FRAME + (starts[k] & 0xFF)] = head - previous;
         previous = head;
       }
+      done += runs;
     }
   }
 
@@ -71,44 +88,5 @@ private final PageInput in;
       sum += values[i];
       values[i] = sum;
     }
-  }
-
-  private void readFrame(int[] values, int from, int to) {
-    int header = in.readByte(FrameEncoder.HAS_EXCEPTIONS + Integer.SIZE);
-    int width = PageInput.within(header & ~FrameEncoder.HAS_EXCEPTIONS, 0, Integer.SIZE);
-    lastBase += (int) in.readNumber();
-    BitPacker.unpack(values, from, to, lastBase, width, in);
-    if (header != width) {
-      readExceptions(values, from, to, width);
-    }
-  }
-
-  private void readExceptions(int[] values, int from, int to, int width) {
-    int count = readPositions(positions, to - from);
-    int highWidth = in.readByte(Integer.SIZE);
-    BitPacker.unpack(highs, 0, count, (int) in.readNumber(), highWidth, in);
-    for (int k = 0; k < count; k++) {
-      values[from + (positions[k] & 0xFF)] += highs[k] << width;
-    }
-  }
-
-  /** Reads positions within a frame of this size, and returns their number. */
-  private int readPositions(byte[] found, int size) {
-int count = in.readCount(size);
-byte[] bytes = in.bytes();
-if (FrameEncoder.listsPositions(count, size)) { System.arraycopy(bytes, in.take(count), found, 0, count); } else {
-  int length = Math.ceilDiv(size, Byte.SIZE);
-  int at = in.take(length);
-  int k = 0;
-  long firsts = 0;
-  for (int i = at; i < at + length; i++, firsts += EIGHT_IN_EACH_BYTE) {
-    int bits = bytes[i] & 0xFF;
-    BitPacker.store(found, k, SET_BITS[bits] + firsts);
-    k += Integer.bitCount(bits);
-  }
-  PageInput.within(k, count, count);
-}
-for (int k = 0; size < FRAME && k < count; k++) { PageInput.within(found[k] & 0xFF, 0, size - 1); }
-return count;
   }
 }

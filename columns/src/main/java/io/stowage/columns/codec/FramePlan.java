@@ -15,10 +15,13 @@ record FramePlan(
   private static final int WINDOWS = 3;
 
   private static final int SHORTEST_WINDOW = 8;
-  private static final int LONGEST_WINDOW = 64;
+  private static final int LONGEST_WINDOW = 48;
 
   /** A transform or exceptions take another pass to decode, so each must save this much a code. */
   private static final double BITS_WORTH_A_PASS = 0.25;
+
+  /** What it takes to decode an exception, as the bits that it must save. */
+  private static final double BITS_WORTH_AN_EXCEPTION = 2;
 
   private static final FramePlan PLAIN =
       new FramePlan(CodeTransform.NONE, 0, true, 0, Integer.SIZE, Integer.SIZE);
@@ -103,7 +106,8 @@ record FramePlan(
       around += aroundPivot[width];
       int fitting = Math.max(fromMinimum, Math.max(above, around));
       double share = 1 - (double) fitting / sample.length;
-      double bits = width + positionBits(share) + share * (widest - width);
+      double bits =
+          width + positionBits(share) + share * (widest - width + BITS_WORTH_AN_EXCEPTION);
       if (bits <= best.bits && (share == 0 || bits + BITS_WORTH_A_PASS < widest)) {
         int base = above == fitting ? pivot : pivot - (1 << width >>> 1);
         best =

@@ -55,15 +55,26 @@ final class NibbleTextCodec {
     int at = in.take(Math.ceilDiv(length, 2));
     byte[] text = new byte[length];
     // The two bytes of text that each packed byte stands for.
-char[] pairs = new char[SYMBOLS * SYMBOLS];
-for (int pair = 0; pair < pairs.length; pair++) { pairs[pair] = (char) ((bytes[symbols + pair % SYMBOLS] & 0xFF) | bytes[symbols + pair / SYMBOLS] << 8); }
-int words = length / Long.BYTES;
-for (int word = 0; word < words; word++) {
-  int packed = (int) BitPacker.load(bytes, at + Integer.BYTES * word);
-  BitPacker.store(text, Long.BYTES * word, pairs[packed & 0xFF] | (long) pairs[packed >>> 8 & 0xFF] << 16 | (long) pairs[packed >>> 16 & 0xFF] << 32 | (long) pairs[packed >>> 24] << 48);
-}
-for (int i = Long.BYTES * words; i < length; i++) { text[i] = (byte) (pairs[bytes[at + i / 2] & 0xFF] >>> (Byte.SIZE * (i % 2))); }
-return text;
+    char[] pairs = new char[SYMBOLS * SYMBOLS];
+    for (int pair = 0; pair < pairs.length; pair++) {
+      pairs[pair] =
+          (char) ((bytes[symbols + pair % SYMBOLS] & 0xFF) | bytes[symbols + pair / SYMBOLS] << 8);
+    }
+    int words = length / Long.BYTES;
+    for (int word = 0; word < words; word++) {
+      int packed = (int) BitPacker.load(bytes, at + Integer.BYTES * word);
+      BitPacker.store(
+          text,
+          Long.BYTES * word,
+          pairs[packed & 0xFF]
+              | (long) pairs[packed >>> 8 & 0xFF] << 16
+              | (long) pairs[packed >>> 16 & 0xFF] << 32
+              | (long) pairs[packed >>> 24] << 48);
+    }
+    for (int i = Long.BYTES * words; i < length; i++) {
+      text[i] = (byte) (pairs[bytes[at + i / 2] & 0xFF] >>> (Byte.SIZE * (i % 2)));
+    }
+    return text;
   }
 
   private static void mark(byte[] text, int from, int to, boolean[] seen) {

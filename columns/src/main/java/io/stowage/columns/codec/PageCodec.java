@@ -67,11 +67,9 @@ public final class PageCodec {
       writeValues(column.withNulls(null), predictor, out);
       return;
     }
-    int[] flags = scratch.ints(rows);
-    int[] present = presentRows(nulls, rows, scratch);
-int count = rows;
-for (int row = 0; row < rows; row++) { flags[row] = nulls[row] ? 1 : 0; count -= flags[row]; }
-    CodeSequenceCodec.write(flags, rows, out);
+    int[] present = scratch.ints(rows);
+    int count = NullRows.listPresent(nulls, rows, present);
+    NullRows.write(nulls, rows, out);
     writeValues(
         column.withNulls(null).gather(present, count, scratch),
         predictor == null ? null : predictor.gather(present, count, scratch),
@@ -101,25 +99,13 @@ for (int row = 0; row < rows; row++) { flags[row] = nulls[row] ? 1 : 0; count -=
     if (kind == NO_NULLS) {
       return readValues(type, rows, predictor, in, arena);
     }
-    int[] positions = CodeSequenceCodec.read(rows, 1, in, scratch);
-    boolean[] nulls = arena.flags(rows);
-int count = numberPresentRows(positions, rows, nulls);
-Predictor ofPresent = predictor == null ? null : predictor.gather(presentRows(nulls, rows, scratch), count, scratch);
-return readValues(type, count, ofPresent, in, scratch)
-        .gather(positions, rows, arena)
-        .withNulls(nulls);
+    NullRows nulls = new NullRows(rows, in);
+    Predictor ofPresent =
+        predictor == null
+            ? null
+            : predictor.gather(nulls.presentRows(scratch), nulls.values(), scratch);
+    return nulls.spread(readValues(type, nulls.values(), ofPresent, in, scratch), arena);
   }
-
-  /** Turns NULL flags into booleans, and into each row's position among the values. */
-private static int numberPresentRows(int[] flags, int rows, boolean[] nulls) {
-int count = 0;
-for (int row = 0; row < rows; row++) { int flag = flags[row]; nulls[row] = flag != 0; flags[row] = count & (flag - 1); count += 1 - flag; }
-return count; }
-
-private static int[] presentRows(boolean[] nulls, int rows, VectorArena scratch) {
-int[] present = scratch.ints(rows);
-for (int row = 0, count = 0; row < rows; row++) { present[count] = row; count += nulls[row] ? 0 : 1; }
-return present; }
 
   private static Vector readValues(
       DataType type, int count, @Nullable Predictor predictor, PageInput in, VectorArena arena) {

@@ -1,6 +1,5 @@
 package io.stowage.storage.statistics;
 
-import io.stowage.model.type.NumericType;
 import io.stowage.columns.hash.RowHashes;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.NumericVector;
@@ -11,12 +10,13 @@ import io.stowage.model.stage.ImmutableBytes;
 import io.stowage.model.stage.WrittenFieldStatistics;
 import io.stowage.model.table.FieldStatistics;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.NumericType;
 import io.stowage.storage.format.MinMaxStatistics;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /** Collects one field's statistics over all the files that a task writes. */
-public final class ColumnStatisticsCollector  {
+public final class ColumnStatisticsCollector {
   /**
    * Fields beyond this number get no sample and report no sketch. For each, every task would hold
    * 20 KB and send 1 KB.
@@ -45,7 +45,7 @@ public final class ColumnStatisticsCollector  {
   }
 
   /** Takes the values of a page that are not NULL, and their minimum and maximum. */
-public void page(Vector present, MinMaxStatistics bounds) {
+  public void page(Vector present, MinMaxStatistics bounds) {
     all = all.plus(bounds);
     bytes += present.weight(type);
     if (detailed) {
@@ -54,10 +54,19 @@ public void page(Vector present, MinMaxStatistics bounds) {
   }
 
   /** Takes values that may not have been seen. Each distinct value must come at least once. */
-public void candidates(Vector values) {
+  public void candidates(Vector values) {
     // Sketches are merged with stored ones, in which a declared scale's values count unscaled.
-    if (!(values instanceof NumericVector numbers)) { distinct.add(values); } else if (numbers.isNarrow() && !type.equals(NumericType.PLAIN) && numbers.scale() == type.scale()) { distinct.add(numbers.unscaled()); } else {
-distinct.add(new LongVector(RowHashes.words(values, Routing.keyTypeWithScale(type)), null, values.size())); }
+    if (!(values instanceof NumericVector numbers)) {
+      distinct.add(values);
+    } else if (numbers.isNarrow()
+        && !type.equals(NumericType.PLAIN)
+        && numbers.scale() == type.scale()) {
+      distinct.add(numbers.unscaled());
+    } else {
+      distinct.add(
+          new LongVector(
+              RowHashes.words(values, Routing.keyTypeWithScale(type)), null, values.size()));
+    }
   }
 
   /**

@@ -17,7 +17,7 @@ final class DistinctSketchBuilder {
   private static final int BUCKETS = DistinctSketch.BUCKETS;
   private static final int STRIDE = 1024;
 
-  /** For each bucket, the least of the hashes' other bits: the one with most leading zeros. */
+  /** For each bucket, its least hash, whose other bits have the most leading zeros. */
   private final long[] least = new long[BUCKETS];
 
   DistinctSketchBuilder() {
@@ -72,10 +72,12 @@ final class DistinctSketchBuilder {
 
   private static void register(long[] hashes, int count, long[] least) {
     for (int i = 0; i < count; i++) {
-      int bucket = (int) (hashes[i] >>> (Long.SIZE - LOG_BUCKETS));
-      long rest = hashes[i] & (-1L >>> LOG_BUCKETS);
-      // This soon stops happening, and then costs less than a store.
-if (rest < least[bucket]) { least[bucket] = rest; }
+      long hash = hashes[i];
+      // The mask spares a check of the bounds, and the branch is soon never taken.
+      int bucket = (int) (hash >>> (Long.SIZE - LOG_BUCKETS)) & (least.length - 1);
+      if (hash < least[bucket]) {
+        least[bucket] = hash;
+      }
     }
   }
 
@@ -83,7 +85,11 @@ if (rest < least[bucket]) { least[bucket] = rest; }
     byte[] ranks = new byte[BUCKETS];
     for (int bucket = 0; bucket < BUCKETS; bucket++) {
       if (least[bucket] != Long.MAX_VALUE) {
-        ranks[bucket] = (byte) (Long.numberOfLeadingZeros(least[bucket]) - LOG_BUCKETS + 1);
+        ranks[bucket] =
+            (byte)
+                (Long.numberOfLeadingZeros(least[bucket] & (-1L >>> LOG_BUCKETS))
+                    - LOG_BUCKETS
+                    + 1);
       }
     }
     return new DistinctSketch(ImmutableBytes.copyOf(ranks));

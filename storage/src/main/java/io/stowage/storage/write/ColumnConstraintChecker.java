@@ -1,7 +1,7 @@
 package io.stowage.storage.write;
 
-import io.stowage.columns.vector.NullMasks;
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.NullMasks;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.error.SqlState;
@@ -29,9 +29,11 @@ public final class ColumnConstraintChecker {
 
   private static void refuseNulls(Vector values, Field field) {
     if (NullMasks.ifAny(values.nulls(), values.size()) != null) {
-        throw new StowageException(
-            SqlState.NOT_NULL_VIOLATION,
-            "column \"%s\" is NOT NULL, but a row has no value for it".formatted(field.name())); } }
+      throw new StowageException(
+          SqlState.NOT_NULL_VIOLATION,
+          "column \"%s\" is NOT NULL, but a row has no value for it".formatted(field.name()));
+    }
+  }
 
   private static void refuseLonger(TextVector texts, int most, Field field) {
     for (int row = 0; texts.longestBound() > most && row < texts.size(); row++) {

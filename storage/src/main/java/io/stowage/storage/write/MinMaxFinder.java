@@ -40,16 +40,24 @@ final class MinMaxFinder {
 
   private static Vector ofLongs(LongVector longs) {
     int count = longs.size();
-int[] codes = longs.codes();
-if (codes != null) {
- int first = Integer.MAX_VALUE; int last = 0;
- for (int i = 0; i < count; i++) { first = Math.min(first, codes[i]); last = Math.max(last, codes[i]); }
- return LongVector.of(longs.base() + longs.step() * first, longs.base() + longs.step() * last);
-}
-long[] values = longs.values();
-long min = Long.MAX_VALUE; long max = Long.MIN_VALUE;
-for (int i = 0; i < count; i++) { min = Math.min(min, values[i]); max = Math.max(max, values[i]); }
-return LongVector.of(min, max);
+    int[] codes = longs.codes();
+    if (codes != null) {
+      int first = Integer.MAX_VALUE;
+      int last = 0;
+      for (int i = 0; i < count; i++) {
+        first = Math.min(first, codes[i]);
+        last = Math.max(last, codes[i]);
+      }
+      return LongVector.of(longs.base() + longs.step() * first, longs.base() + longs.step() * last);
+    }
+    long[] values = longs.values();
+    long min = Long.MAX_VALUE;
+    long max = Long.MIN_VALUE;
+    for (int i = 0; i < count; i++) {
+      min = Math.min(min, values[i]);
+      max = Math.max(max, values[i]);
+    }
+    return LongVector.of(min, max);
   }
 
   /** Comparisons with NaN are false, so it never becomes the minimum unless it is all there is. */

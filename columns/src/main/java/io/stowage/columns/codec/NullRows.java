@@ -94,7 +94,8 @@ final class NullRows {
     }
     boolean[] nulls = arena.flags(rows);
     int[] spread = arena.ints(rows);
-    if (present instanceof LongVector longs && longs.codes() != null) { spread(longs.codes(), spread, nulls);
+    if (present instanceof LongVector longs && longs.codes() != null) {
+      spread(longs.codes(), spread, nulls);
       return LongVector.coded(
           spread, longs.base(), longs.step(), longs.maxCode(), nulls, rows, arena);
     }

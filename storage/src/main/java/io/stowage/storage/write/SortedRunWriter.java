@@ -55,6 +55,10 @@ final class SortedRunWriter implements AutoCloseable {
     rows += batch.rows();
   }
 
+  long writtenBytes() {
+    return file.size();
+  }
+
   long rows() {
     return rows;
   }

@@ -47,6 +47,9 @@ public final class TableWriter implements AutoCloseable {
    */
   public static final int MOST_OPEN_SUBPARTITIONS = 32;
 
+  /** A file ends after the row group that makes it this large, since it is the unit of repair. */
+  private static final long FILE_BYTES = 1L << 30;
+
   private final DataFileSink store;
   private final Stage.FieldsAndLayout shape;
   private final List<WriteDestination> destinations;
@@ -226,7 +229,7 @@ public final class TableWriter implements AutoCloseable {
       run.write(rows.slice(from, from + count));
       retainedBytes += run.retainedBytes();
       from += count;
-      if (count == room) {
+      if (count == room || (recorded == null && run.writtenBytes() >= FILE_BYTES)) {
         finishRun(key);
       }
       enforceMemoryLimit();

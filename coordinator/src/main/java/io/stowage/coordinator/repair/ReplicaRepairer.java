@@ -275,8 +275,8 @@ public final class ReplicaRepairer {
   }
 
   private boolean isDue(ReplicaRepairList.FileRepair repair) {
-    return repair.copies() < Copyset.SAFE_COPIES
-        || recentlyLive.stream().allMatch(live -> live.hasEnded(repair.file().id().attempt()));
+    // A holder that is to compute its copy may wait for longer than the deadline allows.
+return repair.copies() < Copyset.SAFE_COPIES || deadline.isOverdue(repair.file().id()) || recentlyLive.stream().allMatch(live -> live.hasEnded(repair.file().id().attempt()));
   }
 
   private RepairDispatcher.Claim claimOf(ReplicaRepairList.FileRepair repair) {

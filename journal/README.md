@@ -80,6 +80,8 @@ The entries also use these terms:
 - [Closed by default](closed-by-default.md). A new cluster lets nobody take names in `public`, and gives each user a schema instead.
 - [Deletion vectors](deletion-vectors.md). A change rewrites no file. Deleted rows are listed in a small file beside each run, and the changes of one table are serial.
 - [Replicating outputs](copies.md). A stage's small files are sent and synced together, and replicated tables spread from worker to worker.
+- [Computed and streamed copies](computed-copies.md). On a slow link, holders of the inputs repeat a task, and keep its files only if their digests equal the writer's.
+- [Disks](disks.md). Each disk reads ahead into the page cache in large requests, and a worker gives up one of several that fails.
 - [Third replicas](third-copies.md). A job is published at two replicas, and the third waits for spare network capacity for up to an hour.
 - [Import and export](transfers.md). Rows travel as bytes or column blocks that workers parse and format, so the coordinator touches no values.
 - [Reading CSV as people save it](csv-intake.md). Each file's layout follows from its start, inference only counts, and a doubt is an error that names its option.

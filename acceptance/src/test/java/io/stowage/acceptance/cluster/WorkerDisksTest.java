@@ -1,5 +1,8 @@
 package io.stowage.acceptance.cluster;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.bench.systems.LocalClusterController.Node;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,8 +14,6 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.stowage.bench.systems.LocalClusterController.Node;
 
 /** A real worker that gains a second disk, and then loses its first. */
 final class WorkerDisksTest {
@@ -31,15 +32,18 @@ final class WorkerDisksTest {
       try {
         awaitUntil(() -> Files.exists(second.resolve("origin")));
         cluster.execute(CREATE.formatted("later"));
-        long files = Long.parseLong(cluster.rows("SELECT sum(files) FROM system.tables").getFirst());
+        long files =
+            Long.parseLong(cluster.rows("SELECT sum(files) FROM system.tables").getFirst());
         awaitUntil(() -> filesOn(old.dir()) + filesOn(second) == files);
         assertThat(filesOn(second)).isBetween(1L, files - 1);
 
         Files.move(old.dir(), cluster.folder().resolve("unplugged"));
 
-        assertThat(cluster.rows("SELECT sum(n) FROM earlier JOIN later USING (n)")).containsExactly("500500");
+        assertThat(cluster.rows("SELECT sum(n) FROM earlier JOIN later USING (n)"))
+            .containsExactly("500500");
         awaitUntil(() -> filesOn(second) == files);
-        awaitUntil(() -> cluster.rows("SELECT min(min_copies) FROM system.tables").equals(List.of("3")));
+        awaitUntil(
+            () -> cluster.rows("SELECT min(min_copies) FROM system.tables").equals(List.of("3")));
         assertThat(worker.isAlive()).isTrue();
       } finally {
         worker.destroyForcibly().onExit().join();
@@ -47,8 +51,10 @@ final class WorkerDisksTest {
     }
   }
 
-  private static Process startWithSecondDisk(MultiProcessTestCluster cluster, Node worker, Path second) throws IOException, SQLException {
-    String machine = cluster.rows("SELECT machine FROM system.nodes WHERE name = 'worker-0'").getFirst();
+  private static Process startWithSecondDisk(
+      MultiProcessTestCluster cluster, Node worker, Path second) throws IOException, SQLException {
+    String machine =
+        cluster.rows("SELECT machine FROM system.nodes WHERE name = 'worker-0'").getFirst();
     return ExternalProcessRun.builder(
             ExternalProcessRun.STOWAGE,
             "node",

@@ -276,7 +276,9 @@ public final class ReplicaRepairer {
 
   private boolean isDue(ReplicaRepairList.FileRepair repair) {
     // A holder that is to compute its copy may wait for longer than the deadline allows.
-return repair.copies() < Copyset.SAFE_COPIES || deadline.isOverdue(repair.file().id()) || recentlyLive.stream().allMatch(live -> live.hasEnded(repair.file().id().attempt()));
+    return repair.copies() < Copyset.SAFE_COPIES
+        || deadline.isOverdue(repair.file().id())
+        || recentlyLive.stream().allMatch(live -> live.hasEnded(repair.file().id().attempt()));
   }
 
   private RepairDispatcher.Claim claimOf(ReplicaRepairList.FileRepair repair) {

@@ -22,7 +22,7 @@ class Stops(Unread):
     name, pause, PATIENCE = 'stops', 6, 40
     ENDLESS = ['SELECT sum((a.id + b.id) % (c.id + 1)) AS n FROM base a, base b, base c',
                f"SELECT count(*) AS n FROM {series(1, 10 ** 12)} WHERE md5(i::text) < '0'",
-               "SELECT count(*) AS n FROM base WHERE repeat('ab', 400000 + id) ~ '(a|b){200}(ab|ba){200}c'",
+               "SELECT count(*) AS n FROM base WHERE repeat('ab', 400000 + id) ~ '^((.{997})*|(.{991})*|.*(a|b){200}(ab|ba){200})c'",
                f'SELECT max(r) AS n FROM (SELECT rank() OVER (ORDER BY md5(i::text)) AS r FROM {series(1, 10 ** 11)}) s']
 
     def write_one(self, client):

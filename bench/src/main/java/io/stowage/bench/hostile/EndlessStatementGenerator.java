@@ -18,7 +18,9 @@ final class EndlessStatementGenerator {
           "SELECT sum(length(translate(repeat('b', 2000000 + i), repeat('a', 2000000), 'c')))"
               + FEW,
           "SELECT sum(length(btrim(repeat('b', 2000000 + i), repeat('a', 2000000) || 'b')))" + FEW,
-          "SELECT count(*)" + FEW + " WHERE repeat('a', 2000000 + i) ~ '(a?){1000}(a*){1000}b'",
+          "SELECT count(*)"
+              + FEW
+              + " WHERE repeat('a', 2000000 + i) ~ '^((a{997})*|(a{991})*|(a?){1000}(a*){1000})b'",
           "SELECT sum(length(regexp_replace(repeat('a', 2000000 + i), 'a*b|a', '', 'g')))" + FEW,
           "SELECT count(*) FROM generate_series(1, 3000000) a(i), generate_series(1, 1000000) b(j) WHERE i + j < 0",
           "SELECT count(*)"
@@ -33,7 +35,9 @@ final class EndlessStatementGenerator {
               + HostileFuzzEpisode.list(
                   300,
                   ", ",
-                  n -> "'%s' ~ '(a?){%d}(a*){900}b'".formatted("a".repeat(4000), 500 + n)));
+                  n ->
+                      "'%s' ~ '^((a{997})*|(a{991})*|(a?){%d}(a*){900})b'"
+                          .formatted("a".repeat(4000), 500 + n)));
 
   private EndlessStatementGenerator() {}
 

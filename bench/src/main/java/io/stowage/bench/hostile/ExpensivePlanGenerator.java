@@ -36,7 +36,7 @@ final class ExpensivePlanGenerator {
                 "SELECT count(*) FROM ("
                     + list(attack.size(2, 1500), " UNION ALL ", _ -> "SELECT c1 FROM $t_view")
                     + ") x",
-                "PREPARE slow AS SELECT 1 LIMIT CASE WHEN repeat('a', 3000000) ~ '(a?){400}(a*){400}b' THEN 1 END"));
+                "PREPARE slow AS SELECT 1 LIMIT CASE WHEN repeat('a', 3000000) ~ '^((a{997})*|(a{991})*|(a?){400}(a*){400})b' THEN 1 END"));
     for (String sql :
         List.of(
             "CREATE TABLE $t (" + list(columns, ", ", n -> "c" + n + " int") + ")",

@@ -48,7 +48,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class HostileClientTest extends InMemoryClusterTestBase {
   private static final String SLOW_LIMIT =
-      "SELECT 1 LIMIT CASE WHEN repeat('a', 3000000) ~ '(a?){400}(a*){400}b' THEN 1 END";
+      "SELECT 1 LIMIT CASE WHEN repeat('a', 3000000) ~ '^((a{997})*|(a{991})*|(a?){400}(a*){400})b' THEN 1 END";
 
   private final List<StatementReply> closedResults = new ArrayList<>();
 

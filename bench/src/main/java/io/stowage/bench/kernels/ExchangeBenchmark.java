@@ -1,13 +1,19 @@
 package io.stowage.bench.kernels;
 
-import io.stowage.columns.codec.BlockCodec;
+import io.stowage.columns.codec.CodingLevel;
+import io.stowage.columns.row.RowUnpacker;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.execution.memory.MemoryPool;
 import io.stowage.model.layout.Scheme;
+import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.MaterializedScan;
+import io.stowage.model.stage.PlannedExchange;
 import io.stowage.model.type.DataType;
 import io.stowage.protocol.engine.ResultRowFormat;
 import io.stowage.protocol.link.ShuffleReadSpec;
+import io.stowage.worker.output.BlockRows;
 import io.stowage.worker.output.PartitionedTaskOutput;
+import io.stowage.worker.output.ShuffleBlockCodec;
 import io.stowage.worker.output.TaskOutputBuffer;
 import io.stowage.worker.output.TaskOutputMemoryBudget;
 import io.stowage.worker.text.ResultRowFormatter;
@@ -20,6 +26,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.openjdk.jmh.annotations.Benchmark;
 import org.openjdk.jmh.annotations.OperationsPerInvocation;
+import org.openjdk.jmh.annotations.Param;
 import org.openjdk.jmh.annotations.Scope;
 import org.openjdk.jmh.annotations.State;
 
@@ -33,40 +40,44 @@ public class ExchangeBenchmark {
   private final LineItemSampleBatches items = new LineItemSampleBatches();
   private final TaskOutputMemoryBudget space =
       new TaskOutputMemoryBudget(new MemoryPool(1 << 30), Path.of("unused"));
-  private final BlockCodec codec = new BlockCodec(LineItemSampleBatches.TYPES);
-  private final ShuffleReadSpec narrow = routed(16);
-  private final ShuffleReadSpec wide = routed(600);
+  private final ShuffleBlockCodec codec = new ShuffleBlockCodec(LineItemSampleBatches.TYPES);
+  private final RowUnpacker unpacker = new RowUnpacker(LineItemSampleBatches.TYPES);
+
+  @Param({"16", "600"})
+  public int partitions;
+
+  /** Whether the sender knew the exchange, so that it need not route its rows afterwards. */
+  @Param({"true", "false"})
+  public boolean planned;
+
+  @Param({"true", "false"})
+  public boolean packed;
 
   @Benchmark
-  public int hold() {
-    try (TaskOutputBuffer piece = held()) {
-      return piece.batches();
-    }
+  public void hold() {
+    held(planned).close();
   }
 
   @Benchmark
-  public long routeTo16() {
-    return deliver(narrow, block -> block.length);
+  public long send() {
+    return deliver(block -> block.length);
   }
 
   @Benchmark
-  public long routeTo600() {
-    return deliver(wide, block -> block.length);
-  }
-
-  @Benchmark
-  public long receiveFrom16() {
-    return deliver(narrow, block -> codec.decode(block).rows());
-  }
-
-  @Benchmark
-  public long receiveFrom600() {
-    return deliver(wide, block -> codec.decode(block).rows());
+  public long receive() {
+    VectorArena arena = VectorArena.reusing();
+    return deliver(
+        block -> {
+          arena.recycle();
+          try (BlockRows rows = codec.decode(block)) {
+            return rows.toBatch(unpacker, arena).rows();
+          }
+        });
   }
 
   @Benchmark
   public long readAsText() {
-    try (TaskOutputBuffer piece = held()) {
+    try (TaskOutputBuffer piece = held(false)) {
       long bytes = 0;
       for (int page = 0; page < piece.pages(); page++) {
         bytes +=
@@ -76,34 +87,45 @@ public class ExchangeBenchmark {
     }
   }
 
-  private TaskOutputBuffer held() {
-    TaskOutputBuffer piece = new TaskOutputBuffer(LineItemSampleBatches.TYPES, space);
+  private TaskOutputBuffer held(boolean forExchange) {
+    var movement = new ExchangeKind.Repartition(route().cuts(), route().keys());
+    TaskOutputBuffer piece =
+        forExchange
+            ? TaskOutputBuffer.forExchange(
+                LineItemSampleBatches.COLUMNS,
+                new PlannedExchange(movement, false),
+                0,
+                space,
+                () -> {})
+            : new TaskOutputBuffer(LineItemSampleBatches.TYPES, space, () -> {});
     items.batches.forEach(piece::append);
+    piece.finish();
     return piece;
   }
 
-  @SuppressWarnings("ByteBufferBackingArray") // A block is the whole of its array.
-  private long deliver(ShuffleReadSpec readSpec, ToLongFunction<byte[]> reader) {
-    try (TaskOutputBuffer piece = held()) {
+  private long deliver(ToLongFunction<byte[]> reader) {
+    var readSpec =
+        new ShuffleReadSpec(
+            MaterializedScan.whole(0, LineItemSampleBatches.COLUMNS), Optional.of(route()));
+    Optional<CodingLevel> level = packed ? Optional.empty() : Optional.of(CodingLevel.STANDARD);
+    try (TaskOutputBuffer piece = held(planned)) {
       PartitionedTaskOutput arranged =
           piece
               .partitioned(
                   readSpec, work -> CompletableFuture.completedFuture(work.apply(() -> {})))
               .join();
-      return IntStream.range(0, readSpec.partitions())
-          .mapToObj(partition -> arranged.portion(partition, Long.MAX_VALUE))
-          .flatMap(partitionData -> partitionData.blocks().stream())
-          .mapToLong(block -> reader.applyAsLong(block.array()))
+      return IntStream.range(0, partitions)
+          .mapToObj(arranged::blocks)
+          .flatMap(List::stream)
+          .mapToLong(block -> reader.applyAsLong(arranged.encode(block, level)))
           .sum();
     }
   }
 
-  private static ShuffleReadSpec routed(int partitions) {
-    Scheme cuts = Scheme.hash(List.of(DataType.BIGINT), partitions);
-    return new ShuffleReadSpec(
-        MaterializedScan.whole(0, LineItemSampleBatches.COLUMNS),
-        Optional.of(
-            new ShuffleReadSpec.Route(
-                cuts, List.of(LineItemSampleBatches.PART), OptionalInt.empty())));
+  private ShuffleReadSpec.Route route() {
+    return new ShuffleReadSpec.Route(
+        Scheme.hash(List.of(DataType.BIGINT), partitions),
+        List.of(LineItemSampleBatches.PART),
+        OptionalInt.empty());
   }
 }

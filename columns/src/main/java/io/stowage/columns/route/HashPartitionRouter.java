@@ -10,14 +10,18 @@ import io.stowage.model.layout.IcebergBucketHash;
 import io.stowage.model.layout.KeyHash;
 import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.RoutingPoint;
-import java.util.List;
+import io.stowage.model.layout.Scheme;
+import org.jspecify.annotations.Nullable;
 
 /** Routes each row by looking the hash of its keys up among the scheme's bounds. */
 final class HashPartitionRouter implements PartitionRouter {
   private final Routing.Hash routing;
-  private final PartitionBoundIndex bounds;
+  private final int partitions;
 
-  HashPartitionRouter(Routing.Hash routing, List<RoutingPoint> points) {
+  /** Absent if the bounds are evenly spaced. */
+  private final @Nullable PartitionBoundIndex bounds;
+
+  HashPartitionRouter(Routing.Hash routing, Scheme scheme) {
     if (routing.function() instanceof HashFunction.Native(int version)
         && version != KeyHash.VERSION) {
       throw new StowageException(
@@ -25,16 +29,36 @@ final class HashPartitionRouter implements PartitionRouter {
           "this node does not know hash routing version %d; upgrade it".formatted(version));
     }
     this.routing = routing;
-    bounds = new PartitionBoundIndex(points.stream().mapToLong(RoutingPoint::hash).toArray());
+    partitions = scheme.partitions();
+    bounds =
+        scheme.isEvenHash()
+            ? null
+            : new PartitionBoundIndex(
+                scheme.bounds().stream().mapToLong(RoutingPoint::hash).toArray());
   }
 
   @Override
   public int[] partitions(Batch keys) {
-    return bounds.countUpTo(
+    long[] hashes =
         switch (routing.function()) {
           case HashFunction.Native _ -> RowHashes.of(keys, routing.keyTypes());
           case IcebergBucketHash buckets ->
               IcebergBucketPoints.of(buckets, routing.keyTypes().getFirst(), keys.column(0));
-        });
+        };
+    return bounds == null ? evenly(hashes, partitions) : bounds.countUpTo(hashes);
+  }
+
+  /**
+   * Scales each hash to the number of partitions. Even bounds are rounded down, so the partition of
+   * the u-th hash is (u * partitions + partitions - 1) / 2^64.
+   */
+  static int[] evenly(long[] hashes, int partitions) {
+    int[] result = new int[hashes.length];
+    for (int i = 0; i < result.length; i++) {
+      long unsigned = hashes[i] ^ Long.MIN_VALUE;
+      long low = (unsigned & 0xFFFFFFFFL) * partitions + (partitions - 1);
+      result[i] = (int) (((unsigned >>> 32) * partitions + (low >>> 32)) >>> 32);
+    }
+    return result;
   }
 }

@@ -17,7 +17,7 @@ public interface PartitionRouter {
       return keys -> new int[keys.rows()];
     }
     return switch (scheme.routing()) {
-      case Routing.Hash hash -> new HashPartitionRouter(hash, scheme.bounds());
+      case Routing.Hash hash -> new HashPartitionRouter(hash, scheme);
       case Routing.Range range -> new RangePartitionRouter(range, scheme.bounds());
     };
   }

@@ -17,7 +17,7 @@ public final class RowPacker {
   /** Enough for a few hundred buckets to have a hundred narrow rows each in every page. */
   public static final long BUFFER_BYTES = 4 << 20;
 
-  public static final int MOST_BUCKET_BITS = 16;
+  public static final int MOST_BUCKET_BITS = 21;
 
   private final List<DataType> types;
   private final int bucketBits;

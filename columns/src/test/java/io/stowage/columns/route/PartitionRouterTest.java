@@ -14,10 +14,24 @@ import io.stowage.model.type.Value;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
 class PartitionRouterTest {
+  @Example
+  void evenHashesAreCutExactlyAtTheirBounds() {
+    for (int partitions : List.of(2, 3, 7, 600, 4096, 1_000_003)) {
+      List<RoutingPoint> bounds = Scheme.evenHashBounds(partitions);
+      for (int i = 0; i < bounds.size(); i += 1 + partitions / 1000) {
+        long bound = bounds.get(i).hash();
+        long[] hashes = {Long.MIN_VALUE, bound - 1, bound, Long.MAX_VALUE};
+        assertThat(HashPartitionRouter.evenly(hashes, partitions))
+            .containsExactly(0, i, i + 1, partitions - 1);
+      }
+    }
+  }
+
   @Property(tries = 300)
   void hashesAgreeWithTheModel(@ForAll long seed) {
     RandomVectors samples = new RandomVectors(seed);

@@ -20,6 +20,7 @@ import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.Sort;
 import io.stowage.model.plan.TableWrite;
 import io.stowage.model.stage.NaiveShuffleMeteringPoints;
+import io.stowage.model.stage.PlannedExchange;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.type.ScaleRange;
 import java.util.Comparator;
@@ -143,7 +144,7 @@ record AdaptiveFragmentDecider(
   }
 
   private FragmentDecision planTasks(
-      PhysicalPlan subtree, PhysicalPlan stage, Optional<Exchange> reader) {
+      PhysicalPlan subtree, PhysicalPlan stage, Optional<PlannedExchange> reader) {
     return switch (TaskPlanner.plan(stage, data, taskPlacement, thresholds.splitRows())) {
       case TaskPlanningResult.MissingReplica(String table) ->
           new FragmentDecision.TreatAsUnreplicated(table);
@@ -272,12 +273,8 @@ record AdaptiveFragmentDecider(
   }
 
   private static Optional<Stage.Sampling> sampling(
-      Optional<Exchange> reader, List<TaskAssignment> assignments) {
-    return reader.flatMap(
-        exchange ->
-            exchange.movement() instanceof ExchangeKind.Repartition movement
-                ? ExchangeKeySample.wantedBy(movement, assignments.size())
-                : Optional.empty());
+      Optional<PlannedExchange> reader, List<TaskAssignment> assignments) {
+    return reader.flatMap(exchange -> ExchangeKeySample.wantedBy(exchange, assignments.size()));
   }
 
   private static Optional<ExchangeKind.Repartition> openMovement(PhysicalPlan node) {

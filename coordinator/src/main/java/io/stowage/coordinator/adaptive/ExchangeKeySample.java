@@ -10,6 +10,7 @@ import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.RoutingPoint;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.plan.ExchangeKind;
+import io.stowage.model.stage.PlannedExchange;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.TaskReport;
 import io.stowage.model.type.Value;
@@ -39,7 +40,8 @@ record ExchangeKeySample(List<Column> keys, List<WeightedRow> rows, long total) 
   record WeightedRow(List<Value> values, double weight) {}
 
   /** What to sample of rows that this exchange will route. */
-  static Optional<Stage.Sampling> wantedBy(ExchangeKind.Repartition movement, int tasks) {
+  static Optional<Stage.Sampling> wantedBy(PlannedExchange exchange, int tasks) {
+    ExchangeKind.Repartition movement = exchange.movement();
     List<Column> keys = columnsOf(movement);
     int rows =
         Math.max(
@@ -50,7 +52,7 @@ record ExchangeKeySample(List<Column> keys, List<WeightedRow> rows, long total) 
         ? Optional.empty()
         : Optional.of(
             new Stage.Sampling(
-                keys, Math.max(FEWEST_PER_TASK, rows / Math.max(1, tasks)), Optional.of(movement)));
+                keys, Math.max(FEWEST_PER_TASK, rows / Math.max(1, tasks)), Optional.of(exchange)));
   }
 
   /** The sample that a stage took, if it has all these keys. */

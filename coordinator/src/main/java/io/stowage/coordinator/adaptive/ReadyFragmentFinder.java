@@ -1,9 +1,12 @@
 package io.stowage.coordinator.adaptive;
 
 import io.stowage.model.plan.Exchange;
+import io.stowage.model.plan.ExchangeKind;
+import io.stowage.model.plan.HashAggregate;
 import io.stowage.model.plan.JobPlan;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.stage.PlannedExchange;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,9 +29,9 @@ final class ReadyFragmentFinder {
   /**
    * A subtree whose inputs are all available.
    *
-   * @param exchange the exchange that it feeds; empty for the root or a whole shared subplan
+   * @param exchange the repartitioning that it feeds, if any
    */
-  record Fragment(PhysicalPlan plan, Optional<Exchange> exchange) {}
+  record Fragment(PhysicalPlan plan, Optional<PlannedExchange> exchange) {}
 
   static List<Fragment> ready(
       JobPlan plan, Set<Integer> finished, Predicate<PhysicalPlan> isInputReady) {
@@ -36,7 +39,7 @@ final class ReadyFragmentFinder {
     unfinished(plan, finished)
         .forEach(
             top -> {
-              if (waitsForNothing(top, finished, isInputReady, ready)) {
+              if (waitsForNothing(top, false, finished, isInputReady, ready)) {
                 ready.add(new Fragment(top, Optional.empty()));
               }
             });
@@ -60,6 +63,7 @@ final class ReadyFragmentFinder {
 
   private static boolean waitsForNothing(
       PhysicalPlan node,
+      boolean isGrouped,
       Set<Integer> finished,
       Predicate<PhysicalPlan> isInputReady,
       List<Fragment> ready) {
@@ -68,10 +72,16 @@ final class ReadyFragmentFinder {
     }
     boolean free = true;
     for (PhysicalPlan input : node.inputs()) {
-      free &= waitsForNothing(input, finished, isInputReady, ready);
+      boolean groups = node.operator() instanceof HashAggregate;
+      free &= waitsForNothing(input, groups, finished, isInputReady, ready);
     }
     if (free && node.operator() instanceof Exchange exchange && !isInputReady.test(node)) {
-      ready.add(new Fragment(node.input(), Optional.of(exchange)));
+      ready.add(
+          new Fragment(
+              node.input(),
+              exchange.movement() instanceof ExchangeKind.Repartition movement
+                  ? Optional.of(new PlannedExchange(movement, isGrouped))
+                  : Optional.empty()));
       return false;
     }
     return free;

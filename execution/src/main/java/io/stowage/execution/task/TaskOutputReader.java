@@ -42,7 +42,7 @@ public interface TaskOutputReader {
 
   /**
    * What the senders of any other exchange have for this task, in the senders' order. If the
-   * exchange claims no order, one stream may serve for several senders.
+   * exchange claims no order, one stream may serve for several senders, in any order.
    */
   List<BatchOperator> senders(TaskContext context, int node, MaterializedScan scan);
 }

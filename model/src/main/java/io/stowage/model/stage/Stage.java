@@ -4,7 +4,6 @@ import io.stowage.model.expr.Column;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.limit.TempQuota;
-import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.scheduling.SchedulingClass;
@@ -75,10 +74,9 @@ public record Stage(
   /**
    * Asks each task for the keys of up to {@code rows} rows, evenly spaced over its output.
    *
-   * @param exchange the exchange that the keys are for. Tasks arrange their outputs for it, though
-   *     a later plan may still read them in any other way.
+   * @param exchange the exchange that the keys are for
    */
-  public record Sampling(List<Column> keys, int rows, Optional<ExchangeKind.Repartition> exchange) {
+  public record Sampling(List<Column> keys, int rows, Optional<PlannedExchange> exchange) {
     public Sampling(List<Column> keys, int rows) {
       this(keys, rows, Optional.empty());
     }

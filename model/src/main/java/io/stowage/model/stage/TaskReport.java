@@ -66,7 +66,16 @@ public record TaskReport(
         Map.of());
   }
 
+  /** Adds what was done outside the operators. The root is charged for what that spilled. */
   public TaskReport plus(TaskCounters more) {
+    List<OperatorWork> charged =
+        work.stream()
+            .map(
+                it ->
+                    it.node() == 0
+                        ? new OperatorWork(0, it.micros(), it.spilledBytes() + more.spilledBytes())
+                        : it)
+            .toList();
     return new TaskReport(
         task,
         nodes,
@@ -75,7 +84,7 @@ public record TaskReport(
         sample,
         files,
         summaries,
-        work,
+        charged,
         objects,
         scales);
   }

@@ -7,9 +7,14 @@ import java.util.List;
  * with the response and no other request is needed.
  *
  * @param byteLimit how many bytes of blocks may come with the response
+ * @param link the state of the reader's link, by which the holder chooses how to encode them
  */
 public record OpenShuffleRequest(
-    long attempt, ShuffleReadSpec readSpec, List<ShufflePartitionId> partitions, long byteLimit) {
+    long attempt,
+    ShuffleReadSpec readSpec,
+    List<ShufflePartitionId> partitions,
+    long byteLimit,
+    LinkState link) {
   public OpenShuffleRequest {
     partitions = List.copyOf(partitions);
   }

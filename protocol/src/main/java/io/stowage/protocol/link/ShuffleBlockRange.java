@@ -3,8 +3,7 @@ package io.stowage.protocol.link;
 /**
  * A request for the blocks of one shuffle partition from {@code from} up to {@code to}.
  *
- * @param compress whether the link is so slow that the holder should compress them once more, if it
- *     has the time
+ * @param link the state of the reader's link, by which the holder chooses how to encode them
  */
 public record ShuffleBlockRange(
     long attempt,
@@ -12,4 +11,4 @@ public record ShuffleBlockRange(
     ShufflePartitionId partition,
     int from,
     int to,
-    boolean compress) {}
+    LinkState link) {}

@@ -5,6 +5,7 @@ import static io.stowage.protocol.wire.ValueMessageCodec.each;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.stowage.protocol.link.LinkState;
 import io.stowage.protocol.link.OpenShuffleRequest;
 import io.stowage.protocol.link.ShuffleBlockRange;
 import io.stowage.protocol.link.ShufflePartitionData;
@@ -24,6 +25,7 @@ public final class ShuffleMessageCodec {
         .setReadSpec(encode(request.readSpec()))
         .addAllPartitions(each(request.partitions(), ShuffleMessageCodec::encode))
         .setByteLimit(request.byteLimit())
+        .setLink(WorkerProto.LinkState.valueOf(request.link().name()))
         .build();
   }
 
@@ -32,7 +34,8 @@ public final class ShuffleMessageCodec {
         message.getAttempt(),
         decode(message.getReadSpec()),
         each(message.getPartitionsList(), ShuffleMessageCodec::decode),
-        message.getByteLimit());
+        message.getByteLimit(),
+        LinkState.valueOf(message.getLink().name()));
   }
 
   public static WorkerProto.ShufflePartitions encodePartitions(
@@ -43,6 +46,7 @@ public final class ShuffleMessageCodec {
           WorkerProto.ShufflePartitions.ShufflePartitionData.newBuilder()
               .setMeasure(ValueMessageCodec.encode(partitionData.measure()))
               .addAllSizes(partitionData.sizes())
+              .setSpilledBytes(partitionData.spilledBytes())
               .addAllBlocks(each(partitionData.blocks(), ShuffleMessageCodec::encode)));
     }
     return message.build();
@@ -55,7 +59,8 @@ public final class ShuffleMessageCodec {
             new ShufflePartitionData(
                 ValueMessageCodec.decode(partition.getMeasure()),
                 partition.getSizesList(),
-                each(partition.getBlocksList(), ShuffleMessageCodec::decode)));
+                each(partition.getBlocksList(), ShuffleMessageCodec::decode),
+                partition.getSpilledBytes()));
   }
 
   public static WorkerProto.ShuffleBlockRange encode(ShuffleBlockRange range) {
@@ -65,7 +70,7 @@ public final class ShuffleMessageCodec {
         .setPartition(encode(range.partition()))
         .setFrom(range.from())
         .setTo(range.to())
-        .setCompress(range.compress())
+        .setLink(WorkerProto.LinkState.valueOf(range.link().name()))
         .build();
   }
 
@@ -76,7 +81,7 @@ public final class ShuffleMessageCodec {
         decode(message.getPartition()),
         message.getFrom(),
         message.getTo(),
-        message.getCompress());
+        LinkState.valueOf(message.getLink().name()));
   }
 
   public static WorkerProto.Blocks encodeBlocks(List<ByteBuffer> blocks) {

@@ -10,6 +10,7 @@ import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.scheduling.JobPriority;
 import io.stowage.model.scheduling.JobUrgency;
 import io.stowage.model.scheduling.SchedulingClass;
+import io.stowage.model.stage.PlannedExchange;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.Task;
 import io.stowage.model.stage.TaskInput;
@@ -59,7 +60,11 @@ public final class StageMessageCodec {
         .sampling()
         .flatMap(Stage.Sampling::exchange)
         .ifPresent(
-            it -> message.getSamplingBuilder().setExchange(terms.routed(it.scheme(), it.keys())));
+            it ->
+                message
+                    .getSamplingBuilder()
+                    .setExchange(terms.routed(it.movement().scheme(), it.movement().keys()))
+                    .setGrouped(it.grouped()));
     if (!stage.tempQuota().equals(TempQuota.UNLIMITED)) {
       message
           .getTempQuotaBuilder()
@@ -78,7 +83,8 @@ public final class StageMessageCodec {
         terms.columns(message.getKeysList()),
         message.getRows(),
         given(message.hasExchange(), message.getExchange())
-            .map(it -> new ExchangeKind.Repartition(terms.scheme(it.getScheme()), terms.keys(it))));
+            .map(it -> new ExchangeKind.Repartition(terms.scheme(it.getScheme()), terms.keys(it)))
+            .map(it -> new PlannedExchange(it, message.getGrouped())));
   }
 
   public static Stage decode(StageProto.Stage message) {

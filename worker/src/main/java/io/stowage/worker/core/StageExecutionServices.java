@@ -13,6 +13,7 @@ import io.stowage.protocol.link.WorkerApiProvider;
 import io.stowage.protocol.rpc.FailureUnwrapper;
 import io.stowage.storage.store.DamagedFileException;
 import io.stowage.worker.output.TaskOutputMemoryBudget;
+import io.stowage.worker.output.UnreportedSpills;
 import io.stowage.worker.replica.OutputFileReplicator;
 import io.stowage.worker.scheduler.TaskScheduler;
 import io.stowage.worker.transfer.LinkPressure;
@@ -39,13 +40,13 @@ record StageExecutionServices(
   /**
    * The same, with temporary files that count against a user's quota, and a job's view of memory.
    */
-  StageExecutionServices chargedTo(TempQuota quota, MemoryPool memory) {
+  StageExecutionServices chargedTo(TempQuota quota, MemoryPool memory, UnreportedSpills spills) {
     TempSpaceTracker.UserAllowance allowance = tempSpace.accountFor(quota);
     return new StageExecutionServices(
         self,
         workers,
         resources.chargedTo(allowance, memory),
-        space.chargedTo(allowance),
+        space.chargedTo(allowance, spills, pressure),
         tempSpace,
         transfers,
         pressure,

@@ -42,6 +42,7 @@ import io.stowage.storage.disk.TempFolders;
 import io.stowage.storage.store.LocalDataFileStore;
 import io.stowage.storage.write.FileWritePolicy;
 import io.stowage.worker.output.TaskOutputMemoryBudget;
+import io.stowage.worker.output.UnreportedSpills;
 import io.stowage.worker.replica.ComputedCopyPolicy;
 import io.stowage.worker.replica.CopyComputer;
 import io.stowage.worker.replica.HungReadGuard;
@@ -53,7 +54,6 @@ import io.stowage.worker.scheduler.TaskScheduler;
 import io.stowage.worker.text.CopyChunkLoader;
 import io.stowage.worker.text.QueuedCopyChunk;
 import io.stowage.worker.text.ResultRowFormatter;
-import io.stowage.worker.transfer.LinkCompression;
 import io.stowage.worker.transfer.LinkPressure;
 import io.stowage.worker.transfer.TransferScheduler;
 import java.nio.ByteBuffer;
@@ -139,6 +139,7 @@ public final class Worker implements WorkerApi, AutoCloseable {
     hungReads = new HungReadGuard(store);
     TransferScheduler transfers = new TransferScheduler(space.messageBytes(), System::nanoTime);
     TaskScheduler scheduler = new TaskScheduler(self + "-task", spec.cores(), memory);
+    LinkPressure pressure = new LinkPressure(transfers, scheduler::busyShare, cores);
     sender =
         new ReplicaSender(
             store,
@@ -147,7 +148,6 @@ public final class Worker implements WorkerApi, AutoCloseable {
             transfers,
             () -> transfers.compressionPays() && !scheduler.hasBacklog());
     replicaReceiver = new ReplicaReceiver(store, clock);
-    LinkPressure pressure = new LinkPressure(transfers, scheduler::busyShare);
     var copyPolicy = new ComputedCopyPolicy(spec.computedCopies(), pressure, cores);
     copyComputer =
         new CopyComputer(store, replicaReceiver, transfers, scheduler, copyPolicy, clock);
@@ -157,7 +157,8 @@ public final class Worker implements WorkerApi, AutoCloseable {
             clock,
             number ->
                 new WorkerAttemptState(
-                    self, number, scheduler, store, memory.view(), clock.instant()));
+                    self, number, scheduler, pressure, store, memory.view(), clock.instant()));
+
     writePolicy = new AtomicReference<>(pressure::codingLevel);
     services =
         new StageExecutionServices(
@@ -224,7 +225,11 @@ public final class Worker implements WorkerApi, AutoCloseable {
           WorkerAttemptState attempt = attempts.join(stage.attempt());
           return start(
               new WorkerStageExecution(
-                  services.chargedTo(stage.tempQuota(), attempt.memory()), attempt, stage, tasks));
+                  services.chargedTo(
+                      stage.tempQuota(), attempt.memory(), attempt.outputs().spills()),
+                  attempt,
+                  stage,
+                  tasks));
         });
   }
 
@@ -278,17 +283,7 @@ public final class Worker implements WorkerApi, AutoCloseable {
 
   @Override
   public CompletableFuture<List<ByteBuffer>> fetch(ShuffleBlockRange range) {
-    boolean compress = range.compress() && !services.scheduler().hasBacklog();
-    return answer(
-        () ->
-            attempts
-                .outputs(range.attempt())
-                .fetch(range)
-                .thenApply(
-                    blocks ->
-                        compress
-                            ? blocks.stream().map(LinkCompression::compress).toList()
-                            : blocks));
+    return answer(() -> attempts.outputs(range.attempt()).fetch(range));
   }
 
   @Override
@@ -316,7 +311,7 @@ public final class Worker implements WorkerApi, AutoCloseable {
         () ->
             copyComputer.compute(
                 request,
-                services.chargedTo(stage.tempQuota(), memory()).resources(),
+                services.chargedTo(stage.tempQuota(), memory(), new UnreportedSpills()).resources(),
                 shareOfCopies(stage)));
   }
 

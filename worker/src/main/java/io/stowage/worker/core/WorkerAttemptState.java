@@ -19,6 +19,7 @@ import io.stowage.worker.exchange.PartialDownloadCache;
 import io.stowage.worker.output.TaskOutputStore;
 import io.stowage.worker.scheduler.JobShare;
 import io.stowage.worker.scheduler.TaskScheduler;
+import io.stowage.worker.transfer.LinkPressure;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,6 +60,7 @@ final class WorkerAttemptState implements CloseableResource {
       WorkerId self,
       long number,
       TaskScheduler scheduler,
+      LinkPressure pressure,
       LocalDataFileStore store,
       MemoryPool memory,
       Instant now) {
@@ -66,7 +68,8 @@ final class WorkerAttemptState implements CloseableResource {
     this.number = number;
     this.partitioningShare = new JobShare(NO_USER, number, true);
     this.outputs =
-        new TaskOutputStore(self, work -> scheduler.submit(partitioningShare, cancellation, work));
+        new TaskOutputStore(
+            self, work -> scheduler.submit(partitioningShare, cancellation, work), pressure);
     this.store = store;
     this.lastRenewed = now;
   }

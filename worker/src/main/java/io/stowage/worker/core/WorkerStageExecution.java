@@ -8,6 +8,8 @@ import io.stowage.execution.task.OperatorOutputObserver;
 import io.stowage.execution.task.StageTaskRunner;
 import io.stowage.execution.task.TaskInputOutput;
 import io.stowage.execution.task.TaskResult;
+import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.stage.PlannedExchange;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.Task;
 import io.stowage.model.stage.TaskReport;
@@ -165,8 +167,7 @@ final class WorkerStageExecution {
     WritingTask writing = services.replicator().begin(stage, task, checkpoint);
     batch.start(task);
     started.add(checkpoint);
-    TaskOutputBuffer output =
-        new TaskOutputBuffer(ColumnPositions.types(stage.plan().columns()), services.space());
+    TaskOutputBuffer output = newOutput(checkpoint);
     boolean held = false;
     try {
       OperatorOutputObserver observer = services.observers().of(stage, task);
@@ -182,6 +183,7 @@ final class WorkerStageExecution {
               writing.sink());
       writing.finished(result);
       if (!stage.plan().operator().writesFiles()) {
+        output.finish();
         attempt.outputs().add(task.id(), output);
         held = true;
       }
@@ -200,6 +202,26 @@ final class WorkerStageExecution {
         output.close();
       }
     }
+  }
+
+  /** Fine buckets save the reader's time but cost bytes, so a full link gets none. */
+  private TaskOutputBuffer newOutput(TaskCheckpoint checkpoint) {
+    PhysicalPlan plan = stage.plan();
+    return stage
+        .sampling()
+        .flatMap(Stage.Sampling::exchange)
+        .filter(_ -> plan.delivered().order().isEmpty())
+        .map(
+            it ->
+                new PlannedExchange(it.movement(), it.grouped() && !services.pressure().isLimit()))
+        .map(
+            it ->
+                TaskOutputBuffer.forExchange(
+                    plan.columns(), it, plan.estimate().rows(), services.space(), checkpoint))
+        .orElseGet(
+            () ->
+                new TaskOutputBuffer(
+                    ColumnPositions.types(plan.columns()), services.space(), checkpoint));
   }
 
   private Computed replicate(Run run) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
@@ -24,11 +25,13 @@ final class ExchangeReceiver implements CloseableResource {
   private final Map<PartialDownloadCache.Key, ShuffleReceiveBuffer> buffers = new HashMap<>();
   private final Map<ShuffleReceiveBuffer, Map<ShufflePartitionRequest, ShuffleDownloader.Download>>
       downloads = new LinkedHashMap<>();
+  private final Map<ShuffleReceiveBuffer, Integer> readers = new ConcurrentHashMap<>();
   private final AtomicBoolean counted = new AtomicBoolean();
 
   private record TaskInput(
       List<ShufflePartitionRequest> requests,
       ShuffleReceiveBuffer buffer,
+      TransferScheduler.Rank rank,
       CompletableFuture<Void> arrival) {}
 
   ExchangeReceiver(StageExchange exchange, ExchangeContext exchangeContext) {
@@ -42,9 +45,13 @@ final class ExchangeReceiver implements CloseableResource {
 
   /**
    * Registers the shuffle partitions that a task needs. One that an earlier task needs too is
-   * downloaded only once.
+   * downloaded only once. So a broadcast is never streamed, however large it is.
    */
-  void add(Task task, List<ShufflePartitionRequest> requests, TransferScheduler.Rank rank) {
+  void add(
+      Task task,
+      List<ShufflePartitionRequest> requests,
+      TransferScheduler.Rank rank,
+      boolean isLarge) {
     ShuffleReceiveBuffer buffer =
         buffers.computeIfAbsent(
             new PartialDownloadCache.Key(
@@ -56,6 +63,7 @@ final class ExchangeReceiver implements CloseableResource {
                     .interrupted()
                     .take(key)
                     .orElseGet(() -> new ShuffleReceiveBuffer(exchangeContext.space())));
+    readers.merge(buffer, 1, Integer::sum);
     var known = downloads.computeIfAbsent(buffer, _ -> new LinkedHashMap<>());
     List<CompletableFuture<Void>> arrivals = new ArrayList<>();
     for (ShufflePartitionRequest wanted : requests) {
@@ -65,11 +73,16 @@ final class ExchangeReceiver implements CloseableResource {
                   wanted,
                   _ ->
                       new ShuffleDownloader.Download(
-                          wanted, buffer, rank, new CompletableFuture<>()))
+                          wanted,
+                          buffer,
+                          rank,
+                          isLarge && !exchange.isBroadcast(),
+                          new CompletableFuture<>()))
               .arrival());
     }
     inputsByTask.put(
-        task.id(), new TaskInput(requests, buffer, FutureCombinators.allOrFirstFailure(arrivals)));
+        task.id(),
+        new TaskInput(requests, buffer, rank, FutureCombinators.allOrFirstFailure(arrivals)));
   }
 
   Stream<ShuffleDownloader.Download> downloads() {
@@ -79,6 +92,10 @@ final class ExchangeReceiver implements CloseableResource {
   /** Completes when all of a task's shuffle partitions have arrived. */
   CompletableFuture<Void> arrival(Task task) {
     return inputOf(task).arrival();
+  }
+
+  TransferScheduler.Rank rank(Task task) {
+    return inputOf(task).rank();
   }
 
   ReceivedShufflePartition partition(Task task, ShufflePartitionRequest wanted) {
@@ -113,6 +130,14 @@ final class ExchangeReceiver implements CloseableResource {
             .mapToLong(ReceivedShufflePartition::wireBytes)
             .sum();
     return new TaskCounters(0, 0, 0, exchange.onlyRelays(task) ? 0 : shuffled, wire, local, 0);
+  }
+
+  /** Frees the input of a task that has succeeded, unless another task reads it too. */
+  void release(Task task) {
+    ShuffleReceiveBuffer buffer = inputOf(task).buffer();
+    if (readers.merge(buffer, -1, Integer::sum) == 0) {
+      buffer.close();
+    }
   }
 
   /** Frees the buffers that were complete, and keeps the others for the tasks' next run. */

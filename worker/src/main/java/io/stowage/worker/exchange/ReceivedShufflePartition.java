@@ -2,85 +2,136 @@ package io.stowage.worker.exchange;
 
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.ShufflePartitionData;
-import io.stowage.worker.output.PartitionedTaskOutput;
+import io.stowage.worker.output.BlockRows;
+import io.stowage.worker.output.OutputBlock;
+import io.stowage.worker.output.ShuffleBlockCodec;
 import io.stowage.worker.output.SpillableBlockStore;
-import io.stowage.worker.transfer.LinkCompression;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 
-/** A shuffle partition whose blocks are on this worker, or are being downloaded to it. */
+/** A shuffle partition whose holder has described it, with those of its blocks that are here. */
 sealed interface ReceivedShufflePartition {
-  WorkerId holder();
+  ShufflePartitionRequest request();
+
+  default WorkerId holder() {
+    return request().output().worker();
+  }
 
   /** The partition's row count and block sizes, as its holder announced them. */
   ShufflePartitionData announced();
 
-  /** The bytes that were delivered, as encoded and compressed. */
+  default int blocks() {
+    return announced().sizes().size();
+  }
+
+  /** How many of its blocks are here. They are always the first ones. */
+  int arrived();
+
+  /** The announced size of the blocks that are here as packed rows. */
+  long packedBytes();
+
+  /** The bytes of its blocks as they were delivered, or as announced if nobody has needed them. */
   long wireBytes();
 
   /** A block that has arrived. */
-  byte[] block(int number);
+  BlockRows open(int number, ShuffleBlockCodec codec);
 
   /** A shuffle partition that this worker produced itself. Its blocks are read in place. */
   record Local(
-      WorkerId holder, PartitionedTaskOutput piece, int partition, ShufflePartitionData announced)
+      ShufflePartitionRequest request, List<OutputBlock> own, ShufflePartitionData announced)
       implements ReceivedShufflePartition {
+    @Override
+    public int arrived() {
+      return own.size();
+    }
+
+    @Override
+    public long packedBytes() {
+      return own.stream()
+          .filter(OutputBlock.InPages.class::isInstance)
+          .mapToLong(OutputBlock::bytes)
+          .sum();
+    }
+
     @Override
     public long wireBytes() {
       return announced.encodedBytes();
     }
 
     @Override
-    public byte[] block(int number) {
-      return piece.blocks(partition, number, number + 1).getFirst().array();
+    public BlockRows open(int number, ShuffleBlockCodec codec) {
+      return own.get(number).open();
     }
   }
 
-  /**
-   * A shuffle partition from another worker. Its blocks are stored as they arrive, compressed or
-   * not.
-   */
+  /** A shuffle partition from another worker. Its blocks are stored as they arrive. */
   final class Downloaded implements ReceivedShufflePartition {
-    private final WorkerId holder;
+    private final ShufflePartitionRequest request;
     private final ShufflePartitionData announced;
     private final SpillableBlockStore store;
     private final int[] numbersInStore;
+    private final int[] wireSizes;
+    private final long[] bytesFrom;
     private int arrived;
-    private long bytesLeft;
-    private long wireBytes;
+    private long packedBytes;
 
-    Downloaded(WorkerId holder, ShufflePartitionData partitionData, SpillableBlockStore store) {
-      this.holder = holder;
+    Downloaded(
+        ShufflePartitionRequest request,
+        ShufflePartitionData partitionData,
+        SpillableBlockStore store) {
+      this.request = request;
       this.announced =
           new ShufflePartitionData(partitionData.measure(), partitionData.sizes(), List.of());
       this.store = store;
       this.numbersInStore = new int[partitionData.sizes().size()];
-      this.bytesLeft = partitionData.encodedBytes();
+      this.wireSizes = partitionData.sizes().stream().mapToInt(Integer::intValue).toArray();
+      this.bytesFrom = new long[wireSizes.length + 1];
+      for (int i = wireSizes.length - 1; i >= 0; i--) {
+        bytesFrom[i] = bytesFrom[i + 1] + wireSizes[i];
+      }
       add(0, partitionData.blocks());
     }
 
     /** Blocks that have arrived already, through a download that was given up, are skipped. */
     synchronized void add(int first, List<ByteBuffer> blocks) {
+      noteDelivery(first, blocks);
       for (int i = arrived - first; i < blocks.size(); i++) {
         byte[] block = blocks.get(i).array();
         numbersInStore[arrived] = store.append(block);
-        wireBytes += block.length;
-        bytesLeft -= announced.sizes().get(arrived++);
+        packedBytes += ShuffleBlockCodec.isPacked(block) ? announced.sizes().get(arrived) : 0;
+        arrived++;
       }
     }
 
-    /** How many of its blocks are here. They are always the first ones. */
-    synchronized int arrived() {
-      return arrived;
+    synchronized void noteDelivery(int first, List<ByteBuffer> blocks) {
+      for (int i = 0; i < blocks.size(); i++) {
+        wireSizes[first + i] = blocks.get(i).remaining();
+      }
     }
 
-    synchronized long bytesLeft() {
-      return bytesLeft;
+    /** The announced size of this block and all later ones. */
+    long bytesFrom(int block) {
+      return bytesFrom[block];
+    }
+
+    SpillableBlockStore store() {
+      return store;
     }
 
     @Override
-    public WorkerId holder() {
-      return holder;
+    public synchronized int arrived() {
+      return arrived;
+    }
+
+    @Override
+    public synchronized long packedBytes() {
+      return packedBytes;
+    }
+
+    @Override
+    public ShufflePartitionRequest request() {
+      return request;
     }
 
     @Override
@@ -90,13 +141,12 @@ sealed interface ReceivedShufflePartition {
 
     @Override
     public synchronized long wireBytes() {
-      return wireBytes;
+      return Arrays.stream(wireSizes).asLongStream().sum();
     }
 
     @Override
-    public byte[] block(int number) {
-      return LinkCompression.expand(
-          store.read(numbersInStore[number]), announced.sizes().get(number));
+    public BlockRows open(int number, ShuffleBlockCodec codec) {
+      return codec.decode(store.read(numbersInStore[number]));
     }
   }
 }

@@ -31,6 +31,9 @@ import java.util.function.Supplier;
  * few blocks at a time, whenever the {@link TransferScheduler} allows. Each partition has one
  * request in flight and then queues again, so a receiver reads from its senders in turn, and none
  * of their links is left idle.
+ *
+ * <p>A large input is downloaded only as far as memory allows. Its task then {@linkplain #stream
+ * streams} the rest.
  */
 final class ShuffleDownloader {
   /**
@@ -49,12 +52,14 @@ final class ShuffleDownloader {
   /**
    * One shuffle partition to download.
    *
-   * @param arrival completed when all its blocks are in the buffer
+   * @param mayStream whether the blocks that find no memory are left with their holder
+   * @param arrival completed when all the other blocks are in the buffer
    */
   record Download(
       ShufflePartitionRequest wanted,
       ShuffleReceiveBuffer buffer,
       TransferScheduler.Rank rank,
+      boolean mayStream,
       CompletableFuture<Void> arrival) {}
 
   private record Source(WorkerId holder, ShuffleReadSpec arrangement) {}
@@ -121,11 +126,23 @@ final class ShuffleDownloader {
     List<ShufflePartitionId> shufflePartitions =
         downloads.stream().map(each -> each.wanted().shufflePartition()).toList();
     OpenShuffleRequest openShuffleRequest =
-        new OpenShuffleRequest(attempt, first.arrangement(), shufflePartitions, byteLimit);
+        new OpenShuffleRequest(
+            attempt,
+            first.arrangement(),
+            shufflePartitions,
+            byteLimit,
+            exchangeContext.transfers().linkState());
     follow(
         () -> {
           var portions =
-              exchangeContext.workers().link(first.output().worker()).open(openShuffleRequest);
+              exchangeContext
+                  .transfers()
+                  .timed(
+                      exchangeContext
+                          .workers()
+                          .link(first.output().worker())
+                          .open(openShuffleRequest),
+                      all -> all.stream().mapToLong(it -> bytesOf(it.blocks())).sum());
           var _ =
               portions.whenCompleteAsync(
                   (_, _) -> openNext(queue, byteLimit), Thread::startVirtualThread);
@@ -135,50 +152,95 @@ final class ShuffleDownloader {
         portions -> {
           for (int i = 0; i < downloads.size(); i++) {
             Download download = downloads.get(i);
+            exchangeContext.space().spills().add(portions.get(i).spilledBytes());
             fetchRest(download, download.buffer().addRemote(download.wanted(), portions.get(i)));
           }
         });
   }
 
   private void fetchRest(Download download, ReceivedShufflePartition received) {
-    if (!(received instanceof ReceivedShufflePartition.Downloaded shufflePartition)
-        || shufflePartition.bytesLeft() == 0) {
+    BlockRange next =
+        new BlockRange(received, received.arrived(), received.blocks()).head(requestBytes());
+    if (!(received instanceof ReceivedShufflePartition.Downloaded partition)
+        || next.from() == next.to()
+        || (download.mayStream() && !partition.store().tryReserve(next.bytes()))) {
       download.arrival().complete(null);
       return;
     }
-    TransferScheduler transfers = exchangeContext.transfers();
-    List<Integer> sizes = shufflePartition.announced().sizes();
-    int from = shufflePartition.arrived();
-    int to = from;
-    long bytes = 0;
-    for (int limit = transfers.downloadBytes(); to < sizes.size() && bytes < limit; to++) {
-      bytes += sizes.get(to);
-    }
-    var request =
-        new TransferScheduler.Request(
-            download.rank(), shufflePartition.holder(), bytes, shufflePartition.bytesLeft());
-    int end = to;
+    long reserved = download.mayStream() ? next.bytes() : 0;
     follow(
-        () -> transfers.download(request, () -> fetch(download.wanted(), from, end)),
+        () -> {
+          var fetched = fetch(next, download.rank(), partition.bytesFrom(next.from()));
+          var _ =
+              fetched.whenComplete(
+                  (blocks, _) ->
+                      partition
+                          .store()
+                          .unreserve(reserved - (blocks == null ? 0 : bytesOf(blocks))));
+          return fetched;
+        },
         List.of(download),
         blocks -> {
-          if (blocks.size() != end - from) {
-            throw TaskFaultException.lost(shufflePartition.holder(), "left out blocks", null);
-          }
-          shufflePartition.add(from, blocks);
-          fetchRest(download, shufflePartition);
+          partition.add(next.from(), complete(next, blocks));
+          fetchRest(download, partition);
         });
   }
 
+  int requestBytes() {
+    return exchangeContext.transfers().downloadBytes();
+  }
+
+  /**
+   * Fetches blocks for a running task, without keeping them. Cancelling the result cancels the
+   * call.
+   *
+   * @param bytesLeft what the task has yet to fetch, as far as no other request counts it
+   */
+  CompletableFuture<List<ByteBuffer>> stream(
+      BlockRange range, TransferScheduler.Rank rank, long bytesLeft) {
+    var partition = (ReceivedShufflePartition.Downloaded) range.partition();
+    CompletableFuture<List<ByteBuffer>> answer = call(() -> fetch(range, rank, bytesLeft));
+    CompletableFuture<List<ByteBuffer>> result =
+        blaming(partition.holder(), answer)
+            .thenApply(
+                blocks -> {
+                  partition.noteDelivery(range.from(), complete(range, blocks));
+                  return blocks;
+                });
+    var _ = result.whenComplete((_, _) -> answer.cancel(false));
+    return result;
+  }
+
   private CompletableFuture<List<ByteBuffer>> fetch(
-      ShufflePartitionRequest wanted, int from, int to) {
-    boolean compress = exchangeContext.transfers().compressionPays();
-    return exchangeContext
-        .workers()
-        .link(wanted.output().worker())
-        .fetch(
-            new ShuffleBlockRange(
-                attempt, wanted.arrangement(), wanted.shufflePartition(), from, to, compress));
+      BlockRange range, TransferScheduler.Rank rank, long bytesLeft) {
+    TransferScheduler transfers = exchangeContext.transfers();
+    ShufflePartitionRequest wanted = range.partition().request();
+    WorkerId holder = wanted.output().worker();
+    return transfers.download(
+        new TransferScheduler.Request(rank, holder, range.bytes(), bytesLeft),
+        () -> {
+          var blocks =
+              new ShuffleBlockRange(
+                  attempt,
+                  wanted.arrangement(),
+                  wanted.shufflePartition(),
+                  range.from(),
+                  range.to(),
+                  transfers.linkState());
+          return transfers.timed(
+              exchangeContext.workers().link(holder).fetch(blocks), ShuffleDownloader::bytesOf);
+        });
+  }
+
+  private static List<ByteBuffer> complete(BlockRange range, List<ByteBuffer> blocks) {
+    if (blocks.size() != range.to() - range.from()) {
+      throw TaskFaultException.lost(range.partition().holder(), "left out blocks", null);
+    }
+    return blocks;
+  }
+
+  private static long bytesOf(List<ByteBuffer> blocks) {
+    return blocks.stream().mapToLong(ByteBuffer::remaining).sum();
   }
 
   /**
@@ -188,6 +250,18 @@ final class ShuffleDownloader {
   private <R> void follow(
       Supplier<CompletableFuture<R>> call, List<Download> downloads, Consumer<R> onAnswer) {
     WorkerId holder = downloads.getFirst().wanted().output().worker();
+    var _ =
+        blaming(holder, call(call))
+            .thenAccept(onAnswer)
+            .exceptionally(
+                failure -> {
+                  downloads.forEach(each -> each.arrival().completeExceptionally(failure));
+                  return null;
+                });
+  }
+
+  /** Makes a call that {@link #stop} can cancel. */
+  private <R> CompletableFuture<R> call(Supplier<CompletableFuture<R>> call) {
     CompletableFuture<R> answer;
     try {
       answer = stopped ? CompletableFuture.failedFuture(cancelled()) : calls.add(call.get());
@@ -197,18 +271,14 @@ final class ShuffleDownloader {
     if (stopped) {
       answer.completeExceptionally(cancelled());
     }
-    var _ =
-        answer
-            .exceptionally(
-                failure -> {
-                  throw stopped ? cancelled() : TaskFaultClassifier.ofHolder(failure, holder);
-                })
-            .thenAccept(onAnswer)
-            .exceptionally(
-                failure -> {
-                  downloads.forEach(each -> each.arrival().completeExceptionally(failure));
-                  return null;
-                });
+    return answer;
+  }
+
+  private <R> CompletableFuture<R> blaming(WorkerId holder, CompletableFuture<R> answer) {
+    return answer.exceptionally(
+        failure -> {
+          throw stopped ? cancelled() : TaskFaultClassifier.ofHolder(failure, holder);
+        });
   }
 
   private static StowageException cancelled() {

@@ -1,40 +1,42 @@
 package io.stowage.worker.exchange;
 
-import io.stowage.columns.codec.BlockCodec;
+import io.stowage.columns.row.RowUnpacker;
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.execution.operator.BatchOperator;
-import io.stowage.execution.operator.CancellationToken;
+import io.stowage.execution.operator.BucketCursor;
 import io.stowage.execution.operator.ColumnPositions;
-import io.stowage.model.error.SqlState;
-import io.stowage.model.error.StowageException;
+import io.stowage.execution.operator.TaskContext;
 import io.stowage.model.expr.Column;
-import io.stowage.protocol.link.TaskFaultClassifier;
-import io.stowage.protocol.link.TaskFaultException;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import io.stowage.worker.output.BlockRows;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Decodes the rows of downloaded shuffle partitions, one partition after the other. It fails if a
- * partition has fewer or more rows than its holder announced.
- */
+/** Returns the rows of some shuffle partitions, block by block or, if asked, bucket by bucket. */
 final class ShuffleReadOperator implements BatchOperator {
   private final List<Column> columns;
-  private final BlockCodec codec;
-  private final CancellationToken cancellation;
-  private final Deque<ReceivedShufflePartition> shufflePartitions;
-  private int nextBlock;
-  private long rowsRead;
+  private final List<ReceivedShufflePartition> partitions;
+  private final Supplier<ShuffleBlockStream> streams;
+  private final TaskContext context;
+  private final RowUnpacker unpacker;
+  private VectorArena arena = VectorArena.HEAP;
+  private @Nullable ShuffleBlockStream blocks;
+  private @Nullable BucketedInput buckets;
+  private boolean closed;
 
+  /** {@code streams} opens the blocks of all the partitions, each time from their start. */
   ShuffleReadOperator(
       List<Column> columns,
-      List<ReceivedShufflePartition> shufflePartitions,
-      CancellationToken cancellation) {
+      List<ReceivedShufflePartition> partitions,
+      Supplier<ShuffleBlockStream> streams,
+      TaskContext context) {
     this.columns = columns;
-    this.codec = new BlockCodec(ColumnPositions.types(columns));
-    this.cancellation = cancellation;
-    this.shufflePartitions = new ArrayDeque<>(shufflePartitions);
+    this.partitions = partitions;
+    this.streams = streams;
+    this.context = context;
+    this.unpacker = new RowUnpacker(ColumnPositions.types(columns));
   }
 
   @Override
@@ -43,39 +45,41 @@ final class ShuffleReadOperator implements BatchOperator {
   }
 
   @Override
-  public @Nullable Batch next() {
-    cancellation.check();
-    for (ReceivedShufflePartition shufflePartition = shufflePartitions.peek();
-        shufflePartition != null;
-        shufflePartition = shufflePartitions.peek()) {
-      if (nextBlock < shufflePartition.announced().sizes().size()) {
-        Batch batch = decode(shufflePartition, nextBlock++);
-        rowsRead += batch.rows();
-        return batch;
-      }
-      if (rowsRead != shufflePartition.announced().measure().rows()) {
-        throw TaskFaultException.lost(
-            shufflePartition.holder(), "did not send the rows that it announced", null);
-      }
-      shufflePartitions.remove();
-      nextBlock = 0;
-      rowsRead = 0;
-    }
-    return null;
+  public void allowReuse() {
+    arena = VectorArena.reusing();
   }
 
-  private Batch decode(ReceivedShufflePartition shufflePartition, int block) {
-    try {
-      return codec.decode(shufflePartition.block(block));
-    } catch (StowageException e) {
-      throw e.state() == SqlState.DATA_CORRUPTED
-          ? TaskFaultClassifier.ofHolder(e, shufflePartition.holder())
-          : e;
+  @Override
+  public Optional<BucketCursor> inBuckets(List<Column> keys) {
+    buckets = BucketedInput.load(columns, keys, partitions, streams, context).orElse(null);
+    return Optional.ofNullable(buckets);
+  }
+
+  @Override
+  public @Nullable Batch next() {
+    if (closed) {
+      return null;
+    }
+    arena.recycle();
+    if (buckets != null) {
+      return buckets.next(unpacker, arena);
+    }
+    if (blocks == null) {
+      blocks = streams.get();
+    }
+    try (BlockRows rows = blocks.next()) {
+      return rows == null ? null : rows.toBatch(unpacker, arena);
     }
   }
 
   @Override
   public void close() {
-    shufflePartitions.clear();
+    closed = true;
+    if (blocks != null) {
+      blocks.close();
+    }
+    if (buckets != null) {
+      buckets.close();
+    }
   }
 }

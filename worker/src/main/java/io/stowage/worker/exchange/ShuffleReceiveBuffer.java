@@ -27,12 +27,12 @@ final class ShuffleReceiveBuffer implements CloseableResource {
   }
 
   ReceivedShufflePartition addLocal(ShufflePartitionRequest wanted, PartitionedTaskOutput piece) {
-    ShufflePartitionData announced = piece.portion(wanted.partition(), 0);
+    ShufflePartitionData announced = piece.describe(wanted.partition());
     return shufflePartitions.computeIfAbsent(
         wanted,
         _ ->
             new ReceivedShufflePartition.Local(
-                wanted.output().worker(), piece, wanted.partition(), announced));
+                wanted, piece.blocks(wanted.partition()), announced));
   }
 
   /**
@@ -42,10 +42,7 @@ final class ShuffleReceiveBuffer implements CloseableResource {
   ReceivedShufflePartition addRemote(
       ShufflePartitionRequest wanted, ShufflePartitionData partitionData) {
     return shufflePartitions.computeIfAbsent(
-        wanted,
-        _ ->
-            new ReceivedShufflePartition.Downloaded(
-                wanted.output().worker(), partitionData, store));
+        wanted, _ -> new ReceivedShufflePartition.Downloaded(wanted, partitionData, store));
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.stowage.worker.exchange;
 
 import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.operator.CloseableResource;
+import io.stowage.execution.operator.ColumnPositions;
 import io.stowage.execution.operator.TaskContext;
 import io.stowage.execution.task.TaskOutputReader;
 import io.stowage.model.plan.MaterializedScan;
@@ -9,9 +10,10 @@ import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.Task;
 import io.stowage.model.stage.TaskCounters;
 import io.stowage.model.stage.TaskOutput;
+import io.stowage.model.type.DataType;
 import io.stowage.protocol.link.FutureCombinators;
 import io.stowage.protocol.link.TransferPriority;
-import io.stowage.worker.output.TaskOutputScanOperator;
+import io.stowage.worker.transfer.TransferScheduler;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,10 +23,16 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Everything that the tasks of one request read from earlier stages. A task's input is downloaded
- * completely before the task is scheduled. So a core never waits for the network, and the network
- * does not wait for a core: while one task computes, the input of the next ones arrives.
+ * before the task is scheduled, so the network does not wait for a core: while one task computes,
+ * the input of the next ones arrives. Only the part of a large input that finds no memory is
+ * fetched while its task runs.
  */
 public final class StageShuffleInputs implements CloseableResource {
+  /** What a task may fetch ahead of itself, however many ordered streams share that. */
+  private static final long FEWEST_AHEAD_BYTES = 64 << 10;
+
+  private static final long MOST_AHEAD_BYTES = 8 << 20;
+
   private final ExchangeContext exchangeContext;
   private final ShuffleDownloader downloader;
   private final Map<Integer, ExchangeReceiver> receivers = new HashMap<>();
@@ -35,21 +43,32 @@ public final class StageShuffleInputs implements CloseableResource {
     for (StageExchange exchange : StageExchange.allOf(stage)) {
       receivers.put(exchange.node(), new ExchangeReceiver(exchange, exchangeContext));
     }
+    Map<Integer, Map<ExchangeReceiver, List<ShufflePartitionRequest>>> requests = new HashMap<>();
+    for (Task task : tasks) {
+      Map<ExchangeReceiver, List<ShufflePartitionRequest>> own = new LinkedHashMap<>();
+      receivers
+          .values()
+          .forEach(receiver -> own.put(receiver, receiver.exchange().requestsOf(task)));
+      requests.put(task.id(), own);
+    }
+    boolean isLarge =
+        requests.values().stream().mapToLong(StageShuffleInputs::expectedBytes).sum()
+            > exchangeContext.space().largestItem();
     // Earlier tasks rank first, so that they can start while the later ones still download.
     long expectedBytes = 0;
     for (Task task : tasks) {
-      Map<ExchangeReceiver, List<ShufflePartitionRequest>> requests = new LinkedHashMap<>();
-      receivers
-          .values()
-          .forEach(receiver -> requests.put(receiver, receiver.exchange().requestsOf(task)));
-      expectedBytes +=
-          requests.values().stream()
-              .flatMap(List::stream)
-              .mapToLong(ShufflePartitionRequest::expectedBytes)
-              .sum();
+      var own = Objects.requireNonNull(requests.get(task.id()));
+      expectedBytes += expectedBytes(own);
       var rank = exchangeContext.transfers().rank(TransferPriority.FOREGROUND, expectedBytes);
-      requests.forEach((receiver, own) -> receiver.add(task, own, rank));
+      own.forEach((receiver, wanted) -> receiver.add(task, wanted, rank, isLarge));
     }
+  }
+
+  private static long expectedBytes(Map<ExchangeReceiver, List<ShufflePartitionRequest>> requests) {
+    return requests.values().stream()
+        .flatMap(List::stream)
+        .mapToLong(ShufflePartitionRequest::expectedBytes)
+        .sum();
   }
 
   public void startDownloads() {
@@ -61,7 +80,7 @@ public final class StageShuffleInputs implements CloseableResource {
     downloader.stop();
   }
 
-  /** Done when all of a task's input is on this worker. */
+  /** Done when a task's input is on this worker, apart from what it will stream. */
   public CompletableFuture<Void> arrival(Task task) {
     return FutureCombinators.allOrFirstFailure(
         receivers.values().stream().map(receiver -> receiver.arrival(task)).toList());
@@ -77,11 +96,16 @@ public final class StageShuffleInputs implements CloseableResource {
           return BatchOperator.of(scan.columns(), List.of());
         }
         if (piece.worker().equals(exchangeContext.self())) {
-          return new TaskOutputScanOperator(exchangeContext.outputs().output(piece.task()), scan);
+          return exchangeContext.outputs().output(piece.task()).scan(scan);
         }
         ExchangeReceiver receiver = receiver(node);
+        var aligned = List.of(receiver.partition(task, receiver.exchange().aligned(task, piece)));
         return rows(
-            scan, List.of(receiver.partition(task, receiver.exchange().aligned(task, piece))));
+            context,
+            scan,
+            aligned,
+            receiver.rank(task),
+            receiver.exchange().keepsOrder() ? receiver.partitions(task).size() : 1);
       }
 
       @Override
@@ -93,28 +117,57 @@ public final class StageShuffleInputs implements CloseableResource {
                 .toList();
         return receiver.exchange().keepsOrder() && shufflePartitions.size() > 1
             ? shufflePartitions.stream()
-                .map(shufflePartition -> rows(scan, List.of(shufflePartition)))
+                .map(
+                    shufflePartition ->
+                        rows(
+                            context,
+                            scan,
+                            List.of(shufflePartition),
+                            receiver.rank(task),
+                            shufflePartitions.size()))
                 .toList()
-            : List.of(rows(scan, shufflePartitions));
+            : List.of(rows(context, scan, shufflePartitions, receiver.rank(task), 1));
       }
     };
   }
 
-  /** The shuffled and wire bytes of a task that has succeeded. Ask once for each. */
+  /** Frees the input of a task that has succeeded, and returns the bytes that it counts. */
   public TaskCounters charge(Task task) {
+    receivers.values().forEach(receiver -> receiver.release(task));
+    long spilled = exchangeContext.space().spills().take();
     return receivers.values().stream()
         .map(receiver -> receiver.charge(task))
-        .reduce(TaskCounters.ZERO, TaskCounters::plus);
+        .reduce(new TaskCounters(0, 0, spilled, 0, 0, 0, 0), TaskCounters::plus);
   }
 
   private ExchangeReceiver receiver(int node) {
     return Objects.requireNonNull(receivers.get(node), "only an exchange reads another's pieces");
   }
 
+  /**
+   * One of so many streams that a task reads side by side. The order of its rows depends on their
+   * number, and not on the memory that happens to be free.
+   */
   private BatchOperator rows(
-      MaterializedScan scan, List<ReceivedShufflePartition> shufflePartitions) {
+      TaskContext context,
+      MaterializedScan scan,
+      List<ReceivedShufflePartition> partitions,
+      TransferScheduler.Rank rank,
+      int streams) {
+    long largest = exchangeContext.space().largestItem();
+    long bytes = partitions.stream().mapToLong(it -> it.request().expectedBytes()).sum();
+    List<BlockRange> ranges =
+        bytes > Math.max(largest, MOST_AHEAD_BYTES) / 4
+                && partitions.getFirst().request().arrangement().partitions() > 1
+            ? BlockRange.interleaved(partitions)
+            : BlockRange.inOrder(partitions);
+    long ahead = Math.max(FEWEST_AHEAD_BYTES, Math.min(largest / 4, MOST_AHEAD_BYTES) / streams);
+    List<DataType> types = ColumnPositions.types(scan.columns());
     return new ShuffleReadOperator(
-        scan.columns(), shufflePartitions, exchangeContext.cancellation());
+        scan.columns(),
+        partitions,
+        () -> new ShuffleBlockStream(types, ranges, downloader, rank, context, ahead),
+        context);
   }
 
   @Override

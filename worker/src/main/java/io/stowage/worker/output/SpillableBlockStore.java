@@ -1,121 +1,80 @@
 package io.stowage.worker.output;
 
 import io.stowage.execution.operator.CloseableResource;
-import io.stowage.model.error.SqlState;
-import io.stowage.model.error.StowageException;
-import io.stowage.storage.disk.DiskErrors;
-import io.stowage.storage.disk.TempFile;
-import java.io.IOException;
-import java.nio.ByteBuffer;
+import io.stowage.storage.disk.ByteRange;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 
 /**
- * Stores numbered blocks of bytes. Blocks stay in memory until the budget first refuses, and all
- * later ones go to one temporary file, which disappears with the process. One thread appends; any
- * thread may read or close.
+ * Stores numbered blocks of bytes: in memory if the budget allows, and otherwise in a temporary
+ * file. Any thread may use it.
  */
 public final class SpillableBlockStore implements CloseableResource {
   private final TaskOutputMemoryBudget space;
-  private final List<byte[]> resident = new ArrayList<>();
-  private long[] starts = new long[8];
-  private int count;
-  private long charged;
-  private @Nullable TempFile file;
+  private final BlockFile file;
+  private final List<Supplier<byte[]>> blocks = new ArrayList<>();
+  private long heldBytes;
+
+  /** The part of the held memory that is for blocks yet to come. */
+  private long reservedBytes;
+
   private boolean closed;
 
   public SpillableBlockStore(TaskOutputMemoryBudget space) {
     this.space = space;
+    this.file = new BlockFile(space);
+  }
+
+  /** Takes memory for blocks that are about to come, if there is any. */
+  public synchronized boolean tryReserve(long bytes) {
+    boolean granted = !closed && space.tryTake(heldBytes, bytes);
+    if (granted) {
+      heldBytes += bytes;
+      reservedBytes += bytes;
+    }
+    return granted;
+  }
+
+  /** Gives back reserved memory that its blocks did not need. */
+  public synchronized void unreserve(long bytes) {
+    long unused = Math.clamp(bytes, 0, reservedBytes);
+    reservedBytes -= unused;
+    heldBytes -= unused;
+    space.adjust(-unused);
   }
 
   /** Keeps a block, and returns its number. */
   public synchronized int append(byte[] block) {
-    requireOpen();
-    if (file == null && space.tryTake(residentBytes(), block.length)) {
-      resident.add(block);
+    if (block.length <= reservedBytes || tryReserve(block.length - reservedBytes)) {
+      reservedBytes -= block.length;
+      blocks.add(() -> block);
     } else {
-      space.account().charge(block.length);
-      charged += block.length;
-      write(ByteBuffer.wrap(block));
+      ByteRange range = file.append(block);
+      blocks.add(() -> file.read(range));
     }
-    if (count + 1 == starts.length) {
-      starts = Arrays.copyOf(starts, 2 * starts.length);
-    }
-    starts[count + 1] = starts[count] + block.length;
-    return count++;
-  }
-
-  public synchronized int count() {
-    return count;
-  }
-
-  public synchronized int size(int number) {
-    return (int) (starts[number + 1] - starts[Objects.checkIndex(number, count)]);
+    return blocks.size() - 1;
   }
 
   /** A block, which nobody may change. */
   public byte[] read(int number) {
-    TempFile source;
-    long position;
-    synchronized (this) {
-      requireOpen();
-      if (number < resident.size()) {
-        return resident.get(number);
-      }
-      source = Objects.requireNonNull(file);
-      position = starts[number] - residentBytes();
+    return sourceOf(number).get();
+  }
+
+  private synchronized Supplier<byte[]> sourceOf(int number) {
+    if (closed) {
+      throw BlockFile.released();
     }
-    ByteBuffer block = ByteBuffer.allocate(size(number));
-    try {
-      source.read(position, block);
-    } catch (IOException e) {
-      throw DiskErrors.of("read a task's output in " + space.folders(), e);
-    }
-    return block.array();
+    return blocks.get(number);
   }
 
   @Override
   public synchronized void close() {
     closed = true;
-    space.adjust(-residentBytes());
-    resident.clear();
-    space.account().release(charged);
-    charged = 0;
-    try {
-      if (file != null) {
-        file.close();
-      }
-    } catch (IOException e) {
-      throw DiskErrors.of("delete a task's output in " + space.folders(), e);
-    }
-  }
-
-  private long residentBytes() {
-    return starts[resident.size()];
-  }
-
-  private void write(ByteBuffer block) {
-    try {
-      if (file == null) {
-        file = space.folders().create(".held");
-      }
-      file.append(block);
-    } catch (IOException e) {
-      throw DiskErrors.of("store a task's output in " + space.folders(), e);
-    }
-  }
-
-  private void requireOpen() {
-    if (closed) {
-      throw released();
-    }
-  }
-
-  static StowageException released() {
-    return new StowageException(
-        SqlState.QUERY_CANCELED, "the task's output has already been released");
+    space.adjust(-heldBytes);
+    heldBytes = 0;
+    reservedBytes = 0;
+    blocks.clear();
+    file.close();
   }
 }

@@ -1,159 +1,236 @@
 package io.stowage.worker.output;
 
-import io.stowage.columns.codec.BlockCodec;
+import io.stowage.columns.row.RowUnpacker;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.BatchSplitter;
+import io.stowage.columns.vector.VectorArena;
+import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.operator.CloseableResource;
-import io.stowage.model.type.DataSize;
+import io.stowage.execution.operator.ColumnPositions;
+import io.stowage.execution.operator.TaskCheckpoint;
+import io.stowage.model.expr.Column;
+import io.stowage.model.plan.ExchangeKind;
+import io.stowage.model.plan.MaterializedScan;
+import io.stowage.model.stage.PlannedExchange;
 import io.stowage.model.type.DataType;
 import io.stowage.protocol.link.ShuffleReadSpec;
+import java.io.Writer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The materialized output of one task, in the order in which it was produced. Batches stay in
- * memory as they are until the budget first refuses, and all later ones are encoded as blocks. Only
- * its task appends; afterwards any thread may read.
+ * The materialized output of one task. If an exchange is planned for it and it claims no order, its
+ * rows are packed into that exchange's buckets. Otherwise they keep the order in which they were
+ * produced. Only its task appends; once that has finished it, any thread may read.
  */
 public final class TaskOutputBuffer implements CloseableResource {
-
   /**
-   * A result is sent to a client in pages, which are consecutive batches of about this size in all.
+   * A result is sent to a client in pages, which are consecutive blocks of about this size in all.
    */
   private static final long PAGE_BYTES = 1 << 18;
 
+  /** Listing the blocks of fewer bytes takes less time than handing that to another thread. */
+  private static final long LISTED_AT_ONCE_BYTES = 4 << 20;
+
   private final List<DataType> types;
   private final TaskOutputMemoryBudget space;
-  private final BlockCodec codec;
-  private final List<Batch> resident = new ArrayList<>();
-  private final SpillableBlockStore overflow;
+  private final PackedRowStore rows;
+
+  /** The estimated rows of the whole stage, if its reader groups them. */
+  private final OptionalLong groupedRows;
+
+  /** Its rows, and those of them that were routed again for a reader. */
+  private final List<PackedRowStore> stores = new ArrayList<>();
+
   private final Map<ShuffleReadSpec, CompletableFuture<PartitionedTaskOutput>> partitionings =
       new HashMap<>();
-  private final List<Integer> pageStarts = new ArrayList<>();
-  private long roomInPage;
-  private DataSize measure = DataSize.ZERO;
-  private long residentBytes;
-  private boolean closed;
+  private PackedRowStore.@Nullable Writer writer;
+  private volatile @Nullable List<OutputBlock> blocks;
+  private @Nullable List<List<OutputBlock>> resultPages;
+  private boolean retired;
+  private volatile boolean closed;
 
-  public TaskOutputBuffer(List<DataType> types, TaskOutputMemoryBudget space) {
+  /** An output that keeps the order of its rows. */
+  public TaskOutputBuffer(
+      List<DataType> types, TaskOutputMemoryBudget space, TaskCheckpoint checkpoint) {
+    this(types, Optional.empty(), OptionalLong.empty(), space, checkpoint);
+  }
+
+  private TaskOutputBuffer(
+      List<DataType> types,
+      Optional<RowBuckets> buckets,
+      OptionalLong groupedRows,
+      TaskOutputMemoryBudget space,
+      TaskCheckpoint checkpoint) {
     this.types = List.copyOf(types);
     this.space = space;
-    this.codec = new BlockCodec(types);
-    this.overflow = new SpillableBlockStore(space);
+    this.groupedRows = groupedRows;
+    this.rows = new PackedRowStore(this.types, buckets, space);
+    this.writer = rows.new Writer(checkpoint);
+    stores.add(rows);
+  }
+
+  /** An output for an exchange of about so many rows from all senders. */
+  public static TaskOutputBuffer forExchange(
+      List<Column> columns,
+      PlannedExchange exchange,
+      long rows,
+      TaskOutputMemoryBudget space,
+      TaskCheckpoint checkpoint) {
+    ExchangeKind.Repartition movement = exchange.movement();
+    ShuffleReadSpec.Route route =
+        RowBuckets.byPosition(
+            new ShuffleReadSpec.Route(movement.scheme(), movement.keys(), OptionalInt.empty()),
+            columns);
+    OptionalLong groupedRows = exchange.grouped() ? OptionalLong.of(rows) : OptionalLong.empty();
+    return new TaskOutputBuffer(
+        ColumnPositions.types(columns),
+        Optional.of(RowBuckets.of(route, groupedRows)),
+        groupedRows,
+        space,
+        checkpoint);
   }
 
   public List<DataType> types() {
     return types;
   }
 
-  /** Keeps the rows in batches that each fit a message, whatever their texts. */
+  /** Copies the rows, so the batch may be lent. */
   public void append(Batch batch) {
-    BatchSplitter.of(batch).forEachRemaining(this::keep);
+    BatchSplitter.of(batch).forEachRemaining(Objects.requireNonNull(writer)::append);
   }
 
-  private void keep(Batch batch) {
-    int rows = batch.rows();
-    DataSize weight = batch.measure(types);
-    // A NULL weighs nothing, but a client is still sent its length.
-    paginate(weight.bytes() + (long) Integer.BYTES * rows * types.size());
-    measure = measure.plus(weight);
-    if (overflow.count() > 0 || !tryKeep(batch.compact())) {
-      overflow.append(codec.encode(batch));
+  /** Ends the output. */
+  public void finish() {
+    Objects.requireNonNull(writer).finish();
+    writer = null;
+  }
+
+  /** Reads some columns of the output on its own worker. */
+  public BatchOperator scan(MaterializedScan scan) {
+    return new TaskOutputScanOperator(blocks(), ColumnSelection.of(types, scan), scan.columns());
+  }
+
+  private List<OutputBlock> blocks() {
+    requireOpen();
+    List<OutputBlock> all = blocks;
+    if (all == null) {
+      all =
+          rows.runs().stream()
+              .flatMap(
+                  run ->
+                      run
+                          .blocks(
+                              List.of(RowBuckets.Span.WHOLE), ColumnSelection.all(types), () -> {})
+                          .getFirst()
+                          .stream())
+              .toList();
+      blocks = all;
     }
+    return all;
   }
 
-  DataSize measure() {
-    return measure;
-  }
-
-  private synchronized void paginate(long weight) {
-    if (roomInPage <= 0) {
-      pageStarts.add(resident.size() + overflow.count());
-      roomInPage = PAGE_BYTES;
-    }
-    roomInPage -= weight;
-  }
-
-  private synchronized boolean tryKeep(Batch batch) {
-    long bytes = batch.retainedBytes();
-    if (closed || !space.tryTake(residentBytes, bytes)) {
-      return false;
-    }
-    resident.add(batch);
-    residentBytes += bytes;
-    return true;
-  }
-
-  /**
-   * The number of batches. It fails if the output has been released, so that a reader never
-   * mistakes it for a shorter one.
-   */
-  public synchronized int batches() {
-    if (closed) {
-      throw SpillableBlockStore.released();
-    }
-    return resident.size() + overflow.count();
-  }
-
-  public synchronized int pages() {
-    return pageStarts.size();
+  public int pages() {
+    return resultPages().size();
   }
 
   public List<Batch> page(int number) {
-    int from;
-    int to;
-    synchronized (this) {
-      int end = batches();
-      from = pageStarts.get(number);
-      to = number + 1 < pages() ? pageStarts.get(number + 1) : end;
-    }
-    return IntStream.range(from, to).mapToObj(this::batch).toList();
+    RowUnpacker unpacker = new RowUnpacker(types);
+    return resultPages().get(number).stream()
+        .map(block -> block.read(unpacker, VectorArena.HEAP))
+        .toList();
   }
 
-  public Batch batch(int number) {
-    int block;
-    synchronized (this) {
-      block = number - resident.size();
-      if (block < 0) {
-        return resident.get(number);
+  private synchronized List<List<OutputBlock>> resultPages() {
+    if (resultPages == null) {
+      List<List<OutputBlock>> pages = new ArrayList<>();
+      long room = 0;
+      for (OutputBlock block : blocks()) {
+        if (room <= 0) {
+          pages.add(new ArrayList<>());
+          room = PAGE_BYTES;
+        }
+        pages.getLast().add(block);
+        // A NULL weighs nothing, but a client is still sent its length.
+        room -= block.measure().bytes() + block.measure().rows() * Integer.BYTES * types.size();
       }
+      resultPages = pages;
     }
-    return codec.decode(overflow.read(block));
+    return resultPages;
   }
 
   /**
    * Returns the output split into shuffle partitions. The first request for a given partitioning
-   * computes it on {@code executor}, and later ones share the result.
+   * computes it, on {@code executor} unless that is trivial, and later ones share the result.
    */
   public synchronized CompletableFuture<PartitionedTaskOutput> partitioned(
       ShuffleReadSpec readSpec, PartitioningExecutor executor) {
     CompletableFuture<PartitionedTaskOutput> known = partitionings.get(readSpec);
     if (known == null || known.isCompletedExceptionally()) {
-      if (closed) {
-        throw SpillableBlockStore.released();
-      }
+      requireOpen();
+      TaskOutputPartitioner partitioner = new TaskOutputPartitioner(types, readSpec);
       known =
-          executor.run(
-              checkpoint -> TaskOutputPartitioner.partition(this, readSpec, space, checkpoint));
+          !retired && rows.residentBytes() <= LISTED_AT_ONCE_BYTES && partitioner.onlyLists(rows)
+              ? CompletableFuture.completedFuture(partition(partitioner, () -> {}))
+              : executor.run(checkpoint -> partition(partitioner, checkpoint));
       partitionings.put(readSpec, known);
     }
     return known;
   }
 
+  private PartitionedTaskOutput partition(
+      TaskOutputPartitioner partitioner, TaskCheckpoint checkpoint) {
+    PackedRowStore rerouted = partitioner.newStore(space, groupedRows);
+    try {
+      PartitionedTaskOutput result = partitioner.partition(rows, rerouted, checkpoint);
+      own(rerouted);
+      return result;
+    } catch (RuntimeException | Error e) {
+      rerouted.close();
+      throw e;
+    }
+  }
+
+  private synchronized void own(PackedRowStore store) {
+    requireOpen();
+    stores.add(store);
+    if (retired) {
+      store.leaveBudget();
+    }
+  }
+
+  /** From now on {@link RetiredOutputs} accounts for its memory and its files. */
+  synchronized void retire() {
+    retired = true;
+    stores.forEach(PackedRowStore::leaveBudget);
+  }
+
+  synchronized List<PackedRowStore> stores() {
+    return List.copyOf(stores);
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  private void requireOpen() {
+    if (closed) {
+      throw BlockFile.released();
+    }
+  }
+
   @Override
   public synchronized void close() {
     closed = true;
-    space.adjust(-residentBytes);
-    residentBytes = 0;
-    resident.clear();
-    for (CompletableFuture<PartitionedTaskOutput> partitioned : partitionings.values()) {
-      var _ = partitioned.thenAccept(PartitionedTaskOutput::close);
-    }
     partitionings.clear();
-    overflow.close();
+    CloseableResource.closeAll(stores);
   }
 }

@@ -1,10 +1,13 @@
 package io.stowage.worker.output;
 
+import io.stowage.columns.codec.CodingLevel;
 import io.stowage.execution.memory.MemoryPool;
 import io.stowage.execution.memory.MemoryReservation;
 import io.stowage.model.limit.TempSpaceTracker;
 import io.stowage.storage.disk.TempFolders;
+import io.stowage.worker.transfer.LinkPressure;
 import java.nio.file.Path;
+import java.util.function.Supplier;
 
 /**
  * The space in which a worker keeps rows between tasks: a share of its memory pool, and a folder
@@ -19,36 +22,43 @@ public final class TaskOutputMemoryBudget {
   private final long limit;
   private final TempFolders folders;
   private final TempSpaceTracker.UserAllowance allowance;
+  private final UnreportedSpills spills;
+  private final Supplier<CodingLevel> levelOnDisk;
 
   public TaskOutputMemoryBudget(MemoryPool pool, Path folder) {
     this(pool, TempFolders.in(folder));
   }
 
   public TaskOutputMemoryBudget(MemoryPool pool, TempFolders folders) {
-    this(
-        new MemoryReservation(pool),
-        pool.capacity() / SHARES_PER_POOL,
-        folders,
-        TempSpaceTracker.UserAllowance.UNLIMITED);
+    this.memory = new MemoryReservation(pool);
+    this.limit = pool.capacity() / SHARES_PER_POOL;
+    this.folders = folders;
+    this.allowance = TempSpaceTracker.UserAllowance.UNLIMITED;
+    this.spills = new UnreportedSpills();
+    this.levelOnDisk = () -> CodingLevel.FAST;
   }
 
   private TaskOutputMemoryBudget(
-      MemoryReservation memory,
-      long limit,
-      TempFolders folders,
-      TempSpaceTracker.UserAllowance allowance) {
-    this.memory = memory;
-    this.limit = limit;
-    this.folders = folders;
+      TaskOutputMemoryBudget shared,
+      TempSpaceTracker.UserAllowance allowance,
+      UnreportedSpills spills,
+      Supplier<CodingLevel> levelOnDisk) {
+    this.memory = shared.memory;
+    this.limit = shared.limit;
+    this.folders = shared.folders;
     this.allowance = allowance;
+    this.spills = spills;
+    this.levelOnDisk = levelOnDisk;
   }
 
-  /** The same memory and folder, for one user's rows. */
-  public TaskOutputMemoryBudget chargedTo(TempSpaceTracker.UserAllowance user) {
-    return new TaskOutputMemoryBudget(memory, limit, folders, user);
+  /** The same memory and folders, for the rows of one user's attempt. */
+  public TaskOutputMemoryBudget chargedTo(
+      TempSpaceTracker.UserAllowance user, UnreportedSpills attempt, LinkPressure pressure) {
+    return new TaskOutputMemoryBudget(
+        this, user, attempt, () -> pressure.isLimit() ? pressure.codingLevel() : CodingLevel.FAST);
   }
 
-  /** The most that one task's output, or one task's input, should keep in memory. */
+  /** The most that one task's output, or one task's input, should keep in memory beside others. */
   public long largestItem() {
     return limit / LARGEST_ITEMS_PER_SHARE;
   }
@@ -60,11 +70,13 @@ public final class TaskOutputMemoryBudget {
 
   /**
    * Reserves {@code more} bytes for an item that already has {@code held}, if both the item and the
-   * total stay within their limits.
+   * total stay within their limits. An item may outgrow its limit while it leaves as much free as
+   * it takes.
    */
   public boolean tryTake(long held, long more) {
     synchronized (memory) {
-      return held + more <= largestItem() && memory.bytes() + more <= limit && memory.tryGrow(more);
+      long free = limit - memory.bytes() - more;
+      return free >= 0 && held + more <= Math.max(largestItem(), free) && memory.tryGrow(more);
     }
   }
 
@@ -73,6 +85,14 @@ public final class TaskOutputMemoryBudget {
     synchronized (memory) {
       memory.resize(memory.bytes() + bytes);
     }
+  }
+
+  public UnreportedSpills spills() {
+    return spills;
+  }
+
+  CodingLevel levelOnDisk() {
+    return levelOnDisk.get();
   }
 
   TempSpaceTracker.UserAllowance account() {

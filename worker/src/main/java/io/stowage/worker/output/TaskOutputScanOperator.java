@@ -1,27 +1,31 @@
 package io.stowage.worker.output;
 
+import io.stowage.columns.row.RowUnpacker;
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.execution.operator.BatchOperator;
 import io.stowage.model.expr.Column;
-import io.stowage.model.plan.MaterializedScan;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads some columns of a task output on this worker directly, without partitioning or encoding it.
  */
-public final class TaskOutputScanOperator implements BatchOperator {
-  private final TaskOutputBuffer output;
+final class TaskOutputScanOperator implements BatchOperator {
   private final List<Column> columns;
   private final int[] positions;
-  private final int batches;
-  private int next;
+  private final RowUnpacker unpacker;
+  private Iterator<OutputBlock> blocks;
+  private VectorArena arena = VectorArena.HEAP;
 
-  public TaskOutputScanOperator(TaskOutputBuffer output, MaterializedScan scan) {
-    this.output = output;
-    this.columns = scan.columns();
-    this.positions = scan.positions().stream().mapToInt(Integer::intValue).toArray();
-    this.batches = output.batches();
+  TaskOutputScanOperator(
+      List<OutputBlock> blocks, ColumnSelection selection, List<Column> columns) {
+    this.blocks = blocks.iterator();
+    this.columns = columns;
+    this.positions = selection.positions();
+    this.unpacker = new RowUnpacker(selection.available());
   }
 
   @Override
@@ -30,12 +34,18 @@ public final class TaskOutputScanOperator implements BatchOperator {
   }
 
   @Override
+  public void allowReuse() {
+    arena = VectorArena.reusing();
+  }
+
+  @Override
   public @Nullable Batch next() {
-    return next < batches ? output.batch(next++).project(positions) : null;
+    arena.recycle();
+    return blocks.hasNext() ? blocks.next().read(unpacker, arena).project(positions) : null;
   }
 
   @Override
   public void close() {
-    next = batches;
+    blocks = Collections.emptyIterator();
   }
 }

@@ -1,24 +1,31 @@
 package io.stowage.worker.output;
 
+import io.stowage.columns.codec.CodingLevel;
 import io.stowage.execution.operator.CloseableResource;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.FutureCombinators;
+import io.stowage.protocol.link.LinkState;
 import io.stowage.protocol.link.OpenShuffleRequest;
 import io.stowage.protocol.link.ShuffleBlockRange;
 import io.stowage.protocol.link.ShufflePartitionData;
 import io.stowage.protocol.link.ShufflePartitionId;
 import io.stowage.protocol.link.ShuffleReadSpec;
 import io.stowage.protocol.link.TaskFaultException;
+import io.stowage.worker.transfer.LinkPressure;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 
 /**
  * Keeps the task outputs that one attempt has on this worker, and serves the requests of the tasks
@@ -28,11 +35,18 @@ public final class TaskOutputStore implements CloseableResource {
   private final WorkerId self;
   private final PartitioningExecutor executor;
   private final Map<Integer, TaskOutputBuffer> outputs = new ConcurrentHashMap<>();
+  private final LinkPressure pressure;
+  private final UnreportedSpills spills = new UnreportedSpills();
   private volatile boolean closed;
 
-  public TaskOutputStore(WorkerId self, PartitioningExecutor executor) {
+  public TaskOutputStore(WorkerId self, PartitioningExecutor executor, LinkPressure pressure) {
     this.self = self;
     this.executor = executor;
+    this.pressure = pressure;
+  }
+
+  public UnreportedSpills spills() {
+    return spills;
   }
 
   /**
@@ -46,7 +60,7 @@ public final class TaskOutputStore implements CloseableResource {
     }
     if (closed) {
       release(task);
-      throw SpillableBlockStore.released();
+      throw BlockFile.released();
     }
   }
 
@@ -67,10 +81,15 @@ public final class TaskOutputStore implements CloseableResource {
               shufflePartition.task(), task -> partitioned(task, request.readSpec()));
     }
     return FutureCombinators.allOf(partitioned.values())
-        .thenApply(_ -> portions(request, partitioned));
+        .thenApplyAsync(_ -> portions(request, partitioned), encoderFor(partitioned.values()));
   }
 
-  private static List<ShufflePartitionData> portions(
+  /** Many readers wait for one partitioning, and its thread must not encode for them all. */
+  private static Executor encoderFor(Collection<? extends Future<?>> awaited) {
+    return awaited.stream().allMatch(Future::isDone) ? Runnable::run : Thread::startVirtualThread;
+  }
+
+  private List<ShufflePartitionData> portions(
       OpenShuffleRequest request,
       Map<Integer, CompletableFuture<PartitionedTaskOutput>> partitioned) {
     List<ShufflePartitionData> portions = new ArrayList<>();
@@ -78,9 +97,16 @@ public final class TaskOutputStore implements CloseableResource {
     for (ShufflePartitionId shufflePartition : request.partitions()) {
       PartitionedTaskOutput output =
           Objects.requireNonNull(partitioned.get(shufflePartition.task())).resultNow();
-      ShufflePartitionData partitionData = output.portion(shufflePartition.partition(), room);
-      room -= partitionData.blocks().stream().mapToLong(ByteBuffer::remaining).sum();
-      portions.add(partitionData);
+      List<ByteBuffer> first = new ArrayList<>();
+      for (OutputBlock block : output.blocks(shufflePartition.partition())) {
+        if (block.bytes() > room) {
+          break;
+        }
+        first.add(encode(output, block, request.link()));
+        room -= first.getLast().remaining();
+      }
+      ShufflePartitionData all = output.describe(shufflePartition.partition());
+      portions.add(new ShufflePartitionData(all.measure(), all.sizes(), first, spills.take()));
     }
     return portions;
   }
@@ -88,7 +114,23 @@ public final class TaskOutputStore implements CloseableResource {
   public CompletableFuture<List<ByteBuffer>> fetch(ShuffleBlockRange range) {
     return partitioned(range.partition().task(), range.readSpec())
         .thenApply(
-            output -> output.blocks(range.partition().partition(), range.from(), range.to()));
+            output ->
+                output
+                    .blocks(range.partition().partition())
+                    .subList(range.from(), range.to())
+                    .stream()
+                    .map(block -> encode(output, block, range.link()))
+                    .toList());
+  }
+
+  @SuppressWarnings("ThreadPriorityCheck")
+  private ByteBuffer encode(PartitionedTaskOutput output, OutputBlock block, LinkState reader) {
+    Optional<CodingLevel> level = pressure.levelFor(reader);
+    if (level.filter(it -> it.includes(CodingLevel.ENTROPY)).isPresent()) {
+      // Pings and heartbeats share this thread's carrier.
+      Thread.yield();
+    }
+    return ByteBuffer.wrap(pressure.coding(() -> output.encode(block, level)));
   }
 
   /** The result is shared by all readers, so none may cancel it. */

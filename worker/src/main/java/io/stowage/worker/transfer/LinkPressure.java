@@ -1,7 +1,12 @@
 package io.stowage.worker.transfer;
 
 import io.stowage.columns.codec.CodingLevel;
+import io.stowage.protocol.link.LinkState;
+import io.stowage.worker.scheduler.DecayingAverage;
+import java.time.Duration;
+import java.util.Optional;
 import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
 
 /**
  * Says whether a worker should spend processor time to save bytes. Exchanges, table files and
@@ -16,9 +21,14 @@ public final class LinkPressure {
 
   private final TransferScheduler transfers;
   private final DoubleSupplier busyShare;
+  private final int cores;
+  private final DecayingAverage codingShare =
+      new DecayingAverage(Duration.ofSeconds(1), System.nanoTime());
+  private int coders;
 
-  /** {@code busyShare} gives the share of the cores that have recently been computing. */
-  public LinkPressure(TransferScheduler transfers, DoubleSupplier busyShare) {
+  /** {@code busyShare} gives the share of the cores that have recently run tasks. */
+  public LinkPressure(TransferScheduler transfers, DoubleSupplier busyShare, int cores) {
+    this.cores = cores;
     this.transfers = transfers;
     this.busyShare = busyShare;
   }
@@ -34,7 +44,7 @@ public final class LinkPressure {
   }
 
   public boolean coresAreIdle() {
-    return busyShare.getAsDouble() < PARTLY_IDLE;
+    return usedShare() < PARTLY_IDLE;
   }
 
   /** The level for files that this worker writes and copies. */
@@ -42,8 +52,37 @@ public final class LinkPressure {
     return isLimit() ? affordableLevel() : CodingLevel.STANDARD;
   }
 
+  /** The level for rows that go to a worker whose link is in this state; empty for packed rows. */
+  public Optional<CodingLevel> levelFor(LinkState reader) {
+    if (reader == LinkState.LIMIT || isLimit()) {
+      return Optional.of(affordableLevel());
+    }
+    return reader == LinkState.FAST ? Optional.empty() : Optional.of(CodingLevel.STANDARD);
+  }
+
+  /** Encodes outside any task, and counts that as the use of a core. */
+  public <T> T coding(Supplier<T> work) {
+    countCoders(1);
+    try {
+      return work.get();
+    } finally {
+      countCoders(-1);
+    }
+  }
+
+  /** Returns the share of the cores that coding has recently used. */
+  private synchronized double countCoders(int more) {
+    double share = codingShare.advance(System.nanoTime(), (double) coders / cores);
+    coders += more;
+    return share;
+  }
+
+  private double usedShare() {
+    return busyShare.getAsDouble() + countCoders(0);
+  }
+
   private CodingLevel affordableLevel() {
-    if (busyShare.getAsDouble() < MOSTLY_IDLE) {
+    if (usedShare() < MOSTLY_IDLE) {
       return CodingLevel.PREDICTED;
     }
     return coresAreIdle() ? CodingLevel.ENTROPY : CodingLevel.STANDARD;

@@ -2,6 +2,7 @@ package io.stowage.worker.transfer;
 
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.FutureCombinators;
+import io.stowage.protocol.link.LinkState;
 import io.stowage.protocol.link.NetworkLinkLoad;
 import io.stowage.protocol.link.TransferPriority;
 import io.stowage.protocol.link.WorkerApi;
@@ -13,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 
 /**
  * Decides when each of a worker's transfers may make its next request: a fetch of exchange blocks,
@@ -43,6 +45,12 @@ public final class TransferScheduler {
    */
   private static final long NOMINAL_NANOS_PER_BYTE = 100;
 
+  /** A slow link may still pass a burst of this size at once. */
+  private static final long BURST_BYTES = 160 << 10;
+
+  /** 40 MB/s for one request, including its holder's work and whatever else shares the link. */
+  private static final long FAST_NANOS_PER_BYTE = 25;
+
   private static final int SMALLEST_REQUEST_BYTES = 32 << 10;
   private static final Duration PRESSURE_MEMORY = Duration.ofSeconds(10);
 
@@ -52,6 +60,7 @@ public final class TransferScheduler {
   private final TransferRequestQueue uploads;
   private final LinkSpeedMeter speed = new LinkSpeedMeter();
   private long unscheduledBytes;
+  private boolean provenFast;
   private final DecayingAverage pressure;
 
   /** A transfer's place in the order. Transfers that are useful only together share one. */
@@ -123,6 +132,26 @@ public final class TransferScheduler {
     return downloads.window().isSmall()
         && uploads.window().isSmall()
         && (load().isBusy() || speed.wasSlowRecently(nanoClock.getAsLong()));
+  }
+
+  /** A link counts as fast from one fast request until it next becomes the limit. */
+  public synchronized LinkState linkState() {
+    if (compressionPays()) {
+      provenFast = false;
+      return LinkState.LIMIT;
+    }
+    return provenFast ? LinkState.FAST : LinkState.UNPROVEN;
+  }
+
+  /** Learns the link's speed from a call that has just been made, and returns that call. */
+  public <R> CompletableFuture<R> timed(CompletableFuture<R> call, ToLongFunction<R> carriedBytes) {
+    long startedAt = nanoClock.getAsLong();
+    var _ = call.thenAccept(answer -> observeSpeed(carriedBytes.applyAsLong(answer), startedAt));
+    return call;
+  }
+
+  private synchronized void observeSpeed(long bytes, long startedAt) {
+    provenFast |= nanoClock.getAsLong() - startedAt < (bytes - BURST_BYTES) * FAST_NANOS_PER_BYTE;
   }
 
   /**

@@ -72,8 +72,11 @@ class ResultRowFormatterTest {
     Batch nulls = Batch.allNull(types, 100);
     try (TaskOutputBuffer piece =
         new TaskOutputBuffer(
-            types, new TaskOutputMemoryBudget(new MemoryPool(1 << 30), Path.of("unused")))) {
+            types,
+            new TaskOutputMemoryBudget(new MemoryPool(1 << 30), Path.of("unused")),
+            () -> {})) {
       Collections.nCopies(100, nulls).forEach(piece::append);
+      piece.finish();
       List<EncodedResultRows> pages =
           IntStream.range(0, piece.pages())
               .mapToObj(page -> ResultRowFormatter.page(piece, page, ResultRowFormat.VALUES).rows())

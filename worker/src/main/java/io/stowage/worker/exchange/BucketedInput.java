@@ -1,0 +1,188 @@
+package io.stowage.worker.exchange;
+
+import io.stowage.columns.row.RowPacker;
+import io.stowage.columns.row.RowPage;
+import io.stowage.columns.row.RowUnpacker;
+import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.VectorArena;
+import io.stowage.execution.memory.MemoryReservation;
+import io.stowage.execution.operator.BucketCursor;
+import io.stowage.execution.operator.CloseableResource;
+import io.stowage.execution.operator.ColumnPositions;
+import io.stowage.execution.operator.TaskContext;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.type.DataSize;
+import io.stowage.model.type.DataType;
+import io.stowage.protocol.link.ShuffleReadSpec;
+import io.stowage.worker.output.BlockRows;
+import io.stowage.worker.output.BucketingPacker;
+import io.stowage.worker.output.RowBuckets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the pages of all senders side by side, one fine bucket after the other. The rows of a key
+ * are all in one bucket, so an aggregate needs only a small table, and divides nothing itself.
+ */
+final class BucketedInput implements BucketCursor, CloseableResource {
+  /** A table for fewer rows fits the cache anyway. */
+  private static final int FEWEST_ROWS = 1 << 14;
+
+  /** Neighbouring buckets are read as one until they have about so many rows. */
+  private static final int MERGED_ROWS = 1 << 13;
+
+  /** Thinner slices would cost more to visit than to divide again. */
+  private static final int FEWEST_ROWS_PER_SLICE = 32;
+
+  private final List<RowPage> pages = new ArrayList<>();
+  private final MemoryReservation memory;
+  private final long rows;
+  private final int batchRows;
+  private int step;
+  private int end;
+
+  /** The first bucket of those that are being read, the page, and the rows taken of it. */
+  private int bucket;
+
+  private int page;
+  private int taken;
+
+  private BucketedInput(DataSize size, int columns, MemoryReservation memory) {
+    this.memory = memory;
+    this.rows = size.rows();
+    long rowBytes = size.bytes() / rows + (long) Long.BYTES * columns;
+    this.batchRows = Math.clamp(Batch.TARGET_BYTES / rowBytes, 1, Batch.TARGET_ROWS);
+  }
+
+  /** Empty unless the buckets separate these keys, and most rows are in memory and packed. */
+  static Optional<BucketedInput> load(
+      List<Column> columns,
+      List<Column> keys,
+      List<ReceivedShufflePartition> partitions,
+      Supplier<ShuffleBlockStream> streams,
+      TaskContext context) {
+    DataSize size =
+        partitions.stream()
+            .map(it -> it.announced().measure())
+            .reduce(DataSize.ZERO, DataSize::plus);
+    if (size.rows() < FEWEST_ROWS || !isMostlyPacked(partitions)) {
+      return Optional.empty();
+    }
+    ShufflePartitionRequest request = partitions.getFirst().request();
+    Optional<ShuffleReadSpec.Route> route =
+        request.arrangement().route().filter(it -> separates(it, keys));
+    if (route.isEmpty()) {
+      return Optional.empty();
+    }
+    BucketedInput input = new BucketedInput(size, columns.size(), context.reserve());
+    boolean loaded = false;
+    try (ShuffleBlockStream blocks = streams.get()) {
+      loaded =
+          input.fill(
+              blocks,
+              RowBuckets.byPosition(route.get(), columns),
+              request.partition(),
+              ColumnPositions.types(columns));
+    } finally {
+      if (!loaded) {
+        input.close();
+      }
+    }
+    return loaded ? Optional.of(input) : Optional.empty();
+  }
+
+  private static boolean isMostlyPacked(List<ReceivedShufflePartition> partitions) {
+    return partitions.size() <= MERGED_ROWS / FEWEST_ROWS_PER_SLICE
+        && partitions.stream().allMatch(it -> it.arrived() == it.blocks())
+        && partitions.stream()
+                .mapToLong(it -> 2 * it.packedBytes() - it.announced().encodedBytes())
+                .sum()
+            > 0;
+  }
+
+  /** A sender lists all of its buckets for a single partition, whatever keys they go by. */
+  private static boolean separates(ShuffleReadSpec.Route route, List<Column> keys) {
+    return route.cuts().partitions() > 1
+        && route.cuts().isEvenHash()
+        && route.nullKeyPartition().isEmpty()
+        && route.keys().stream().flatMap(Expr::columns).allMatch(keys::contains);
+  }
+
+  /** The first finely divided block sets the buckets. Blocks with others are packed again. */
+  private boolean fill(
+      ShuffleBlockStream blocks, ShuffleReadSpec.Route route, int partition, List<DataType> types) {
+    int partitions = route.cuts().partitions();
+    int buckets = 0;
+    List<Batch> others = new ArrayList<>();
+    RowUnpacker unpacker = new RowUnpacker(types);
+    long otherRows = 0;
+    for (BlockRows block = blocks.next(); block != null; block = blocks.next()) {
+      long bytes;
+      if (block instanceof BlockRows.Packed(List<RowPage> own, int count)
+          && (buckets == 0 ? count > partitions && count % partitions == 0 : count == buckets)) {
+        buckets = count;
+        pages.addAll(own);
+        bytes = blocks.isLastLocal() ? 0 : own.stream().mapToLong(RowPage::retainedBytes).sum();
+      } else {
+        others.add(block.toBatch(unpacker, VectorArena.HEAP));
+        block.close();
+        otherRows += others.getLast().rows();
+        bytes = others.getLast().retainedBytes();
+      }
+      if (otherRows > (buckets == 0 ? rows / 8 : rows / 2) || !memory.tryGrow(bytes)) {
+        return false;
+      }
+    }
+    int each = buckets / partitions;
+    BucketingPacker packer =
+        new BucketingPacker(
+            types, Optional.of(new RowBuckets(route, each)), RowPacker.BUFFER_BYTES, pages::add);
+    while (!others.isEmpty()) {
+      packer.add(others.removeLast());
+    }
+    packer.flush();
+    bucket = partition * each;
+    end = bucket + each;
+    step = Math.clamp((long) MERGED_ROWS * each / rows, 1, each);
+    if (pages.stream().mapToLong(it -> it.start(end) - it.start(bucket)).sum() != rows) {
+      throw new IllegalStateException("a receiver was sent rows of another's buckets");
+    }
+    return true;
+  }
+
+  @Override
+  public long bucket() {
+    return bucket;
+  }
+
+  @Nullable Batch next(RowUnpacker unpacker, VectorArena arena) {
+    for (; bucket < end; bucket += step, page = 0) {
+      for (; page < pages.size(); page++, taken = 0) {
+        RowPage current = pages.get(page);
+        int from = current.start(bucket) + taken;
+        int count = Math.min(current.start(bucket + step) - from, batchRows - unpacker.rows());
+        unpacker.add(current, from, from + count);
+        taken += count;
+        if (unpacker.rows() == batchRows) {
+          break;
+        }
+      }
+      if (unpacker.rows() > 0) {
+        return unpacker.take(arena);
+      }
+    }
+    close();
+    return null;
+  }
+
+  @Override
+  public void close() {
+    pages.forEach(RowPage::close);
+    pages.clear();
+    memory.close();
+  }
+}

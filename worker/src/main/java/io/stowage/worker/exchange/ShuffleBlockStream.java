@@ -1,0 +1,182 @@
+package io.stowage.worker.exchange;
+
+import io.stowage.execution.memory.MemoryReservation;
+import io.stowage.execution.operator.CloseableResource;
+import io.stowage.execution.operator.TaskContext;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.type.DataType;
+import io.stowage.protocol.link.TaskFaultClassifier;
+import io.stowage.protocol.link.TaskFaultException;
+import io.stowage.protocol.rpc.FailureUnwrapper;
+import io.stowage.worker.output.BlockRows;
+import io.stowage.worker.output.ShuffleBlockCodec;
+import io.stowage.worker.transfer.TransferScheduler;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a running task the blocks of some shuffle partitions. Those that did not fit in memory
+ * before it started are fetched a little ahead of it and not kept, so a receiver never writes them
+ * to disk. It fails if a partition has fewer or more rows than its holder announced.
+ */
+final class ShuffleBlockStream implements CloseableResource {
+  private static final int MOST_REQUESTS_AHEAD = 16;
+
+  private final ShuffleBlockCodec codec;
+  private final ShuffleDownloader downloader;
+  private final TransferScheduler.Rank rank;
+  private final TaskContext context;
+  private final long aheadLimit;
+  private final Deque<BlockRange> unplanned;
+  private final Deque<Step> ahead = new ArrayDeque<>();
+  private final Map<ShufflePartitionRequest, Long> rowsRead = new HashMap<>();
+  private final MemoryReservation memory;
+  private long unrequestedBytes;
+  private int requestsAhead;
+  private int takenOfStep;
+  private boolean isLastLocal;
+
+  /** {@code fetched} is empty if the blocks are here already. */
+  private record Step(BlockRange range, Optional<CompletableFuture<List<ByteBuffer>>> fetched) {}
+
+  /** It has about {@code aheadLimit} bytes on their way at most. */
+  ShuffleBlockStream(
+      List<DataType> types,
+      List<BlockRange> ranges,
+      ShuffleDownloader downloader,
+      TransferScheduler.Rank rank,
+      TaskContext context,
+      long aheadLimit) {
+    this.codec = new ShuffleBlockCodec(types);
+    this.unplanned = new ArrayDeque<>(ranges);
+    this.downloader = downloader;
+    this.context = context;
+    this.rank = rank;
+    this.unrequestedBytes =
+        ranges.stream()
+            .filter(range -> range.to() > range.partition().arrived())
+            .mapToLong(BlockRange::bytes)
+            .sum();
+    this.aheadLimit = aheadLimit;
+    this.memory = context.reserve();
+  }
+
+  /** The next block, which the caller must close; or null at the end. */
+  @Nullable BlockRows next() {
+    context.checkCancelled();
+    planAhead();
+    Step step = ahead.peek();
+    if (step == null) {
+      return null;
+    }
+    ReceivedShufflePartition partition = step.range().partition();
+    int number = step.range().from() + takenOfStep;
+    BlockRows rows = open(step, number);
+    long read = rowsRead.merge(partition.request(), (long) rows.rows(), Long::sum);
+    if (number + 1 == partition.blocks()) {
+      requireRows(partition, read);
+    }
+    takenOfStep++;
+    isLastLocal = partition instanceof ReceivedShufflePartition.Local;
+    if (number + 1 == step.range().to()) {
+      ahead.remove();
+      takenOfStep = 0;
+      step.fetched().ifPresent(_ -> count(step.range(), -1));
+    }
+    return rows;
+  }
+
+  /** Whether the last block was this worker's own, whose pages take no further memory. */
+  boolean isLastLocal() {
+    return isLastLocal;
+  }
+
+  private void planAhead() {
+    while (!unplanned.isEmpty()
+        && requestsAhead < MOST_REQUESTS_AHEAD
+        && memory.bytes() < aheadLimit) {
+      BlockRange range = unplanned.remove();
+      ReceivedShufflePartition partition = range.partition();
+      if (partition.blocks() == 0) {
+        requireRows(partition, 0);
+        continue;
+      }
+      int arrived = Math.min(range.to(), partition.arrived());
+      if (range.from() < arrived) {
+        ahead.add(new Step(new BlockRange(partition, range.from(), arrived), Optional.empty()));
+      } else {
+        BlockRange head = range.head(Math.min(downloader.requestBytes(), aheadLimit / 2));
+        unrequestedBytes -= head.bytes();
+        long bytesLeft = head.bytes() + (isWaiting() ? unrequestedBytes / MOST_REQUESTS_AHEAD : 0);
+        ahead.add(new Step(head, Optional.of(downloader.stream(head, rank, bytesLeft))));
+        count(head, 1);
+      }
+      int end = ahead.getLast().range().to();
+      if (end < range.to()) {
+        unplanned.addFirst(new BlockRange(partition, end, range.to()));
+      }
+    }
+  }
+
+  /**
+   * Whether the task is about to wait for the link. Only then is the rest of its input a backlog.
+   */
+  private boolean isWaiting() {
+    return ahead.stream()
+        .limit(2)
+        .flatMap(step -> step.fetched().stream())
+        .anyMatch(call -> !call.isDone());
+  }
+
+  private void count(BlockRange requested, int sign) {
+    requestsAhead += sign;
+    memory.resize(memory.bytes() + sign * requested.bytes());
+  }
+
+  private BlockRows open(Step step, int number) {
+    ReceivedShufflePartition partition = step.range().partition();
+    try {
+      return step.fetched().isEmpty()
+          ? partition.open(number, codec)
+          : codec.decode(await(step.fetched().get()).get(takenOfStep).array());
+    } catch (StowageException e) {
+      boolean isHoldersFault =
+          e.state() == SqlState.DATA_CORRUPTED
+              || partition instanceof ReceivedShufflePartition.Local;
+      throw isHoldersFault ? TaskFaultClassifier.ofHolder(e, partition.holder()) : e;
+    }
+  }
+
+  private static List<ByteBuffer> await(CompletableFuture<List<ByteBuffer>> blocks) {
+    try {
+      return blocks.join();
+    } catch (CompletionException | CancellationException e) {
+      throw FailureUnwrapper.unwrap(e);
+    }
+  }
+
+  private static void requireRows(ReceivedShufflePartition partition, long read) {
+    if (read != partition.announced().measure().rows()) {
+      throw TaskFaultException.lost(
+          partition.holder(), "did not send the rows that it announced", null);
+    }
+  }
+
+  @Override
+  public void close() {
+    ahead.forEach(step -> step.fetched().ifPresent(call -> call.cancel(false)));
+    ahead.clear();
+    unplanned.clear();
+    memory.close();
+  }
+}

@@ -18,7 +18,7 @@ record OutputFileLimits(TablePartitioning partitioning, int destinations) {
   private static final int MOST_FILLED_PARTITIONS = 50_000;
 
   /** Each subpartition of each partition is a file, or several if memory is short. */
-  private static final int MOST_FILES = 100_000;
+  private static final int MOST_FILES = 250_000;
 
   /** The catalog keeps each value in memory. */
   private static final int LONGEST_SUBPARTITION_TEXT = 256;

@@ -104,7 +104,7 @@ class TableWriterTest {
     try (TableWriter writer = store.writer(sorted(many), List.of(destination(own, 0)))) {
       writer.limitMemory(0);
       assertThatThrownBy(() -> IntStream.range(0, 100).forEach(_ -> writer.write(numbers(1))))
-          .hasMessageContaining("100000 files");
+          .hasMessageContaining("250000 files");
     }
   }
 

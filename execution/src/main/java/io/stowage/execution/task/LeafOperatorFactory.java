@@ -92,9 +92,7 @@ final class LeafOperatorFactory {
             Literal.TRUE);
     SortKeyRange range =
         SortKeyRange.of(
-            source.portion(),
-            file,
-            portion ->
+            source.portion(), portion ->
                 new FileScanOperator(
                     context,
                     keys,

@@ -26,47 +26,25 @@ import java.util.function.Function;
  * @param to exclusive; empty for the last split. Likewise.
  */
 record SortKeyRange(Optional<Value> from, Optional<Value> to) {
-  /** No row group has more rows, so portions of this size start at different ones. */
-  private static final long ROWS_OF_A_ROW_GROUP = 1 << 20;
-
-  /** {@code keys} opens the key column of a portion of the file's row groups. */
-  static SortKeyRange of(
-      TaskInput.Portion split, DataFile file, Function<TaskInput.Portion, BatchOperator> keys) {
-    return new SortKeyRange(
-        bound(split.index(), split.count(), file, keys),
-        bound(split.index() + 1, split.count(), file, keys));
+  /** {@code keys} opens the key column of a portion of that file. */
+  static SortKeyRange of(TaskInput.Portion split, Function<TaskInput.Portion, BatchOperator> keys) {
+    return new SortKeyRange(bound(split.index(), split.count(), keys), bound(split.index() + 1, split.count(), keys));
   }
 
-  private static Optional<Value> bound(
-      int index, int count, DataFile file, Function<TaskInput.Portion, BatchOperator> keys) {
+  private static Optional<Value> bound(int index, int count, Function<TaskInput.Portion, BatchOperator> keys) {
     if (index == 0 || index == count) {
       return Optional.empty();
     }
-    if (file.rows() < count * ROWS_OF_A_ROW_GROUP) {
-      return keyAt(keys.apply(TaskInput.Portion.WHOLE), file.rows() * index / count)
-          .or(() -> Optional.of(Value.NULL));
-    }
     // All rows of a portion may have been deleted.
     for (int portion = index; portion < count; portion++) {
-      Optional<Value> first = keyAt(keys.apply(new TaskInput.Portion(portion, count)), 0);
-      if (first.isPresent()) {
-        return first;
+      try (BatchOperator rows = keys.apply(new TaskInput.Portion(portion, count))) {
+        Batch first = rows.next();
+        if (first != null) {
+          return Optional.of(first.row(0, rows.types()).getFirst());
+        }
       }
     }
     return Optional.of(Value.NULL);
-  }
-
-  private static Optional<Value> keyAt(BatchOperator keys, long row) {
-    try (keys) {
-      long left = row;
-      for (Batch batch = keys.next(); batch != null; batch = keys.next()) {
-        if (left < batch.rows()) {
-          return Optional.of(batch.row((int) left, keys.types()).getFirst());
-        }
-        left -= batch.rows();
-      }
-      return Optional.empty();
-    }
   }
 
   /** The condition that the rows of this range pass. */

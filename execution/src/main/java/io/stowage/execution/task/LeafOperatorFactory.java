@@ -92,7 +92,8 @@ final class LeafOperatorFactory {
             Literal.TRUE);
     SortKeyRange range =
         SortKeyRange.of(
-            source.portion(), portion ->
+            source.portion(),
+            portion ->
                 new FileScanOperator(
                     context,
                     keys,

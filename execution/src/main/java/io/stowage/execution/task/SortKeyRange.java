@@ -8,7 +8,6 @@ import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.stage.TaskInput;
-import io.stowage.model.table.DataFile;
 import io.stowage.model.type.Value;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,10 +27,12 @@ import java.util.function.Function;
 record SortKeyRange(Optional<Value> from, Optional<Value> to) {
   /** {@code keys} opens the key column of a portion of that file. */
   static SortKeyRange of(TaskInput.Portion split, Function<TaskInput.Portion, BatchOperator> keys) {
-    return new SortKeyRange(bound(split.index(), split.count(), keys), bound(split.index() + 1, split.count(), keys));
+    return new SortKeyRange(
+        bound(split.index(), split.count(), keys), bound(split.index() + 1, split.count(), keys));
   }
 
-  private static Optional<Value> bound(int index, int count, Function<TaskInput.Portion, BatchOperator> keys) {
+  private static Optional<Value> bound(
+      int index, int count, Function<TaskInput.Portion, BatchOperator> keys) {
     if (index == 0 || index == count) {
       return Optional.empty();
     }

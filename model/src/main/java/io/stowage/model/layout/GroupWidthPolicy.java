@@ -28,6 +28,9 @@ public record GroupWidthPolicy(int narrowest, int clusterSlices, int widest) {
   /** A wider group has only tables that fill at least one part in so many of each slice. */
   private static final int MOST_SPARSE = 128;
 
+  /** Slices that are filled to less than one part in so many are never split. */
+  private static final int WORTH_WIDENING_AT_ONE_IN = 4;
+
   /** Rows leave their group once they are expected to be this many times too much for it. */
   private static final int MOST_CROWDED = 16;
 
@@ -69,9 +72,13 @@ public record GroupWidthPolicy(int narrowest, int clusterSlices, int widest) {
     return 2 * width > clusterSlices ? clusterSlices : (int) width;
   }
 
-  /** Whether a table of this size would gain enough from more slices to be rewritten. */
+  /**
+   * Whether a table of this size would gain enough from more slices to be rewritten. A tiny one
+   * gains nothing, even where a new table would get more.
+   */
   public boolean isTooNarrow(int width, double bytes) {
-    return slicesFilledBy(bytes) > width && 2L * widthFor(bytes) >= 3L * width;
+    return slicesFilledBy(bytes * WORTH_WIDENING_AT_ONE_IN) > width
+        && 2L * widthFor(bytes) >= 3L * width;
   }
 
   /** Whether a table of this size is better moved for each join than kept in so many files. */

@@ -1,5 +1,6 @@
 package io.stowage.columns.hash;
 
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.columns.vector.ArrayGathers;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.DoubleVector;
@@ -31,8 +32,8 @@ public final class RowHashes {
   public static long[] of(Batch keys, List<DataType> keyTypes) {
     long[] hashes = new long[keys.rows()];
     Arrays.fill(hashes, KeyHash.SEED);
-    for (int c = 0; c < keys.width(); c++) {
-      combine(keys.column(c), words(keys.column(c), keyTypes.get(c)), hashes);
+    VectorArena arena = VectorArena.reusing();
+for (int c = 0; c < keys.width(); c++) { combine(keys.column(c), words(keys.column(c).drawingFrom(arena), keyTypes.get(c)), hashes); arena.recycle();
     }
     return hashes;
   }
@@ -40,8 +41,8 @@ public final class RowHashes {
   /** As {@link #of(Batch)}, into the start of an array that the caller reuses. */
   public static void fill(Batch keys, long[] hashes) {
     Arrays.fill(hashes, 0, keys.rows(), KeyHash.SEED);
-    for (int c = 0; c < keys.width(); c++) {
-      combine(keys.column(c), words(keys.column(c)), hashes);
+    VectorArena arena = VectorArena.reusing();
+for (int c = 0; c < keys.width(); c++) { combine(keys.column(c), words(keys.column(c).drawingFrom(arena)), hashes); arena.recycle();
     }
   }
 

@@ -124,13 +124,7 @@ public final class CodeArithmetic {
         || (a.base() < 0 && rounding != RoundingRule.FLOOR)) {
       return null;
     }
-    long carry =
-        switch (rounding) {
-          case FLOOR, TOWARD_ZERO -> 0;
-          case HALF_AWAY -> divisor / 2;
-          case CEILING -> divisor - 1;
-        };
-    return divide(a, carry, divisor, false);
+    return divide(a, rounding.carry(divisor), divisor, false);
   }
 
   /** {@link Math#floorMod} by a positive constant. */

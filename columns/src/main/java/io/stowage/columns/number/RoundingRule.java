@@ -24,4 +24,13 @@ public enum RoundingRule {
       case CEILING -> !negative && remainder != 0;
     };
   }
+
+/** What to add to a dividend that is not negative, so that truncating rounds by this rule. */
+  long carry(long positiveDivisor) {
+    return switch (this) {
+      case FLOOR, TOWARD_ZERO -> 0;
+      case HALF_AWAY -> positiveDivisor / 2;
+      case CEILING -> positiveDivisor - 1;
+    };
+  }
 }

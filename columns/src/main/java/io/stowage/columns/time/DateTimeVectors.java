@@ -6,6 +6,7 @@ import static io.stowage.columns.time.DateTimeArithmetic.HOUR;
 import static io.stowage.columns.time.DateTimeArithmetic.LAST_DAY;
 import static io.stowage.columns.time.DateTimeArithmetic.MINUTE;
 
+import io.stowage.columns.number.IntegerArithmetic;
 import io.stowage.columns.number.CodeArithmetic;
 import io.stowage.columns.number.RoundingRule;
 import io.stowage.columns.vector.CodeFrame;
@@ -85,7 +86,7 @@ public final class DateTimeVectors {
       return coded;
     }
     return CodeFrame.narrow(
-        new LongVector(quotients(micros, unit), null, micros.size(), micros.arena()));
+        new LongVector(IntegerArithmetic.floorQuotients(micros, unit), null, micros.size(), micros.arena()));
   }
 
   private static LongVector floorModulo(LongVector micros, long unit) {
@@ -94,25 +95,10 @@ public final class DateTimeVectors {
       return coded;
     }
     long[] values = micros.values();
-    long[] rests = quotients(micros, unit);
+    long[] rests = IntegerArithmetic.floorQuotients(micros, unit);
     for (int i = 0; i < micros.size(); i++) {
       rests[i] = values[i] - rests[i] * unit;
     }
     return LongVector.bounded(rests, 0, unit - 1, null, micros.size(), micros.arena());
-  }
-
-  /**
-   * Multiplies by the reciprocal of a unit above 2, which is wrong by one at most, and corrects.
-   */
-  private static long[] quotients(LongVector micros, long unit) {
-    long reciprocal = Long.divideUnsigned(-1, unit);
-    long[] values = micros.values();
-    long[] quotients = micros.arena().longs(micros.size());
-    for (int i = 0; i < micros.size(); i++) {
-      long estimate = Math.multiplyHigh(values[i], reciprocal);
-      long rest = values[i] - estimate * unit;
-      quotients[i] = estimate + (rest >> 63) + ((unit - 1 - rest) >>> 63);
-    }
-    return quotients;
   }
 }

@@ -246,6 +246,15 @@ public final class Batch {
     return new Batch(rows, compact, VectorArena.HEAP);
   }
 
+  /** As {@link #compact}, but text keeps its entries, and so its dictionaries. */
+  public Batch lasting() {
+    LazyColumn[] lasting = new LazyColumn[columns.length];
+    for (int c = 0; c < lasting.length; c++) {
+      lasting[c] = new LazyColumn(columns[c].lasting());
+    }
+    return new Batch(rows, lasting, VectorArena.HEAP);
+  }
+
   /** The heap that this batch keeps alive, whether or not others share it. */
   public long retainedBytes() {
     long bytes = 32;

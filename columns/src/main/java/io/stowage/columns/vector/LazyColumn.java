@@ -50,6 +50,11 @@ final class LazyColumn {
     return vector;
   }
 
+  /** See {@link Batch#lasting}. */
+  Vector lasting() {
+    return rows == null || gathered != null ? vector().lasting() : new LazyColumn(source, rows, size, padded, VectorArena.HEAP).vector();
+  }
+
   /**
    * Some of this column's rows. A selection of a selection still gathers once, from the source.
    *

@@ -341,8 +341,11 @@ public final class NumericVector extends Vector {
 
   /** The greatest {@link #scale(int)} of any row, even of a NULL. */
   public int greatestScale() {
-    int most = scale;
-    for (int row = 0; scales != null && row < size(); row++) {
+    if (scales == null) {
+      return scale;
+    }
+    int most = 0;
+    for (int row = 0, size = size(); row < size; row++) {
       most = Math.max(most, scales[row]);
     }
     return most;

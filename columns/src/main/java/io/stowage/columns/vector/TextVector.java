@@ -195,7 +195,9 @@ public final class TextVector extends Vector {
         && excess > (totalLength() * 9 + (long) Integer.BYTES * size()) / 8) {
       return flatten();
     }
-    return needsCopyToKeep(codes == null ? size() : codes.length)
+    return lasting(); }
+
+ @Override public TextVector lasting() { return needsCopyToKeep(codes == null ? size() : codes.length)
         ? slice(0, size(), VectorArena.HEAP)
         : this;
   }

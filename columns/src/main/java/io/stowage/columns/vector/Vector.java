@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * arbitrary, but safe to read.
  *
  * <p>A vector's arrays may be lent by a {@link VectorArena}, and then so may those of any vector
- * that is made from it. Only {@link #compact} and the builders return one that is sure to last.
+ * that is made from it. Only {@link #compact}, {@link #lasting} and the builders return one that is sure to last.
  */
 public abstract sealed class Vector
     permits LongVector, DoubleVector, Int128Vector, NumericVector, TextVector {
@@ -208,6 +208,11 @@ public abstract sealed class Vector
 
   /** The same rows in arrays that last, and that take little more memory than the rows need. */
   public abstract Vector compact();
+
+  /** As {@link #compact}, but text keeps its entries, however few of them it uses. */
+  public Vector lasting() {
+    return compact();
+  }
 
   /** The heap that this vector keeps alive, whether or not others share it. */
   public abstract long retainedBytes();

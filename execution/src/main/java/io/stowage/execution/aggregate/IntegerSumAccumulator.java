@@ -23,7 +23,10 @@ final class IntegerSumAccumulator extends FixedWidthAccumulator {
   /** The second cell's lowest bit says that the group has a value. The rest of it counts wraps. */
   private static final long PRESENT = 1;
 
-  private final DataType type;
+  private static final int COUNT_BITS = 13;
+ private static final long ROWS_PER_SUBTOTAL = 8;
+
+ private final DataType type;
 
   /** Sums the multiples of 2^64 in values that do not fit a long, once there has been one. */
   private @Nullable IntegerSumAccumulator upper;
@@ -50,9 +53,12 @@ final class IntegerSumAccumulator extends FixedWidthAccumulator {
       }
       return;
     }
-    long[] longs = ((LongVector) values).values();
-    boolean[] nulls = values.nulls();
-    long[] sums = cells;
+    LongVector wholes = (LongVector) values;
+    if (suitsSubtotals(wholes)) {
+      addBySubtotals(wholes, groups);
+      return;
+    }
+    long[] longs = wholes.values(); boolean[] nulls = values.nulls(); long[] sums = cells;
     int rows = values.size();
     if (nulls == null) {
       for (int row = 0; row < rows; row++) {
@@ -66,8 +72,41 @@ final class IntegerSumAccumulator extends FixedWidthAccumulator {
     }
   }
 
-  @Override
-  public void addRange(Vector terms, int from, int to, int group) {
+  private boolean suitsSubtotals(LongVector terms) {
+    return terms.nulls() == null
+        && terms.size() >= ROWS_PER_SUBTOTAL * cells.length / 2
+        && terms.size() < 1 << COUNT_BITS && terms.min() > Long.MIN_VALUE >> COUNT_BITS && terms.max() < Long.MAX_VALUE >> COUNT_BITS
+        && (terms.max() - terms.min()) >>> (Long.SIZE - 2 * COUNT_BITS) == 0;
+  }
+
+  /**
+   * With few groups, a batch is first added up in one long for each, which holds the number of rows
+   * and the sum of their excess over the least term. The bounds prove that this does not overflow.
+   */
+  private void addBySubtotals(LongVector terms, int[] groups) {
+    long[] subtotals = new long[cells.length / 2];
+    int[] codes = terms.codes();
+    int rows = terms.size();
+    long least = codes == null ? terms.min() : terms.base();
+    if (codes != null) {
+      for (int row = 0; row < rows; row++) {
+        subtotals[groups[row]] += ((long) codes[row] << COUNT_BITS) + 1;
+      }
+    } else {
+      long[] values = terms.values();
+      for (int row = 0; row < rows; row++) {
+        subtotals[groups[row]] += ((values[row] - least) << COUNT_BITS) + 1;
+      }
+    }
+    for (int group = 0; group < subtotals.length; group++) {
+      long count = subtotals[group] & ((1 << COUNT_BITS) - 1);
+      if (count > 0) {
+        addTo(cells, group, count * least + (subtotals[group] >>> COUNT_BITS) * terms.step());
+      }
+    }
+  }
+
+  @Override public void addRange(Vector terms, int from, int to, int group) {
     Vector values = NumericOrder.withoutCommonScale(terms);
     if (values instanceof Int128Vector wide) {
       for (int row = from; row < to; row++) {

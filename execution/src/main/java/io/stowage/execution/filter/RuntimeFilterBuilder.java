@@ -78,7 +78,7 @@ public final class RuntimeFilterBuilder extends SingleInputOperator {
       Batch batch = read();
       // Reading ahead would take a lent batch back while the join still has it.
       return batch != null && mayReadAhead && !observedKeys.isEmpty()
-          ? batch.copy(0, batch.rows())
+          ? batch.lasting()
           : batch;
     }
     return ahead.removeFirst();
@@ -116,7 +116,7 @@ public final class RuntimeFilterBuilder extends SingleInputOperator {
   private void readAhead(int mostRows) {
     int rows = 0;
     for (Batch batch = read(); batch != null; batch = read()) {
-      ahead.add(batch.copy(0, batch.rows()));
+      ahead.add(batch.lasting());
       rows += batch.rows();
       if (rows >= mostRows || !memory.tryGrow(ahead.getLast().retainedBytes())) {
         return;

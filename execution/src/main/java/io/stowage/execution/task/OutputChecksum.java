@@ -1,5 +1,6 @@
 package io.stowage.execution.task;
 
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.columns.hash.RowHashes;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.NumericVector;
@@ -20,6 +21,7 @@ final class OutputChecksum {
 
   private long[] hashes = new long[0];
   private long sum;
+ private final VectorArena arena = VectorArena.reusing();
 
   void add(Batch batch) {
     int rows = batch.rows();
@@ -28,7 +30,7 @@ final class OutputChecksum {
     }
     Arrays.fill(hashes, 0, rows, KeyHash.SEED);
     for (int c = 0; c < batch.width(); c++) {
-      fold(batch.column(c), hashes);
+      fold(batch.column(c), hashes); arena.recycle();
     }
     sum += mixedSum(hashes, rows);
   }
@@ -37,16 +39,14 @@ final class OutputChecksum {
     return sum;
   }
 
-  private static void fold(Vector column, long[] hashes) {
-    int rows = column.size();
-    if (column.isAllNull()) {
+  private void fold(Vector given, long[] hashes) { int rows = given.size(); if (given.isAllNull()) {
       for (int row = 0; row < rows; row++) {
         hashes[row] = fold(hashes[row], KeyHash.NULL_WORD);
       }
       return;
     }
-    long[] words =
-        column instanceof NumericVector numbers ? wordsAsWritten(numbers) : RowHashes.words(column);
+    Vector column = given.drawingFrom(arena);
+ long[] words = column instanceof NumericVector numbers ? wordsAsWritten(numbers) : RowHashes.words(column);
     long scale =
         column instanceof NumericVector numbers && numbers.hasOneScale()
             ? wordOfScale(numbers.scale())

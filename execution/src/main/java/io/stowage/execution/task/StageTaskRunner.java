@@ -172,11 +172,8 @@ public final class StageTaskRunner implements CloseableResource {
     PartitionKeySampler sample =
         new PartitionKeySampler(
             stage.sampling().orElse(new Stage.Sampling(List.of(), 0)), rows.columns());
-    AsyncTaskOutputWriter.drain(
-        rows,
-        resources.idleCores(),
-        batch -> {
-          fingerprint.add(batch);
+    rows.allowReuse();
+AsyncTaskOutputWriter.drain( rows, resources.idleCores(), batch -> { fingerprint.add(batch);
           sample.add(batch);
           scales.add(batch);
           holder.accept(batch);
@@ -210,11 +207,8 @@ public final class StageTaskRunner implements CloseableResource {
             new TableWriter(target.sink(), shape, task.destinations(), stage.attempt(), task.id())
                 .following(resources.writePolicy().get())) {
       target.originals().ifPresent(writer::replaying);
-      AsyncTaskOutputWriter.drain(
-          rows,
-          resources.idleCores(),
-          batch -> {
-            writer.write(batch);
+      rows.allowReuse();
+AsyncTaskOutputWriter.drain( rows, resources.idleCores(), batch -> { writer.write(batch);
             if (!memory.tryResize(writer.retainedBytes())) {
               if (target.originals().isPresent() && writer.retainedBytes() > Batch.TARGET_BYTES) {
                 throw new StowageException(

@@ -71,8 +71,9 @@ public final class TopNPerGroupOperator extends SingleInputOperator {
     }
   }
 
-  @Override
-  public @Nullable Batch next() {
+  @Override public void allowReuse() { input.allowReuse(); }
+
+@Override public @Nullable Batch next() {
     while (released.isEmpty() && groupState != null) {
       Batch batch = input.next();
       if (batch == null || !absorb(batch, groupState)) {
@@ -105,7 +106,7 @@ public final class TopNPerGroupOperator extends SingleInputOperator {
     int[] groups = now.groups().insert(batch.project(keys));
     long bytes = now.groups().bytesWith(Batch.TARGET_ROWS) + leaders.bytesFor(now.groups().size());
     if (bytes > GroupIdHashTable.LARGEST_BYTES || !groupMemory.tryResize(bytes)) {
-      released.add(batch);
+      released.add(batch.lasting());
       return false;
     }
     leaders.grow(now.groups().size());

@@ -15,6 +15,11 @@ record FreightValues(boolean wide, RandomSqlExpressions draws) {
     return wide ? draws.scattered("id", number) : number;
   }
 
+  /** An item of a select list that gives a column's numbers as ids, under the same name. */
+  String idColumn(String name) {
+    return wide ? id(name) + " AS " + name : name;
+  }
+
   /** Equal texts stay equal. */
   String text(String text) {
     return ownText(text, text);

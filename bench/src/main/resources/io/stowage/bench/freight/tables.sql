@@ -1,6 +1,6 @@
 -- A year of a freight company: about 20 million rows at scale 1.
 -- A table with several rows for each parent deals a fixed number of slots to each, and keeps some of them.
--- The placeholders id, text, own_text, moment, cost and present mark what differs in the wide variant: see FreightValues.java.
+-- The placeholders id, id_column, text, own_text, moment, cost and present mark what differs in the wide variant: see FreightValues.java.
 
 -- table regions
 -- layout: REPLICATED SORTED BY (region_id)
@@ -53,7 +53,7 @@ FROM ${rows(500, 5)};
 
 -- table customers
 -- layout: PARTITIONED BY HASH (customer_id) SORTED BY (customer_id)
-SELECT ${id(customer_id)} AS customer_id,
+SELECT ${id_column(customer_id)},
        'Shipper ' || UPPER(SUBSTR(MD5(CAST(customer_id AS VARCHAR)), 1, 10)) AS customer_name,
        ${one_of(segment, customer_id, retail retail retail wholesale wholesale industry health public)} AS segment,
        CAST(${home_depot} AS INTEGER) AS home_depot_id,
@@ -96,8 +96,8 @@ FROM ${rows(${drivers})};
 -- layout: PARTITIONED BY HASH (shipment_id) SORTED BY (shipment_id)
 WITH ids AS (SELECT i AS shipment_id FROM ${rows(${shipments})}),
      booked AS (SELECT shipment_id, ${booking} FROM ids)
-SELECT ${id(shipment_id)} AS shipment_id,
-       ${id(customer_id)} AS customer_id,
+SELECT ${id_column(shipment_id)},
+       ${id_column(customer_id)},
        CAST(service_id AS SMALLINT) AS service_id,
        CAST(${origin} AS INTEGER) AS origin_id,
        CAST(destination_id AS INTEGER) AS destination_id,
@@ -119,7 +119,7 @@ FROM booked;
 -- One label in a hundred repeats the barcode of another parcel.
 WITH slots AS (SELECT i, i / 3 AS shipment_id, i % 3 + 1 AS parcel_no FROM ${rows(${shipments}, 3)}),
      booked AS (SELECT i, shipment_id, parcel_no, ${booking} FROM slots)
-SELECT ${id(shipment_id)} AS shipment_id,
+SELECT ${id_column(shipment_id)},
        CAST(parcel_no AS SMALLINT) AS parcel_no,
        ${text(SUBSTR(MD5(CAST(CASE WHEN ${chance(reused, i, 1)} THEN i + 3 * ${heavy(label, i, 9000)} ELSE i END AS VARCHAR)), 1, 14))} AS barcode,
        CAST(CASE WHEN ${chance(usual_goods, i, 80)} THEN ${zipf(trade, customer_id, 96)}
@@ -143,7 +143,7 @@ WITH slots AS (SELECT i, i / 4 AS shipment_id, i % 4 + 1 AS leg_no FROM ${rows($
               CASE WHEN ${chance(own_fleet, i, ${present(92)})} THEN ${zipf(vehicle, i, ${vehicles})} END AS vehicle_id
        FROM booked
        WHERE leg_no <= leg_count)
-SELECT ${id(shipment_id)} AS shipment_id,
+SELECT ${id_column(shipment_id)},
        CAST(leg_no AS SMALLINT) AS leg_no,
        CAST(CASE WHEN leg_no = 1 THEN ${origin} ELSE ${zipf(hub, i, ${depots})} END AS INTEGER) AS from_depot_id,
        CAST(CASE WHEN leg_no = leg_count THEN destination_id ELSE ${zipf(hub, i + 1, ${depots})} END AS INTEGER) AS to_depot_id,
@@ -175,7 +175,7 @@ WITH slots AS (SELECT i, i / 11 AS shipment_id, i % 11 + 1 AS scan_no FROM ${row
                    WHEN ${chance(at_depot, i, ${present(94)})} THEN ${zipf(scan_hub, i, ${depots})} END AS depot_id
        FROM counted
        WHERE scan_no <= scan_count)
-SELECT ${id(shipment_id)} AS shipment_id,
+SELECT ${id_column(shipment_id)},
        ${moment(i, booked_minute + elapsed_minutes)} AS scanned_at,
        CAST(elapsed_minutes AS INTEGER) AS elapsed_minutes,
        CASE WHEN scan_no = 1 THEN 'collected'
@@ -192,7 +192,7 @@ FROM placed;
 WITH ids AS (SELECT i AS trip_id FROM ${rows(${vehicles}, 40)}),
      driven AS (SELECT trip_id, ${trip} FROM ids)
 SELECT CAST(vehicle_id AS INTEGER) AS vehicle_id,
-       ${id(trip_id)} AS trip_id,
+       ${id_column(trip_id)},
        ${id(CASE WHEN ${chance(regular, trip_id, 75)} THEN ${uniform(regular_driver, vehicle_id, ${drivers})}
             ELSE ${zipf(relief_driver, trip_id, ${drivers})} END)} AS driver_id,
        ${timestamp(departed_minute)} AS departed_at,
@@ -212,7 +212,7 @@ WITH slots AS (SELECT i, i / 24 AS trip_id, i % 24 AS reading_no FROM ${rows(${v
        FROM driven)
 SELECT CAST(vehicle_id AS INTEGER) AS vehicle_id,
        ${moment(i, departed_minute + reading_no * trip_minutes / reading_count + ${uniform(read_time, i, 60)})} AS read_at,
-       ${id(trip_id)} AS trip_id,
+       ${id_column(trip_id)},
        CAST(trip_no * 5000 + reading_no * trip_km / reading_count AS INTEGER) AS odometer_km,
        CAST(CASE WHEN ${chance(parked, i, 30)} THEN 0 ELSE 30 + ${uniform(speed, i, 75)} END AS SMALLINT) AS speed_kmh,
        CASE WHEN ${chance(gauge, i, ${present(97)})}
@@ -250,10 +250,10 @@ WHERE ${chance(on_duty, i, 75)};
 -- The partitioning key is skewed. A few invoices differ from the price that was booked.
 WITH ids AS (SELECT i AS shipment_id FROM ${rows(${shipments})}),
      booked AS (SELECT shipment_id, ${booking} FROM ids WHERE ${invoiced})
-SELECT ${id(customer_id)} AS customer_id,
+SELECT ${id_column(customer_id)},
        ${date(booked_minute + 2880)} AS issued_on,
        ${id(${invoice_number})} AS invoice_id,
-       ${id(shipment_id)} AS shipment_id,
+       ${id_column(shipment_id)},
        ${date(booked_minute + 1440 * (16 + 15 * ${uniform(terms, customer_id, 3)}))} AS due_on,
        ${currency} AS currency,
        CAST((${price_cents} + CASE WHEN ${chance(misbilled, shipment_id, 6)}
@@ -286,7 +286,7 @@ WITH slots AS (SELECT i, i / 2 AS shipment_id, i % 2 AS instalment FROM ${rows($
        FROM booked)
 SELECT ${date(paid_minute)} AS paid_on,
        i AS payment_id,
-       ${id(customer_id)} AS customer_id,
+       ${id_column(customer_id)},
        CASE WHEN ${chance(referenced, i, ${present(97)})} THEN ${id(${invoice_number})} END AS invoice_id,
        ${one_of(paid_by, customer_id, transfer transfer transfer debit card)} AS paid_by,
        ${currency} AS currency,
@@ -299,8 +299,8 @@ WHERE instalment < instalments AND paid_minute < 527040 AND ${chance(honoured, i
 WITH ids AS (SELECT i, i * 20 + ${uniform(claimed, i, 20)} AS shipment_id FROM ${rows(${scaled(50000)})}),
      booked AS (SELECT i, shipment_id, ${booking} FROM ids WHERE shipment_id < ${shipments})
 SELECT i AS claim_id,
-       ${id(shipment_id)} AS shipment_id,
-       ${id(customer_id)} AS customer_id,
+       ${id_column(shipment_id)},
+       ${id_column(customer_id)},
        ${date(booked_minute + 1440 * (4 + ${heavy(filing, i, 60)}))} AS filed_on,
        ${one_of(reason, i, damaged damaged late late late lost spoiled)} AS reason,
        CAST(${price_cents} * (1 + ${heavy(damages, i, 40)}) * 0.01 AS DECIMAL(12, 2)) AS claimed,

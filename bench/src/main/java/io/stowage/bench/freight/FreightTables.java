@@ -80,7 +80,7 @@ final class FreightTables {
       case "one_of" -> draws.oneOf(placeholder.text(0), placeholder.text(1), placeholder.words(2));
       case "id" -> values.id(placeholder.arguments());
       case "id_column" -> values.idColumn(placeholder.arguments());
- case "text" -> values.text(placeholder.arguments());
+      case "text" -> values.text(placeholder.arguments());
       case "own_text" -> values.ownText(placeholder.text(0), afterKey(placeholder));
       case "moment" -> values.moment(placeholder.text(0), timestamp(afterKey(placeholder)));
       case "cost" -> values.cost(placeholder.text(0), afterKey(placeholder));

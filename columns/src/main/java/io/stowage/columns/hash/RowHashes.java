@@ -1,6 +1,5 @@
 package io.stowage.columns.hash;
 
-import io.stowage.columns.vector.VectorArena;
 import io.stowage.columns.vector.ArrayGathers;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.DoubleVector;
@@ -9,6 +8,7 @@ import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.model.layout.KeyHash;
 import io.stowage.model.type.DataType;
 import java.util.Arrays;
@@ -33,7 +33,9 @@ public final class RowHashes {
     long[] hashes = new long[keys.rows()];
     Arrays.fill(hashes, KeyHash.SEED);
     VectorArena arena = VectorArena.reusing();
-for (int c = 0; c < keys.width(); c++) { combine(keys.column(c), words(keys.column(c).drawingFrom(arena), keyTypes.get(c)), hashes); arena.recycle();
+    for (int c = 0; c < keys.width(); c++) {
+      combine(keys.column(c), words(keys.column(c).drawingFrom(arena), keyTypes.get(c)), hashes);
+      arena.recycle();
     }
     return hashes;
   }
@@ -42,7 +44,9 @@ for (int c = 0; c < keys.width(); c++) { combine(keys.column(c), words(keys.colu
   public static void fill(Batch keys, long[] hashes) {
     Arrays.fill(hashes, 0, keys.rows(), KeyHash.SEED);
     VectorArena arena = VectorArena.reusing();
-for (int c = 0; c < keys.width(); c++) { combine(keys.column(c), words(keys.column(c).drawingFrom(arena)), hashes); arena.recycle();
+    for (int c = 0; c < keys.width(); c++) {
+      combine(keys.column(c), words(keys.column(c).drawingFrom(arena)), hashes);
+      arena.recycle();
     }
   }
 

@@ -72,11 +72,15 @@ final class Int64Arithmetic {
   static Optional<Vector> divide(LongVector x, LongVector y, RoundingRule rounding) {
     LongVector coded = y.isConstant() ? CodeArithmetic.divide(x, y.min(), rounding) : null;
     if (coded == null && y.isConstant() && y.min() > 2 && within(x, 0, Long.MAX_VALUE - y.min())) {
-      LongVector raised = (LongVector) add(x, LongVector.constant(rounding.carry(y.min()), x.size())).orElseThrow();
+      LongVector raised =
+          (LongVector) add(x, LongVector.constant(rounding.carry(y.min()), x.size())).orElseThrow();
       long[] quotients = IntegerArithmetic.floorQuotients(raised, y.min());
-      return Optional.of(new ValueBounds(0, Math.ceilDiv(x.max(), y.min())).vector(quotients, x.size(), raised.arena()));
+      return Optional.of(
+          new ValueBounds(0, Math.ceilDiv(x.max(), y.min()))
+              .vector(quotients, x.size(), raised.arena()));
     }
-    ValueBounds bounds = x.min() >= 0 && y.min() > 0 ? new ValueBounds(0, Math.ceilDiv(x.max(), y.min())) : null;
+    ValueBounds bounds =
+        x.min() >= 0 && y.min() > 0 ? new ValueBounds(0, Math.ceilDiv(x.max(), y.min())) : null;
     return coded != null
         ? Optional.of(coded)
         : wide(x, y, bounds, (a, b, quotients, size) -> divide(a, b, quotients, size, rounding));

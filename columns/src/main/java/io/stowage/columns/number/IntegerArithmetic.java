@@ -29,7 +29,7 @@ public final class IntegerArithmetic {
   }
 
   /** Divides by a constant above 2. Multiplying by its reciprocal is wrong by one at most. */
-public static long[] floorQuotients(LongVector dividends, long divisor) {
+  public static long[] floorQuotients(LongVector dividends, long divisor) {
     long reciprocal = Long.divideUnsigned(-1, divisor);
     long[] values = dividends.values();
     long[] quotients = dividends.arena().longs(dividends.size());
@@ -41,7 +41,7 @@ public static long[] floorQuotients(LongVector dividends, long divisor) {
     return quotients;
   }
 
-public static Vector modulo(LongVector a, LongVector b, DataType type) {
+  public static Vector modulo(LongVector a, LongVector b, DataType type) {
     requireNoZero(b);
     return cast(Int64Arithmetic.remainder(a, b), type);
   }

@@ -25,7 +25,7 @@ public enum RoundingRule {
     };
   }
 
-/** What to add to a dividend that is not negative, so that truncating rounds by this rule. */
+  /** What to add to a dividend that is not negative, so that truncating rounds by this rule. */
   long carry(long positiveDivisor) {
     return switch (this) {
       case FLOOR, TOWARD_ZERO -> 0;

@@ -6,8 +6,8 @@ import static io.stowage.columns.time.DateTimeArithmetic.HOUR;
 import static io.stowage.columns.time.DateTimeArithmetic.LAST_DAY;
 import static io.stowage.columns.time.DateTimeArithmetic.MINUTE;
 
-import io.stowage.columns.number.IntegerArithmetic;
 import io.stowage.columns.number.CodeArithmetic;
+import io.stowage.columns.number.IntegerArithmetic;
 import io.stowage.columns.number.RoundingRule;
 import io.stowage.columns.vector.CodeFrame;
 import io.stowage.columns.vector.LongVector;
@@ -86,7 +86,8 @@ public final class DateTimeVectors {
       return coded;
     }
     return CodeFrame.narrow(
-        new LongVector(IntegerArithmetic.floorQuotients(micros, unit), null, micros.size(), micros.arena()));
+        new LongVector(
+            IntegerArithmetic.floorQuotients(micros, unit), null, micros.size(), micros.arena()));
   }
 
   private static LongVector floorModulo(LongVector micros, long unit) {

@@ -52,7 +52,9 @@ final class LazyColumn {
 
   /** See {@link Batch#lasting}. */
   Vector lasting() {
-    return rows == null || gathered != null ? vector().lasting() : new LazyColumn(source, rows, size, padded, VectorArena.HEAP).vector();
+    return rows == null || gathered != null
+        ? vector().lasting()
+        : new LazyColumn(source, rows, size, padded, VectorArena.HEAP).vector();
   }
 
   /**

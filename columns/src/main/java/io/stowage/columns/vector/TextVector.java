@@ -195,9 +195,12 @@ public final class TextVector extends Vector {
         && excess > (totalLength() * 9 + (long) Integer.BYTES * size()) / 8) {
       return flatten();
     }
-    return lasting(); }
+    return lasting();
+  }
 
- @Override public TextVector lasting() { return needsCopyToKeep(codes == null ? size() : codes.length)
+  @Override
+  public TextVector lasting() {
+    return needsCopyToKeep(codes == null ? size() : codes.length)
         ? slice(0, size(), VectorArena.HEAP)
         : this;
   }

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * arbitrary, but safe to read.
  *
  * <p>A vector's arrays may be lent by a {@link VectorArena}, and then so may those of any vector
- * that is made from it. Only {@link #compact}, {@link #lasting} and the builders return one that is sure to last.
+ * that is made from it. Only {@link #compact}, {@link #lasting} and the builders return one that is
+ * sure to last.
  */
 public abstract sealed class Vector
     permits LongVector, DoubleVector, Int128Vector, NumericVector, TextVector {

@@ -24,9 +24,9 @@ final class IntegerSumAccumulator extends FixedWidthAccumulator {
   private static final long PRESENT = 1;
 
   private static final int COUNT_BITS = 13;
- private static final long ROWS_PER_SUBTOTAL = 8;
+  private static final long ROWS_PER_SUBTOTAL = 8;
 
- private final DataType type;
+  private final DataType type;
 
   /** Sums the multiples of 2^64 in values that do not fit a long, once there has been one. */
   private @Nullable IntegerSumAccumulator upper;
@@ -58,7 +58,9 @@ final class IntegerSumAccumulator extends FixedWidthAccumulator {
       addBySubtotals(wholes, groups);
       return;
     }
-    long[] longs = wholes.values(); boolean[] nulls = values.nulls(); long[] sums = cells;
+    long[] longs = wholes.values();
+    boolean[] nulls = values.nulls();
+    long[] sums = cells;
     int rows = values.size();
     if (nulls == null) {
       for (int row = 0; row < rows; row++) {
@@ -75,7 +77,9 @@ final class IntegerSumAccumulator extends FixedWidthAccumulator {
   private boolean suitsSubtotals(LongVector terms) {
     return terms.nulls() == null
         && terms.size() >= ROWS_PER_SUBTOTAL * cells.length / 2
-        && terms.size() < 1 << COUNT_BITS && terms.min() > Long.MIN_VALUE >> COUNT_BITS && terms.max() < Long.MAX_VALUE >> COUNT_BITS
+        && terms.size() < 1 << COUNT_BITS
+        && terms.min() > Long.MIN_VALUE >> COUNT_BITS
+        && terms.max() < Long.MAX_VALUE >> COUNT_BITS
         && (terms.max() - terms.min()) >>> (Long.SIZE - 2 * COUNT_BITS) == 0;
   }
 
@@ -106,7 +110,8 @@ final class IntegerSumAccumulator extends FixedWidthAccumulator {
     }
   }
 
-  @Override public void addRange(Vector terms, int from, int to, int group) {
+  @Override
+  public void addRange(Vector terms, int from, int to, int group) {
     Vector values = NumericOrder.withoutCommonScale(terms);
     if (values instanceof Int128Vector wide) {
       for (int row = from; row < to; row++) {

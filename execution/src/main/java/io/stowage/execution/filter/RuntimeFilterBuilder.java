@@ -77,9 +77,7 @@ public final class RuntimeFilterBuilder extends SingleInputOperator {
       memory.close();
       Batch batch = read();
       // Reading ahead would take a lent batch back while the join still has it.
-      return batch != null && mayReadAhead && !observedKeys.isEmpty()
-          ? batch.lasting()
-          : batch;
+      return batch != null && mayReadAhead && !observedKeys.isEmpty() ? batch.lasting() : batch;
     }
     return ahead.removeFirst();
   }

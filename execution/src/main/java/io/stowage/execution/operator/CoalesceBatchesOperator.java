@@ -1,5 +1,6 @@
 package io.stowage.execution.operator;
 
+import io.stowage.columns.expression.SelectionVectors;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.VectorArena;
 import io.stowage.model.expr.Column;
@@ -57,7 +58,10 @@ public final class CoalesceBatchesOperator extends SingleInputOperator {
         break;
       }
     }
-    return Batch.concat(parts, arena);
+    // A lone part is lent too. Otherwise tests with small tables would never get a lent batch here.
+    return parts.size() == 1 && arena.lends()
+        ? parts.getFirst().copy(SelectionVectors.all(rows), rows, arena)
+        : Batch.concat(parts, arena);
   }
 
   private static boolean isLarge(Batch batch) {

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Passes a task's output to its consumer. While a core is idle, a long task collects its batches
  * into groups, and that core encodes one group while the task computes the next. The consumer gets
- * the batches in order and on one thread at a time. The input may lend its batches if the consumer keeps none.
+ * the batches in order and on one thread at a time. The input may lend its batches if the consumer
+ * keeps none.
  */
 final class AsyncTaskOutputWriter implements CloseableResource {
   /** A shorter task ends before waking another thread would pay. */
@@ -52,7 +53,8 @@ final class AsyncTaskOutputWriter implements CloseableResource {
       return;
     }
     // The batch may keep a page alive, or a whole hash table that its join no longer reserves.
-    Batch kept = batch.lasting(); kept = kept.retainedBytes() > GROUP_BYTES ? kept.compact() : kept;
+    Batch kept = batch.lasting();
+    kept = kept.retainedBytes() > GROUP_BYTES ? kept.compact() : kept;
     group.add(kept);
     groupBytes += Math.max(kept.expandedBytes(), Math.min(kept.retainedBytes(), GROUP_BYTES / 8));
     if (groupBytes >= GROUP_BYTES) {

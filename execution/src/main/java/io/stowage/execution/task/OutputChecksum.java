@@ -1,10 +1,10 @@
 package io.stowage.execution.task;
 
-import io.stowage.columns.vector.VectorArena;
 import io.stowage.columns.hash.RowHashes;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.model.layout.KeyHash;
 import io.stowage.model.layout.NumericHash;
 import java.util.Arrays;
@@ -21,7 +21,7 @@ final class OutputChecksum {
 
   private long[] hashes = new long[0];
   private long sum;
- private final VectorArena arena = VectorArena.reusing();
+  private final VectorArena arena = VectorArena.reusing();
 
   void add(Batch batch) {
     int rows = batch.rows();
@@ -30,7 +30,8 @@ final class OutputChecksum {
     }
     Arrays.fill(hashes, 0, rows, KeyHash.SEED);
     for (int c = 0; c < batch.width(); c++) {
-      fold(batch.column(c), hashes); arena.recycle();
+      fold(batch.column(c), hashes);
+      arena.recycle();
     }
     sum += mixedSum(hashes, rows);
   }
@@ -39,14 +40,17 @@ final class OutputChecksum {
     return sum;
   }
 
-  private void fold(Vector given, long[] hashes) { int rows = given.size(); if (given.isAllNull()) {
+  private void fold(Vector given, long[] hashes) {
+    int rows = given.size();
+    if (given.isAllNull()) {
       for (int row = 0; row < rows; row++) {
         hashes[row] = fold(hashes[row], KeyHash.NULL_WORD);
       }
       return;
     }
     Vector column = given.drawingFrom(arena);
- long[] words = column instanceof NumericVector numbers ? wordsAsWritten(numbers) : RowHashes.words(column);
+    long[] words =
+        column instanceof NumericVector numbers ? wordsAsWritten(numbers) : RowHashes.words(column);
     long scale =
         column instanceof NumericVector numbers && numbers.hasOneScale()
             ? wordOfScale(numbers.scale())

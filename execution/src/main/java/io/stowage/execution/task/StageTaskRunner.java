@@ -173,7 +173,11 @@ public final class StageTaskRunner implements CloseableResource {
         new PartitionKeySampler(
             stage.sampling().orElse(new Stage.Sampling(List.of(), 0)), rows.columns());
     rows.allowReuse();
-AsyncTaskOutputWriter.drain( rows, resources.idleCores(), batch -> { fingerprint.add(batch);
+    AsyncTaskOutputWriter.drain(
+        rows,
+        resources.idleCores(),
+        batch -> {
+          fingerprint.add(batch);
           sample.add(batch);
           scales.add(batch);
           holder.accept(batch);
@@ -208,7 +212,11 @@ AsyncTaskOutputWriter.drain( rows, resources.idleCores(), batch -> { fingerprint
                 .following(resources.writePolicy().get())) {
       target.originals().ifPresent(writer::replaying);
       rows.allowReuse();
-AsyncTaskOutputWriter.drain( rows, resources.idleCores(), batch -> { writer.write(batch);
+      AsyncTaskOutputWriter.drain(
+          rows,
+          resources.idleCores(),
+          batch -> {
+            writer.write(batch);
             if (!memory.tryResize(writer.retainedBytes())) {
               if (target.originals().isPresent() && writer.retainedBytes() > Batch.TARGET_BYTES) {
                 throw new StowageException(

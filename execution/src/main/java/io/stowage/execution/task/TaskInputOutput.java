@@ -9,8 +9,8 @@ import java.util.function.Consumer;
  * The input, output and checkpoint of one task.
  *
  * @param output receives, in order and on one thread at a time, the batches of a stage that does
- *     not write a table. They may be lent, or views of larger ones, so compact or encode them before
- *     keeping them.
+ *     not write a table. They may be lent, or views of larger ones, so compact or encode them
+ *     before keeping them.
  * @param csvEncoder writes the rows of a stage whose output is external CSV
  */
 public record TaskInputOutput(

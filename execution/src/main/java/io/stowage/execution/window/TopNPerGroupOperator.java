@@ -71,9 +71,13 @@ public final class TopNPerGroupOperator extends SingleInputOperator {
     }
   }
 
-  @Override public void allowReuse() { input.allowReuse(); }
+  @Override
+  public void allowReuse() {
+    input.allowReuse();
+  }
 
-@Override public @Nullable Batch next() {
+  @Override
+  public @Nullable Batch next() {
     while (released.isEmpty() && groupState != null) {
       Batch batch = input.next();
       if (batch == null || !absorb(batch, groupState)) {

@@ -88,7 +88,8 @@ final class WindowRowBuffer implements CloseableResource {
   /** Also tracks the longest value in the columns {@code texts}. */
   WindowRowBuffer(TaskContext context, Window plan, BatchOperator input, List<Column> texts) {
     this.texts = input.positionsOf(texts);
-    this.input = input; input.allowReuse();
+    this.input = input;
+    input.allowReuse();
     this.partitions = new KeyChangeDetector(input.positionsOf(plan.keys()));
     this.peers =
         plan.calls().stream().noneMatch(WindowRowBuffer::readsPeers)

@@ -41,11 +41,11 @@ Memory is taken back only by eviction, and by refusing a reservation that grows.
 ## The order
 Virtual time, as in Linux's scheduler, needs a floor for users who come back. A user with one task on four cores drags that floor down, and a handicapped user pushes it up.
 Service that halves every 1.5 s needs no floor, and gives a newcomer the cores for a good half second. Levels of eightfold service within a user are Trino's idea.
-Users are equal, so six large jobs of six users still end together. Pools, priorities and deadlines will be further terms of the same order.
+Users are equal, so six large jobs of six users still end together. [Pools, priorities and deadlines](pools.md) are further terms of the same order.
 
 ## Admission
 Long jobs also held a coordinator's places and its memory claims. Preempting a whole job would throw its finished stages away, and the workers now protect themselves. So a user who has no running job starts beyond the capacity while few of the running
-jobs are short. If such a job is long too, the next waits longer, so the surplus grows with the root of the time. It ends at 128, because each job's plan is in the coordinator's heap. Admission by predicted work is not built.
+jobs are short. If such a job is long too, the next waits longer, so the surplus grows with the root of the time. It ends at 128, because each job's plan is in the coordinator's heap. [Admission by predicted work](pools.md#admission) came later.
 
 ## Measured
 Three workers of one core, on a busy machine, one run. Thirty users take turns to send a small job each second, and each large job is another user's. Every answer was checked.

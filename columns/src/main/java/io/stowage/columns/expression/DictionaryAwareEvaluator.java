@@ -1,6 +1,5 @@
 package io.stowage.columns.expression;
 
-import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.TextEntryBuffer;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
@@ -24,13 +23,18 @@ final class DictionaryAwareEvaluator implements ExpressionEvaluator {
   /** The expression, compiled with the text column as its only input. */
   private final ExpressionEvaluator evaluator;
 
+  /** The same over all inputs, which shares its parts with the expressions beside it. */
+  private final ExpressionEvaluator direct;
+
   private @Nullable TextEntryBuffer dictionary;
   private long rowsUntilWorthIt;
 
   /** One row for each entry, and then one for NULL. */
   private @Nullable Vector results;
 
-  DictionaryAwareEvaluator(int position, ExpressionEvaluator evaluator) {
+  DictionaryAwareEvaluator(
+      int position, ExpressionEvaluator evaluator, ExpressionEvaluator direct) {
+    this.direct = direct;
     this.position = position;
     this.evaluator = evaluator;
   }
@@ -55,8 +59,7 @@ final class DictionaryAwareEvaluator implements ExpressionEvaluator {
     Vector known = codes == null ? null : resultsFor(text.entries(), context);
     if (codes == null || known == null) {
       return new EvaluationContext.SelectedValues(
-          evaluator.evaluate(context.withInput(Batch.of(text.size(), text))),
-          SelectionVectors.all(text.size()));
+          direct.evaluate(context), SelectionVectors.all(text.size()));
     }
     if (text.nulls() == null) {
       return new EvaluationContext.SelectedValues(known, codes);

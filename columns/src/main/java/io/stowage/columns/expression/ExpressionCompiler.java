@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compiles expressions that are evaluated together into trees of evaluators. Common subexpressions
@@ -49,6 +50,8 @@ final class ExpressionCompiler {
           ScalarFunction.GREATER_OR_EQUAL,
           ScalarFunction.IN);
 
+  private final List<? extends Expr> expressions;
+  private @Nullable ExpressionCompiler withoutTables;
   private final List<Column> inputs;
   private final ExpressionBatchSizer budget;
 
@@ -73,6 +76,7 @@ final class ExpressionCompiler {
       boolean tabulates) {
     this.budget = budget;
     this.inputs = inputs;
+    this.expressions = expressions;
     this.usesLookupTables = tabulates;
     expressions.forEach(this::countOccurrences);
   }
@@ -236,9 +240,13 @@ final class ExpressionCompiler {
   }
 
   private ExpressionEvaluator perEntry(FunctionCall call, Column text) {
+    if (withoutTables == null) {
+      withoutTables = new ExpressionCompiler(expressions, inputs, budget, false);
+    }
     return new DictionaryAwareEvaluator(
         position(text),
-        new ExpressionCompiler(List.of(call), List.of(text), budget, false).compile(call));
+        new ExpressionCompiler(List.of(call), List.of(text), budget, false).compile(call),
+        withoutTables.compile(call));
   }
 
   private ExpressionEvaluator perDay(FunctionCall call, Column date) {

@@ -27,7 +27,7 @@ final class RegexAutomaton {
   private static final int DEAD = 0;
 
   private static final int UNKNOWN = -1;
-  private static final int LONG_TEXT_BYTES = 256;
+  private static final int CHARACTERS_PER_CHECK = 256;
   private static final int ASCII = 0x80;
   private static final int STATE_OVERHEAD_BYTES = 120;
 
@@ -85,9 +85,6 @@ final class RegexAutomaton {
    *     {@code start} and {@code limit}
    */
   int run(Utf8Slice text, int start, int limit, boolean nearest, @Nullable BitSet all) {
-    if (Math.abs(limit - start) > LONG_TEXT_BYTES) {
-      RowSizeAndCancellationGuard.checkCancelled();
-    }
     byte[] bytes = text.bytes;
     int direction = forwards ? 1 : -1;
     int ahead = forwards ? 0 : -1;
@@ -99,7 +96,10 @@ final class RegexAutomaton {
                 : neighbourOf(bytes[start - 1 - ahead]));
     int found = -1;
     int at = start;
-    while (true) {
+    for (int read = 1; ; read++) {
+      if (read % CHARACTERS_PER_CHECK == 0) {
+        RowSizeAndCancellationGuard.checkCancelled();
+      }
       int step = direction;
       int type = classStarts.length;
       if (at != edge) {

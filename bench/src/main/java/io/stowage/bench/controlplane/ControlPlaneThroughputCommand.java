@@ -1,5 +1,8 @@
 package io.stowage.bench.controlplane;
 
+import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.client.RemoteCatalog;
+import io.stowage.protocol.rpc.RpcTransport;
 import io.stowage.bench.reference.TemporaryFolder;
 import io.stowage.bench.runner.BenchmarkJobStatistics;
 import io.stowage.bench.systems.CpuTimeByRoleMeter;
@@ -36,6 +39,7 @@ import picocli.CommandLine.Spec;
     showDefaultValues = true)
 public final class ControlPlaneThroughputCommand implements Callable<Integer> {
   private static final int ROWS_PER_PARTITION = 100;
+ private static final int FILES_PER_STORED_TABLE = 1024;
   private static final String BY_ID = "PARTITIONED BY HASH (id) SORTED BY (id)";
   private static final String ROW = "%12s %8s %8s %8s %18s %14s %15s%n";
 
@@ -45,7 +49,7 @@ public final class ControlPlaneThroughputCommand implements Callable<Integer> {
   @Option(
       names = "--workers",
       paramLabel = "N",
-      description = "Stand-ins, and partitions of each table.")
+      description = "Stand-ins, four on each machine.")
   int workers = 600;
 
   @Option(
@@ -64,11 +68,16 @@ public final class ControlPlaneThroughputCommand implements Callable<Integer> {
       description = "The length of each measurement, and of the warm-up before it.")
   int seconds = 60;
 
-  @Override
-  public Integer call() throws IOException, InterruptedException, SQLException {
+  @Option(names = "--tables", paramLabel = "N", description = "Stored tables of 1,024 files each, beside those that the jobs use. With any, a worker dies at the end.")
+  int tables = 0;
+
+  @Option(names = "--catalogs", paramLabel = "N", description = "Members of the catalog.")
+  int catalogs = 3;
+
+  @Override public Integer call() throws IOException, InterruptedException, SQLException {
     PrintWriter out = command.commandLine().getOut();
     out.printf(
-        "%d STAND-IN workers, which do no work; every job has tasks on all of them.%n", workers);
+        "%d STAND-IN workers, which do no work; a job has tasks on those of its tables' group.%n", workers);
     out.printf(
         ROW,
         "coordinators",
@@ -81,27 +90,37 @@ public final class ControlPlaneThroughputCommand implements Callable<Integer> {
     try (TemporaryFolder scratch = premises.scratch();
         LocalClusterController cluster = premises.cluster(scratch)) {
       cluster.start(options(coordinators.getFirst()));
-      try (StubWorkerPool stubWorkers =
-          new StubWorkerPool(ClusterSecrets.read(cluster.secrets()), addresses(cluster))) {
+      ClusterSecrets secrets = ClusterSecrets.read(cluster.secrets());
+      try (StubWorkerPool stubWorkers = new StubWorkerPool(secrets, addresses(cluster, "coordinator")); RpcTransport transport = new RpcTransport(secrets)) {
         stubWorkers.start(workers, scratch.folder());
+        createTables(cluster);
+        Catalog catalog = new RemoteCatalog(transport, addresses(cluster, "catalog"));
+        new StoredTableLoader(catalog, stubWorkers).load(tables, FILES_PER_STORED_TABLE);
         for (int count : coordinators) {
           cluster.grow(options(count));
           measure(cluster, out);
+        }
+        if (tables > 0) {
+          out.println(new WorkerDeathProbe(catalog, stubWorkers).run(Duration.ofSeconds(seconds)));
         }
       }
     }
     return ExitCode.OK;
   }
 
-  private void measure(LocalClusterController cluster, PrintWriter out)
-      throws IOException, InterruptedException, SQLException {
-    Duration length = Duration.ofSeconds(seconds);
-    try (SystemUnderTest system = new StowageSystemUnderTest(cluster.urls(), "aware")) {
+  private void createTables(LocalClusterController cluster) throws IOException, SQLException {
+try (SystemUnderTest system = new StowageSystemUnderTest(cluster.urls(), "aware")) {
       system.run(table("parcels", BY_ID, workers * ROWS_PER_PARTITION));
       system.run(table("scans", BY_ID, workers * ROWS_PER_PARTITION));
       system.run(table("regions", "REPLICATED", 2));
       system.run(table("depots", "UNPARTITIONED PARTITIONS 1", 2));
-      ClosedLoopJobSubmitter.run(system, concurrency, length, ControlPlaneThroughputCommand::job);
+      } }
+
+ private void measure(LocalClusterController cluster, PrintWriter out)
+      throws IOException, InterruptedException, SQLException {
+    Duration length = Duration.ofSeconds(seconds);
+    try (SystemUnderTest system = new StowageSystemUnderTest(cluster.urls(), "aware")) {
+ClosedLoopJobSubmitter.run(system, concurrency, length, ControlPlaneThroughputCommand::job);
       CpuTimeByRoleMeter meter = new CpuTimeByRoleMeter(cluster.nodes());
       List<Double> times =
           ClosedLoopJobSubmitter.run(
@@ -168,13 +187,13 @@ public final class ControlPlaneThroughputCommand implements Callable<Integer> {
             .formatted(rows));
   }
 
-  private static List<String> options(int coordinators) {
-    return List.of("--workers", "0", "--coordinators", Integer.toString(coordinators));
+  private List<String> options(int coordinators) {
+    return List.of("--workers", "0", "--catalogs", Integer.toString(catalogs), "--coordinators", Integer.toString(coordinators));
   }
 
-  private static List<NodeAddress> addresses(LocalClusterController cluster) throws IOException {
+  private static List<NodeAddress> addresses(LocalClusterController cluster, String role) throws IOException {
     return cluster.nodes().stream()
-        .filter(node -> node.role().equals("coordinator"))
+        .filter(node -> node.role().equals(role))
         .map(node -> NodeAddress.parse(node.address()))
         .toList();
   }

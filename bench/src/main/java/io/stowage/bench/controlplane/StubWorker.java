@@ -45,15 +45,19 @@ import java.util.stream.Stream;
  */
 final class StubWorker implements WorkerApi, WorkerFileInventory {
   private static final int REMEMBERED_TASKS = 1024;
+ private static final int LISTED_STORED_FILES = 500;
 
   private final ImmutableBytes sketch;
   private final Map<WorkerId, StubWorker> peers;
   private final Set<FileId> files = ConcurrentHashMap.newKeySet();
   private final SequencedMap<WritingTask, List<DataFile>> copied = new LinkedHashMap<>();
 
-  private record WritingTask(long attempt, int task) {}
+  /** The attempts that wrote the stored tables. */
+ private final Set<Long> storedAttempts;
 
-  StubWorker(WorkerId id, Map<WorkerId, StubWorker> fellows) {
+ private record WritingTask(long attempt, int task) {}
+
+  StubWorker(WorkerId id, Map<WorkerId, StubWorker> fellows, Set<Long> storedAttempts) { this.storedAttempts = storedAttempts;
     this.sketch = StubTaskReportBuilder.sketchOf(id);
     this.peers = fellows;
   }
@@ -187,7 +191,11 @@ final class StubWorker implements WorkerApi, WorkerFileInventory {
 
   @Override
   public boolean has(FileId file) {
-    return files.contains(file);
+    return files.contains(file) || storedAttempts.contains(file.attempt()); }
+
+  /** Lists only so many stored files, since all stand-ins share one heap. They fill every page of the sweep for garbage. */
+  void assumeStored(FileId file) {
+    if (files.size() < LISTED_STORED_FILES) { files.add(file); }
   }
 
   @Override

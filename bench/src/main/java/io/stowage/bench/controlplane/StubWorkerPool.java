@@ -1,5 +1,8 @@
 package io.stowage.bench.controlplane;
 
+import io.stowage.model.table.DataFile;
+import java.util.Objects;
+import java.util.Set;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.WorkerLoad;
 import io.stowage.protocol.origin.JoinedCatalogIdentityFile;
@@ -32,7 +35,8 @@ final class StubWorkerPool implements AutoCloseable {
   private final RpcTransport transport;
   private final List<NodeAddress> coordinators;
   private final Map<WorkerId, StubWorker> workers = new ConcurrentHashMap<>();
-  private final PeerAddressCache peers = new PeerAddressCache();
+  private final Set<Long> storedAttempts = ConcurrentHashMap.newKeySet();
+ private final PeerAddressCache peers = new PeerAddressCache();
   private final List<WorkerMembershipService> presences = new ArrayList<>();
 
   StubWorkerPool(ClusterSecrets secrets, List<NodeAddress> coordinators) {
@@ -52,9 +56,21 @@ final class StubWorkerPool implements AutoCloseable {
         .join();
   }
 
-  private WorkerMembershipService presence(int index, Path folder) {
-    WorkerId id = new WorkerId("stand-in-" + index);
-    StubWorker worker = new StubWorker(id, workers);
+  /** Has the holders of one attempt's files vouch for them. */
+  void assumeStored(List<DataFile> files) {
+    storedAttempts.add(files.getFirst().id().attempt());
+    files.forEach(file -> file.holders().forEach(holder -> Objects.requireNonNull(workers.get(holder)).assumeStored(file.id())));
+  }
+
+  WorkerId stopOne() {
+    presences.removeLast().close();
+    return idOf(presences.size());
+  }
+
+  private static WorkerId idOf(int index) { return new WorkerId("stand-in-" + index); }
+
+  private WorkerMembershipService presence(int index, Path folder) { WorkerId id = idOf(index);
+    StubWorker worker = new StubWorker(id, workers, storedAttempts);
     workers.put(id, worker);
     NodeAddress address =
         transport.serve(

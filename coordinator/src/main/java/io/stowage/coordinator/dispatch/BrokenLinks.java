@@ -1,5 +1,8 @@
 package io.stowage.coordinator.dispatch;
 
+import java.util.stream.Collectors;
+import java.util.Map;
+import java.util.TreeMap;
 import static java.util.function.Predicate.not;
 
 import com.google.common.collect.LinkedHashMultimap;
@@ -67,5 +70,13 @@ final class BrokenLinks {
 
   List<WorkerId> poorCallers() {
     return unreachedBy.keySet().stream().filter(this::isPoorCaller).toList();
+  }
+
+/** Some of the broken links that have this worker at either end, by their readers. */
+  Map<WorkerId, List<WorkerId>> around(WorkerId worker) {
+    return unreachedBy.entries().stream()
+        .filter(link -> link.getValue().equals(worker) || (link.getKey().equals(worker) && usable.get().contains(link.getValue())))
+        .limit(MANY_LINKS)
+        .collect(Collectors.groupingBy(Map.Entry::getKey, TreeMap::new, Collectors.mapping(Map.Entry::getValue, Collectors.toList())));
   }
 }

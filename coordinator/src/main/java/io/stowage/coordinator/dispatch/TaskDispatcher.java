@@ -313,7 +313,7 @@ public final class TaskDispatcher {
           listener.tasksAdvanced(TaskProgress.of(attempt, wave, running, execution.clusterLoad()));
         }
       }
-      data.links().poorCallers().forEach(this::reportUnreachable);
+      data.links().poorCallers().forEach(this::reportCutOff);
     } catch (InterruptedException | RuntimeException | Error e) {
       stop();
       throw e;
@@ -375,7 +375,7 @@ public final class TaskDispatcher {
         if (holder.isEmpty()) {
           // The next attempt may be able to keep its data off the only worker that had it.
           run.soleDecliner().ifPresent(this::reportUnreachable);
-          data.links().poorCallers().forEach(this::reportUnreachable);
+          data.links().poorCallers().forEach(this::reportCutOff);
           throw lastRefusal;
         }
         giveUp(holder.get());
@@ -574,13 +574,14 @@ public final class TaskDispatcher {
 
   /** The worker is not used again in this attempt, and its outputs are lost. */
   private void giveUp(WorkerId worker) {
-    if (data.markLost(worker)) {
-      reportUnreachable(worker);
+    if (data.markLost(worker)) { reportCutOff(worker);
     }
     listener.tasksRepeated("%s did not answer, or has lost its task outputs".formatted(worker));
   }
 
-  private void reportUnreachable(WorkerId worker) {
+  private void reportCutOff(WorkerId worker) { execution.clusterLoad().reportCutOff(worker, data.incarnationOf(worker), attempt, data.links().around(worker)); }
+
+ private void reportUnreachable(WorkerId worker) {
     execution.clusterLoad().reportUnreachable(worker, data.incarnationOf(worker), attempt);
   }
 

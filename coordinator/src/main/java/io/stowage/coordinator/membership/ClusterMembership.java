@@ -129,7 +129,8 @@ public final class ClusterMembership implements AutoCloseable {
   }
 
   private Duration detectFailures() {
-    membershipService.declareSilentNodesDead(Thread::startVirtualThread);
+    loadMonitor().probeUnreachable(workers);
+ membershipService.declareSilentNodesDead(Thread::startVirtualThread);
     return TICK;
   }
 

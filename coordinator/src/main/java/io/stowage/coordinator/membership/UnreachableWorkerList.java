@@ -1,5 +1,12 @@
 package io.stowage.coordinator.membership;
 
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import io.stowage.protocol.link.FutureCombinators;
+import com.google.common.collect.Maps;
+import java.util.Optional;
+import java.util.TreeMap;
+import io.stowage.protocol.link.WorkerApiProvider;
 import io.stowage.model.table.WorkerId;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -19,6 +26,9 @@ import java.util.function.ToLongFunction;
  * start. After a minute it is tried again. If it still cannot be reached it is left out for twice
  * as long, and so on up to 16 minutes.
  *
+ * <p>A worker that only gave no answer, or had broken links, need not wait so long. It is probed, with those links, and is
+ * taken back after a few probes in a row have succeeded. Pings may pass where rows do not, so each relapse needs four times as many.
+ *
  * <p>Time is counted in the worker's own heartbeats. A worker that has restarted starts afresh.
  * Safe for many threads.
  */
@@ -29,11 +39,21 @@ final class UnreachableWorkerList {
   /** One attempt alone may have met a connection that merely broke. */
   private static final int ATTEMPTS_NEEDED = 2;
 
-  private static final class Suspicion {
+  static final int FIRST_PROBES = 4;
+
+ private static final class Suspicion {
     final long incarnation;
     final Set<Long> attempts = new HashSet<>();
     int period = FIRST_HEARTBEATS;
     int heartbeatsLeft = FIRST_HEARTBEATS;
+
+    /** Whether it has failed in a way that no ping can show, such as a full or hung disk. */
+    boolean unfit;
+
+    Map<WorkerId, List<WorkerId>> unreached = Map.of();
+    int probesNeeded = FIRST_PROBES;
+    int probesPassed;
+    boolean probing;
 
     Suspicion(long incarnation) {
       this.incarnation = incarnation;
@@ -47,14 +67,51 @@ final class UnreachableWorkerList {
   private final Map<WorkerId, Suspicion> suspicions = new HashMap<>();
 
   synchronized void report(WorkerId worker, long incarnation, long attempt) {
+    suspect(worker, incarnation, attempt).ifPresent(suspicion -> suspicion.unfit = true);
+  }
+
+  synchronized void reportCutOff(WorkerId worker, long incarnation, long attempt, Map<WorkerId, List<WorkerId>> unreached) {
+    suspect(worker, incarnation, attempt).filter(_ -> !unreached.isEmpty()).ifPresent(suspicion -> suspicion.unreached = unreached);
+  }
+
+  /** Starts a probe of each listed worker that may have recovered, unless one is under way. */
+  void probe(WorkerApiProvider workers) {
+    dueProbes().forEach((worker, suspicion) -> {
+      List<CompletableFuture<Void>> pings = new ArrayList<>();
+      pings.add(workers.link(worker).renew(List.of()));
+      unreachedOf(suspicion).forEach((caller, peers) -> pings.add(workers.link(caller).reach(peers)));
+      var _ = FutureCombinators.allOf(pings).whenComplete((_, failure) -> probed(suspicion, failure == null));
+    });
+  }
+
+  private synchronized Map<WorkerId, Suspicion> dueProbes() {
+    Map<WorkerId, Suspicion> due = new TreeMap<>(Maps.filterValues(suspicions, it -> it.isListed() && !it.unfit && !it.probing));
+    due.values().forEach(suspicion -> suspicion.probing = true);
+    return due;
+  }
+
+  private synchronized Map<WorkerId, List<WorkerId>> unreachedOf(Suspicion suspicion) { return suspicion.unreached; }
+
+  private synchronized void probed(Suspicion suspicion, boolean passed) {
+    suspicion.probing = false;
+    suspicion.probesPassed = passed ? suspicion.probesPassed + 1 : 0;
+    if (suspicion.probesPassed >= suspicion.probesNeeded && !suspicion.unfit) {
+      suspicion.attempts.clear();
+      suspicion.probesPassed = 0;
+      suspicion.probesNeeded *= 4;
+      suspicion.heartbeatsLeft = FIRST_HEARTBEATS;
+    }
+  }
+
+  private Optional<Suspicion> suspect(WorkerId worker, long incarnation, long attempt) {
     Suspicion suspicion = suspicions.get(worker);
     if (suspicion == null || suspicion.incarnation < incarnation) {
       suspicion = new Suspicion(incarnation);
       suspicions.put(worker, suspicion);
     }
     if (suspicion.incarnation == incarnation && suspicion.attempts.add(attempt)) {
-      suspicion.heartbeatsLeft = suspicion.period;
-    }
+      suspicion.heartbeatsLeft = suspicion.period; }
+ return Optional.of(suspicion).filter(it -> it.incarnation == incarnation);
   }
 
   synchronized void heartbeat(WorkerId worker) {

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.membership;
 
+import io.stowage.protocol.link.WorkerApiProvider;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.ClusterLoad;
@@ -113,4 +114,8 @@ public final class WorkerLoadMonitor implements ClusterLoad {
   public Stream<Long> copyingAttempts() {
     return loads.values().stream().flatMap(load -> load.copying().stream());
   }
+
+@Override public void reportCutOff(WorkerId worker, long incarnation, long attempt, Map<WorkerId, List<WorkerId>> unreached) { unreachable.reportCutOff(worker, incarnation, attempt, unreached); }
+
+ void probeUnreachable(WorkerApiProvider workers) { unreachable.probe(workers); }
 }

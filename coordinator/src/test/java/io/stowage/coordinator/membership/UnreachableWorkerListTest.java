@@ -1,5 +1,11 @@
 package io.stowage.coordinator.membership;
 
+import java.util.concurrent.CompletableFuture;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import java.util.Map;
+import java.lang.reflect.Proxy;
+import io.stowage.protocol.link.WorkerApi;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.model.table.WorkerId;
@@ -49,6 +55,40 @@ class UnreachableWorkerListTest {
   void aRestartedWorkerStartsAfresh() {
     giveUp(A, 2);
     assertThat(list.listed(_ -> INCARNATION + 1)).isEmpty();
+  }
+
+  @Test
+  void aWorkerIsTakenBackSoonAfterItsLinksWorkAndLaterAfterARelapse() {
+    cutOff();
+    probe(10, false);
+    assertThat(listed()).containsExactly(A);
+    probe(UnreachableWorkerList.FIRST_PROBES, true);
+    assertThat(listed()).isEmpty();
+
+    cutOff();
+    probe(4 * UnreachableWorkerList.FIRST_PROBES - 1, true);
+    assertThat(listed()).containsExactly(A);
+    probe(1, true);
+    assertThat(listed()).isEmpty();
+  }
+
+  @Test
+  void pingsDoNotClearAWorkerThatHasDeclinedOrHung() {
+    giveUp(A, 2);
+    probe(100, true);
+    assertThat(listed()).containsExactly(A);
+  }
+
+  private void cutOff() {
+    list.reportCutOff(A, INCARNATION, ++attempts, Map.of(B, List.of(A)));
+    list.reportCutOff(A, INCARNATION, ++attempts, Map.of());
+  }
+
+  /** The coordinator itself always reaches both. */
+  private void probe(int times, boolean linkWorks) {
+    var worker = (WorkerApi) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {WorkerApi.class},
+        (_, method, _) -> linkWorks || method.getName().equals("renew") ? CompletableFuture.allOf() : CompletableFuture.failedFuture(new IOException("no answer")));
+    IntStream.range(0, times).forEach(_ -> list.probe(_ -> worker));
   }
 
   private void giveUp(WorkerId worker, int times) {

@@ -1,5 +1,6 @@
 package io.stowage.protocol.link;
 
+import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.Task;
@@ -98,6 +99,11 @@ public interface WorkerApi {
 
   /** Starts the {@link #LEASE} of these attempts afresh. With none, this is a ping. */
   CompletableFuture<Void> renew(List<Long> attempts);
+
+  /** Has the worker ping these others, and fails unless all of them answer. */
+  default CompletableFuture<Void> reach(List<WorkerId> peers) {
+    return CompletableFuture.failedFuture(new StowageException(SqlState.FEATURE_NOT_SUPPORTED, "this worker calls no others"));
+  }
 
   /** Stops and frees all of an attempt, and refuses whatever comes for it later. */
   CompletableFuture<Void> end(long attempt);

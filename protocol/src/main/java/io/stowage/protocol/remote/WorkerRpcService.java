@@ -106,7 +106,7 @@ public final class WorkerRpcService {
                     it.getFormer().getAttempt(), it.getFormer().getTasksList(), it.getAttempt()),
             it -> WorkerProto.TaskIds.newBuilder().addAllTasks(it).build())
         .starts(WorkerRpcMethods.RENEW, it -> worker.renew(it.getAttemptsList()), nothing)
-        .starts(WorkerRpcMethods.END, it -> worker.end(it.getAttempt()), nothing);
+        .starts(WorkerRpcMethods.REACH, this::reach, nothing).starts(WorkerRpcMethods.END, it -> worker.end(it.getAttempt()), nothing);
   }
 
   private CompletableFuture<List<TaskOutcome>> run(WorkerProto.RunTasksRequest work) {
@@ -154,4 +154,6 @@ public final class WorkerRpcService {
     fault.map(TaskOutcomeCodec::encode).ifPresent(outcome::setFault);
     return outcome.build();
   }
+
+private CompletableFuture<Void> reach(WorkerProto.Peers others) { others.getPeersList().forEach(peers::learn); return worker.reach(others.getPeersList().stream().map(StageMessageCodec::decode).toList()); }
 }

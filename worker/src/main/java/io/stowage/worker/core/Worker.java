@@ -1,5 +1,6 @@
 package io.stowage.worker.core;
 
+import io.stowage.protocol.link.FutureCombinators;
 import io.stowage.execution.memory.MemoryPool;
 import io.stowage.execution.operator.TaskCheckpoint;
 import io.stowage.execution.task.SharedWorkerResources;
@@ -99,7 +100,8 @@ public final class Worker implements WorkerApi, AutoCloseable {
   /** Reading a large file on a virtual thread would hold up pings and heartbeats on one core. */
   private final ExecutorService verifier;
 
-  private final HungReadGuard hungReads;
+  private final WorkerApiProvider peers;
+ private final HungReadGuard hungReads;
   private final ReplicaSender sender;
   private final ReplicaReceiver replicaReceiver;
   private final CopyComputer copyComputer;
@@ -119,6 +121,7 @@ public final class Worker implements WorkerApi, AutoCloseable {
       InstantSource clock,
       OperatorObserverFactory observers) {
     WorkerId self = spec.id();
+ this.peers = peers;
     DiskSet disks = DiskSet.of(spec.folders());
     TempFolders scratch = new TempFolders(disks, "scratch");
     MemoryPool memory = new MemoryPool(spec.memory());
@@ -396,7 +399,9 @@ public final class Worker implements WorkerApi, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Void> renew(List<Long> numbers) {
+  public CompletableFuture<Void> reach(List<WorkerId> others) { return FutureCombinators.allOf(others.stream().map(peer -> peers.link(peer).renew(List.of())).toList()); }
+
+ @Override public CompletableFuture<Void> renew(List<Long> numbers) {
     return answerNow(
         () -> numbers.forEach(n -> attempts.find(n).ifPresent(it -> it.renew(clock.instant()))));
   }

@@ -46,13 +46,13 @@ final class RepairDispatcher {
   record Queue(Claim claim, List<FileRepair> waiting) {}
 
   private final WorkerLoadMonitor load;
-  private final long bytesInFlight;
+  private final RepairWindows windows;
   private final FullLinkShare share = new FullLinkShare();
   private final List<RepairTransfer> transfers = new ArrayList<>();
 
   RepairDispatcher(WorkerLoadMonitor load, long bytesInFlight) {
     this.load = load;
-    this.bytesInFlight = bytesInFlight;
+    this.windows = new RepairWindows(bytesInFlight);
   }
 
   /** The transfers that have not ended. */
@@ -73,7 +73,7 @@ final class RepairDispatcher {
     int earlier = transfers.size();
     boolean urgent = queue.claim() == Claim.PRIORITY_OF_A_JOB;
     TransferPriority priority = urgent ? TransferPriority.FOREGROUND : TransferPriority.BACKGROUND;
-    var budget = new RepairPlan.BandwidthBudget(bytesInFlight);
+    var budget = new RepairPlan.BandwidthBudget(windows::of);
     running().stream()
         .filter(transfer -> !urgent || transfer.priority() == priority)
         .forEach(transfer -> budget.spend(transfer.route(), transfer.bytes()));
@@ -84,14 +84,16 @@ final class RepairDispatcher {
         .transfers()
         .forEach(
             (route, files) ->
-                inBatches(files)
+                inBatches(route, files)
                     .forEach(batch -> transfers.add(starter.start(route, batch, priority))));
     removeStarted(queue, earlier);
     if (queue.claim() == Claim.SHARE && !full.isEmpty()) {
       startTurns(queue, full, avoided, now, starter);
       removeStarted(queue, earlier);
     }
-    return List.copyOf(transfers.subList(earlier, transfers.size()));
+    List<RepairTransfer> started = List.copyOf(transfers.subList(earlier, transfers.size()));
+ windows.watch(started);
+ return started;
   }
 
   /**
@@ -116,7 +118,7 @@ final class RepairDispatcher {
   }
 
   /** To be called often, since a turn is taken to have lasted until then. */
-  void noteEndedTurns(Duration now) {
+  void noteEnded(Duration now) { windows.update(now);
     share.noteEndedTurns(now);
   }
 
@@ -140,19 +142,19 @@ final class RepairDispatcher {
         (route, files) -> {
           if (share.isTurnOf(route.from(), now) && share.isTurnOf(route.to(), now)) {
             transfers.add(
-                starter.start(route, inBatches(files).getFirst(), TransferPriority.FOREGROUND));
+                starter.start(route, inBatches(route, files).getFirst(), TransferPriority.FOREGROUND));
             share.started(transfers.getLast());
           }
         });
   }
 
-  private List<List<DataFile>> inBatches(List<DataFile> files) {
+  private List<List<DataFile>> inBatches(CopyRoute route, List<DataFile> files) {
     List<List<DataFile>> batches = new ArrayList<>();
     long room = 0;
     for (DataFile file : files) {
       if (room <= 0) {
         batches.add(new ArrayList<>());
-        room = bytesInFlight / TRANSFERS_IN_FLIGHT;
+        room = windows.of(route.to()) / TRANSFERS_IN_FLIGHT;
       }
       batches.getLast().add(file);
       room -= file.size();

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.repair;
 
+import java.util.function.ToLongFunction;
 import com.google.common.collect.Iterables;
 import io.stowage.catalog.placement.CopyRoute;
 import io.stowage.catalog.reply.ReplicaRepairList;
@@ -22,24 +23,20 @@ import java.util.Set;
 record RepairPlan(Map<CopyRoute, List<DataFile>> transfers) {
   /** How much more each worker may be told to send and to receive. The last file may exceed it. */
   static final class BandwidthBudget {
-    private final long bytesPerWorker;
+    private final ToLongFunction<WorkerId> windowOf;
     private final Map<WorkerId, Long> sent = new HashMap<>();
     private final Map<WorkerId, Long> taken = new HashMap<>();
 
-    BandwidthBudget(long bytesPerWorker) {
-      this.bytesPerWorker = bytesPerWorker;
-    }
+    BandwidthBudget(ToLongFunction<WorkerId> windowOf) { this.windowOf = windowOf; }
 
-    long sentBy(WorkerId worker) {
-      return sent.getOrDefault(worker, 0L);
-    }
+    double fullnessOf(WorkerId sender) { return (double) sent.getOrDefault(sender, 0L) / (double) windowOf.applyAsLong(sender); }
 
     boolean allows(CopyRoute route) {
-      return sentBy(route.from()) < bytesPerWorker && mayReceive(route.to());
+      return fullnessOf(route.from()) < 1 && mayReceive(route.to());
     }
 
     boolean mayReceive(WorkerId worker) {
-      return taken.getOrDefault(worker, 0L) < bytesPerWorker;
+      return taken.getOrDefault(worker, 0L) < windowOf.applyAsLong(worker);
     }
 
     void spend(CopyRoute route, long bytes) {
@@ -48,7 +45,7 @@ record RepairPlan(Map<CopyRoute, List<DataFile>> transfers) {
     }
 
     void exhaust(WorkerId worker) {
-      spend(new CopyRoute(worker, worker), bytesPerWorker);
+      spend(new CopyRoute(worker, worker), windowOf.applyAsLong(worker));
     }
   }
 
@@ -79,7 +76,7 @@ record RepairPlan(Map<CopyRoute, List<DataFile>> transfers) {
                 .map(from -> new CopyRoute(from, to))
                 .min(
                     Comparator.<CopyRoute, Boolean>comparing(failed::contains)
-                        .thenComparingLong(each -> budget.sentBy(each.from())))
+                        .thenComparingDouble(each -> budget.fullnessOf(each.from())))
                 .orElseThrow();
         if (budget.allows(route)) {
           budget.spend(route, file.size());

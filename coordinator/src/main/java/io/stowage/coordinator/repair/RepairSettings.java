@@ -9,7 +9,7 @@ import java.time.Duration;
  * @param patience how long a dead worker stays in its copysets at least, before its files are
  *     rebuilt elsewhere. A file that is down to one replica never waits.
  * @param copyDeadline how long a third replica may wait for spare capacity on the network
- * @param bytesInFlight how much one worker may have been told to send, and to receive. More is
+ * @param bytesInFlight the most that one worker may have been told to send, and to receive. More is
  *     ordered as copies end, so the links set the pace.
  * @param scrubBytesPerSecond how much one worker may read
  * @param scrubPause the pause between two passes over all tables
@@ -31,7 +31,7 @@ public record RepairSettings(
   /** The default settings, with this deadline. */
   public static RepairSettings of(Duration copyDeadline) {
     return new RepairSettings(
-        Duration.ofSeconds(20), copyDeadline, 16 << 20, 8 << 20, Duration.ofSeconds(20));
+        Duration.ofSeconds(20), copyDeadline, 64 << 20, 8 << 20, Duration.ofSeconds(20));
   }
 
   /**

@@ -184,7 +184,7 @@ public final class ReplicaRepairer {
       RepairDispatcher.Starter starter) {
     List<RepairTransfer> started = new ArrayList<>();
     for (long step = 0; step < ROUND.dividedBy(BETWEEN_TOP_UPS); step++) {
-      dispatcher.noteEndedTurns(clock.get());
+      dispatcher.noteEnded(clock.get());
       if (step == 0 || published.stream().anyMatch(transfer -> transfer.ended().isDone())) {
         List<RepairTransfer> watched = new ArrayList<>(dispatcher.running());
         for (RepairDispatcher.Queue queue : queues) {

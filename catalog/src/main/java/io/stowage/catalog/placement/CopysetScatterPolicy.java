@@ -62,10 +62,9 @@ public record CopysetScatterPolicy(List<WorkerSpec> workers, int homesPerWorker,
     List<Copyset> homes = new ArrayList<>();
     for (int leader = 0; leader < ring.size(); leader++) {
       for (int home = 0; home < homesPerWorker; home++) {
-        // At odd distances from the leader, and so at even ones from the second: no two are alike.
-        // The ring passes each machine once for each of its workers, and goes on counting.
-        int distance = 3 + 2 * (leader / machines * scatter + home * scatter / homesPerWorker);
-        int lap = leader - leader % machines;
+        // The ring passes each machine once for each of its workers, and the count goes on.
+ int distance = distanceOfThird(leader / machines * scatter + home * scatter / homesPerWorker, machines);
+ int lap = leader - leader % machines;
         int third = lap + (leader - lap + distance) % Math.min(machines, ring.size() - lap);
         homes.add(
             new Copyset(
@@ -189,5 +188,13 @@ public record CopysetScatterPolicy(List<WorkerSpec> workers, int homesPerWorker,
   private static int coresOfEach(List<WorkerSpec> workers) {
     return Math.max(
         1, Math.round((float) ClusterPlacement.cores(workers) / Math.max(1, workers.size())));
+  }
+
+/**
+   * How far along the ring the third member of a machine's n-th copyset is. If a machine dies, those at the distances d and d - 1
+   * after it must each send a slice, and one of those at d and d - 1 before it. In steps of three, no machine is needed twice.
+   */
+  private static int distanceOfThird(int n, int machines) {
+    return 3 * (n + 1) + (machines % 3 == 2 ? 1 : 0);
   }
 }

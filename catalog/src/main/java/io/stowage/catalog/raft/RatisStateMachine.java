@@ -1,5 +1,6 @@
 package io.stowage.catalog.raft;
 
+import java.time.Duration;
 import io.stowage.catalog.codec.ProtoCodec;
 import io.stowage.catalog.codec.RequestsProto;
 import io.stowage.catalog.disk.DurableFileOperations;
@@ -50,6 +51,8 @@ final class RatisStateMachine extends BaseStateMachine {
    */
   private static final long SNAPSHOT_AFTER_BYTES = 2 << 20;
 
+ private static final Duration COARSEST_FILE_TIME = Duration.ofSeconds(3);
+
   private static final System.Logger LOGGER = System.getLogger(RatisStateMachine.class.getName());
 
   /**
@@ -77,6 +80,11 @@ final class RatisStateMachine extends BaseStateMachine {
   private final Path logFolder;
   private final HighWaterMarkFile applied;
   private @Nullable FolderListing syncedLogFolder;
+  private long syncedAtNanos;
+
+  /** A time of the log's folder that is so long past that any further change would show in it. */
+  private @Nullable FileTime settledModification;
+
   private volatile CatalogState state = new CatalogState();
   private volatile Optional<Throwable> failure = Optional.empty();
   private long bytesSinceSnapshot;
@@ -133,17 +141,29 @@ final class RatisStateMachine extends BaseStateMachine {
    */
   @Override
   public CompletableFuture<Void> flush(long index) {
-    try (Stream<Path> files = Files.list(logFolder)) {
-      var listing =
-          new FolderListing(
-              Files.getLastModifiedTime(logFolder), files.collect(Collectors.toSet()));
-      if (!listing.equals(syncedLogFolder)) {
-        DurableFileOperations.sync(logFolder);
-        syncedLogFolder = listing;
+    try {
+      FileTime modified = Files.getLastModifiedTime(logFolder);
+      if (!modified.equals(settledModification)) {
+        syncLogFolderIfChanged(modified);
       }
       return CompletableFuture.completedFuture(null);
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private void syncLogFolderIfChanged(FileTime modified) throws IOException {
+    long now = System.nanoTime();
+    try (Stream<Path> files = Files.list(logFolder)) {
+      var listing = new FolderListing(modified, files.collect(Collectors.toSet()));
+      if (!listing.equals(syncedLogFolder)) {
+        DurableFileOperations.sync(logFolder);
+        syncedLogFolder = listing;
+        syncedAtNanos = now;
+        settledModification = null;
+      } else if (now - syncedAtNanos > COARSEST_FILE_TIME.toNanos()) {
+        settledModification = modified;
+      }
     }
   }
 

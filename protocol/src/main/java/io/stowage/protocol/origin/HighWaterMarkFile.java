@@ -1,5 +1,7 @@
 package io.stowage.protocol.origin;
 
+import org.jspecify.annotations.Nullable;
+import java.io.RandomAccessFile;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -21,6 +23,9 @@ public final class HighWaterMarkFile {
   private final Path file;
   private final String owner;
   private volatile long highest;
+
+ /** It stays open while this object lives, since opening costs more than writing. */
+ private @Nullable RandomAccessFile opened;
 
   /** A file that was written for another {@code owner} counts as missing. */
   public HighWaterMarkFile(Path file, String owner) throws IOException {
@@ -45,7 +50,8 @@ public final class HighWaterMarkFile {
   private synchronized void write(long number) {
     highest = Math.max(highest, number);
     try {
-      Files.write(file, encode(highest), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+      if (opened == null) { opened = new RandomAccessFile(file.toFile(), "rw"); }
+ opened.seek(0); opened.write(encode(highest));
     } catch (IOException _) {
       // The earlier number is still true, and the next one is tried again.
     }

@@ -120,6 +120,8 @@ The entries also use these terms:
 - [Failure detection](membership.md). A node is dead after six seconds in which no reachable coordinator has heard from it.
 - [Spreading lost work](spreading-work.md). A missing worker's share moves along a chain of copysets, to a different worker for each attempt.
 - [The control plane's cost](control-plane.md). A job costs the catalog one read and two commands, and coordinators do not cache tables.
+- [Scattered copysets](scattered-copysets.md). Only third members are scattered, so a machine is rebuilt over 48 links and files at two copies are as safe as before.
+- [Lists of files outside the heap](paged-file-lists.md). Long lists are paged to a scratch file, and repair finds a worker's files by an index.
 - [The first runs on many machines](many-workers.md). Compilers, calls and speculative tasks limited a hundred small workers, and each of them was reduced.
 - [A rack outage](rack-outage.md). A worker that returns gets its former places back, and a connection that was cut is closed even if nobody waits on it.
 - [Partial partitions](partial-partitions.md). A live worker that two attempts could not reach is left out of later attempts for a while.

@@ -78,6 +78,30 @@ the catalog's one thread that applies commands: a third of its 26 ms over three 
 Heartbeats are one a second for each worker and coordinator. Tasks report once, when they end, and leases are renewed by one
 message a worker. None of these grows with the jobs.
 
+## A second pass
+The freight night's 120 jobs at scale 0.01, replayed by three sessions on four one-core workers, on a very busy machine. The profile was flat again: a tenth of the coordinator's time is
+interface dispatch under C1, and a quarter of the catalog's is system calls and waking threads.
+
+Flags were tried on different coordinators and followers of one cluster, in the same run. CPU ms a job:
+
+| | Coordinator: jobs 121-240; 481-960 | Follower: jobs 481-960; 1,921-3,840 | |
+|---|---|---|---|
+| As it was | 40.4; 28.7 | 6.3; 5.8 | |
+| Compile after a tenth of the calls | 29.3; 26.2 | 5.4; 5.9 | Kept. Code that runs once a job was interpreted for 200 jobs. |
+| Huge pages | 37.8; 28.1 | 6.0; 5.5 | Kept |
+| The serial collector | 35.3; 27.6 | | Its pauses would cause elections. |
+| *Another run:* as it was | 44.3; 27.3 | 7.0; 5.4 | |
+| C2 | 100.0; 44.6 | 11.8; 6.4 | It had not paid after 3,840 jobs. |
+| One carrier for virtual threads | 43.3; 27.6 | 7.1; 5.5 | No gain |
+
+Three changes of code followed. Their shares are from the profiles, and were not timed one by one.
+- The catalog's codec writes and reads the wire format itself, where it built protobuf messages by reflection. Decoding log entries fell from 9% of the catalog's samples to 4%. The bytes are the same.
+- A read is confirmed with the followers that answered last, and the others are asked after 10 ms. That is two calls instead of three.
+- The mark of applied entries stays open, and the log's folder is not listed at every sync. The two were 6% of the catalog.
+
+What is left in the catalog is Ratis's hand-overs between threads, three syncs for each command, and applying it three times. Sending entries to the spare follower in batches would save perhaps a tenth. It was not
+tried, since it takes slack from every commit. Key samples did not show in the profile, and were left boxed. In the coordinator, planning is over a third, and making and sending stages a fifth.
+
 ## Fairness between coordinators
 Each coordinator had an equal share of the jobs that may run at once, so an idle one wasted its share, and a user got one share at
 each. The catalog already knows every waiting and running job. Now a busy coordinator reads their counts four times a second, and

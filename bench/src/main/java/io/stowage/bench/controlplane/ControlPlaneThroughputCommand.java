@@ -1,8 +1,5 @@
 package io.stowage.bench.controlplane;
 
-import io.stowage.catalog.client.Catalog;
-import io.stowage.catalog.client.RemoteCatalog;
-import io.stowage.protocol.rpc.RpcTransport;
 import io.stowage.bench.reference.TemporaryFolder;
 import io.stowage.bench.runner.BenchmarkJobStatistics;
 import io.stowage.bench.systems.CpuTimeByRoleMeter;
@@ -11,8 +8,11 @@ import io.stowage.bench.systems.StowageSystemUnderTest;
 import io.stowage.bench.systems.SystemUnderTest;
 import io.stowage.bench.systems.TemporaryClusterOptions;
 import io.stowage.bench.workload.WorkloadJob;
+import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.client.RemoteCatalog;
 import io.stowage.protocol.rpc.ClusterSecrets;
 import io.stowage.protocol.rpc.NodeAddress;
+import io.stowage.protocol.rpc.RpcTransport;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.sql.SQLException;
@@ -39,17 +39,14 @@ import picocli.CommandLine.Spec;
     showDefaultValues = true)
 public final class ControlPlaneThroughputCommand implements Callable<Integer> {
   private static final int ROWS_PER_PARTITION = 100;
- private static final int FILES_PER_STORED_TABLE = 1024;
+  private static final int FILES_PER_STORED_TABLE = 1024;
   private static final String BY_ID = "PARTITIONED BY HASH (id) SORTED BY (id)";
   private static final String ROW = "%12s %8s %8s %8s %18s %14s %15s%n";
 
   @Spec CommandSpec command;
   @Mixin TemporaryClusterOptions premises;
 
-  @Option(
-      names = "--workers",
-      paramLabel = "N",
-      description = "Stand-ins, four on each machine.")
+  @Option(names = "--workers", paramLabel = "N", description = "Stand-ins, four on each machine.")
   int workers = 600;
 
   @Option(
@@ -68,16 +65,22 @@ public final class ControlPlaneThroughputCommand implements Callable<Integer> {
       description = "The length of each measurement, and of the warm-up before it.")
   int seconds = 60;
 
-  @Option(names = "--tables", paramLabel = "N", description = "Stored tables of 1,024 files each, beside those that the jobs use. With any, a worker dies at the end.")
+  @Option(
+      names = "--tables",
+      paramLabel = "N",
+      description =
+          "Stored tables of 1,024 files each, beside those that the jobs use. With any, a worker dies at the end.")
   int tables = 0;
 
   @Option(names = "--catalogs", paramLabel = "N", description = "Members of the catalog.")
   int catalogs = 3;
 
-  @Override public Integer call() throws IOException, InterruptedException, SQLException {
+  @Override
+  public Integer call() throws IOException, InterruptedException, SQLException {
     PrintWriter out = command.commandLine().getOut();
     out.printf(
-        "%d STAND-IN workers, which do no work; a job has tasks on those of its tables' group.%n", workers);
+        "%d STAND-IN workers, which do no work; a job has tasks on those of its tables' group.%n",
+        workers);
     out.printf(
         ROW,
         "coordinators",
@@ -91,7 +94,9 @@ public final class ControlPlaneThroughputCommand implements Callable<Integer> {
         LocalClusterController cluster = premises.cluster(scratch)) {
       cluster.start(options(coordinators.getFirst()));
       ClusterSecrets secrets = ClusterSecrets.read(cluster.secrets());
-      try (StubWorkerPool stubWorkers = new StubWorkerPool(secrets, addresses(cluster, "coordinator")); RpcTransport transport = new RpcTransport(secrets)) {
+      try (StubWorkerPool stubWorkers =
+              new StubWorkerPool(secrets, addresses(cluster, "coordinator"));
+          RpcTransport transport = new RpcTransport(secrets)) {
         stubWorkers.start(workers, scratch.folder());
         createTables(cluster);
         Catalog catalog = new RemoteCatalog(transport, addresses(cluster, "catalog"));
@@ -109,18 +114,19 @@ public final class ControlPlaneThroughputCommand implements Callable<Integer> {
   }
 
   private void createTables(LocalClusterController cluster) throws IOException, SQLException {
-try (SystemUnderTest system = new StowageSystemUnderTest(cluster.urls(), "aware")) {
+    try (SystemUnderTest system = new StowageSystemUnderTest(cluster.urls(), "aware")) {
       system.run(table("parcels", BY_ID, workers * ROWS_PER_PARTITION));
       system.run(table("scans", BY_ID, workers * ROWS_PER_PARTITION));
       system.run(table("regions", "REPLICATED", 2));
       system.run(table("depots", "UNPARTITIONED PARTITIONS 1", 2));
-      } }
+    }
+  }
 
- private void measure(LocalClusterController cluster, PrintWriter out)
+  private void measure(LocalClusterController cluster, PrintWriter out)
       throws IOException, InterruptedException, SQLException {
     Duration length = Duration.ofSeconds(seconds);
     try (SystemUnderTest system = new StowageSystemUnderTest(cluster.urls(), "aware")) {
-ClosedLoopJobSubmitter.run(system, concurrency, length, ControlPlaneThroughputCommand::job);
+      ClosedLoopJobSubmitter.run(system, concurrency, length, ControlPlaneThroughputCommand::job);
       CpuTimeByRoleMeter meter = new CpuTimeByRoleMeter(cluster.nodes());
       List<Double> times =
           ClosedLoopJobSubmitter.run(
@@ -188,10 +194,17 @@ ClosedLoopJobSubmitter.run(system, concurrency, length, ControlPlaneThroughputCo
   }
 
   private List<String> options(int coordinators) {
-    return List.of("--workers", "0", "--catalogs", Integer.toString(catalogs), "--coordinators", Integer.toString(coordinators));
+    return List.of(
+        "--workers",
+        "0",
+        "--catalogs",
+        Integer.toString(catalogs),
+        "--coordinators",
+        Integer.toString(coordinators));
   }
 
-  private static List<NodeAddress> addresses(LocalClusterController cluster, String role) throws IOException {
+  private static List<NodeAddress> addresses(LocalClusterController cluster, String role)
+      throws IOException {
     return cluster.nodes().stream()
         .filter(node -> node.role().equals(role))
         .map(node -> NodeAddress.parse(node.address()))

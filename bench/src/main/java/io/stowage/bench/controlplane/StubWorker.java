@@ -45,7 +45,7 @@ import java.util.stream.Stream;
  */
 final class StubWorker implements WorkerApi, WorkerFileInventory {
   private static final int REMEMBERED_TASKS = 1024;
- private static final int LISTED_STORED_FILES = 500;
+  private static final int LISTED_STORED_FILES = 500;
 
   private final ImmutableBytes sketch;
   private final Map<WorkerId, StubWorker> peers;
@@ -53,11 +53,12 @@ final class StubWorker implements WorkerApi, WorkerFileInventory {
   private final SequencedMap<WritingTask, List<DataFile>> copied = new LinkedHashMap<>();
 
   /** The attempts that wrote the stored tables. */
- private final Set<Long> storedAttempts;
+  private final Set<Long> storedAttempts;
 
- private record WritingTask(long attempt, int task) {}
+  private record WritingTask(long attempt, int task) {}
 
-  StubWorker(WorkerId id, Map<WorkerId, StubWorker> fellows, Set<Long> storedAttempts) { this.storedAttempts = storedAttempts;
+  StubWorker(WorkerId id, Map<WorkerId, StubWorker> fellows, Set<Long> storedAttempts) {
+    this.storedAttempts = storedAttempts;
     this.sketch = StubTaskReportBuilder.sketchOf(id);
     this.peers = fellows;
   }
@@ -191,11 +192,17 @@ final class StubWorker implements WorkerApi, WorkerFileInventory {
 
   @Override
   public boolean has(FileId file) {
-    return files.contains(file) || storedAttempts.contains(file.attempt()); }
+    return files.contains(file) || storedAttempts.contains(file.attempt());
+  }
 
-  /** Lists only so many stored files, since all stand-ins share one heap. They fill every page of the sweep for garbage. */
+  /**
+   * Lists only so many stored files, since all stand-ins share one heap. They fill every page of
+   * the sweep for garbage.
+   */
   void assumeStored(FileId file) {
-    if (files.size() < LISTED_STORED_FILES) { files.add(file); }
+    if (files.size() < LISTED_STORED_FILES) {
+      files.add(file);
+    }
   }
 
   @Override

@@ -1,8 +1,6 @@
 package io.stowage.bench.controlplane;
 
 import io.stowage.model.table.DataFile;
-import java.util.Objects;
-import java.util.Set;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.WorkerLoad;
 import io.stowage.protocol.origin.JoinedCatalogIdentityFile;
@@ -17,6 +15,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -36,7 +36,7 @@ final class StubWorkerPool implements AutoCloseable {
   private final List<NodeAddress> coordinators;
   private final Map<WorkerId, StubWorker> workers = new ConcurrentHashMap<>();
   private final Set<Long> storedAttempts = ConcurrentHashMap.newKeySet();
- private final PeerAddressCache peers = new PeerAddressCache();
+  private final PeerAddressCache peers = new PeerAddressCache();
   private final List<WorkerMembershipService> presences = new ArrayList<>();
 
   StubWorkerPool(ClusterSecrets secrets, List<NodeAddress> coordinators) {
@@ -59,7 +59,11 @@ final class StubWorkerPool implements AutoCloseable {
   /** Has the holders of one attempt's files vouch for them. */
   void assumeStored(List<DataFile> files) {
     storedAttempts.add(files.getFirst().id().attempt());
-    files.forEach(file -> file.holders().forEach(holder -> Objects.requireNonNull(workers.get(holder)).assumeStored(file.id())));
+    files.forEach(
+        file ->
+            file.holders()
+                .forEach(
+                    holder -> Objects.requireNonNull(workers.get(holder)).assumeStored(file.id())));
   }
 
   WorkerId stopOne() {
@@ -67,9 +71,12 @@ final class StubWorkerPool implements AutoCloseable {
     return idOf(presences.size());
   }
 
-  private static WorkerId idOf(int index) { return new WorkerId("stand-in-" + index); }
+  private static WorkerId idOf(int index) {
+    return new WorkerId("stand-in-" + index);
+  }
 
-  private WorkerMembershipService presence(int index, Path folder) { WorkerId id = idOf(index);
+  private WorkerMembershipService presence(int index, Path folder) {
+    WorkerId id = idOf(index);
     StubWorker worker = new StubWorker(id, workers, storedAttempts);
     workers.put(id, worker);
     NodeAddress address =

@@ -63,8 +63,10 @@ public record CopysetScatterPolicy(List<WorkerSpec> workers, int homesPerWorker,
     for (int leader = 0; leader < ring.size(); leader++) {
       for (int home = 0; home < homesPerWorker; home++) {
         // The ring passes each machine once for each of its workers, and the count goes on.
- int distance = distanceOfThird(leader / machines * scatter + home * scatter / homesPerWorker, machines);
- int lap = leader - leader % machines;
+        int distance =
+            distanceOfThird(
+                leader / machines * scatter + home * scatter / homesPerWorker, machines);
+        int lap = leader - leader % machines;
         int third = lap + (leader - lap + distance) % Math.min(machines, ring.size() - lap);
         homes.add(
             new Copyset(
@@ -190,9 +192,10 @@ public record CopysetScatterPolicy(List<WorkerSpec> workers, int homesPerWorker,
         1, Math.round((float) ClusterPlacement.cores(workers) / Math.max(1, workers.size())));
   }
 
-/**
-   * How far along the ring the third member of a machine's n-th copyset is. If a machine dies, those at the distances d and d - 1
-   * after it must each send a slice, and one of those at d and d - 1 before it. In steps of three, no machine is needed twice.
+  /**
+   * How far along the ring the third member of a machine's n-th copyset is. If a machine dies,
+   * those at the distances d and d - 1 after it must each send a slice, and one of those at d and d
+   * - 1 before it. In steps of three, no machine is needed twice.
    */
   private static int distanceOfThird(int n, int machines) {
     return 3 * (n + 1) + (machines % 3 == 2 ? 1 : 0);

@@ -1,6 +1,5 @@
 package io.stowage.catalog.raft;
 
-import java.time.Duration;
 import io.stowage.catalog.codec.ProtoCodec;
 import io.stowage.catalog.codec.RequestsProto;
 import io.stowage.catalog.disk.DurableFileOperations;
@@ -19,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -51,7 +51,7 @@ final class RatisStateMachine extends BaseStateMachine {
    */
   private static final long SNAPSHOT_AFTER_BYTES = 2 << 20;
 
- private static final Duration COARSEST_FILE_TIME = Duration.ofSeconds(3);
+  private static final Duration COARSEST_FILE_TIME = Duration.ofSeconds(3);
 
   private static final System.Logger LOGGER = System.getLogger(RatisStateMachine.class.getName());
 

@@ -1,15 +1,15 @@
 package io.stowage.coordinator.dispatch;
 
-import java.util.stream.Collectors;
-import java.util.Map;
-import java.util.TreeMap;
 import static java.util.function.Predicate.not;
 
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import io.stowage.model.table.WorkerId;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * The pairs of workers between which one attempt has failed to fetch rows, and what they say about
@@ -72,11 +72,18 @@ final class BrokenLinks {
     return unreachedBy.keySet().stream().filter(this::isPoorCaller).toList();
   }
 
-/** Some of the broken links that have this worker at either end, by their readers. */
+  /** Some of the broken links that have this worker at either end, by their readers. */
   Map<WorkerId, List<WorkerId>> around(WorkerId worker) {
     return unreachedBy.entries().stream()
-        .filter(link -> link.getValue().equals(worker) || (link.getKey().equals(worker) && usable.get().contains(link.getValue())))
+        .filter(
+            link ->
+                link.getValue().equals(worker)
+                    || (link.getKey().equals(worker) && usable.get().contains(link.getValue())))
         .limit(MANY_LINKS)
-        .collect(Collectors.groupingBy(Map.Entry::getKey, TreeMap::new, Collectors.mapping(Map.Entry::getValue, Collectors.toList())));
+        .collect(
+            Collectors.groupingBy(
+                Map.Entry::getKey,
+                TreeMap::new,
+                Collectors.mapping(Map.Entry::getValue, Collectors.toList())));
   }
 }

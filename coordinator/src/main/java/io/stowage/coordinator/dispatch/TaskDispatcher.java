@@ -574,14 +574,19 @@ public final class TaskDispatcher {
 
   /** The worker is not used again in this attempt, and its outputs are lost. */
   private void giveUp(WorkerId worker) {
-    if (data.markLost(worker)) { reportCutOff(worker);
+    if (data.markLost(worker)) {
+      reportCutOff(worker);
     }
     listener.tasksRepeated("%s did not answer, or has lost its task outputs".formatted(worker));
   }
 
-  private void reportCutOff(WorkerId worker) { execution.clusterLoad().reportCutOff(worker, data.incarnationOf(worker), attempt, data.links().around(worker)); }
+  private void reportCutOff(WorkerId worker) {
+    execution
+        .clusterLoad()
+        .reportCutOff(worker, data.incarnationOf(worker), attempt, data.links().around(worker));
+  }
 
- private void reportUnreachable(WorkerId worker) {
+  private void reportUnreachable(WorkerId worker) {
     execution.clusterLoad().reportUnreachable(worker, data.incarnationOf(worker), attempt);
   }
 

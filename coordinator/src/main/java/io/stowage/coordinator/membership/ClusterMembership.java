@@ -130,7 +130,7 @@ public final class ClusterMembership implements AutoCloseable {
 
   private Duration detectFailures() {
     loadMonitor().probeUnreachable(workers);
- membershipService.declareSilentNodesDead(Thread::startVirtualThread);
+    membershipService.declareSilentNodesDead(Thread::startVirtualThread);
     return TICK;
   }
 

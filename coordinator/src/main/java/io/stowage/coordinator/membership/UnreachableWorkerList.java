@@ -1,19 +1,19 @@
 package io.stowage.coordinator.membership;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import io.stowage.protocol.link.FutureCombinators;
 import com.google.common.collect.Maps;
-import java.util.Optional;
-import java.util.TreeMap;
-import io.stowage.protocol.link.WorkerApiProvider;
 import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.link.FutureCombinators;
+import io.stowage.protocol.link.WorkerApiProvider;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
@@ -26,8 +26,9 @@ import java.util.function.ToLongFunction;
  * start. After a minute it is tried again. If it still cannot be reached it is left out for twice
  * as long, and so on up to 16 minutes.
  *
- * <p>A worker that only gave no answer, or had broken links, need not wait so long. It is probed, with those links, and is
- * taken back after a few probes in a row have succeeded. Pings may pass where rows do not, so each relapse needs four times as many.
+ * <p>A worker that only gave no answer, or had broken links, need not wait so long. It is probed,
+ * with those links, and is taken back after a few probes in a row have succeeded. Pings may pass
+ * where rows do not, so each relapse needs four times as many.
  *
  * <p>Time is counted in the worker's own heartbeats. A worker that has restarted starts afresh.
  * Safe for many threads.
@@ -41,7 +42,7 @@ final class UnreachableWorkerList {
 
   static final int FIRST_PROBES = 4;
 
- private static final class Suspicion {
+  private static final class Suspicion {
     final long incarnation;
     final Set<Long> attempts = new HashSet<>();
     int period = FIRST_HEARTBEATS;
@@ -70,27 +71,39 @@ final class UnreachableWorkerList {
     suspect(worker, incarnation, attempt).ifPresent(suspicion -> suspicion.unfit = true);
   }
 
-  synchronized void reportCutOff(WorkerId worker, long incarnation, long attempt, Map<WorkerId, List<WorkerId>> unreached) {
-    suspect(worker, incarnation, attempt).filter(_ -> !unreached.isEmpty()).ifPresent(suspicion -> suspicion.unreached = unreached);
+  synchronized void reportCutOff(
+      WorkerId worker, long incarnation, long attempt, Map<WorkerId, List<WorkerId>> unreached) {
+    suspect(worker, incarnation, attempt)
+        .filter(_ -> !unreached.isEmpty())
+        .ifPresent(suspicion -> suspicion.unreached = unreached);
   }
 
   /** Starts a probe of each listed worker that may have recovered, unless one is under way. */
   void probe(WorkerApiProvider workers) {
-    dueProbes().forEach((worker, suspicion) -> {
-      List<CompletableFuture<Void>> pings = new ArrayList<>();
-      pings.add(workers.link(worker).renew(List.of()));
-      unreachedOf(suspicion).forEach((caller, peers) -> pings.add(workers.link(caller).reach(peers)));
-      var _ = FutureCombinators.allOf(pings).whenComplete((_, failure) -> probed(suspicion, failure == null));
-    });
+    dueProbes()
+        .forEach(
+            (worker, suspicion) -> {
+              List<CompletableFuture<Void>> pings = new ArrayList<>();
+              pings.add(workers.link(worker).renew(List.of()));
+              unreachedOf(suspicion)
+                  .forEach((caller, peers) -> pings.add(workers.link(caller).reach(peers)));
+              var _ =
+                  FutureCombinators.allOf(pings)
+                      .whenComplete((_, failure) -> probed(suspicion, failure == null));
+            });
   }
 
   private synchronized Map<WorkerId, Suspicion> dueProbes() {
-    Map<WorkerId, Suspicion> due = new TreeMap<>(Maps.filterValues(suspicions, it -> it.isListed() && !it.unfit && !it.probing));
+    Map<WorkerId, Suspicion> due =
+        new TreeMap<>(
+            Maps.filterValues(suspicions, it -> it.isListed() && !it.unfit && !it.probing));
     due.values().forEach(suspicion -> suspicion.probing = true);
     return due;
   }
 
-  private synchronized Map<WorkerId, List<WorkerId>> unreachedOf(Suspicion suspicion) { return suspicion.unreached; }
+  private synchronized Map<WorkerId, List<WorkerId>> unreachedOf(Suspicion suspicion) {
+    return suspicion.unreached;
+  }
 
   private synchronized void probed(Suspicion suspicion, boolean passed) {
     suspicion.probing = false;
@@ -110,8 +123,9 @@ final class UnreachableWorkerList {
       suspicions.put(worker, suspicion);
     }
     if (suspicion.incarnation == incarnation && suspicion.attempts.add(attempt)) {
-      suspicion.heartbeatsLeft = suspicion.period; }
- return Optional.of(suspicion).filter(it -> it.incarnation == incarnation);
+      suspicion.heartbeatsLeft = suspicion.period;
+    }
+    return Optional.of(suspicion).filter(it -> it.incarnation == incarnation);
   }
 
   synchronized void heartbeat(WorkerId worker) {

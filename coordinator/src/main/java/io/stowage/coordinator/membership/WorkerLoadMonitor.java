@@ -1,12 +1,12 @@
 package io.stowage.coordinator.membership;
 
-import io.stowage.protocol.link.WorkerApiProvider;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.ClusterLoad;
 import io.stowage.protocol.engine.WorkerActivity;
 import io.stowage.protocol.link.CoordinatorApi;
 import io.stowage.protocol.link.NetworkLinkLoad;
+import io.stowage.protocol.link.WorkerApiProvider;
 import io.stowage.protocol.link.WorkerLoad;
 import java.util.List;
 import java.util.Map;
@@ -115,7 +115,13 @@ public final class WorkerLoadMonitor implements ClusterLoad {
     return loads.values().stream().flatMap(load -> load.copying().stream());
   }
 
-@Override public void reportCutOff(WorkerId worker, long incarnation, long attempt, Map<WorkerId, List<WorkerId>> unreached) { unreachable.reportCutOff(worker, incarnation, attempt, unreached); }
+  @Override
+  public void reportCutOff(
+      WorkerId worker, long incarnation, long attempt, Map<WorkerId, List<WorkerId>> unreached) {
+    unreachable.reportCutOff(worker, incarnation, attempt, unreached);
+  }
 
- void probeUnreachable(WorkerApiProvider workers) { unreachable.probe(workers); }
+  void probeUnreachable(WorkerApiProvider workers) {
+    unreachable.probe(workers);
+  }
 }

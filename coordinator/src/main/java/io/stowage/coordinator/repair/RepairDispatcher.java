@@ -92,8 +92,8 @@ final class RepairDispatcher {
       removeStarted(queue, earlier);
     }
     List<RepairTransfer> started = List.copyOf(transfers.subList(earlier, transfers.size()));
- windows.watch(started);
- return started;
+    windows.watch(started);
+    return started;
   }
 
   /**
@@ -118,7 +118,8 @@ final class RepairDispatcher {
   }
 
   /** To be called often, since a turn is taken to have lasted until then. */
-  void noteEnded(Duration now) { windows.update(now);
+  void noteEnded(Duration now) {
+    windows.update(now);
     share.noteEndedTurns(now);
   }
 
@@ -142,7 +143,8 @@ final class RepairDispatcher {
         (route, files) -> {
           if (share.isTurnOf(route.from(), now) && share.isTurnOf(route.to(), now)) {
             transfers.add(
-                starter.start(route, inBatches(route, files).getFirst(), TransferPriority.FOREGROUND));
+                starter.start(
+                    route, inBatches(route, files).getFirst(), TransferPriority.FOREGROUND));
             share.started(transfers.getLast());
           }
         });

@@ -1,6 +1,5 @@
 package io.stowage.coordinator.repair;
 
-import java.util.function.ToLongFunction;
 import com.google.common.collect.Iterables;
 import io.stowage.catalog.placement.CopyRoute;
 import io.stowage.catalog.reply.ReplicaRepairList;
@@ -14,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 
 /**
  * The copies to start now.
@@ -27,9 +27,13 @@ record RepairPlan(Map<CopyRoute, List<DataFile>> transfers) {
     private final Map<WorkerId, Long> sent = new HashMap<>();
     private final Map<WorkerId, Long> taken = new HashMap<>();
 
-    BandwidthBudget(ToLongFunction<WorkerId> windowOf) { this.windowOf = windowOf; }
+    BandwidthBudget(ToLongFunction<WorkerId> windowOf) {
+      this.windowOf = windowOf;
+    }
 
-    double fullnessOf(WorkerId sender) { return (double) sent.getOrDefault(sender, 0L) / (double) windowOf.applyAsLong(sender); }
+    double fullnessOf(WorkerId sender) {
+      return (double) sent.getOrDefault(sender, 0L) / (double) windowOf.applyAsLong(sender);
+    }
 
     boolean allows(CopyRoute route) {
       return fullnessOf(route.from()) < 1 && mayReceive(route.to());

@@ -1,18 +1,19 @@
 package io.stowage.coordinator.repair;
 
+import io.stowage.model.table.WorkerId;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Set;
-import io.stowage.model.table.WorkerId;
+import org.jspecify.annotations.Nullable;
+
 /**
- * How much each worker may have been told to send, and to receive: about what it has carried in the last two seconds. A window
- * keeps growing until the link is full. It stays small on a slow link, so that files are not promised to a busy holder
- * while the other falls idle. For one thread.
+ * How much each worker may have been told to send, and to receive: about what it has carried in the
+ * last two seconds. A window keeps growing until the link is full. It stays small on a slow link,
+ * so that files are not promised to a busy holder while the other falls idle. For one thread.
  */
 final class RepairWindows {
   private static final long SMALLEST_BYTES = 512 << 10;
@@ -36,11 +37,16 @@ final class RepairWindows {
   }
 
   void update(Duration now) {
-    double kept = Math.exp(-(double) now.minus(Objects.requireNonNullElse(updatedAt, now)).toMillis() / MEMORY_MILLIS);
+    double kept =
+        Math.exp(
+            -(double) now.minus(Objects.requireNonNullElse(updatedAt, now)).toMillis()
+                / MEMORY_MILLIS);
     updatedAt = now;
     carried.replaceAll((_, bytes) -> bytes * kept);
     for (RepairTransfer transfer : List.copyOf(uncounted)) {
-      if (transfer.ended().isDone() && uncounted.remove(transfer) && transfer.made().findAny().isPresent()) {
+      if (transfer.ended().isDone()
+          && uncounted.remove(transfer)
+          && transfer.made().findAny().isPresent()) {
         carried.merge(transfer.route().from(), (double) transfer.bytes(), Double::sum);
         carried.merge(transfer.route().to(), (double) transfer.bytes(), Double::sum);
       }

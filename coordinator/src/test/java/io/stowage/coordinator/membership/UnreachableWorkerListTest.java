@@ -1,15 +1,15 @@
 package io.stowage.coordinator.membership;
 
-import java.util.concurrent.CompletableFuture;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.Map;
-import java.lang.reflect.Proxy;
-import io.stowage.protocol.link.WorkerApi;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.link.WorkerApi;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class UnreachableWorkerListTest {
@@ -86,8 +86,15 @@ class UnreachableWorkerListTest {
 
   /** The coordinator itself always reaches both. */
   private void probe(int times, boolean linkWorks) {
-    var worker = (WorkerApi) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {WorkerApi.class},
-        (_, method, _) -> linkWorks || method.getName().equals("renew") ? CompletableFuture.allOf() : CompletableFuture.failedFuture(new IOException("no answer")));
+    var worker =
+        (WorkerApi)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {WorkerApi.class},
+                (_, method, _) ->
+                    linkWorks || method.getName().equals("renew")
+                        ? CompletableFuture.allOf()
+                        : CompletableFuture.failedFuture(new IOException("no answer")));
     IntStream.range(0, times).forEach(_ -> list.probe(_ -> worker));
   }
 

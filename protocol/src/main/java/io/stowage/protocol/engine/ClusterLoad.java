@@ -1,8 +1,8 @@
 package io.stowage.protocol.engine;
 
-import java.util.Map;
 import io.stowage.model.table.WorkerId;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ToLongFunction;
 
 /**
@@ -68,12 +68,14 @@ public interface ClusterLoad {
   /** The live workers that several attempts have recently given up, the worst first. */
   List<WorkerId> recentlyUnreachable(ToLongFunction<WorkerId> currentIncarnation);
 
-/**
-   * As {@link #reportUnreachable}, for a worker that will be of use again as soon as it answers and some links work.
+  /**
+   * As {@link #reportUnreachable}, for a worker that will be of use again as soon as it answers and
+   * some links work.
    *
    * @param unreached for each caller, the workers that it could not reach
    */
-  default void reportCutOff(WorkerId worker, long incarnation, long attempt, Map<WorkerId, List<WorkerId>> unreached) {
+  default void reportCutOff(
+      WorkerId worker, long incarnation, long attempt, Map<WorkerId, List<WorkerId>> unreached) {
     reportUnreachable(worker, incarnation, attempt);
   }
 }

@@ -102,7 +102,8 @@ public interface WorkerApi {
 
   /** Has the worker ping these others, and fails unless all of them answer. */
   default CompletableFuture<Void> reach(List<WorkerId> peers) {
-    return CompletableFuture.failedFuture(new StowageException(SqlState.FEATURE_NOT_SUPPORTED, "this worker calls no others"));
+    return CompletableFuture.failedFuture(
+        new StowageException(SqlState.FEATURE_NOT_SUPPORTED, "this worker calls no others"));
   }
 
   /** Stops and frees all of an attempt, and refuses whatever comes for it later. */

@@ -1,16 +1,15 @@
 package io.stowage.protocol.origin;
 
-import org.jspecify.annotations.Nullable;
-import java.io.RandomAccessFile;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the highest of some numbers, as evidence that it was once reached. The file is never
@@ -24,8 +23,8 @@ public final class HighWaterMarkFile {
   private final String owner;
   private volatile long highest;
 
- /** It stays open while this object lives, since opening costs more than writing. */
- private @Nullable RandomAccessFile opened;
+  /** It stays open while this object lives, since opening costs more than writing. */
+  private @Nullable RandomAccessFile opened;
 
   /** A file that was written for another {@code owner} counts as missing. */
   public HighWaterMarkFile(Path file, String owner) throws IOException {
@@ -50,8 +49,11 @@ public final class HighWaterMarkFile {
   private synchronized void write(long number) {
     highest = Math.max(highest, number);
     try {
-      if (opened == null) { opened = new RandomAccessFile(file.toFile(), "rw"); }
- opened.seek(0); opened.write(encode(highest));
+      if (opened == null) {
+        opened = new RandomAccessFile(file.toFile(), "rw");
+      }
+      opened.seek(0);
+      opened.write(encode(highest));
     } catch (IOException _) {
       // The earlier number is still true, and the next one is tried again.
     }

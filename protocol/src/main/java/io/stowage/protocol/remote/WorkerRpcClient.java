@@ -209,9 +209,15 @@ record WorkerRpcClient(
     return tell(
         NOTICE,
         WorkerRpcMethods.RENEW,
-        WorkerProto.Attempts.newBuilder().addAllAttempts(attempts).build()); }
+        WorkerProto.Attempts.newBuilder().addAllAttempts(attempts).build());
+  }
 
- @Override public CompletableFuture<Void> reach(List<WorkerId> peers) { var others = WorkerProto.Peers.newBuilder(); peers.forEach(peer -> others.addPeers(StageMessageCodec.encode(peer, directory))); return tell(NOTICE, WorkerRpcMethods.REACH, others.build()); }
+  @Override
+  public CompletableFuture<Void> reach(List<WorkerId> peers) {
+    var others = WorkerProto.Peers.newBuilder();
+    peers.forEach(peer -> others.addPeers(StageMessageCodec.encode(peer, directory)));
+    return tell(NOTICE, WorkerRpcMethods.REACH, others.build());
+  }
 
   @Override
   public CompletableFuture<Void> end(long attempt) {

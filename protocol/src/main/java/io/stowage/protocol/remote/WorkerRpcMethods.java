@@ -49,8 +49,9 @@ final class WorkerRpcMethods {
       method("adopt", WorkerProto.AdoptRequest.parser(), WorkerProto.TaskIds.parser());
   static final RpcMethod<WorkerProto.Attempts, Nothing> RENEW =
       method("renew", WorkerProto.Attempts.parser(), Nothing.parser());
-  static final RpcMethod<WorkerProto.Peers, Nothing> REACH = method("reach", WorkerProto.Peers.parser(), Nothing.parser());
- static final RpcMethod<WorkerProto.Attempt, Nothing> END =
+  static final RpcMethod<WorkerProto.Peers, Nothing> REACH =
+      method("reach", WorkerProto.Peers.parser(), Nothing.parser());
+  static final RpcMethod<WorkerProto.Attempt, Nothing> END =
       method("end", WorkerProto.Attempt.parser(), Nothing.parser());
 
   private WorkerRpcMethods() {}

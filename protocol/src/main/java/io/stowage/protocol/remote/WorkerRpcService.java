@@ -106,7 +106,8 @@ public final class WorkerRpcService {
                     it.getFormer().getAttempt(), it.getFormer().getTasksList(), it.getAttempt()),
             it -> WorkerProto.TaskIds.newBuilder().addAllTasks(it).build())
         .starts(WorkerRpcMethods.RENEW, it -> worker.renew(it.getAttemptsList()), nothing)
-        .starts(WorkerRpcMethods.REACH, this::reach, nothing).starts(WorkerRpcMethods.END, it -> worker.end(it.getAttempt()), nothing);
+        .starts(WorkerRpcMethods.REACH, this::reach, nothing)
+        .starts(WorkerRpcMethods.END, it -> worker.end(it.getAttempt()), nothing);
   }
 
   private CompletableFuture<List<TaskOutcome>> run(WorkerProto.RunTasksRequest work) {
@@ -155,5 +156,8 @@ public final class WorkerRpcService {
     return outcome.build();
   }
 
-private CompletableFuture<Void> reach(WorkerProto.Peers others) { others.getPeersList().forEach(peers::learn); return worker.reach(others.getPeersList().stream().map(StageMessageCodec::decode).toList()); }
+  private CompletableFuture<Void> reach(WorkerProto.Peers others) {
+    others.getPeersList().forEach(peers::learn);
+    return worker.reach(others.getPeersList().stream().map(StageMessageCodec::decode).toList());
+  }
 }

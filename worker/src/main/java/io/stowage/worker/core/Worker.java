@@ -1,6 +1,5 @@
 package io.stowage.worker.core;
 
-import io.stowage.protocol.link.FutureCombinators;
 import io.stowage.execution.memory.MemoryPool;
 import io.stowage.execution.operator.TaskCheckpoint;
 import io.stowage.execution.task.SharedWorkerResources;
@@ -27,6 +26,7 @@ import io.stowage.protocol.engine.WorkerActivity;
 import io.stowage.protocol.link.ComputeCopiesRequest;
 import io.stowage.protocol.link.ComputedCopyOutcome;
 import io.stowage.protocol.link.FileTransferChunk;
+import io.stowage.protocol.link.FutureCombinators;
 import io.stowage.protocol.link.OpenShuffleRequest;
 import io.stowage.protocol.link.PendingFutures;
 import io.stowage.protocol.link.ResultPage;
@@ -101,7 +101,7 @@ public final class Worker implements WorkerApi, AutoCloseable {
   private final ExecutorService verifier;
 
   private final WorkerApiProvider peers;
- private final HungReadGuard hungReads;
+  private final HungReadGuard hungReads;
   private final ReplicaSender sender;
   private final ReplicaReceiver replicaReceiver;
   private final CopyComputer copyComputer;
@@ -121,7 +121,7 @@ public final class Worker implements WorkerApi, AutoCloseable {
       InstantSource clock,
       OperatorObserverFactory observers) {
     WorkerId self = spec.id();
- this.peers = peers;
+    this.peers = peers;
     DiskSet disks = DiskSet.of(spec.folders());
     TempFolders scratch = new TempFolders(disks, "scratch");
     MemoryPool memory = new MemoryPool(spec.memory());
@@ -399,9 +399,13 @@ public final class Worker implements WorkerApi, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Void> reach(List<WorkerId> others) { return FutureCombinators.allOf(others.stream().map(peer -> peers.link(peer).renew(List.of())).toList()); }
+  public CompletableFuture<Void> reach(List<WorkerId> others) {
+    return FutureCombinators.allOf(
+        others.stream().map(peer -> peers.link(peer).renew(List.of())).toList());
+  }
 
- @Override public CompletableFuture<Void> renew(List<Long> numbers) {
+  @Override
+  public CompletableFuture<Void> renew(List<Long> numbers) {
     return answerNow(
         () -> numbers.forEach(n -> attempts.find(n).ifPresent(it -> it.renew(clock.instant()))));
   }

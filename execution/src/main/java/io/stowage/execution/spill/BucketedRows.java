@@ -56,6 +56,7 @@ public final class BucketedRows implements CloseableResource {
   private final long bufferBytes;
   private @Nullable RowPacker packer;
   private long residentBytes;
+ private int announcedBlocks;
 
   /** Empty buckets, {@code 2^bucketBits} of them. */
   public BucketedRows(TaskContext context, List<Column> columns, int bucketBits) {
@@ -107,6 +108,15 @@ public final class BucketedRows implements CloseableResource {
    * must not be used again.
    */
   public BatchOperator read(int from, int to) {
+    // The first bucket alone may be only a sample.
+    if (to > 1 && announcedBlocks < file.batches()) {
+      announcedBlocks = file.batches();
+      for (Stretch stretch : stretches) {
+        if (stretch instanceof Spilled(int[] blocks)) {
+          file.willRead(blocks[from], blocks[buckets()]);
+        }
+      }
+    }
     BatchOperator rows = new BatchSizeLimiter(new Reader(stretches, from, to));
     return file.batches() == 0 ? rows : new CoalesceBatchesOperator(rows);
   }

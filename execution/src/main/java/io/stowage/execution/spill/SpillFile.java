@@ -10,6 +10,7 @@ import io.stowage.execution.operator.TaskContext;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
+import io.stowage.storage.disk.ByteRange;
 import io.stowage.storage.disk.DiskErrors;
 import io.stowage.storage.disk.TempFile;
 import java.io.IOException;
@@ -95,6 +96,11 @@ public final class SpillFile implements CloseableResource {
       throw failure("read", e);
     }
     return codec.decode(block.array(), 0, block.capacity(), arena);
+  }
+
+  /** Announces that these batches will be read in order, between reads of others. */
+  void willRead(int from, int to) {
+    Objects.requireNonNull(channel).willRead(List.of(new ByteRange(starts[from], starts[to] - starts[from])));
   }
 
   /** The batches so far, from the first. Closing the reader leaves the file as it is. */

@@ -5,9 +5,11 @@ import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.VectorArena;
 import io.stowage.model.type.DataType;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Text of few different values, as codes into a small dictionary that goes with the page. */
 record CodedText(PackedWholes codes, TextEntryBuffer dictionary) implements PackedColumn {
@@ -18,11 +20,15 @@ record CodedText(PackedWholes codes, TextEntryBuffer dictionary) implements Pack
 
   private static final int FEWEST_ROWS_PER_ENTRY = 64;
 
-  static Optional<PackedColumn> plan(List<TextVector> parts, BitFieldAllocator fields) {
+  static Optional<PackedColumn> plan(
+      List<TextVector> parts, @Nullable CodedText former, BitFieldAllocator fields) {
     int rows = parts.stream().mapToInt(Vector::size).sum();
     int mostEntries = Math.clamp(rows / FEWEST_ROWS_PER_ENTRY, 1, MOST_ENTRIES);
     TextDictionaryMerger merger = new TextDictionaryMerger();
 
+    if (former != null) {
+      merger.add(former.dictionary);
+    }
     for (TextVector part : parts) {
       if (part.codes() == null || !isSmall(part.entries(), mostEntries)) {
         return Optional.empty();
@@ -30,7 +36,7 @@ record CodedText(PackedWholes codes, TextEntryBuffer dictionary) implements Pack
       merger.add(part.entries());
     }
     if (!isSmall(merger.dictionary(), mostEntries)) {
-      return Optional.empty();
+      return former == null ? Optional.empty() : plan(parts, null, fields);
     }
     ValueGrid grid = new ValueGrid();
     grid.include(0, merger.entries() - 1L, 1);
@@ -71,6 +77,23 @@ record CodedText(PackedWholes codes, TextEntryBuffer dictionary) implements Pack
       length += offsets[code + 1] - offsets[code];
     }
     return (long) present * type.width() + length;
+  }
+
+  /** Dictionaries that were sent are equal without being the same object. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    int count = dictionary.count();
+    int length = dictionary.offsets()[count];
+    return other instanceof CodedText(PackedWholes theirCodes, TextEntryBuffer theirs)
+        && codes.equals(theirCodes)
+        && Arrays.equals(
+            dictionary.offsets(), 0, count + 1, theirs.offsets(), 0, theirs.count() + 1)
+        && Arrays.equals(dictionary.bytes(), 0, length, theirs.bytes(), 0, length);
+  }
+
+  @Override
+  public int hashCode() {
+    return codes.hashCode();
   }
 
   static TextVector unpack(

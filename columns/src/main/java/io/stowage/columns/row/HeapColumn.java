@@ -51,6 +51,15 @@ record HeapColumn(Vector values) implements PackedColumn {
   @Override
   public void pack(Vector part, long[][] words) {}
 
+  static boolean isAmong(PackedColumn[] columns) {
+    for (PackedColumn column : columns) {
+      if (column instanceof HeapColumn) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   long bytes(int from, int to) {
     if (values instanceof TextVector text && text.codes() == null) {
       return (long) text.entries().offsets()[to] - text.entries().offsets()[from];

@@ -8,6 +8,7 @@ import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.type.DataType;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How one column lies in the rows of one page. The page's values decide, and not the type alone.
@@ -17,19 +18,28 @@ sealed interface PackedColumn
   /**
    * Chooses the form for a column of a page, and takes its fields.
    *
+   * @param former the column's layout in the previous page, which is kept if it serves
    * @param places where each row of the parts will lie in the page
    */
-  static PackedColumn plan(List<Vector> parts, int[] places, BitFieldAllocator fields) {
+  static PackedColumn plan(
+      List<Vector> parts, @Nullable PackedColumn former, int[] places, BitFieldAllocator fields) {
     return switch (parts.getFirst()) {
-      case LongVector _ -> PackedWholes.plan(as(LongVector.class, parts), fields);
+      case LongVector _ ->
+          PackedWholes.plan(
+              as(LongVector.class, parts),
+              former instanceof PackedWholes same ? same : null,
+              fields);
       case DoubleVector _ -> PackedDoubles.plan(parts, fields);
       case Int128Vector _ -> throw new IllegalArgumentException("unscaled values are no column");
       case NumericVector _ ->
-          PackedNumerics.plan(as(NumericVector.class, parts), fields)
+          PackedNumerics.plan(
+                  as(NumericVector.class, parts),
+                  former instanceof PackedNumerics same ? same.low() : null,
+                  fields)
               .orElseGet(() -> HeapColumn.of(parts, places));
       case TextVector _ -> {
         List<TextVector> texts = as(TextVector.class, parts);
-        yield CodedText.plan(texts, fields)
+        yield CodedText.plan(texts, former instanceof CodedText same ? same : null, fields)
             .or(() -> InlineText.plan(texts, fields))
             .orElseGet(() -> HeapColumn.ofText(texts, places));
       }

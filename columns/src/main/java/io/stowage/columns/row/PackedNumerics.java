@@ -11,6 +11,7 @@ import io.stowage.model.type.ScaleRange;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * NUMERICs that are not exceptional, as three whole numbers. The last two usually take no bits.
@@ -19,16 +20,17 @@ import java.util.Optional;
  */
 record PackedNumerics(PackedWholes low, PackedWholes excess, PackedWholes scales)
     implements PackedColumn {
-  static Optional<PackedColumn> plan(List<NumericVector> parts, BitFieldAllocator fields) {
+  static Optional<PackedColumn> plan(
+      List<NumericVector> parts, @Nullable PackedWholes formerLow, BitFieldAllocator fields) {
     if (parts.stream().anyMatch(NumericVector::mayHaveExceptions)) {
       return Optional.empty();
     }
-    ValueGrid low = new ValueGrid();
+
     ValueGrid excess = new ValueGrid();
     ValueGrid scales = new ValueGrid();
     excess.include(0, 0, 1);
     for (NumericVector part : parts) {
-      low.include(lowOf(part));
+
       if (part.high() != null) {
         excess.include(excessOf(part));
       }
@@ -39,7 +41,8 @@ record PackedNumerics(PackedWholes low, PackedWholes excess, PackedWholes scales
     }
     return Optional.of(
         new PackedNumerics(
-            PackedWholes.plan(low, parts, fields),
+            PackedWholes.plan(
+                parts.stream().map(PackedNumerics::lowOf).toList(), formerLow, fields),
             PackedWholes.plan(excess, List.of(), fields),
             PackedWholes.plan(scales.fillGaps(), List.of(), fields)));
   }

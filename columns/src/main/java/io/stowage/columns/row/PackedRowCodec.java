@@ -138,7 +138,10 @@ public final class PackedRowCodec {
     LongBuffer source = wordsOf(from, count);
     long[] words = PagePool.take(count);
     source.get(words, 0, count);
-    return new RowPage(List.copyOf(types), new RowRange(words, width, columns, 0, rows), index);
+    return new RowPage(
+        List.copyOf(types),
+        new RowRange(words, width, SharedLayouts.intern(columns), 0, rows),
+        index);
   }
 
   /** A view of the buffer's next words, which it then passes. */

@@ -21,9 +21,13 @@ record PackedWholes(BitField nulls, BitField codes, long base, long step, long m
   private static final PackedWholes ALL_NULL =
       new PackedWholes(BitField.NONE, BitField.NONE, 0, 0, 0);
 
-  static PackedWholes plan(List<LongVector> parts, BitFieldAllocator fields) {
+  static PackedWholes plan(
+      List<LongVector> parts, @Nullable PackedWholes former, BitFieldAllocator fields) {
     ValueGrid grid = new ValueGrid();
-    parts.forEach(grid::include);
+    parts.forEach(grid::includeLoosely);
+    if (former != null && !former.isAllNull() && !grid.isEmpty()) {
+      grid.grow(former.base, former.base + former.step * former.maxCode, former.step);
+    }
     return plan(grid, parts, fields);
   }
 

@@ -1,12 +1,16 @@
 package io.stowage.columns.row;
 
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.NumericVector;
+import io.stowage.columns.vector.Vector;
 import io.stowage.model.type.DataType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Packs batches into {@link RowPage}s. It buffers the batches of one page, so that it knows their
@@ -32,10 +36,16 @@ public final class RowPacker {
 
   private long[][] batchWords = new long[0][];
 
+  /** The last page's layout. The next page keeps or widens it, unless that would cost a word. */
+  private @Nullable RowLayout former;
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record RowLayout(PackedColumn[] columns, int width) {}
+
   /**
    * Makes a packer that hands each page to {@code sink}, which then owns it.
    *
-   * @param bufferBytes a page ends when its batches reach this {@link Batch#expandedBytes}
+   * @param bufferBytes a page ends when its batches take about this much memory
    */
   public RowPacker(List<DataType> types, int bucketBits, long bufferBytes, Consumer<RowPage> sink) {
     this.types = List.copyOf(types);
@@ -80,12 +90,14 @@ public final class RowPacker {
       return;
     }
     BucketIndex index = placeRows();
-    BitFieldAllocator fields = new BitFieldAllocator();
-    PackedColumn[] columns = new PackedColumn[types.size()];
-    Arrays.setAll(
-        columns,
-        c -> PackedColumn.plan(buffered.stream().map(b -> b.column(c)).toList(), places, fields));
-    int width = fields.words();
+    RowLayout layout = plan(former);
+    if (former != null && layout.width() > former.width()) {
+      RowLayout tightest = plan(null);
+      layout = tightest.width() < layout.width() ? tightest : layout;
+    }
+    PackedColumn[] columns = layout.columns();
+    int width = layout.width();
+    former = HeapColumn.isAmong(columns) ? null : layout;
     long[] words = PagePool.take(Math.multiplyExact(rows, width));
     int first = 0;
     for (Batch batch : buffered) {
@@ -102,6 +114,20 @@ public final class RowPacker {
     sink.accept(page);
   }
 
+  private RowLayout plan(@Nullable RowLayout covered) {
+    BitFieldAllocator fields = new BitFieldAllocator();
+    PackedColumn[] columns = new PackedColumn[types.size()];
+    for (int c = 0; c < columns.length; c++) {
+      List<Vector> parts = new ArrayList<>(buffered.size());
+      for (Batch batch : buffered) {
+        parts.add(batch.column(c));
+      }
+      columns[c] =
+          PackedColumn.plan(parts, covered == null ? null : covered.columns()[c], places, fields);
+    }
+    return new RowLayout(SharedLayouts.intern(columns), fields.words());
+  }
+
   private void makeRoom(int more) {
     if (rows + more > places.length) {
       places = Arrays.copyOf(places, Math.max(rows + more, 2 * places.length));
@@ -116,6 +142,12 @@ public final class RowPacker {
     buffered.add(kept);
     rows += kept.rows();
     expandedBytes += kept.expandedBytes() + (long) Integer.BYTES * kept.rows();
+    for (int c = 0; c < kept.width(); c++) {
+      Vector values = kept.column(c) instanceof NumericVector n ? n.unscaled() : kept.column(c);
+      if (values instanceof LongVector wholes && wholes.codes() != null) {
+        expandedBytes -= (long) (Long.BYTES - Integer.BYTES) * kept.rows();
+      }
+    }
     if (expandedBytes >= bufferBytes) {
       flush();
     }

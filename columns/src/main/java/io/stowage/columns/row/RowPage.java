@@ -77,7 +77,12 @@ public final class RowPage implements AutoCloseable {
     Arrays.setAll(columns, c -> range.columns()[positions[c]]);
     return view(
         Arrays.stream(positions).mapToObj(types::get).toList(),
-        new RowRange(range().words(), range.width(), columns, range.first(), range.count()));
+        new RowRange(
+            range().words(),
+            range.width(),
+            SharedLayouts.intern(columns),
+            range.first(),
+            range.count()));
   }
 
   /** As {@link Batch#measure}. */

@@ -19,6 +19,12 @@ record RowRange(long[] words, int width, PackedColumn[] columns, int first, int 
     return bytes;
   }
 
+  /** True only if the layouts are equal: see {@link SharedLayouts}. */
+  @SuppressWarnings("ReferenceEquality")
+  boolean sharesLayoutWith(RowRange other) {
+    return columns == other.columns && width == other.width;
+  }
+
   RowRange slice(int from, int to) {
     Objects.checkFromToIndex(from, to, count);
     return new RowRange(words, width, columns, first + from, to - from);

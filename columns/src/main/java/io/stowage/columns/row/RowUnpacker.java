@@ -20,6 +20,7 @@ public final class RowUnpacker {
   private final List<DataType> types;
   private final @Nullable TextDictionaryMerger[] dictionaries;
   private final List<RowRange> ranges = new ArrayList<>();
+  private long[] joined = new long[0];
   private int rows;
   private long bytes;
 
@@ -66,6 +67,7 @@ public final class RowUnpacker {
     if (rows == 0) {
       return Batch.allNull(types, 0);
     }
+    joinEqualLayouts();
     Vector[] vectors = new Vector[types.size()];
     Arrays.setAll(vectors, c -> column(c, arena));
     Batch batch = Batch.of(rows, vectors);
@@ -79,6 +81,42 @@ public final class RowUnpacker {
   public Batch unpack(RowPage page, int from, int to) {
     add(page, from, to);
     return take(VectorArena.HEAP);
+  }
+
+  /**
+   * Copies neighbouring ranges of one layout together. A bucket has only a few rows in each page,
+   * and their cache misses and set-up are then paid once, instead of once for each column.
+   */
+  private void joinEqualLayouts() {
+    int kept = 0;
+    int used = 0;
+    for (int from = 0, to = 0; from < ranges.size(); from = to) {
+      RowRange first = ranges.get(from);
+      int count = 0;
+      for (; to < ranges.size() && ranges.get(to).sharesLayoutWith(first); to++) {
+        count += ranges.get(to).count();
+      }
+      if (to - from == 1 || HeapColumn.isAmong(first.columns())) {
+        for (int range = from; range < to; range++) {
+          ranges.set(kept++, ranges.get(range));
+        }
+        continue;
+      }
+      int width = first.width();
+      int firstRow = Math.ceilDiv(used, width);
+      if ((firstRow + count) * width > joined.length) {
+        // Earlier ranges keep the old array.
+        joined = new long[Math.max(firstRow + count, rows) * width];
+      }
+      used = firstRow * width;
+      for (int range = from; range < to; range++) {
+        RowRange part = ranges.get(range);
+        System.arraycopy(part.words(), part.offset(), joined, used, part.count() * width);
+        used += part.count() * width;
+      }
+      ranges.set(kept++, new RowRange(joined, width, first.columns(), firstRow, count));
+    }
+    ranges.subList(kept, ranges.size()).clear();
   }
 
   /** Unpacks each stretch of ranges in which the column has one form. Usually there is one. */

@@ -1,6 +1,7 @@
 package io.stowage.columns.row;
 
 import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.NullMasks;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  * 20 to 80 in steps of 30, if their vectors tell that step, and so a value's code takes two bits.
  */
 public final class ValueGrid {
+  private static final int FEWEST_CODES_TO_GROW = 16;
+
   private long min = Long.MAX_VALUE;
   private long max = Long.MIN_VALUE;
 
@@ -25,6 +28,31 @@ public final class ValueGrid {
       includeWide(values.values(), nulls, values.size());
     } else {
       includeCodes(codes, nulls, values.size(), values.base(), values.step());
+    }
+  }
+
+  /** As {@link #include(LongVector)}, but faster, since it may include the codes of NULLs too. */
+  void includeLoosely(LongVector values) {
+    int[] codes = values.codes();
+    boolean[] nulls = values.nulls();
+    if (codes == null) {
+      include(values);
+    } else if (nulls == null || !NullMasks.areAll(nulls, values.size())) {
+      includeCodes(codes, null, values.size(), values.base(), values.step());
+    }
+  }
+
+  /**
+   * Includes an earlier grid. Where this one went beyond it, half of the span is added on that
+   * side, so that values which keep rising seldom need a new grid.
+   */
+  void grow(long formerMin, long formerMax, long formerStep) {
+    include(formerMin, formerMax, formerStep);
+    boolean staysNarrow = maxCode() >= FEWEST_CODES_TO_GROW && bits() < Integer.SIZE - 2;
+    if (staysNarrow && min > Long.MIN_VALUE / 4 && max < Long.MAX_VALUE / 4) {
+      long room = maxCode() / 2 * step();
+      min -= min < formerMin ? Math.min(room, (min & Long.MAX_VALUE) / step() * step()) : 0;
+      max += max > formerMax ? room : 0;
     }
   }
 

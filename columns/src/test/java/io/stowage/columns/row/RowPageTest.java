@@ -86,6 +86,33 @@ class RowPageTest {
     assertThat(unpacker.take(VectorArena.HEAP).toRows(types)).isEqualTo(expected);
   }
 
+  @Property(tries = 30)
+  void pagesOfRisingOrFallingValuesSoonShareALayout(@ForAll long seed) {
+    Random random = new Random(seed);
+    List<DataType> types = List.of(DataType.BIGINT, DataType.BIGINT, DataType.TEXT);
+    List<RowPage> pages = new ArrayList<>();
+    RowPacker packer = new RowPacker(types, 0, 1, page -> pages.add(sent(page)));
+    long slope = random.nextInt(-9, 10);
+    List<List<Value>> expected = new ArrayList<>();
+    for (int page = 0; page < 100; page++) {
+      long first = 256L * page;
+      List<Value> texts = List.of(new Value.Text("a"), new Value.Text("b" + random.nextInt(2)));
+      Batch batch =
+          Batch.of(
+              256,
+              LongVector.generate(256, row -> 5000 + slope * (first + row)),
+              LongVector.generate(256, _ -> random.nextLong(1000)),
+              Vector.of(DataType.TEXT, texts).gather(random.ints(256, 0, 2).toArray(), 256));
+      packer.add(batch);
+      expected.addAll(batch.slice(3, 40).toRows(types));
+    }
+    RowUnpacker unpacker = new RowUnpacker(types);
+    pages.forEach(page -> unpacker.add(page, 3, 40));
+    assertThat(unpacker.take(VectorArena.HEAP).toRows(types)).isEqualTo(expected);
+    assertThat(pages.stream().map(page -> List.of(page.range().columns())).distinct())
+        .hasSizeLessThan(20);
+  }
+
   @Test
   void narrowColumnsShareOneWord() {
     int rows = 4096;

@@ -137,7 +137,11 @@ final class AggregateAccumulatorSet {
   }
 
   long bytes() {
-    return accumulators.stream().mapToLong(AggregateAccumulator::bytes).sum();
+    long sum = 0;
+    for (AggregateAccumulator accumulator : accumulators) {
+      sum += accumulator.bytes();
+    }
+    return sum;
   }
 
   /** See {@link AggregateAccumulator#widestResult}. */
@@ -147,7 +151,11 @@ final class AggregateAccumulatorSet {
 
   /** See {@link AggregateAccumulator#weightBound}. */
   long weightBound(int groups) {
-    return accumulators.stream().mapToLong(a -> a.weightBound(groups)).sum();
+    long sum = 0;
+    for (AggregateAccumulator accumulator : accumulators) {
+      sum += accumulator.weightBound(groups);
+    }
+    return sum;
   }
 
   /** See {@link AggregateAccumulator#growthBound}. */

@@ -13,22 +13,25 @@ import java.util.Arrays;
 final class CachedKeyIndex implements PackedKeyIndex {
   private static final int SLOTS_PER_KEY = 4;
 
-  /** Beyond the cache a lookup would miss twice, and a {@link LinearProbingIndex} only once. */
-  static final int MOST_KEYS = 1 << 17;
+  /**
+   * Ids take 16 bits. Beyond the cache a lookup would miss twice, and a {@link LinearProbingIndex}
+   * only once.
+   */
+  static final int MOST_KEYS = Character.MAX_VALUE;
 
   /** Each id plus one, or zero if the slot is empty. */
-  private final int[] slots;
+  private final char[] slots;
 
   /** Whether the last batch had so many new keys that a branch for them would be mispredicted. */
   private boolean oftenNew = true;
 
   CachedKeyIndex(int keys) {
-    slots = new int[Integer.highestOneBit(SLOTS_PER_KEY * keys - 1) * 2];
+    slots = new char[Integer.highestOneBit(SLOTS_PER_KEY * keys - 1) * 2];
   }
 
   @Override
   public boolean holds(int keys) {
-    return keys <= slots.length / SLOTS_PER_KEY;
+    return keys <= Math.min(MOST_KEYS, slots.length / SLOTS_PER_KEY);
   }
 
   @Override
@@ -48,7 +51,7 @@ final class CachedKeyIndex implements PackedKeyIndex {
   }
 
   private int insertFewNew(long[] keys, int rows, int[] ids, long[] known, int size) {
-    int[] table = slots;
+    char[] table = slots;
     int mask = table.length - 1;
     for (int row = 0; row < rows; row++) {
       long key = keys[row];
@@ -58,7 +61,7 @@ final class CachedKeyIndex implements PackedKeyIndex {
       }
       if (table[slot] == 0) {
         known[size] = key;
-        table[slot] = ++size;
+        table[slot] = (char) ++size;
       }
       ids[row] = table[slot] - 1;
     }
@@ -66,7 +69,7 @@ final class CachedKeyIndex implements PackedKeyIndex {
   }
 
   private int insertOneWord(long[] keys, int rows, int[] ids, long[] known, int size) {
-    int[] table = slots;
+    char[] table = slots;
     int mask = table.length - 1;
     for (int row = 0; row < rows; row++) {
       long key = keys[row];
@@ -78,14 +81,14 @@ final class CachedKeyIndex implements PackedKeyIndex {
         id = idOrNew(table[slot], size);
       }
       size += (table[slot] - 1) >>> 31;
-      table[slot] = id + 1;
+      table[slot] = (char) (id + 1);
       ids[row] = id;
     }
     return size;
   }
 
   private int insertTwoWords(long[][] words, int rows, int[] ids, long[][] stored, int size) {
-    int[] table = slots;
+    char[] table = slots;
     int mask = table.length - 1;
     long[] firsts = words[0];
     long[] seconds = words[1];
@@ -103,14 +106,14 @@ final class CachedKeyIndex implements PackedKeyIndex {
         id = idOrNew(table[slot], size);
       }
       size += (table[slot] - 1) >>> 31;
-      table[slot] = id + 1;
+      table[slot] = (char) (id + 1);
       ids[row] = id;
     }
     return size;
   }
 
   private int insertWords(long[][] words, int rows, int[] ids, long[][] stored, int size) {
-    int[] table = slots;
+    char[] table = slots;
     int mask = table.length - 1;
     for (int row = 0; row < rows; row++) {
       for (int word = 0; word < words.length; word++) {
@@ -123,7 +126,7 @@ final class CachedKeyIndex implements PackedKeyIndex {
         id = idOrNew(table[slot], size);
       }
       size += (table[slot] - 1) >>> 31;
-      table[slot] = id + 1;
+      table[slot] = (char) (id + 1);
       ids[row] = id;
     }
     return size;
@@ -144,11 +147,11 @@ final class CachedKeyIndex implements PackedKeyIndex {
 
   @Override
   public void clear() {
-    Arrays.fill(slots, 0);
+    Arrays.fill(slots, (char) 0);
   }
 
   @Override
   public long bytes() {
-    return (long) Integer.BYTES * slots.length;
+    return (long) Character.BYTES * slots.length;
   }
 }

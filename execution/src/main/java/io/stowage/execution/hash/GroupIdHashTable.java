@@ -107,7 +107,7 @@ public final class GroupIdHashTable {
 
   private long grownIndexBytes(int keys) {
     boolean leavesCache = keys > CachedKeyIndex.MOST_KEYS && index instanceof CachedKeyIndex;
-    return index.bytes() * (leavesCache ? 2L * stored.length + 1 : 1);
+    return index.bytes() * (leavesCache ? 4L * stored.length + 3 : 1);
   }
 
   private boolean pack(List<LongVector> lanes, int rows) {

@@ -56,7 +56,7 @@ public final class BucketedRows implements CloseableResource {
   private final long bufferBytes;
   private @Nullable RowPacker packer;
   private long residentBytes;
- private int announcedBlocks;
+  private int announcedBlocks;
 
   /** Empty buckets, {@code 2^bucketBits} of them. */
   public BucketedRows(TaskContext context, List<Column> columns, int bucketBits) {

@@ -100,7 +100,8 @@ public final class SpillFile implements CloseableResource {
 
   /** Announces that these batches will be read in order, between reads of others. */
   void willRead(int from, int to) {
-    Objects.requireNonNull(channel).willRead(List.of(new ByteRange(starts[from], starts[to] - starts[from])));
+    Objects.requireNonNull(channel)
+        .willRead(List.of(new ByteRange(starts[from], starts[to] - starts[from])));
   }
 
   /** The batches so far, from the first. Closing the reader leaves the file as it is. */

@@ -14,7 +14,7 @@ final class PageOutput implements AutoCloseable {
   private static final int MAX_BYTES = Integer.MAX_VALUE - 16;
 
   /** No memory pool accounts for a thread's output, so one that has outgrown this is discarded. */
-  private static final int MOST_KEPT_BYTES = 1 << 20;
+  private static final int MOST_KEPT_BYTES = 512 << 10;
 
   private static final ThreadLocal<PageOutput> OF_THREAD = ThreadLocal.withInitial(PageOutput::new);
 
@@ -35,7 +35,7 @@ final class PageOutput implements AutoCloseable {
 
   @Override
   public void close() {
-    if (bytes.length + scratch.retainedBytes() > MOST_KEPT_BYTES) {
+    if (bytes.length > MOST_KEPT_BYTES) {
       OF_THREAD.remove();
     }
   }

@@ -75,7 +75,8 @@ The entries also use these terms:
 - [Changing columns](field-ids.md). Positions are renumbered by the catalog, and only the file reader knows ids, which are never reused.
 - [Subpartitions](subpartitions.md). A value is an attribute of a file and not of the routing, so the optimizer needs no new property.
 - [Growing ranges](growing-ranges.md). An oversized slice is cut at quantiles, the older slices stay on their workers, and tables with the same bounds follow.
-- [The file format](file-format.md). Tables are standard Parquet, written and read by our own code, with a checksummed index that other readers skip.
+- [One encoding for tables, spills and the wire](page-encoding.md). Pages with four levels of effort replace Parquet for stored tables, which take 59% of the bytes.
+- [The first file format](file-format.md). Tables were standard Parquet, written and read by our own code, and such files are still read.
 - [The cost of scans](scan-cost.md). Scans reuse their arrays, and do not cache decoded pages.
 - [Compaction](compaction.md). One holder merges at least four runs, so that each at least doubles, and the table keeps its versions.
 - [Goals of a table](table-goals.md). COMPACT records on the table what must be erased, and ordinary background compactions work that off.
@@ -167,7 +168,6 @@ The entries also use these terms:
 - [Placement that follows the data](placement-groups.md). Tables that are used together share a placement as wide as their bytes, on copysets that are scattered just enough for repair.
 - [Splits](splits.md). Stages are cut by sort key or row groups into about a second's work, which any holder can take and a takeover can keep.
 - [Packed rows and narrow vectors](packed-rows.md). Values stay narrow codes, and a row that must move is packed once, into a fine bucket.
-- [One encoding, and computed copies](page-encoding.md). Tables, spills and the wire share one page format, and holders of the inputs compute their copies when links are full.
 - [Plans for untuned jobs](untuned-plans.md). General rules and one join on sorted bounds remove the cliffs, and recurring jobs replay their search.
 
 ## Bugs
@@ -760,7 +760,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - On 97 capped machines the links are under half full, and aware does 1.47 times blind's jobs, not 2; with second layouts 1.8 to 2.4, not 3. Half of blind's exchange
   bytes never leave their worker. [The figures](../docs/scale.md#a-saturated-network), and [what we know of the causes](flow-control.md#what-we-learned-about-the-targets).
 - Without a cap they do 1.2 times the jobs of 9615486, not 1.5. A destroyed machine cost 1.14 times the time in one run and 1.29 in another.
-- Copies of outputs (35 GB) outweigh exchanges (27 GB, or 11 with second layouts). Outputs [have become 7% smaller](file-format.md#narrow-columns), and standard Parquet offers little more.
+- Copies of outputs (35 GB) outweigh exchanges (27 GB, or 11 with second layouts).
 - The first round after a restart takes 1.6 to 1.8 times as long as later ones, in builds without the ahead-of-time cache.
 - A receiver does not download until the sending stage has ended.
 - On one machine at scale 1, over half of the time is not in operators, and [no one cost is large](flat-profile.md).

@@ -1,6 +1,6 @@
-# The file format
+# The first file format
 
-**In short.** Tables are standard Parquet, written and read by our own code, with a checksummed index that other readers skip.
+**In short.** Tables were standard Parquet, written and read by our own code, with a checksummed index that other readers skip. Such files are still read, but [our own pages](page-encoding.md) have replaced them.
 
 Every job starts with a scan and ends with a write, and the system to beat is DuckDB reading Parquet. Before any of this was
 written, throwaway programs had the Java Parquet libraries reading 9 to 16 million rows a second and hand-made pages 65 million.

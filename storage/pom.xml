@@ -9,7 +9,7 @@
   </parent>
 
   <artifactId>stowage-storage</artifactId>
-  <description>Parquet files, the store that a worker keeps them in, and foreign formats.</description>
+  <description>Table files, the store that a worker keeps them in, and foreign formats.</description>
 
   <dependencies>
     <dependency>

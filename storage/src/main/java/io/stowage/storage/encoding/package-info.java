@@ -1,4 +1,4 @@
-/** Parquet's encodings, over plain arrays. Decoders read only what these encoders write. */
+/** Parquet's encodings, for exports and for the tables' files of earlier releases. */
 @NullMarked
 package io.stowage.storage.encoding;
 

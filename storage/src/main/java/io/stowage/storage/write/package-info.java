@@ -1,4 +1,4 @@
-/** Turns batches into Parquet files, checking that their rows follow the table's layout. */
+/** Turns batches into files, checking that their rows follow the table's layout. */
 @NullMarked
 package io.stowage.storage.write;
 

@@ -38,7 +38,7 @@ record PgCatalogTables(PgObjectDirectory objects) {
       case "pg_database" -> database();
       case "pg_settings" -> settings();
       case "pg_stat_activity" -> sessions();
-      case "pg_am" -> one(ACCESS_METHOD_OID, "amname", "parquet").constant("amtype", "t");
+      case "pg_am" -> one(ACCESS_METHOD_OID, "amname", "columnar").constant("amtype", "t");
       case "pg_tablespace" ->
           one(TABLESPACE_OID, "spcname", "pg_default")
               .constant("spcowner", PgObjectDirectory.ADMIN_OID);

@@ -112,7 +112,8 @@ final class ThirdPartyClientsTest {
             "stowage|admin|UTF8|C|C",
             "clerk=ar/admin",
             "system|jobs|view")
-        .containsPattern("public\\|parcels\\|table\\|admin\\|permanent\\|columnar\\|[1-9]\\d* (kB|bytes)");
+        .containsPattern(
+            "public\\|parcels\\|table\\|admin\\|permanent\\|columnar\\|[1-9]\\d* (kB|bytes)");
   }
 
   /** Calls every method of DatabaseMetaData that lists something in the sample, or should not. */

@@ -13,7 +13,10 @@ public enum CodingLevel {
   /** Adds exceptions, dictionaries of numbers, and DOUBLEs as decimals: for tables. */
   STANDARD,
 
-  /** Adds entropy coding, and quotients as fractions: for when a link or a disk is the limit, and cores are idle. */
+  /**
+   * Adds entropy coding, and quotients as fractions: for when a link or a disk is the limit, and
+   * cores are idle.
+   */
   ENTROPY,
 
   /** Adds the prediction of one column from another. */

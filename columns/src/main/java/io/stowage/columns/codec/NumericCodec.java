@@ -1,7 +1,5 @@
 package io.stowage.columns.codec;
 
-import java.util.function.Function;
-import java.util.function.IntUnaryOperator;
 import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.NumericVector;
@@ -10,6 +8,8 @@ import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.VectorArena;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.NumericType;
+import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes NUMERICs without NULLs: scales, unscaled values, and the text of exceptional rows. */
@@ -18,12 +18,12 @@ final class NumericCodec {
   private static final int MANY_SCALES = NumericVector.MAX_INLINE_SCALE + 1;
 
   /** A page's flag for high words. */
-private static final int WIDE = 1;
+  private static final int WIDE = 1;
 
-/** A page's flag for low words that are {@linkplain QuotientCodec stored as fractions}. */
-private static final int QUOTIENTS = 2;
+  /** A page's flag for low words that are {@linkplain QuotientCodec stored as fractions}. */
+  private static final int QUOTIENTS = 2;
 
-private NumericCodec() {}
+  private NumericCodec() {}
 
   static void write(NumericVector given, @Nullable Predictor predictor, PageOutput out) {
     int count = given.size();
@@ -32,14 +32,25 @@ private NumericCodec() {}
     Vector unscaled =
         numbers.unscaled() instanceof Int128Vector wide ? wide.narrow() : numbers.unscaled();
     int width = unscaled instanceof Int128Vector ? WIDE : 0;
-long[] low = unscaled instanceof Int128Vector wide ? wide.low() : NumberCodec.valuesOf((LongVector) unscaled, out.scratch());
-int start = out.position();
-out.writeByte(width);
-Predictor.write(low, count, predictor, out);
-if (out.allows(CodingLevel.ENTROPY) && QuotientCodec.maySuit(numbers) && QuotientCodec.suits(numbers, low)) {
- int second = out.position(); out.writeByte(width | QUOTIENTS); QuotientCodec.write(numbers, low, out); out.keepShorter(start, second); }
-if (unscaled instanceof Int128Vector wide) { NumberCodec.write(wide.high(), count, out); }
-if (!numbers.hasOneScale()) {
+    long[] low =
+        unscaled instanceof Int128Vector wide
+            ? wide.low()
+            : NumberCodec.valuesOf((LongVector) unscaled, out.scratch());
+    int start = out.position();
+    out.writeByte(width);
+    Predictor.write(low, count, predictor, out);
+    if (out.allows(CodingLevel.ENTROPY)
+        && QuotientCodec.maySuit(numbers)
+        && QuotientCodec.suits(numbers, low)) {
+      int second = out.position();
+      out.writeByte(width | QUOTIENTS);
+      QuotientCodec.write(numbers, low, out);
+      out.keepShorter(start, second);
+    }
+    if (unscaled instanceof Int128Vector wide) {
+      NumberCodec.write(wide.high(), count, out);
+    }
+    if (!numbers.hasOneScale()) {
       long[] scales = out.scratch().longs(count);
       for (int row = 0; row < count; row++) {
         scales[row] = numbers.scale(row);
@@ -56,16 +67,22 @@ if (!numbers.hasOneScale()) {
       DataType type, int count, @Nullable Predictor predictor, PageInput in, VectorArena arena) {
     int scale = in.readByte(MANY_SCALES);
     int flags = in.readByte(WIDE | QUOTIENTS);
-boolean wide = (flags & WIDE) != 0;
-Function<IntUnaryOperator, LongVector> lowAtScales;
-if ((flags & QUOTIENTS) != 0) { lowAtScales = QuotientCodec.read(count, in); } else {
- LongVector words = Predictor.read(count, predictor, in, wide ? VectorArena.HEAP : arena); lowAtScales = _ -> words; }
-long[] high = wide ? NumberCodec.read(count, in, VectorArena.HEAP).values() : null;
-long[] stored = scale == MANY_SCALES ? NumberCodec.readValues(count, in) : null;
-LongVector low = lowAtScales.apply(row -> stored == null ? scale : (byte) stored[row]);
-Vector unscaled = high == null ? low : new Int128Vector(high, low.values(), null, count);
-if (stored == null) { return NumericVector.of(unscaled, checked(scale, type)); }
-byte[] scales = new byte[count];
+    boolean wide = (flags & WIDE) != 0;
+    Function<IntUnaryOperator, LongVector> lowAtScales;
+    if ((flags & QUOTIENTS) != 0) {
+      lowAtScales = QuotientCodec.read(count, in);
+    } else {
+      LongVector words = Predictor.read(count, predictor, in, wide ? VectorArena.HEAP : arena);
+      lowAtScales = _ -> words;
+    }
+    long[] high = wide ? NumberCodec.read(count, in, VectorArena.HEAP).values() : null;
+    long[] stored = scale == MANY_SCALES ? NumberCodec.readValues(count, in) : null;
+    LongVector low = lowAtScales.apply(row -> stored == null ? scale : (byte) stored[row]);
+    Vector unscaled = high == null ? low : new Int128Vector(high, low.values(), null, count);
+    if (stored == null) {
+      return NumericVector.of(unscaled, checked(scale, type));
+    }
+    byte[] scales = new byte[count];
     int exceptions = 0;
     for (int row = 0; row < count; row++) {
       boolean exceptional = stored[row] == NumericVector.EXCEPTIONAL;

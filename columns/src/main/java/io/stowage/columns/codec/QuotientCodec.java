@@ -1,9 +1,10 @@
 package io.stowage.columns.codec;
 
-import java.util.function.Function;
-import java.util.function.IntUnaryOperator;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.NumericVector;
+import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
+
 /**
  * Encodes NUMERICs that came from a division, such as averages. 14.2857142857142857 looks like 57
  * random bits, and is 100 / 7. Each row is stored as a numerator, a denominator, and a correction
@@ -29,7 +30,10 @@ final class QuotientCodec {
       int row = i * numbers.size() / SAMPLE;
       int scale = numbers.scale(row);
       findFraction(numbers.high(row), low[row], scale, numerator, denominator, 0);
-      misses += scale >= FEWEST_PLACES && lowBitsOf(numerator[0], denominator[0], scale) == low[row] ? 0 : 1;
+      misses +=
+          scale >= FEWEST_PLACES && lowBitsOf(numerator[0], denominator[0], scale) == low[row]
+              ? 0
+              : 1;
     }
     return misses <= SAMPLE / 4;
   }
@@ -60,22 +64,31 @@ final class QuotientCodec {
     LongVector denominators = NumberCodec.read(count, in, in.scratch());
     LongVector corrections = NumberCodec.read(count, in, in.scratch());
     PageInput.within(denominators.min(), 1, MOST_DENOMINATOR);
-    return scales -> LongVector.generate(count, row -> corrections.get(row) + lowBitsOf(numerators.get(row), denominators.get(row), scales.applyAsInt(row)));
+    return scales ->
+        LongVector.generate(
+            count,
+            row ->
+                corrections.get(row)
+                    + lowBitsOf(
+                        numerators.get(row), denominators.get(row), scales.applyAsInt(row)));
   }
 
   /** The low 64 bits of a fraction's unscaled value, rounded half away from zero. */
-private static long lowBitsOf(long numerator, long denominator, int scale) {
-long quotient = Math.abs(numerator) / denominator;
-long remainder = Math.abs(numerator) % denominator;
-for (int left = scale; left > 0; left -= PLACES_AT_ONCE) {
- long power = Math.powExact(10L, Math.min(left, PLACES_AT_ONCE));
- quotient = quotient * power + remainder * power / denominator;
- remainder = remainder * power % denominator; }
-quotient += 2 * remainder >= denominator ? 1 : 0;
-return numerator < 0 ? -quotient : quotient; }
+  private static long lowBitsOf(long numerator, long denominator, int scale) {
+    long quotient = Math.abs(numerator) / denominator;
+    long remainder = Math.abs(numerator) % denominator;
+    for (int left = scale; left > 0; left -= PLACES_AT_ONCE) {
+      long power = Math.powExact(10L, Math.min(left, PLACES_AT_ONCE));
+      quotient = quotient * power + remainder * power / denominator;
+      remainder = remainder * power % denominator;
+    }
+    quotient += 2 * remainder >= denominator ? 1 : 0;
+    return numerator < 0 ? -quotient : quotient;
+  }
 
-/** Follows the continued fraction until it is as near as a DOUBLE can tell, or gives up. */
-  private static void findFraction(long high, long low, int scale, long[] numerators, long[] denominators, int at) {
+  /** Follows the continued fraction until it is as near as a DOUBLE can tell, or gives up. */
+  private static void findFraction(
+      long high, long low, int scale, long[] numerators, long[] denominators, int at) {
     double power = 1;
     for (int left = scale; left > 0; left -= PLACES_AT_ONCE) {
       power *= (double) Math.powExact(10L, Math.min(left, PLACES_AT_ONCE));

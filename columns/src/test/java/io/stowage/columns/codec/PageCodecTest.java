@@ -1,7 +1,5 @@
 package io.stowage.columns.codec;
 
-import java.util.ArrayList;
-import java.math.BigDecimal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.columns.vector.Batch;
@@ -13,8 +11,10 @@ import io.stowage.columns.vector.VectorArena;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.NumericType;
 import io.stowage.model.type.Value;
+import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -102,17 +102,27 @@ class PageCodecTest {
   }
 
   @Test
-void averagesTakeTheBitsOfTheirSumsAndCounts() {
-Random random = new Random(5);
-List<Value> averages = new ArrayList<>();
-for (int row = 0; row < ROWS; row++) {
- BigDecimal sum = BigDecimal.valueOf(random.nextInt(-2000, 2000));
- averages.add(new Value.Exact(sum.divide(BigDecimal.valueOf(random.nextInt(1, 64)), row % 9 == 0 ? 20 : 16, RoundingMode.HALF_UP))); }
-averages.set(7, new Value.Real(Double.NaN)); averages.set(8, Value.NULL); averages.set(10, new Value.Exact(new BigDecimal("3.1415926535897932")));
-assertThat(bits(CodingLevel.ENTROPY, NumericType.PLAIN, Vector.of(NumericType.PLAIN, averages))).isLessThan(23); }
+  void averagesTakeTheBitsOfTheirSumsAndCounts() {
+    Random random = new Random(5);
+    List<Value> averages = new ArrayList<>();
+    for (int row = 0; row < ROWS; row++) {
+      BigDecimal sum = BigDecimal.valueOf(random.nextInt(-2000, 2000));
+      averages.add(
+          new Value.Exact(
+              sum.divide(
+                  BigDecimal.valueOf(random.nextInt(1, 64)),
+                  row % 9 == 0 ? 20 : 16,
+                  RoundingMode.HALF_UP)));
+    }
+    averages.set(7, new Value.Real(Double.NaN));
+    averages.set(8, Value.NULL);
+    averages.set(10, new Value.Exact(new BigDecimal("3.1415926535897932")));
+    assertThat(bits(CodingLevel.ENTROPY, NumericType.PLAIN, Vector.of(NumericType.PLAIN, averages)))
+        .isLessThan(23);
+  }
 
-@Test
-void entropyCodingComesNearTheEntropy() {
+  @Test
+  void entropyCodingComesNearTheEntropy() {
     Random random = new Random(3);
     // A geometric distribution of ratio one half has two bits, and one of five values has 2.32.
     assertThat(bits(CodingLevel.ENTROPY, _ -> Long.numberOfLeadingZeros(random.nextLong())))

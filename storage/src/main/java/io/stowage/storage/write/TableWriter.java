@@ -34,8 +34,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one task's share of a table, and checks every row against the layout. A destination gets
- * no file until it has a row. It gets more than one for a subpartition only at a gigabyte, or if its index would
- * outgrow the memory limit. For one thread.
+ * no file until it has a row. It gets more than one for a subpartition only at a gigabyte, or if
+ * its index would outgrow the memory limit. For one thread.
  */
 public final class TableWriter implements AutoCloseable {
   /** The memory that all open files may hold together, between batches. */

@@ -1,5 +1,8 @@
 package io.stowage.coordinator.taskplanning;
 
+import java.util.stream.Collectors;
+import java.util.function.IntFunction;
+import java.util.LinkedHashMap;
 import com.google.common.math.LongMath;
 import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.layout.RoutingPoint;
@@ -26,7 +29,9 @@ import java.util.stream.IntStream;
  * task output. Among 600 workers, 360,000 calls with a few rows each become some 20,000 with full
  * blocks, and a broadcast leaves its holder 25 times instead of 600.
  *
- * <p>Groups of senders are consecutive, and a relay merges if the exchange does, so order is kept.
+ * <p>A larger exchange goes by machine: each relay collects from the workers of its own machine, so
+ * rows cross the network only once, and a receiver calls each machine instead of each worker. The
+ * largest need no relays. A relay merges if the exchange does, so order is kept.
  *
  * @param plan the plan of the relays' stage
  * @param assignments one task for each pair of a sender group and a receiver group
@@ -36,6 +41,9 @@ public record ExchangeRelayPlan(
     PhysicalPlan plan, List<TaskAssignment> assignments, List<List<Integer>> readBy) {
   /** A call costs about as much as passing on so many bytes of rows. */
   private static final long CALL_BYTES = 16 << 10;
+
+  /** With more for each pair of workers, handling the rows twice costs more than the connections. */
+  private static final long DIRECT_BYTES = 128 << 10;
 
   /** Groups are made smaller while a relay would pass on more than this. */
   private static final long RELAY_BYTES = 512 << 10;
@@ -71,6 +79,10 @@ public record ExchangeRelayPlan(
     /** The requests that all the jobs of one of so many coordinators may make together. */
     public long requestsOfAllJobs(int coordinators) {
       return LongMath.saturatedMultiply(requests, JOBS_AT_THEIR_LIMIT) / Math.max(1, coordinators);
+    }
+
+    private boolean admit(long wanted, LongPredicate claimRoom) {
+      return wanted <= requests && (wanted <= FEW_REQUESTS || claimRoom.test(wanted));
     }
 
     /** The limits for each of so many exchanges that run at once. */
@@ -112,30 +124,43 @@ public record ExchangeRelayPlan(
     long pairs = (long) from * to.size();
     long bytes = senders.stream().mapToLong(output -> output.measure().bytes()).sum();
     long pairBytes = 1 + bytes / (broadcast ? from : pairs);
-    boolean manyCalls =
-        pairs > (long) maxExchangePeers * maxExchangePeers && pairBytes < CALL_BYTES;
+    boolean manyPairs = pairs > (long) maxExchangePeers * maxExchangePeers;
     boolean fewSources = broadcast && to.size() > maxExchangePeers && to.size() > 4 * from;
     long requests = (long) filled.size() * receivers.size() / to.size();
-    if (!manyCalls
-        && !fewSources
-        && requests <= limits.requests()
-        && (requests <= Limits.FEW_REQUESTS || claimRoom.test(requests))) {
+    boolean needsRelays =
+        (manyPairs && pairBytes < CALL_BYTES)
+            || fewSources
+            || !limits.admit(requests, claimRoom);
+    if (!broadcast && (needsRelays || (manyPairs && pairBytes < DIRECT_BYTES))) {
+      List<List<Integer>> machines =
+          List.copyOf(filled.stream().collect(Collectors.groupingBy(i -> taskPlacement.machineOf(senders.get(i).worker()), LinkedHashMap::new, Collectors.toList())).values());
+      if ((needsRelays ? filled.size() : from) >= 2 * machines.size()
+          && bytes / machines.size() / to.size() >= CALL_BYTES
+          && (!needsRelays || limits.admit((long) machines.size() * receivers.size() / to.size(), claimRoom))) {
+        return Optional.of(
+            between(exchange, machines, ReceiverGroups.byPartition(receivers, Math.ceilDiv(from, machines.size())),
+                relay -> {
+                  List<WorkerId> own = machines.get(relay % machines.size()).stream().map(i -> senders.get(i).worker()).distinct().toList();
+                  return List.of(own.get(relay / machines.size() % own.size()));
+                }));
+      }
+    }
+    if (!needsRelays) {
       return Optional.empty();
     }
-
     double even = Math.sqrt(Math.max(from, to.size()));
     int width =
         (int)
             Math.min(maxExchangePeers, Math.max(even, Math.sqrt((double) RELAY_BYTES / pairBytes)));
     int count = Math.ceilDiv(to.size(), width);
+int senderGroups = Math.ceilDiv(from, width);
     return Optional.of(
         between(
             exchange,
-            split(filled, Math.ceilDiv(from, width)),
+            split(filled, senderGroups),
             broadcast
                 ? ReceiverGroups.byWorker(receivers, to, count)
-                : ReceiverGroups.byPartition(receivers, count),
-            taskPlacement));
+                : ReceiverGroups.byPartition(receivers, count), relay -> taskPlacement.anywhere(relay, count * senderGroups)));
   }
 
   /**
@@ -173,8 +198,7 @@ public record ExchangeRelayPlan(
   private static ExchangeRelayPlan between(
       PhysicalPlan exchange,
       List<List<Integer>> senders,
-      ReceiverGroups receiverGroups,
-      TaskPlacement taskPlacement) {
+      ReceiverGroups receiverGroups, IntFunction<List<WorkerId>> workersOfRelay) {
     int stageId = ((MaterializedScan) exchange.input().operator()).outputId();
     List<TaskAssignment> assignments = new ArrayList<>();
     List<List<Integer>> ofReceiverGroup = new ArrayList<>();
@@ -189,8 +213,7 @@ public record ExchangeRelayPlan(
                 receiverGroups.cuts(),
                 receiverGroups.cuts().isPresent() ? receiverGroup : 0,
                 Map.of(0, new AssignedInput.SomeSenders(stageId, group, true)),
-                taskPlacement.anywhere(
-                    assignments.size(), receiverGroups.count() * senders.size())));
+                workersOfRelay.apply(assignments.size())));
       }
     }
     ExchangeKind movement =

@@ -285,8 +285,9 @@ public final class TaskPlacement {
       return topology.worker(id).map(worker -> worker.spec().rack()).orElse("");
     }
 
-    private Optional<String> machineOf(WorkerId id) {
-      return topology.worker(id).map(worker -> worker.spec().machine());
     }
-  }
+
+Optional<String> machineOf(WorkerId id) {
+return topology.worker(id).map(worker -> worker.spec().machine());
+}
 }

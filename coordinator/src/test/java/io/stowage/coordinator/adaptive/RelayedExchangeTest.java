@@ -1,5 +1,8 @@
 package io.stowage.coordinator.adaptive;
 
+import java.util.Collections;
+import java.util.concurrent.CopyOnWriteArrayList;
+import io.stowage.model.plan.Exchange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.model.plan.ResultSink;
@@ -64,6 +67,33 @@ final class RelayedExchangeTest {
     assertThat(relayed.rows().stream().sorted().toList())
         .isEqualTo(direct.rows().stream().sorted().toList());
     assertThat(relayed.shuffled()).isEqualTo(direct.shuffled());
+  }
+
+  @Test
+  void aLargerExchangeGoesByMachineAndCrossesTheNetworkOnce() throws InterruptedException {
+    fixture.close();
+    fixture = new PlanRunnerFixture(folder.resolve("machines"), WORKERS, 1, 4);
+    fixture.run("CREATE TABLE t PARTITIONED BY HASH (id) AS SELECT i AS id, i * 7 % 300007 AS k FROM generate_series(0::bigint, 300006) g(i)");
+    useRelays();
+    List<WorkerId> all = fixture.engine.workers();
+    List<Long> foreignSenders = new CopyOnWriteArrayList<>();
+    List<Long> sendersOfReceivers = new CopyOnWriteArrayList<>();
+    fixture.interceptor =
+        (stage, tasks, send) -> {
+          for (Task task : tasks) {
+            if (stage.plan().operator() instanceof Exchange) {
+              int machine = all.indexOf(task.worker()) / 4;
+              foreignSenders.add(sendersOf(stage, task).filter(it -> all.indexOf(it.worker()) / 4 != machine).count());
+            } else if (stage.cuts().isPresent()) {
+              sendersOfReceivers.add(sendersOf(stage, task).count());
+            }
+          }
+          return send.get();
+        };
+
+    assertThat(fixture.run("SELECT count(a.id + b.k) FROM t a JOIN t b ON a.k = b.id").rows()).containsExactly("300007");
+    assertThat(foreignSenders).hasSize(WORKERS).containsOnly(0L);
+    assertThat(Collections.max(sendersOfReceivers)).isEqualTo(4);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.stowage.protocol.rpc;
 
+import java.util.function.BooleanSupplier;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
@@ -34,6 +35,9 @@ final class RpcClientConnection extends SimpleChannelInboundHandler<RpcFrame> {
    */
   private static final int IDLE_SILENCES = 180;
 
+/** The same for a connection of which its node has too many. */
+private static final int SURPLUS_SILENCES = 1;
+
   /**
    * Calls are numbered by the multiples of this, modulo 2^64. So damage to a number, on either way,
    * gives one that was never used, and not that of another call.
@@ -44,6 +48,7 @@ final class RpcClientConnection extends SimpleChannelInboundHandler<RpcFrame> {
 
   private final Channel channel;
   private final RpcFrameWriter writer;
+private final BooleanSupplier isSurplus;
   private final Map<Long, CompletableFuture<byte[]>> unanswered = new HashMap<>();
   private long calls;
   private int silences;
@@ -59,7 +64,8 @@ final class RpcClientConnection extends SimpleChannelInboundHandler<RpcFrame> {
 
   private boolean retired;
 
-  RpcClientConnection(Channel channel, VersionHandshake handshake) {
+  RpcClientConnection(Channel channel, VersionHandshake handshake, BooleanSupplier isSurplus) {
+this.isSurplus = isSurplus;
     this.channel = channel;
     writer = new RpcFrameWriter(channel);
     channel
@@ -169,7 +175,9 @@ final class RpcClientConnection extends SimpleChannelInboundHandler<RpcFrame> {
       pinged = true;
       silences = 0;
       writer.send(RpcFrame.of(RpcFrame.Kind.PING, 0));
-    }
+    } else if (silences > SURPLUS_SILENCES && isSurplus.getAsBoolean()) {
+retire();
+}
   }
 
   @Override

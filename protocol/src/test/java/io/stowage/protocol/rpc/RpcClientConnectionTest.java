@@ -16,15 +16,26 @@ import org.junit.jupiter.api.Test;
 
 /** A connection whose peer never answers, or whose answer is damaged. */
 class RpcClientConnectionTest {
+private boolean surplus;
   private final EmbeddedChannel channel = new EmbeddedChannel();
   private final RpcClientConnection connection =
-      new RpcClientConnection(channel, new VersionHandshake(SoftwareRelease.CURRENT));
+      new RpcClientConnection(channel, new VersionHandshake(SoftwareRelease.CURRENT), () -> surplus);
 
   @Test
   void staysOpenWhileItIsNotUsed() {
     staySilent(60);
 
     assertThat(channel.isOpen()).isTrue();
+  }
+
+  @Test
+  void isClosedSoonIfItIsIdleAndItsNodeHasTooMany() {
+    surplus = true;
+    staySilent(1);
+    assertThat(channel.isOpen()).isTrue();
+
+    staySilent(1);
+    assertThat(channel.isOpen()).isFalse();
   }
 
   @Test
@@ -57,7 +68,7 @@ class RpcClientConnectionTest {
   private static String outcomesOfTwoCalls(int at, int flipped) {
     var handshake = new VersionHandshake(SoftwareRelease.CURRENT);
     var client = new EmbeddedChannel();
-    var calls = new RpcClientConnection(client, handshake);
+    var calls = new RpcClientConnection(client, handshake, () -> false);
     var first = new CompletableFuture<byte[]>();
     var second = new CompletableFuture<byte[]>();
     calls.ask("echo", new byte[3], Optional.empty(), first);

@@ -41,7 +41,7 @@ final class BucketedInput implements BucketCursor, CloseableResource {
   private final List<RowPage> pages = new ArrayList<>();
   private final MemoryReservation memory;
   private final long rows;
-  private final int batchRows;
+  
   private int step;
   private int end;
 
@@ -51,11 +51,9 @@ final class BucketedInput implements BucketCursor, CloseableResource {
   private int page;
   private int taken;
 
-  private BucketedInput(DataSize size, int columns, MemoryReservation memory) {
+  private BucketedInput(long rows, MemoryReservation memory) {
     this.memory = memory;
-    this.rows = size.rows();
-    long rowBytes = size.bytes() / rows + (long) Long.BYTES * columns;
-    this.batchRows = Math.clamp(Batch.TARGET_BYTES / rowBytes, 1, Batch.TARGET_ROWS);
+    this.rows = rows;
   }
 
   /** Empty unless the buckets separate these keys, and most rows are in memory and packed. */
@@ -78,7 +76,7 @@ final class BucketedInput implements BucketCursor, CloseableResource {
     if (route.isEmpty()) {
       return Optional.empty();
     }
-    BucketedInput input = new BucketedInput(size, columns.size(), context.reserve());
+    BucketedInput input = new BucketedInput(size.rows(), context.reserve());
     boolean loaded = false;
     try (ShuffleBlockStream blocks = streams.get()) {
       loaded =
@@ -164,10 +162,10 @@ final class BucketedInput implements BucketCursor, CloseableResource {
       for (; page < pages.size(); page++, taken = 0) {
         RowPage current = pages.get(page);
         int from = current.start(bucket) + taken;
-        int count = Math.min(current.start(bucket + step) - from, batchRows - unpacker.rows());
-        unpacker.add(current, from, from + count);
-        taken += count;
-        if (unpacker.rows() == batchRows) {
+        int to = current.start(bucket + step);
+int reached = from < to ? unpacker.fill(current, from, to) : to;
+taken += reached - from;
+if (reached < to || unpacker.isFull()) {
           break;
         }
       }

@@ -57,7 +57,7 @@ public final class LinkPressure {
     if (reader == LinkState.LIMIT || isLimit()) {
       return Optional.of(affordableLevel());
     }
-    return reader == LinkState.FAST ? Optional.empty() : Optional.of(CodingLevel.STANDARD);
+    return reader == LinkState.FAST ? Optional.empty() : Optional.of(CodingLevel.FAST);
   }
 
   /** Encodes outside any task, and counts that as the use of a core. */

@@ -45,11 +45,7 @@ public final class TransferScheduler {
    */
   private static final long NOMINAL_NANOS_PER_BYTE = 100;
 
-  /** A slow link may still pass a burst of this size at once. */
-  private static final long BURST_BYTES = 160 << 10;
-
-  /** 40 MB/s for one request, including its holder's work and whatever else shares the link. */
-  private static final long FAST_NANOS_PER_BYTE = 25;
+  
 
   private static final int SMALLEST_REQUEST_BYTES = 32 << 10;
   private static final Duration PRESSURE_MEMORY = Duration.ofSeconds(10);
@@ -151,7 +147,7 @@ public final class TransferScheduler {
   }
 
   private synchronized void observeSpeed(long bytes, long startedAt) {
-    provenFast |= nanoClock.getAsLong() - startedAt < (bytes - BURST_BYTES) * FAST_NANOS_PER_BYTE;
+    provenFast |= LinkSpeedMeter.provesFast(bytes, nanoClock.getAsLong() - startedAt);
   }
 
   /**

@@ -50,8 +50,8 @@ public final class AdaptivePlanRunner {
   private static final int MOST_STEPS = 10_000;
 
   /**
-   * An output that has been read is kept, for cheap recovery, if this many of its size would fit in
-   * a worker's memory.
+   * An output that has been read is not worth retiring if this many of its size would fit in a
+   * worker's memory.
    */
   private static final int LINGERING_OUTPUTS = 32;
 
@@ -171,7 +171,7 @@ public final class AdaptivePlanRunner {
         return finish(wave.getLast());
       }
       replanner.advance(wave, running, thresholds.replanning());
-      dispatcher.releaseAllBut(
+      dispatcher.retireAllBut(
           ReadyFragmentFinder.stillRead(replanner.plan(), replanner.finished()),
           thresholds.workerMemory() / LINGERING_OUTPUTS);
     }

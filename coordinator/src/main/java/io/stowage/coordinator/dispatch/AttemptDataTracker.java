@@ -185,14 +185,16 @@ public final class AttemptDataTracker implements DataLocations {
 
   /** The output counts as lost, though its worker is not. */
   void markDropped(WorkerId holder, int task) {
-    stages.values().stream()
-        .flatMap(stage -> stage.runs().stream())
-        .filter(
-            run ->
-                run.isReported()
-                    && run.output().task() == task
-                    && run.output().worker().equals(holder))
-        .forEach(TaskExecution::release);
+    for (StageExecution stage : stages.values()) {
+      List<TaskExecution> held =
+          stage.runs().stream()
+              .filter(run -> run.isReported() && run.output().worker().equals(holder))
+              .toList();
+      // A reader asks for all of a stage's outputs at once, and they are dropped one after another.
+      if (held.stream().anyMatch(run -> run.output().task() == task)) {
+        held.forEach(TaskExecution::release);
+      }
+    }
   }
 
   BrokenLinks links() {

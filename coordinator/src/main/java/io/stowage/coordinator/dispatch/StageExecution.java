@@ -10,6 +10,7 @@ import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.property.DeliveredProperties;
 import io.stowage.model.property.Distribution;
+import io.stowage.model.stage.PlannedExchange;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.TaskOutput;
 import io.stowage.model.stage.TaskReport;
@@ -157,7 +158,19 @@ public final class StageExecution {
           .replaceInput(
               node, new AssignedInput.SomeSenders(relayId, relays.readBy().get(i), false));
     }
-    return new StageExecution(relayId, relays.plan(), Optional.empty(), relays.assignments());
+    Optional<Stage.Sampling> onward =
+        relays.plan().operator() instanceof Exchange(ExchangeKind.Repartition movement)
+            ? receivers
+                .getFirst()
+                .assignment()
+                .cuts()
+                .map(
+                    cuts ->
+                        new PlannedExchange(
+                            new ExchangeKind.Repartition(cuts, movement.keys()), false))
+                .map(exchange -> new Stage.Sampling(List.of(), 0, Optional.of(exchange)))
+            : Optional.empty();
+    return new StageExecution(relayId, relays.plan(), onward, relays.assignments());
   }
 
   /** A stage whose tasks each fetch one of this stage's outputs, and keep it as their own. */
@@ -196,11 +209,11 @@ public final class StageExecution {
     return runs;
   }
 
-  /** The most bytes of its output that one worker still holds. */
+  /** The most bytes of its output that one worker must still keep. */
   long mostBytesOnOneWorker() {
     Map<WorkerId, Long> bytes = new HashMap<>();
     for (TaskExecution run : runs) {
-      if (!run.isReleased()) {
+      if (run.isHeld()) {
         bytes.merge(run.output().worker(), run.output().measure().bytes(), Long::sum);
       }
     }

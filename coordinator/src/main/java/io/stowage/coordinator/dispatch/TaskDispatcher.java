@@ -243,13 +243,17 @@ public final class TaskDispatcher {
   }
 
   /**
-   * Frees the outputs that are not {@code needed}, if some worker holds over {@code bytes} of one.
-   * Smaller ones are not worth the messages, and make recovery cheap until the attempt ends.
+   * Retires the outputs that are not {@code needed}, if some worker holds over {@code bytes} of
+   * one. Smaller ones are not worth the messages, and simply stay until the attempt ends.
    */
-  public void releaseAllBut(Set<Integer> needed, long bytes) {
-    data.stages().stream()
-        .filter(stage -> !needed.contains(stage.id()) && stage.mostBytesOnOneWorker() > bytes)
-        .forEach(this::release);
+  public void retireAllBut(Set<Integer> needed, long bytes) {
+    for (StageExecution stage : data.stages()) {
+      if (!needed.contains(stage.id()) && stage.mostBytesOnOneWorker() > bytes) {
+        execution.retire(stage.taskOutputs());
+        execution.release(stage.runs().stream().flatMap(run -> run.copies().stream()).toList());
+        stage.runs().forEach(TaskExecution::retire);
+      }
+    }
   }
 
   /** What the relays received. Those bytes are sent twice. */

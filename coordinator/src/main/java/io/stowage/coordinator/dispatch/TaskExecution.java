@@ -46,6 +46,7 @@ final class TaskExecution {
   private @Nullable TaskOutput output;
   private int launches;
   private boolean released;
+  private boolean retired;
 
   TaskExecution(StageExecution stage, int index, TaskAssignment assignment) {
     this.stage = stage;
@@ -143,8 +144,14 @@ final class TaskExecution {
     copies.clear();
   }
 
-  boolean isReleased() {
-    return released;
+  void retire() {
+    retired = true;
+    copies.clear();
+  }
+
+  /** Whether its worker must keep its output. */
+  boolean isHeld() {
+    return !released && !retired;
   }
 
   boolean mayTry(WorkerId worker) {
@@ -202,6 +209,7 @@ final class TaskExecution {
     }
     output = new TaskOutput(latest.task(), worker, assignment.interval(), latest.output());
     released = false;
+    retired = false;
     stage.taskOutputsChanged();
   }
 }

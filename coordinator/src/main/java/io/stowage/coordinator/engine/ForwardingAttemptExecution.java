@@ -86,6 +86,11 @@ public abstract class ForwardingAttemptExecution implements AttemptExecution {
   }
 
   @Override
+  public void retire(List<TaskOutput> outputs) {
+    execution.retire(outputs);
+  }
+
+  @Override
   public CompletableFuture<List<DataFile>> finishCopies() {
     return execution.finishCopies();
   }

@@ -1,8 +1,5 @@
 package io.stowage.coordinator.taskplanning;
 
-import java.util.stream.Collectors;
-import java.util.function.IntFunction;
-import java.util.LinkedHashMap;
 import com.google.common.math.LongMath;
 import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.layout.RoutingPoint;
@@ -17,10 +14,13 @@ import io.stowage.model.stage.TaskOutput;
 import io.stowage.model.table.WorkerId;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -42,7 +42,9 @@ public record ExchangeRelayPlan(
   /** A call costs about as much as passing on so many bytes of rows. */
   private static final long CALL_BYTES = 16 << 10;
 
-  /** With more for each pair of workers, handling the rows twice costs more than the connections. */
+  /**
+   * With more for each pair of workers, handling the rows twice costs more than the connections.
+   */
   private static final long DIRECT_BYTES = 128 << 10;
 
   /** Groups are made smaller while a relay would pass on more than this. */
@@ -128,19 +130,32 @@ public record ExchangeRelayPlan(
     boolean fewSources = broadcast && to.size() > maxExchangePeers && to.size() > 4 * from;
     long requests = (long) filled.size() * receivers.size() / to.size();
     boolean needsRelays =
-        (manyPairs && pairBytes < CALL_BYTES)
-            || fewSources
-            || !limits.admit(requests, claimRoom);
+        (manyPairs && pairBytes < CALL_BYTES) || fewSources || !limits.admit(requests, claimRoom);
     if (!broadcast && (needsRelays || (manyPairs && pairBytes < DIRECT_BYTES))) {
       List<List<Integer>> machines =
-          List.copyOf(filled.stream().collect(Collectors.groupingBy(i -> taskPlacement.machineOf(senders.get(i).worker()), LinkedHashMap::new, Collectors.toList())).values());
+          List.copyOf(
+              filled.stream()
+                  .collect(
+                      Collectors.groupingBy(
+                          i -> taskPlacement.machineOf(senders.get(i).worker()),
+                          LinkedHashMap::new,
+                          Collectors.toList()))
+                  .values());
       if ((needsRelays ? filled.size() : from) >= 2 * machines.size()
           && bytes / machines.size() / to.size() >= CALL_BYTES
-          && (!needsRelays || limits.admit((long) machines.size() * receivers.size() / to.size(), claimRoom))) {
+          && (!needsRelays
+              || limits.admit((long) machines.size() * receivers.size() / to.size(), claimRoom))) {
         return Optional.of(
-            between(exchange, machines, ReceiverGroups.byPartition(receivers, Math.ceilDiv(from, machines.size())),
+            between(
+                exchange,
+                machines,
+                ReceiverGroups.byPartition(receivers, Math.ceilDiv(from, machines.size())),
                 relay -> {
-                  List<WorkerId> own = machines.get(relay % machines.size()).stream().map(i -> senders.get(i).worker()).distinct().toList();
+                  List<WorkerId> own =
+                      machines.get(relay % machines.size()).stream()
+                          .map(i -> senders.get(i).worker())
+                          .distinct()
+                          .toList();
                   return List.of(own.get(relay / machines.size() % own.size()));
                 }));
       }
@@ -153,14 +168,15 @@ public record ExchangeRelayPlan(
         (int)
             Math.min(maxExchangePeers, Math.max(even, Math.sqrt((double) RELAY_BYTES / pairBytes)));
     int count = Math.ceilDiv(to.size(), width);
-int senderGroups = Math.ceilDiv(from, width);
+    int senderGroups = Math.ceilDiv(from, width);
     return Optional.of(
         between(
             exchange,
             split(filled, senderGroups),
             broadcast
                 ? ReceiverGroups.byWorker(receivers, to, count)
-                : ReceiverGroups.byPartition(receivers, count), relay -> taskPlacement.anywhere(relay, count * senderGroups)));
+                : ReceiverGroups.byPartition(receivers, count),
+            relay -> taskPlacement.anywhere(relay, count * senderGroups)));
   }
 
   /**
@@ -198,7 +214,8 @@ int senderGroups = Math.ceilDiv(from, width);
   private static ExchangeRelayPlan between(
       PhysicalPlan exchange,
       List<List<Integer>> senders,
-      ReceiverGroups receiverGroups, IntFunction<List<WorkerId>> workersOfRelay) {
+      ReceiverGroups receiverGroups,
+      IntFunction<List<WorkerId>> workersOfRelay) {
     int stageId = ((MaterializedScan) exchange.input().operator()).outputId();
     List<TaskAssignment> assignments = new ArrayList<>();
     List<List<Integer>> ofReceiverGroup = new ArrayList<>();

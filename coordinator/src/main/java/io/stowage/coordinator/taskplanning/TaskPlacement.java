@@ -284,10 +284,9 @@ public final class TaskPlacement {
     private String rackOf(WorkerId id) {
       return topology.worker(id).map(worker -> worker.spec().rack()).orElse("");
     }
+  }
 
-    }
-
-Optional<String> machineOf(WorkerId id) {
-return topology.worker(id).map(worker -> worker.spec().machine());
-}
+  Optional<String> machineOf(WorkerId id) {
+    return topology.worker(id).map(worker -> worker.spec().machine());
+  }
 }

@@ -106,10 +106,10 @@ final class PlanRunnerFixture implements AutoCloseable {
   }
 
   PlanRunnerFixture(Path folder, int workers, int cores) {
-this(folder, workers, cores, 1);
-}
+    this(folder, workers, cores, 1);
+  }
 
-PlanRunnerFixture(Path folder, int workers, int cores, int perMachine) {
+  PlanRunnerFixture(Path folder, int workers, int cores, int perMachine) {
     engine = new InProcessEngine(folder, workers, cores, MEMORY);
     engine.observe(
         (stage, task) -> {
@@ -118,7 +118,18 @@ PlanRunnerFixture(Path folder, int workers, int cores, int perMachine) {
         });
     List<WorkerSpec> specs =
         engine.workers().stream()
-            .map(id -> new WorkerSpec(id, NodeAddress.loopback(1), engine.workers().get(engine.workers().indexOf(id) / perMachine * perMachine).name(), "", cores, MEMORY))
+            .map(
+                id ->
+                    new WorkerSpec(
+                        id,
+                        NodeAddress.loopback(1),
+                        engine
+                            .workers()
+                            .get(engine.workers().indexOf(id) / perMachine * perMachine)
+                            .name(),
+                        "",
+                        cores,
+                        MEMORY))
             .toList();
     SortedMap<WorkerId, RegisteredWorker> up = new TreeMap<>();
     specs.forEach(

@@ -1,10 +1,8 @@
 package io.stowage.coordinator.adaptive;
 
-import java.util.Collections;
-import java.util.concurrent.CopyOnWriteArrayList;
-import io.stowage.model.plan.Exchange;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.Task;
@@ -12,12 +10,14 @@ import io.stowage.model.stage.TaskInput;
 import io.stowage.model.stage.TaskOutput;
 import io.stowage.model.table.WorkerId;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -73,7 +73,8 @@ final class RelayedExchangeTest {
   void aLargerExchangeGoesByMachineAndCrossesTheNetworkOnce() throws InterruptedException {
     fixture.close();
     fixture = new PlanRunnerFixture(folder.resolve("machines"), WORKERS, 1, 4);
-    fixture.run("CREATE TABLE t PARTITIONED BY HASH (id) AS SELECT i AS id, i * 7 % 300007 AS k FROM generate_series(0::bigint, 300006) g(i)");
+    fixture.run(
+        "CREATE TABLE t PARTITIONED BY HASH (id) AS SELECT i AS id, i * 7 % 300007 AS k FROM generate_series(0::bigint, 300006) g(i)");
     useRelays();
     List<WorkerId> all = fixture.engine.workers();
     List<Long> foreignSenders = new CopyOnWriteArrayList<>();
@@ -83,7 +84,10 @@ final class RelayedExchangeTest {
           for (Task task : tasks) {
             if (stage.plan().operator() instanceof Exchange) {
               int machine = all.indexOf(task.worker()) / 4;
-              foreignSenders.add(sendersOf(stage, task).filter(it -> all.indexOf(it.worker()) / 4 != machine).count());
+              foreignSenders.add(
+                  sendersOf(stage, task)
+                      .filter(it -> all.indexOf(it.worker()) / 4 != machine)
+                      .count());
             } else if (stage.cuts().isPresent()) {
               sendersOfReceivers.add(sendersOf(stage, task).count());
             }
@@ -91,7 +95,8 @@ final class RelayedExchangeTest {
           return send.get();
         };
 
-    assertThat(fixture.run("SELECT count(a.id + b.k) FROM t a JOIN t b ON a.k = b.id").rows()).containsExactly("300007");
+    assertThat(fixture.run("SELECT count(a.id + b.k) FROM t a JOIN t b ON a.k = b.id").rows())
+        .containsExactly("300007");
     assertThat(foreignSenders).hasSize(WORKERS).containsOnly(0L);
     assertThat(Collections.max(sendersOfReceivers)).isEqualTo(4);
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.coordinator.dispatch.DispatchClock;
 import io.stowage.coordinator.taskplanning.WorkersUnavailableException;
+import io.stowage.execution.memory.MemoryReservation;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.stage.TaskReport;
 import io.stowage.model.table.DataFile;
@@ -115,6 +116,28 @@ final class TaskRecoveryTest {
 
   @Test
   void anOutputThatWasFreedAfterReadingIsMadeAgainInFull() throws InterruptedException {
+    Runnable useAllMemory =
+        () ->
+            fixture.engine.workers().stream()
+                .map(fixture.engine::link)
+                .forEach(
+                    worker -> {
+                      try (var operator = new MemoryReservation(worker.memory())) {
+                        operator.resize(worker.memory().capacity());
+                        worker.sweep();
+                      }
+                    });
+
+    assertThat(workersThatRepeatTheFirstStage(useAllMemory)).hasSize(4);
+  }
+
+  @Test
+  void anOutputThatWasKeptAfterReadingIsMadeAgainOnlyWhereItWasLost() throws InterruptedException {
+    assertThat(workersThatRepeatTheFirstStage(() -> {})).hasSizeBetween(1, 2);
+  }
+
+  private Set<WorkerId> workersThatRepeatTheFirstStage(Runnable beforeTheKill)
+      throws InterruptedException {
     AdaptiveThresholds were = fixture.limits;
     fixture.limits =
         new AdaptiveThresholds(
@@ -128,6 +151,7 @@ final class TaskRecoveryTest {
     fixture.interceptor =
         (stage, tasks, send) -> {
           if (stage.id() == 3 && !killed.getAndSet(true)) {
+            beforeTheKill.run();
             fixture.engine.kill(new WorkerId("w1"));
           }
           if (stage.id() == 1 && killed.get()) {
@@ -137,9 +161,9 @@ final class TaskRecoveryTest {
         };
     PlanRunnerFixture.FinishedJob finished = fixture.run(THREE_STAGES);
 
-    assertThat(repeated).hasSize(4);
     assertThat(finished.rows()).containsExactlyInAnyOrderElementsOf(undisturbed.rows());
     assertThat(finished.shuffled()).isEqualTo(undisturbed.shuffled());
+    return repeated;
   }
 
   @Test

@@ -20,6 +20,7 @@ public final class MemoryPool {
   private final MemoryPool whole;
   private final AtomicLong usedHere = new AtomicLong();
   private final AtomicLong peak = new AtomicLong();
+  private volatile Runnable growthListener = () -> {};
 
   public MemoryPool(long capacity) {
     this.capacity = capacity;
@@ -36,6 +37,11 @@ public final class MemoryPool {
   /** The same pool, with a {@link #peak} that counts only what is reserved through this view. */
   public MemoryPool view() {
     return new MemoryPool(whole);
+  }
+
+  /** Sets what runs whenever the use has grown, on the thread that reserved. It must not wait. */
+  public void onGrowth(Runnable listener) {
+    whole.growthListener = listener;
   }
 
   public long capacity() {
@@ -80,6 +86,9 @@ public final class MemoryPool {
 
   private void noteChange(long bytes, long total) {
     whole.peak.accumulateAndGet(total, Math::max);
+    if (bytes > 0) {
+      whole.growthListener.run();
+    }
     if (!equals(whole)) {
       peak.accumulateAndGet(usedHere.addAndGet(bytes), Math::max);
     }

@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -171,13 +172,24 @@ final class NativeAttemptExecution implements AttemptExecution {
 
   @Override
   public void release(List<TaskOutput> outputs) {
+    tellHolders(outputs, (holder, tasks) -> holder.release(attempt, tasks));
+  }
+
+  @Override
+  public void retire(List<TaskOutput> outputs) {
+    tellHolders(outputs, (holder, tasks) -> holder.retire(attempt, tasks));
+  }
+
+  private void tellHolders(
+      List<TaskOutput> outputs,
+      BiFunction<WorkerApi, List<Integer>, CompletableFuture<Void>> call) {
     outputs.stream()
         .collect(
             Collectors.groupingBy(
                 TaskOutput::worker, Collectors.mapping(TaskOutput::task, Collectors.toList())))
         .forEach(
             (worker, tasks) -> {
-              var _ = workers.link(worker).release(attempt, tasks);
+              var _ = call.apply(workers.link(worker), tasks);
             });
   }
 

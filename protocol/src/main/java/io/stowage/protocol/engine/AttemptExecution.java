@@ -66,6 +66,9 @@ public interface AttemptExecution extends AutoCloseable {
   /** Frees task outputs that nothing will read again, without waiting. */
   void release(List<TaskOutput> outputs);
 
+  /** Says that these outputs are needed only after a fault, so they may go when room is short. */
+  void retire(List<TaskOutput> outputs);
+
   /**
    * Every file written, with all its holders, once the copies still under way have ended. No task
    * may run, and no task output be read, after this.

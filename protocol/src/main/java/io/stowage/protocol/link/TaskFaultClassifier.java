@@ -2,6 +2,7 @@ package io.stowage.protocol.link;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.stage.TaskOutput;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.TaskFault;
 import io.stowage.protocol.rpc.FailureUnwrapper;
@@ -47,5 +48,12 @@ public final class TaskFaultClassifier {
             || known.state() == SqlState.CONFIGURATION_LIMIT_EXCEEDED
         ? known
         : TaskFaultException.lost(holder, "did not deliver its rows: " + known.getMessage(), known);
+  }
+
+  /** Likewise, for a holder that may have dropped the outputs of this one's stage. */
+  public static StowageException ofHolder(Throwable failure, TaskOutput output) {
+    return FailureUnwrapper.unwrap(failure).state() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE
+        ? TaskFaultException.dropped(output.worker(), output.task())
+        : ofHolder(failure, output.worker());
   }
 }

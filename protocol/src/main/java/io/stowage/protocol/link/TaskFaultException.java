@@ -31,6 +31,14 @@ public final class TaskFaultException extends StowageException {
         cause);
   }
 
+  public static TaskFaultException dropped(WorkerId holder, int task) {
+    return new TaskFaultException(
+        new TaskFault.OutputDropped(holder, task),
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "worker %s has dropped the output of task %d".formatted(holder, task),
+        null);
+  }
+
   public static TaskFaultException surrendered() {
     return new TaskFaultException(
         new TaskFault.Surrendered(),

@@ -84,6 +84,12 @@ public interface WorkerApi {
   CompletableFuture<Void> release(long attempt, List<Integer> tasks);
 
   /**
+   * Keeps the outputs of these tasks only while there is room. A reader of one that is gone fails
+   * with {@link TaskFault.OutputDropped}.
+   */
+  CompletableFuture<Void> retire(long attempt, List<Integer> tasks);
+
+  /**
    * Gives up the last of these tasks that have not started: a quarter of them, or {@code atLeast}
    * if there are so many. Their outcomes will be {@link TaskFault.Surrendered}.
    */

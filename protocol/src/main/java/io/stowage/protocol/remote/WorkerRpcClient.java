@@ -174,6 +174,11 @@ record WorkerRpcClient(
   }
 
   @Override
+  public CompletableFuture<Void> retire(long attempt, List<Integer> tasks) {
+    return tell(NOTICE, WorkerRpcMethods.RETIRE, taskIds(attempt, tasks));
+  }
+
+  @Override
   public CompletableFuture<SurrenderedTasks> surrender(
       long attempt, List<Integer> tasks, int atLeast) {
     var request =

@@ -38,6 +38,8 @@ final class WorkerRpcMethods {
       method("finish copies", WorkerProto.TaskIds.parser(), WorkerProto.Files.parser());
   static final RpcMethod<WorkerProto.TaskIds, Nothing> RELEASE =
       method("release", WorkerProto.TaskIds.parser(), Nothing.parser());
+  static final RpcMethod<WorkerProto.TaskIds, Nothing> RETIRE =
+      method("retire", WorkerProto.TaskIds.parser(), Nothing.parser());
   static final RpcMethod<WorkerProto.SurrenderRequest, WorkerProto.SurrenderedTasks> SURRENDER =
       method(
           "surrender",

@@ -107,6 +107,10 @@ public final class WorkerRpcService {
             it -> WorkerProto.TaskIds.newBuilder().addAllTasks(it).build())
         .starts(WorkerRpcMethods.RENEW, it -> worker.renew(it.getAttemptsList()), nothing)
         .starts(WorkerRpcMethods.REACH, this::reach, nothing)
+        .starts(
+            WorkerRpcMethods.RETIRE,
+            it -> worker.retire(it.getAttempt(), it.getTasksList()),
+            nothing)
         .starts(WorkerRpcMethods.END, it -> worker.end(it.getAttempt()), nothing);
   }
 

@@ -1,6 +1,5 @@
 package io.stowage.protocol.rpc;
 
-import java.util.function.BooleanSupplier;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
@@ -17,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * The client end of an RPC connection, with its unanswered calls. Only the channel's own thread may
@@ -35,8 +35,8 @@ final class RpcClientConnection extends SimpleChannelInboundHandler<RpcFrame> {
    */
   private static final int IDLE_SILENCES = 180;
 
-/** The same for a connection of which its node has too many. */
-private static final int SURPLUS_SILENCES = 1;
+  /** The same for a connection of which its node has too many. */
+  private static final int SURPLUS_SILENCES = 1;
 
   /**
    * Calls are numbered by the multiples of this, modulo 2^64. So damage to a number, on either way,
@@ -48,7 +48,7 @@ private static final int SURPLUS_SILENCES = 1;
 
   private final Channel channel;
   private final RpcFrameWriter writer;
-private final BooleanSupplier isSurplus;
+  private final BooleanSupplier isSurplus;
   private final Map<Long, CompletableFuture<byte[]>> unanswered = new HashMap<>();
   private long calls;
   private int silences;
@@ -65,7 +65,7 @@ private final BooleanSupplier isSurplus;
   private boolean retired;
 
   RpcClientConnection(Channel channel, VersionHandshake handshake, BooleanSupplier isSurplus) {
-this.isSurplus = isSurplus;
+    this.isSurplus = isSurplus;
     this.channel = channel;
     writer = new RpcFrameWriter(channel);
     channel
@@ -176,8 +176,8 @@ this.isSurplus = isSurplus;
       silences = 0;
       writer.send(RpcFrame.of(RpcFrame.Kind.PING, 0));
     } else if (silences > SURPLUS_SILENCES && isSurplus.getAsBoolean()) {
-retire();
-}
+      retire();
+    }
   }
 
   @Override

@@ -44,8 +44,8 @@ public final class RpcTransport implements AutoCloseable {
 
   private static final int CONNECT_MILLIS = 3000;
 
-/** Beyond so many connections to others, those for rows are closed after twenty idle seconds. */
-private static final int KEPT_CONNECTIONS = 128;
+  /** Beyond so many connections to others, those for rows are closed after twenty idle seconds. */
+  private static final int KEPT_CONNECTIONS = 128;
 
   /** The type of service that Linux's default queue, and many routers, send first. */
   private static final int LOW_DELAY = 0x10;
@@ -192,7 +192,11 @@ private static final int KEPT_CONNECTIONS = 128;
       channel.config().setOption(ChannelOption.IP_TOS, LOW_DELAY);
     }
     var _ = loop.register(channel);
-    RpcClientConnection connection = new RpcClientConnection(channel, handshake, () -> route.traffic() == TrafficClass.BULK && callers.size() > KEPT_CONNECTIONS);
+    RpcClientConnection connection =
+        new RpcClientConnection(
+            channel,
+            handshake,
+            () -> route.traffic() == TrafficClass.BULK && callers.size() > KEPT_CONNECTIONS);
     authenticator.guardOutgoing(channel);
     callers.put(route, connection);
     var _ = channel.closeFuture().addListener(_ -> callers.remove(route, connection));

@@ -16,10 +16,11 @@ import org.junit.jupiter.api.Test;
 
 /** A connection whose peer never answers, or whose answer is damaged. */
 class RpcClientConnectionTest {
-private boolean surplus;
+  private boolean surplus;
   private final EmbeddedChannel channel = new EmbeddedChannel();
   private final RpcClientConnection connection =
-      new RpcClientConnection(channel, new VersionHandshake(SoftwareRelease.CURRENT), () -> surplus);
+      new RpcClientConnection(
+          channel, new VersionHandshake(SoftwareRelease.CURRENT), () -> surplus);
 
   @Test
   void staysOpenWhileItIsNotUsed() {

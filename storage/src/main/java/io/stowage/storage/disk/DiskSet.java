@@ -1,6 +1,7 @@
 package io.stowage.storage.disk;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -39,6 +40,19 @@ public final class DiskSet {
 
   public List<Disk> working() {
     return working;
+  }
+
+  /** The space on the fullest disk, as it is now; none if that cannot be found out. */
+  public long leastFreeBytes() {
+    long least = Long.MAX_VALUE;
+    for (Disk disk : working) {
+      try {
+        least = Math.min(least, Files.getFileStore(disk.folder()).getUsableSpace());
+      } catch (IOException | UnsupportedOperationException _) {
+        return 0;
+      }
+    }
+    return least;
   }
 
   /** How many disks have been given up. */

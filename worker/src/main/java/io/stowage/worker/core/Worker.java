@@ -42,6 +42,7 @@ import io.stowage.storage.disk.DiskSet;
 import io.stowage.storage.disk.TempFolders;
 import io.stowage.storage.store.LocalDataFileStore;
 import io.stowage.storage.write.FileWritePolicy;
+import io.stowage.worker.output.RetiredOutputs;
 import io.stowage.worker.output.TaskOutputMemoryBudget;
 import io.stowage.worker.output.UnreportedSpills;
 import io.stowage.worker.replica.ComputedCopyPolicy;
@@ -108,6 +109,7 @@ public final class Worker implements WorkerApi, AutoCloseable {
   private final StageExecutionServices services;
   private final AtomicReference<FileWritePolicy> writePolicy;
   private final WorkerAttemptRegistry attempts;
+  private final RetiredOutputs retiredOutputs;
   private final Queue<WorkerStageExecution> runningStages = new ConcurrentLinkedQueue<>();
   private final PendingFutures calls = new PendingFutures();
   private final AtomicInteger unfinishedTasks = new AtomicInteger();
@@ -140,6 +142,12 @@ public final class Worker implements WorkerApi, AutoCloseable {
             Thread.ofPlatform().name(self + "-verify").daemon().factory(),
             new ThreadPoolExecutor.DiscardPolicy());
     hungReads = new HungReadGuard(store);
+    retiredOutputs =
+        new RetiredOutputs(
+            memory,
+            disks::leastFreeBytes,
+            work -> Thread.ofPlatform().name(self + "-evict").daemon().start(work));
+    memory.onGrowth(retiredOutputs::poolGrew);
     TransferScheduler transfers = new TransferScheduler(space.messageBytes(), System::nanoTime);
     TaskScheduler scheduler = new TaskScheduler(self + "-task", spec.cores(), memory);
     LinkPressure pressure = new LinkPressure(transfers, scheduler::busyShare, cores);
@@ -367,6 +375,12 @@ public final class Worker implements WorkerApi, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<Void> retire(long attempt, List<Integer> tasks) {
+    return answerNow(
+        () -> attempts.find(attempt).ifPresent(it -> it.outputs().retire(tasks, retiredOutputs)));
+  }
+
+  @Override
   public CompletableFuture<SurrenderedTasks> surrender(
       long attempt, List<Integer> tasks, int atLeast) {
     return answer(
@@ -419,6 +433,7 @@ public final class Worker implements WorkerApi, AutoCloseable {
   public void sweep() {
     Instant cutoff = clock.instant().minus(LEASE);
     attempts.expire(cutoff);
+    retiredOutputs.review();
     replicaReceiver.expire(cutoff);
     var _ = store.disks().check();
     services.replicator().expire(cutoff);

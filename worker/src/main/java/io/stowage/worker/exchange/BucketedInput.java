@@ -41,7 +41,7 @@ final class BucketedInput implements BucketCursor, CloseableResource {
   private final List<RowPage> pages = new ArrayList<>();
   private final MemoryReservation memory;
   private final long rows;
-  
+
   private int step;
   private int end;
 
@@ -163,9 +163,9 @@ final class BucketedInput implements BucketCursor, CloseableResource {
         RowPage current = pages.get(page);
         int from = current.start(bucket) + taken;
         int to = current.start(bucket + step);
-int reached = from < to ? unpacker.fill(current, from, to) : to;
-taken += reached - from;
-if (reached < to || unpacker.isFull()) {
+        int reached = from < to ? unpacker.fill(current, from, to) : to;
+        taken += reached - from;
+        if (reached < to || unpacker.isFull()) {
           break;
         }
       }

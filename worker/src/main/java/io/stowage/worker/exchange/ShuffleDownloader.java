@@ -2,6 +2,7 @@ package io.stowage.worker.exchange;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.stage.TaskOutput;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.OpenShuffleRequest;
 import io.stowage.protocol.link.PendingFutures;
@@ -102,7 +103,9 @@ final class ShuffleDownloader {
   /** Fails the downloads that have not finished, and cancels their calls. */
   void stop() {
     stopped = true;
-    calls.failAll(cancelled());
+    if (!calls.isEmpty()) {
+      calls.failAll(cancelled());
+    }
   }
 
   private void partitionLocally(Download download) {
@@ -201,7 +204,7 @@ final class ShuffleDownloader {
     var partition = (ReceivedShufflePartition.Downloaded) range.partition();
     CompletableFuture<List<ByteBuffer>> answer = call(() -> fetch(range, rank, bytesLeft));
     CompletableFuture<List<ByteBuffer>> result =
-        blaming(partition.holder(), answer)
+        blaming(partition.request().output(), answer)
             .thenApply(
                 blocks -> {
                   partition.noteDelivery(range.from(), complete(range, blocks));
@@ -249,9 +252,9 @@ final class ShuffleDownloader {
    */
   private <R> void follow(
       Supplier<CompletableFuture<R>> call, List<Download> downloads, Consumer<R> onAnswer) {
-    WorkerId holder = downloads.getFirst().wanted().output().worker();
+
     var _ =
-        blaming(holder, call(call))
+        blaming(downloads.getFirst().wanted().output(), call(call))
             .thenAccept(onAnswer)
             .exceptionally(
                 failure -> {
@@ -274,10 +277,10 @@ final class ShuffleDownloader {
     return answer;
   }
 
-  private <R> CompletableFuture<R> blaming(WorkerId holder, CompletableFuture<R> answer) {
+  private <R> CompletableFuture<R> blaming(TaskOutput output, CompletableFuture<R> answer) {
     return answer.exceptionally(
         failure -> {
-          throw stopped ? cancelled() : TaskFaultClassifier.ofHolder(failure, holder);
+          throw stopped ? cancelled() : TaskFaultClassifier.ofHolder(failure, output);
         });
   }
 

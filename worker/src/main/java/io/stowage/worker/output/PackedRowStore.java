@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rows that were packed once, into buckets or in their order. They stay in memory while the budget
@@ -119,20 +120,20 @@ final class PackedRowStore implements CloseableResource {
     return file.size();
   }
 
-  /** Returns false if no page is left in memory. Only one thread at a time may call this. */
-  boolean movePageToDisk() {
-    HeldPage page;
-    synchronized (this) {
-      page = resident.peek();
+  /** Only one thread at a time may call this, once the store has left the budget. */
+  void movePagesToDisk() {
+    for (HeldPage page = oldestPage(); page != null; page = oldestPage()) {
+      page.moveToDisk();
+      forget(page);
     }
-    if (page == null) {
-      return false;
-    }
-    page.moveToDisk();
-    synchronized (this) {
-      residentBytes -= resident.remove(page) ? page.bytes() : 0;
-    }
-    return true;
+  }
+
+  private synchronized @Nullable HeldPage oldestPage() {
+    return resident.peek();
+  }
+
+  private synchronized void forget(HeldPage page) {
+    residentBytes -= resident.remove(page) ? page.bytes() : 0;
   }
 
   private synchronized void dropResident() {

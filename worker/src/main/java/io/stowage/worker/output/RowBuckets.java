@@ -9,7 +9,6 @@ import io.stowage.protocol.link.ShuffleReadSpec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
-import java.util.OptionalLong;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 
@@ -28,24 +27,26 @@ public record RowBuckets(ShuffleReadSpec.Route route, int perPartition) {
   /** Estimates are often too low, and so many buckets cost nothing. */
   private static final int FEWEST_BUCKETS = 512;
 
-  private static final int MOST_BUCKETS = 8192;
+  private static final int MOST_BUCKETS = 4096;
+
+  /** Large receivers are cut into splits of at least twice as many rows. */
+  private static final int ROWS_PER_SPLIT = 1 << 20;
 
   /**
-   * Chooses the buckets for a route.
-   *
-   * @param groupedRows about how many rows all senders have, if their reader groups them by hash.
-   *     Other readers get one bucket each, which keeps the order that makes rows compress.
+   * Chooses the buckets for a route and about so many rows of all senders together. A reader that
+   * does not group them gets only as many as it may have splits, which keeps the order that makes
+   * rows compress.
    */
-  static RowBuckets of(ShuffleReadSpec.Route route, OptionalLong groupedRows) {
-    if (groupedRows.isEmpty()
-        || !route.cuts().isEvenHash()
-        || route.nullKeyPartition().isPresent()) {
+  static RowBuckets of(ShuffleReadSpec.Route route, long rows, boolean grouped) {
+    if (!route.cuts().isEvenHash() || route.nullKeyPartition().isPresent()) {
       return new RowBuckets(route, 1);
     }
-    long rows = groupedRows.getAsLong();
-    int wanted = Math.clamp(rows / ROWS_PER_BUCKET, FEWEST_BUCKETS, MOST_BUCKETS);
-    int each = Integer.highestOneBit(2 * Math.ceilDiv(wanted, route.cuts().partitions()) - 1);
-    return new RowBuckets(route, each);
+    int wanted =
+        grouped
+            ? Math.clamp(rows / ROWS_PER_BUCKET, FEWEST_BUCKETS, MOST_BUCKETS)
+            : Math.clamp(rows / ROWS_PER_SPLIT, 1, MOST_BUCKETS);
+    return new RowBuckets(
+        route, Integer.highestOneBit(2 * Math.ceilDiv(wanted, route.cuts().partitions()) - 1));
   }
 
   /** The same route, in which each key's id is its position among these columns. */

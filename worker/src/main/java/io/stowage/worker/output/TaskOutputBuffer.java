@@ -93,7 +93,7 @@ public final class TaskOutputBuffer implements CloseableResource {
     OptionalLong groupedRows = exchange.grouped() ? OptionalLong.of(rows) : OptionalLong.empty();
     return new TaskOutputBuffer(
         ColumnPositions.types(columns),
-        Optional.of(RowBuckets.of(route, groupedRows)),
+        Optional.of(RowBuckets.of(route, rows, exchange.grouped())),
         groupedRows,
         space,
         checkpoint);
@@ -207,10 +207,15 @@ public final class TaskOutputBuffer implements CloseableResource {
     }
   }
 
-  /** From now on {@link RetiredOutputs} accounts for its memory and its files. */
-  synchronized void retire() {
+  /**
+   * From now on {@link RetiredOutputs} accounts for its memory and its files. Returns false if it
+   * does already.
+   */
+  synchronized boolean retire() {
+    boolean first = !retired;
     retired = true;
     stores.forEach(PackedRowStore::leaveBudget);
+    return first;
   }
 
   synchronized List<PackedRowStore> stores() {

@@ -49,7 +49,10 @@ final class TaskOutputPartitioner {
 
   /** A store for the rows that are routed again, with fine buckets if they are expected to pay. */
   PackedRowStore newStore(TaskOutputMemoryBudget space, OptionalLong groupedRows) {
-    return new PackedRowStore(types, route.map(it -> RowBuckets.of(it, groupedRows)), space);
+    return new PackedRowStore(
+        types,
+        route.map(it -> RowBuckets.of(it, groupedRows.orElse(0), groupedRows.isPresent())),
+        space);
   }
 
   PartitionedTaskOutput partition(

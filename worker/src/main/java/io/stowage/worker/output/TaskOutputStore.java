@@ -69,6 +69,9 @@ public final class TaskOutputStore implements CloseableResource {
     if (output == null) {
       throw TaskFaultException.lost(self, "no longer has the output of task " + task, null);
     }
+    if (output.isClosed()) {
+      throw TaskFaultException.dropped(self, task);
+    }
     return output;
   }
 
@@ -145,6 +148,12 @@ public final class TaskOutputStore implements CloseableResource {
       other.add(task, output);
     }
     return output != null;
+  }
+
+  /** Leaves it to {@code keeper} for how long these outputs stay. */
+  public void retire(List<Integer> tasks, RetiredOutputs keeper) {
+    tasks.stream().map(outputs::get).filter(Objects::nonNull).forEach(keeper::add);
+    keeper.review();
   }
 
   public void release(int task) {

@@ -45,8 +45,6 @@ public final class TransferScheduler {
    */
   private static final long NOMINAL_NANOS_PER_BYTE = 100;
 
-  
-
   private static final int SMALLEST_REQUEST_BYTES = 32 << 10;
   private static final Duration PRESSURE_MEMORY = Duration.ofSeconds(10);
 

@@ -5,14 +5,18 @@ import static io.stowage.worker.core.TestStageRunner.hash;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stowage.execution.memory.MemoryReservation;
+import io.stowage.model.expr.Literal;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.ExchangeKind;
+import io.stowage.model.plan.Filter;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.Values;
 import io.stowage.model.property.DeliveredProperties;
 import io.stowage.model.property.Distribution;
 import io.stowage.model.stage.ImmutableBytes;
+import io.stowage.model.stage.PlannedExchange;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.TaskInput;
 import io.stowage.model.stage.TaskOutput;
@@ -178,6 +182,53 @@ class WorkerTest {
           .extracting(report -> report.output().rows())
           .containsExactly(1L, 0L);
     }
+  }
+
+  @Test
+  void aRetiredOutputIsReadUntilItIsDroppedAndThenBlamesNobody() {
+    Ran input = stages.generate(30_000, 2);
+    stages.execution().retire(input.pieces());
+    assertThat(stages.repartition(input, hash(2), N).bytes()).isEqualTo(input.bytes());
+
+    try (MemoryReservation operator = new MemoryReservation(worker(B).memory())) {
+      operator.resize(worker(B).memory().capacity());
+      worker(B).sweep();
+    }
+    var dropped =
+        new TaskOutcome.Failed(new TaskFault.OutputDropped(B, input.pieces().getLast().task()));
+    assertThat(stages.repartition(input, hash(2), N).outcomes()).containsExactly(dropped, dropped);
+  }
+
+  @Test
+  void anExchangeBeyondMemoryIsWrittenOnce() {
+    var movement = new ExchangeKind.Repartition(hash(2), List.of(N));
+    var sampling =
+        new Stage.Sampling(List.of(N), 1, Optional.of(new PlannedExchange(movement, false)));
+    Stage source =
+        new Stage(
+            7,
+            stages.nextId(),
+            TestStageRunner.numbers(1_500_000),
+            Optional.empty(),
+            Map.of(),
+            Map.of(),
+            Optional.of(sampling));
+    Ran input =
+        stages.run(
+            source, 1, _ -> stages.task(A, 0, Map.of(1, TaskInput.Portion.WHOLE), List.of()));
+    PhysicalPlan none =
+        TestStageRunner.node(new Filter(Literal.FALSE), TestStageRunner.exchange(movement));
+    Ran read =
+        stages.run(
+            stages.stage(none, Optional.of(hash(2)), Map.of(1, input.pieces())),
+            2,
+            i -> stages.task(B, i, Map.of(1, TaskInput.Senders.OF_STAGE), List.of()));
+
+    assertThat(read.reports().stream().mapToLong(it -> it.nodes().get(1).rows()).sum())
+        .isEqualTo(1_500_000);
+    assertThat(input.counters().spilledBytes())
+        .isBetween(read.counters().wireBytes() / 2, read.counters().wireBytes() * 12 / 10);
+    assertThat(read.counters().spilledBytes()).isLessThan(read.counters().wireBytes() / 10);
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.stowage.columns.row.RowUnpacker;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.VectorArena;
 import io.stowage.execution.memory.MemoryPool;
+import io.stowage.execution.memory.MemoryReservation;
 import io.stowage.execution.operator.ColumnPositions;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
@@ -31,6 +32,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -176,6 +178,38 @@ class TaskOutputBufferTest {
       var _ = partition(output, MaterializedScan.whole(0, COLUMNS), actual, KEY);
       return (double) space.spills().take() / first;
     }
+  }
+
+  @Test
+  void retiredOutputsGiveWayOldestFirst() {
+    MemoryPool pool = new MemoryPool(64 << 20);
+    var space = new TaskOutputMemoryBudget(pool, folder);
+    AtomicLong freeDisk = new AtomicLong(1 << 30);
+    RetiredOutputs retired = new RetiredOutputs(pool, freeDisk::get, Runnable::run);
+    pool.onGrowth(retired::poolGrew);
+    List<List<Value>> rows = rows(20_000, new Random(2));
+    TaskOutputBuffer older = output(rows, planned(hash(2), true), space);
+    TaskOutputBuffer newer = output(rows, planned(hash(2), true), space);
+    PartitionedTaskOutput opened =
+        partition(older, MaterializedScan.whole(0, COLUMNS), hash(2), KEY);
+    List<List<Value>> before = receive(opened, 1, TYPES, new Random(1));
+
+    List.of(older, newer).forEach(retired::add);
+    retired.review();
+    assertThat(pool.used()).isZero();
+    assertThat(space.spills().take()).isZero();
+
+    try (MemoryReservation operator = new MemoryReservation(pool)) {
+      operator.resize(50 << 20);
+    }
+    long written = space.spills().take();
+    assertThat(older.stores()).allMatch(store -> store.residentBytes() == 0);
+    assertThat(receive(opened, 1, TYPES, new Random(1))).isEqualTo(before);
+
+    freeDisk.set(written * 3 / 2);
+    retired.review();
+    assertThat(List.of(older.isClosed(), newer.isClosed())).containsExactly(true, false);
+    newer.close();
   }
 
   @Test

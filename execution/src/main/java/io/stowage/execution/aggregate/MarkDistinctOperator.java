@@ -106,6 +106,7 @@ final class MarkDistinctOperator extends SingleInputOperator {
 
   @Override
   public @Nullable Batch next() {
+    arena.recycle();
     while (true) {
       SegmentedRows rows = read();
       TableOverflow deferred = overflow;

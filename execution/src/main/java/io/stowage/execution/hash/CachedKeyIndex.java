@@ -44,6 +44,7 @@ final class CachedKeyIndex implements PackedKeyIndex {
                   ? insertOneWord(words[0], rows, ids, stored[0], size)
                   : insertFewNew(words[0], rows, ids, stored[0], size);
           case 2 -> insertTwoWords(words, rows, ids, stored, size);
+          case 3, 4 -> insertFourWords(words, rows, ids, stored, size);
           default -> insertWords(words, rows, ids, stored, size);
         };
     oftenNew = after - size > rows / 32;
@@ -102,6 +103,40 @@ final class CachedKeyIndex implements PackedKeyIndex {
       int slot = ids[row];
       int id = idOrNew(table[slot], size);
       while (((knownFirsts[id] ^ first) | (knownSeconds[id] ^ second)) != 0) {
+        slot = (slot + 1) & mask;
+        id = idOrNew(table[slot], size);
+      }
+      size += (table[slot] - 1) >>> 31;
+      table[slot] = (char) (id + 1);
+      ids[row] = id;
+    }
+    return size;
+  }
+
+  /** A key of three words has its last one twice. */
+  private int insertFourWords(long[][] words, int rows, int[] ids, long[][] stored, int size) {
+    char[] table = slots;
+    int mask = table.length - 1;
+    long[] as = words[0];
+    long[] bs = words[1];
+    long[] cs = words[2];
+    long[] ds = words[words.length - 1];
+    long[] knownAs = stored[0];
+    long[] knownBs = stored[1];
+    long[] knownCs = stored[2];
+    long[] knownDs = stored[words.length - 1];
+    for (int row = 0; row < rows; row++) {
+      long a = as[row];
+      long b = bs[row];
+      long c = cs[row];
+      long d = ds[row];
+      knownAs[size] = a;
+      knownBs[size] = b;
+      knownCs[size] = c;
+      knownDs[size] = d;
+      int slot = ids[row];
+      int id = idOrNew(table[slot], size);
+      while (((knownAs[id] ^ a) | (knownBs[id] ^ b) | (knownCs[id] ^ c) | (knownDs[id] ^ d)) != 0) {
         slot = (slot + 1) & mask;
         id = idOrNew(table[slot], size);
       }

@@ -56,7 +56,8 @@ final class TextKeyEncoder implements KeyColumnEncoder {
   public void encode(Vector keys, List<LongVector> lanes, VectorArena arena) {
     TextVector text = (TextVector) keys;
     int rows = text.size();
-    if (mode == Mode.UNDECIDED) {
+    // NULLs have the same lanes either way.
+    if (mode == Mode.UNDECIDED && text.nullCount() < rows) {
       boolean few =
           text.entries().count() <= (text.codes() == null ? FEWEST_ROWS : SMALL_DICTIONARY);
       mode = few ? Mode.IDS : Mode.BYTES;

@@ -2,12 +2,14 @@ package io.stowage.execution.rowwise;
 
 import io.stowage.columns.vector.Batch;
 import io.stowage.execution.operator.BatchOperator;
+import io.stowage.execution.operator.BucketCursor;
 import io.stowage.execution.operator.ColumnPositions;
 import io.stowage.execution.operator.SingleInputOperator;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.plan.Expand;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class ExpandOperator extends SingleInputOperator {
   private final List<List<ColumnOrLiteral>> variants;
   private final List<Column> columns;
+  private final List<Column> keptColumns;
   private final int[] kept;
   private @Nullable Batch batch;
   private int variant;
@@ -25,6 +28,7 @@ public final class ExpandOperator extends SingleInputOperator {
     super(input);
     this.variants = plan.variants();
     this.columns = plan.columns(List.of(input.columns()));
+    this.keptColumns = plan.kept();
     this.kept = input.positionsOf(plan.kept());
   }
 
@@ -36,6 +40,11 @@ public final class ExpandOperator extends SingleInputOperator {
   @Override
   public void allowReuse() {
     input.allowReuse();
+  }
+
+  @Override
+  public Optional<BucketCursor> inBuckets(List<Column> keys) {
+    return input.inBuckets(keys.stream().filter(keptColumns::contains).toList());
   }
 
   @Override

@@ -4,16 +4,22 @@ import io.stowage.columns.expression.CompiledProjection;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.VectorArena;
 import io.stowage.execution.operator.BatchOperator;
+import io.stowage.execution.operator.BucketCursor;
 import io.stowage.execution.operator.SingleInputOperator;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.plan.Project;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Computes each batch's new columns from its old ones. */
 public final class ProjectOperator extends SingleInputOperator {
   private final List<Column> columns;
+
+  /** Columns that are known to be passed on unchanged. */
+  private final List<Column> kept;
+
   private final BatchProjection projection;
   private Batch batch = Batch.of(0);
   private int position;
@@ -24,22 +30,29 @@ public final class ProjectOperator extends SingleInputOperator {
     Batch apply(Batch batch, int from);
   }
 
-  private ProjectOperator(List<Column> columns, BatchProjection projection, BatchOperator input) {
+  private ProjectOperator(
+      List<Column> columns, List<Column> kept, BatchProjection projection, BatchOperator input) {
     super(input);
     this.columns = columns;
+    this.kept = kept;
     this.projection = projection;
   }
 
   public static BatchOperator of(Project plan, BatchOperator input) {
     List<Expr> values = plan.assignments().stream().map(Project.Assignment::value).toList();
     List<Column> columns = plan.columns(List.of(input.columns()));
+    List<Column> kept =
+        plan.assignments().stream()
+            .filter(Project.Assignment::isKept)
+            .map(Project.Assignment::column)
+            .toList();
     return new ProjectOperator(
-        columns, CompiledProjection.compile(values, input.columns())::apply, input);
+        columns, kept, CompiledProjection.compile(values, input.columns())::apply, input);
   }
 
   /** The input's columns at {@code positions}, under the names {@code columns}. */
   public static BatchOperator picking(List<Column> columns, int[] positions, BatchOperator input) {
-    return new ProjectOperator(columns, (batch, _) -> batch.project(positions), input);
+    return new ProjectOperator(columns, List.of(), (batch, _) -> batch.project(positions), input);
   }
 
   /** Some of the input's columns, perhaps repeated. */
@@ -56,6 +69,11 @@ public final class ProjectOperator extends SingleInputOperator {
   public void allowReuse() {
     arena = VectorArena.reusing();
     input.allowReuse();
+  }
+
+  @Override
+  public Optional<BucketCursor> inBuckets(List<Column> keys) {
+    return input.inBuckets(keys.stream().filter(kept::contains).toList());
   }
 
   @Override

@@ -6,13 +6,18 @@ import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.RandomVectors;
 import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.operator.TaskContext;
+import io.stowage.execution.rowwise.ExpandOperator;
+import io.stowage.execution.rowwise.ProjectOperator;
 import io.stowage.execution.sample.TestOperatorStreams;
 import io.stowage.execution.sample.TestTaskContext;
 import io.stowage.model.expr.AggregateCall;
 import io.stowage.model.expr.AggregateFunction;
 import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Literal;
 import io.stowage.model.plan.Aggregate;
+import io.stowage.model.plan.Expand;
 import io.stowage.model.plan.HashAggregate;
+import io.stowage.model.plan.Project;
 import io.stowage.model.plan.StreamAggregate;
 import io.stowage.model.type.DataSize;
 import io.stowage.model.type.DataType;
@@ -21,6 +26,7 @@ import io.stowage.model.type.Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -85,6 +91,27 @@ class DistinctAggregateFusionTest {
       assertThat(claimed.rows()).isEqualTo(groups.size());
       assertThat(claimed.bytes())
           .isLessThanOrEqualTo(Batch.ofRows(first.types(), groups).measure(first.types()).bytes());
+    }
+  }
+
+  @Test
+  void bucketsPassOnlyThroughColumnsThatAreKept() {
+    RandomVectors samples = new RandomVectors(1);
+    Column copy = new Column(5, "copy", KEY.type());
+    Expand expand =
+        new Expand(
+            List.of(KEY),
+            List.of(copy),
+            List.of(List.of(KEY), List.of(Literal.nullOf(KEY.type()))));
+    Project project =
+        new Project(
+            List.of(Project.Assignment.keep(KEY), new Project.Assignment(copy, Literal.bigint(1))));
+    for (Column key : List.of(KEY, copy)) {
+      Supplier<BatchOperator> input =
+          () -> TestOperatorStreams.inBuckets(samples, List.of(KEY), List.of());
+      assertThat(new ExpandOperator(expand, input.get()).inBuckets(List.of(key)).isPresent())
+          .isEqualTo(ProjectOperator.of(project, input.get()).inBuckets(List.of(key)).isPresent())
+          .isEqualTo(key.equals(KEY));
     }
   }
 

@@ -63,6 +63,7 @@ final class GeneralFunctions {
                     in -> {
                       throw new StowageException(SqlState.INVALID_PARAMETER_VALUE, in.string(0, 0));
                     }),
-        define(ScalarFunction.KEY_HASH, NEGLIGIBLE));
+        define(ScalarFunction.ORDER_BUCKET, NONE).kernel(_ -> OrderBuckets::of),
+ define(ScalarFunction.KEY_HASH, NEGLIGIBLE));
   }
 }

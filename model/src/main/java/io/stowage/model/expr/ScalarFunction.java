@@ -262,7 +262,13 @@ public enum ScalarFunction {
    */
   REFUSE,
   /** The position of its arguments in the hash space, as a BIGINT. */
-  KEY_HASH;
+  KEY_HASH,
+
+  /**
+   * Of a number or a time, and a BIGINT near which whole values begin: a BIGINT that never falls as
+   * the value rises. It has 512 steps for each doubling of the distance between the two.
+   */
+  ORDER_BUCKET;
 
   /** Whether a NULL in any argument makes the result NULL. */
   public boolean isStrict() {

@@ -1,5 +1,6 @@
 package io.stowage.optimizer.transform;
 
+import java.util.function.UnaryOperator;
 import io.stowage.model.expr.Column;
 import io.stowage.model.plan.Filter;
 import io.stowage.model.plan.GenerateSeries;
@@ -48,27 +49,30 @@ public final class RereadSubplans {
 
   /** A source of reads for one proposal, which must contain all that it takes. */
   Supplier<Read> readsOf(LogicalPlan subplan) {
+    if (isCheaperToRepeat(subplan)) {
+      return () -> {
+        Map<Column, Column> copies = new HashMap<>();
+        return new Read(copy(subplan, renaming(copies)), copies);
+      };
+    }
     int id = nextId++;
     List<Column> columns = subplan.columns();
-    memo.registerMaterialized(
-        id, new MaterializedSubplan.Undecided(memo.addReordering(subplan), columns));
+    memo.registerMaterialized(id, new MaterializedSubplan.Undecided(memo.addReordering(subplan), columns));
     return () -> {
       Map<Column, Column> copies = new HashMap<>();
-      List<Project.Assignment> assignments = new ArrayList<>();
-      for (Column column : columns) {
-        Column copy = memo.newColumn(column.name(), column.type());
-        copies.put(column, copy);
-        assignments.add(new Project.Assignment(copy, column));
-      }
-      LogicalPlan computed = LogicalPlan.of(new Project(assignments), subplan);
+      Project project =
+          new Project(columns.stream().map(one -> new Project.Assignment(renaming(copies).apply(one), one)).toList());
+      LogicalPlan computed = LogicalPlan.of(project, subplan);
       if (firstReads.values().stream().anyMatch(shared -> shared == id)) {
         return new Read(LogicalPlan.of(MaterializedScan.whole(id, computed.columns())), copies);
       }
-      if (!isCheaperToRepeat(subplan)) {
-        firstReads.put(computed.operator(), id);
-      }
+      firstReads.put(project, id);
       return new Read(computed, copies);
     };
+  }
+
+  private UnaryOperator<Column> renaming(Map<Column, Column> copies) {
+    return column -> copies.computeIfAbsent(column, _ -> memo.newColumn(column.name(), column.type()));
   }
 
   boolean isFirstRead(LogicalPlan plan) {
@@ -99,9 +103,26 @@ public final class RereadSubplans {
   private static boolean isCheaperToRepeat(LogicalPlan plan) {
     return switch (plan.operator()) {
       case Scan scan -> !scan.readsRowIds();
-      case MaterializedScan _, Values _, GenerateSeries _ -> true;
+      case MaterializedScan _ -> true;
       case Filter _, Project _ -> isCheaperToRepeat(plan.input());
       default -> false;
     };
+  }
+
+  private static LogicalPlan copy(LogicalPlan plan, UnaryOperator<Column> renamed) {
+    List<Column> columns = plan.columns().stream().map(renamed).toList();
+    LogicalOperator operator =
+        switch (plan.operator()) {
+          case Scan scan -> new Scan(scan.table(), columns, scan.fields(), scan.filter().substitute(renamed));
+          case MaterializedScan scan -> new MaterializedScan(scan.outputId(), columns, scan.positions());
+          case Filter filter -> new Filter(filter.condition().substitute(renamed));
+          case Project project ->
+              new Project(
+                  project.assignments().stream()
+                      .map(one -> new Project.Assignment(renamed.apply(one.column()), one.value().substitute(renamed)))
+                      .toList());
+          default -> throw new IllegalArgumentException("only scans are repeated");
+        };
+    return new LogicalPlan(operator, plan.inputs().stream().map(input -> copy(input, renamed)).toList());
   }
 }

@@ -6,7 +6,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /**
- * Makes joins on intervals, on OR and on the nearest row, and sums across joins. Its two tables
+ * Makes joins on intervals, on OR and on the nearest row, sums across joins, and windows that can be split. Its two tables
  * have enough rows for a join to search them, which those of the other generators have not.
  */
 public final class JoinStatementGenerator {
@@ -67,7 +67,8 @@ public final class JoinStatementGenerator {
   }
 
   public Query query() {
-    return switch (choices.between(0, 9)) {
+    return switch (choices.between(0, 11)) {
+ case 10, 11 -> Query.of(windows());
       case 0, 1 -> asof();
       case 2, 3 -> Query.of(nearest());
       case 4 -> Query.of(sums());
@@ -178,6 +179,33 @@ public final class JoinStatementGenerator {
             .formatted(choices.oneOf("max", "max", "min"), rows),
         "SELECT l.id, x.id FROM l %s JOIN LATERAL (%s %d) x ON true"
             .formatted(choices.oneOf("", "LEFT"), first, choices.between(1, 3)));
+  }
+
+  /** Ties of the order are broken, or else the functions treat them alike. */
+  private String windows() {
+    boolean total = choices.percent(50);
+    Supplier<String> call =
+        () ->
+            total && choices.percent(50)
+                ? choices.oneOf("row_number() OVER o", "ntile(%d) OVER o".formatted(choices.between(1, 70)), "sum(w) OVER (o ROWS UNBOUNDED PRECEDING)")
+                : choices.oneOf(
+                    "rank() OVER o",
+                    "dense_rank() OVER o",
+                    "percent_rank() OVER o",
+                    "cume_dist() OVER o",
+                    "sum(n) FILTER (WHERE w > 3) OVER o",
+                    "avg(w) OVER o",
+                    "min(high) OVER o",
+                    "max(n) OVER (o ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING)",
+                    "count(*) OVER (PARTITION BY k)");
+    return "SELECT id, %s FROM %s WINDOW o AS (%s ORDER BY %s %s%s)"
+        .formatted(
+            String.join(", ", choices.several(1, 3, call)),
+            source("l"),
+            choices.oneOf("", "PARTITION BY k"),
+            choices.oneOf("t", "t", "w - 2", "n - 40", "CASE WHEN k = 0 THEN w * 1.00 WHEN n < 9 THEN 'NaN' ELSE w END"),
+            choices.oneOf("ASC", "DESC", "NULLS FIRST"),
+            total ? ", id" : "");
   }
 
   private String sums() {

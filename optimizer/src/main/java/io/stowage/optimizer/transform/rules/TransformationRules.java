@@ -20,7 +20,8 @@ public final class TransformationRules {
           new DeduplicateSemiJoinInput(),
           new ReduceBySemiJoin(),
           new SplitGroupingSets(),
-          new SetOperationAsJoin(),
+          new SplitLargeWindow(),
+ new SetOperationAsJoin(),
           new SplitJoinOnOr(),
           new SpreadKeylessJoin());
 

@@ -64,6 +64,6 @@ final class GeneralFunctions {
                       throw new StowageException(SqlState.INVALID_PARAMETER_VALUE, in.string(0, 0));
                     }),
         define(ScalarFunction.ORDER_BUCKET, NONE).kernel(_ -> OrderBuckets::of),
- define(ScalarFunction.KEY_HASH, NEGLIGIBLE));
+        define(ScalarFunction.KEY_HASH, NEGLIGIBLE));
   }
 }

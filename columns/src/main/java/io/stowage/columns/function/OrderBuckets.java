@@ -1,13 +1,15 @@
 package io.stowage.columns.function;
 
+import io.stowage.columns.compare.ValueComparators;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.NumericVector;
-import io.stowage.model.type.Value;
-import io.stowage.columns.compare.ValueComparators;
 import io.stowage.columns.vector.Vector;
+import io.stowage.model.type.Value;
 
-/** Divides ordered values into ranges without knowing their spread, by the leading bits of a DOUBLE. */
+/**
+ * Divides ordered values into ranges without knowing their spread, by the leading bits of a DOUBLE.
+ */
 final class OrderBuckets {
   /** This leaves the sign, the exponent and nine more bits. */
   private static final int DROPPED_BITS = 43;
@@ -41,6 +43,8 @@ final class OrderBuckets {
         return unscaled / Math.pow(10, scale);
       }
     }
-    return numbers.number(row) instanceof Value.Real(double infinite) ? infinite : numbers.decimal(row).doubleValue();
+    return numbers.number(row) instanceof Value.Real(double infinite)
+        ? infinite
+        : numbers.decimal(row).doubleValue();
   }
 }

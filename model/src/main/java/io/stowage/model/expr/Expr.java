@@ -2,6 +2,7 @@ package io.stowage.model.expr;
 
 import io.stowage.model.type.DataType;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -27,6 +28,20 @@ public sealed interface Expr permits ColumnOrLiteral, FunctionCall {
           new FunctionCall(
               function, arguments.stream().map(a -> a.substitute(replacement)).toList(), type);
     };
+  }
+
+  /** This expression, reading from columns those of its parts that have been computed already. */
+  default Expr replacing(Map<Expr, Column> computed) {
+    if (computed.isEmpty() || !(this instanceof FunctionCall call)) {
+      return this;
+    }
+    Column column = computed.get(call);
+    return column != null
+        ? column
+        : new FunctionCall(
+            call.function(),
+            call.arguments().stream().map(argument -> argument.replacing(computed)).toList(),
+            call.type());
   }
 
   /** The conditions that must all hold for this one to hold; none for TRUE. */

@@ -6,11 +6,13 @@ import io.stowage.model.plan.Join;
 import io.stowage.model.plan.LogicalOperator;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.Project;
+import io.stowage.model.plan.Scan;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Drops the columns that nothing reads from a rule's proposal, so that no rule has to keep track of
@@ -43,6 +45,12 @@ record ColumnPruner(Predicate<LogicalPlan> isPruned, Predicate<LogicalPlan> isFi
   /** Only joins and projections choose their columns. Other operators may still return more. */
   private LogicalPlan narrowed(LogicalPlan plan, Set<Column> wanted) {
     List<Column> kept = plan.columns().stream().filter(wanted::contains).toList();
+    if (plan.operator() instanceof Scan scan && !isPruned.test(plan)) {
+      List<Column> read = Stream.concat(kept.stream(), scan.filter().columns()).distinct().toList();
+      List<Integer> fields =
+          read.stream().map(column -> scan.fields().get(scan.columns().indexOf(column))).toList();
+      return LogicalPlan.of(new Scan(scan.table(), read, fields, scan.filter()));
+    }
     if (plan.inputs().isEmpty()
         || isFixed.test(plan)
         || (isPruned.test(plan) && kept.equals(plan.columns()))) {

@@ -1,24 +1,21 @@
 package io.stowage.optimizer.transform;
 
-import java.util.function.UnaryOperator;
 import io.stowage.model.expr.Column;
 import io.stowage.model.plan.Filter;
-import io.stowage.model.plan.GenerateSeries;
 import io.stowage.model.plan.LogicalOperator;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.Project;
 import io.stowage.model.plan.Scan;
-import io.stowage.model.plan.Values;
 import io.stowage.optimizer.memo.MaterializedSubplan;
 import io.stowage.optimizer.memo.Memo;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /**
  * Lets a rule read one subplan several times, each time into new columns. The search plans and
@@ -57,11 +54,15 @@ public final class RereadSubplans {
     }
     int id = nextId++;
     List<Column> columns = subplan.columns();
-    memo.registerMaterialized(id, new MaterializedSubplan.Undecided(memo.addReordering(subplan), columns));
+    memo.registerMaterialized(
+        id, new MaterializedSubplan.Undecided(memo.addReordering(subplan), columns));
     return () -> {
       Map<Column, Column> copies = new HashMap<>();
       Project project =
-          new Project(columns.stream().map(one -> new Project.Assignment(renaming(copies).apply(one), one)).toList());
+          new Project(
+              columns.stream()
+                  .map(one -> new Project.Assignment(renaming(copies).apply(one), one))
+                  .toList());
       LogicalPlan computed = LogicalPlan.of(project, subplan);
       if (firstReads.values().stream().anyMatch(shared -> shared == id)) {
         return new Read(LogicalPlan.of(MaterializedScan.whole(id, computed.columns())), copies);
@@ -72,7 +73,8 @@ public final class RereadSubplans {
   }
 
   private UnaryOperator<Column> renaming(Map<Column, Column> copies) {
-    return column -> copies.computeIfAbsent(column, _ -> memo.newColumn(column.name(), column.type()));
+    return column ->
+        copies.computeIfAbsent(column, _ -> memo.newColumn(column.name(), column.type()));
   }
 
   boolean isFirstRead(LogicalPlan plan) {
@@ -113,16 +115,22 @@ public final class RereadSubplans {
     List<Column> columns = plan.columns().stream().map(renamed).toList();
     LogicalOperator operator =
         switch (plan.operator()) {
-          case Scan scan -> new Scan(scan.table(), columns, scan.fields(), scan.filter().substitute(renamed));
-          case MaterializedScan scan -> new MaterializedScan(scan.outputId(), columns, scan.positions());
+          case Scan scan ->
+              new Scan(scan.table(), columns, scan.fields(), scan.filter().substitute(renamed));
+          case MaterializedScan scan ->
+              new MaterializedScan(scan.outputId(), columns, scan.positions());
           case Filter filter -> new Filter(filter.condition().substitute(renamed));
           case Project project ->
               new Project(
                   project.assignments().stream()
-                      .map(one -> new Project.Assignment(renamed.apply(one.column()), one.value().substitute(renamed)))
+                      .map(
+                          one ->
+                              new Project.Assignment(
+                                  renamed.apply(one.column()), one.value().substitute(renamed)))
                       .toList());
           default -> throw new IllegalArgumentException("only scans are repeated");
         };
-    return new LogicalPlan(operator, plan.inputs().stream().map(input -> copy(input, renamed)).toList());
+    return new LogicalPlan(
+        operator, plan.inputs().stream().map(input -> copy(input, renamed)).toList());
   }
 }

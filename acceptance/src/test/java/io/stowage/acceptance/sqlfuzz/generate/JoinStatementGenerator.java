@@ -6,8 +6,9 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /**
- * Makes joins on intervals, on OR and on the nearest row, sums across joins, and windows that can be split. Its two tables
- * have enough rows for a join to search them, which those of the other generators have not.
+ * Makes joins on intervals, on OR and on the nearest row, sums across joins, and windows that can
+ * be split. Its two tables have enough rows for a join to search them, which those of the other
+ * generators have not.
  */
 public final class JoinStatementGenerator {
   /** Each turns a small number, or NULL, into a value of some type, and keeps the order. */
@@ -68,7 +69,7 @@ public final class JoinStatementGenerator {
 
   public Query query() {
     return switch (choices.between(0, 11)) {
- case 10, 11 -> Query.of(windows());
+      case 10, 11 -> Query.of(windows());
       case 0, 1 -> asof();
       case 2, 3 -> Query.of(nearest());
       case 4 -> Query.of(sums());
@@ -137,6 +138,7 @@ public final class JoinStatementGenerator {
             "(r.low IS NULL OR r.low %s l.t) AND (l.t %s r.high OR r.high IS NULL)",
             "l.low %s r.t AND (l.high IS NULL OR r.t %s l.high)",
             "r.n - 2 %s l.n AND l.n %s r.n + 1",
+            "r.n %s l.n::text::int AND l.n::text::int %s r.n + 2",
             "l.t %s r.low")
         .formatted(choices.oneOf("<", "<="), choices.oneOf("<", "<="));
   }
@@ -187,7 +189,10 @@ public final class JoinStatementGenerator {
     Supplier<String> call =
         () ->
             total && choices.percent(50)
-                ? choices.oneOf("row_number() OVER o", "ntile(%d) OVER o".formatted(choices.between(1, 70)), "sum(w) OVER (o ROWS UNBOUNDED PRECEDING)")
+                ? choices.oneOf(
+                    "row_number() OVER o",
+                    "ntile(%d) OVER o".formatted(choices.between(1, 70)),
+                    "sum(w) OVER (o ROWS UNBOUNDED PRECEDING)")
                 : choices.oneOf(
                     "rank() OVER o",
                     "dense_rank() OVER o",
@@ -203,7 +208,12 @@ public final class JoinStatementGenerator {
             String.join(", ", choices.several(1, 3, call)),
             source("l"),
             choices.oneOf("", "PARTITION BY k"),
-            choices.oneOf("t", "t", "w - 2", "n - 40", "CASE WHEN k = 0 THEN w * 1.00 WHEN n < 9 THEN 'NaN' ELSE w END"),
+            choices.oneOf(
+                "t",
+                "t",
+                "w - 2",
+                "n - 40",
+                "CASE WHEN k = 0 THEN w * 1.00 WHEN n < 9 THEN 'NaN' ELSE w END"),
             choices.oneOf("ASC", "DESC", "NULLS FIRST"),
             total ? ", id" : "");
   }

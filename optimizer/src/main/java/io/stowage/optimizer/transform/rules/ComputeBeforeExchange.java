@@ -117,20 +117,7 @@ final class ComputeBeforeExchange implements TransformationRule {
   private static Project replacing(Project project, Map<Expr, Column> moved) {
     return new Project(
         project.assignments().stream()
-            .map(one -> new Project.Assignment(one.column(), replacing(one.value(), moved)))
+            .map(one -> new Project.Assignment(one.column(), one.value().replacing(moved)))
             .toList());
-  }
-
-  private static Expr replacing(Expr expr, Map<Expr, Column> moved) {
-    if (moved.isEmpty() || !(expr instanceof FunctionCall call)) {
-      return expr;
-    }
-    Column column = moved.get(call);
-    return column != null
-        ? column
-        : new FunctionCall(
-            call.function(),
-            call.arguments().stream().map(argument -> replacing(argument, moved)).toList(),
-            call.type());
   }
 }

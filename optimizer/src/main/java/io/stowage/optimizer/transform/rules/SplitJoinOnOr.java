@@ -61,7 +61,7 @@ final class SplitJoinOnOr implements TransformationRule {
   }
 
   /** Conditions with a key each, of which a pair meets at least one exactly if it matches. */
-  private static Optional<List<Expr>> branchesOf(LogicalPlan node) {
+  static Optional<List<Expr>> branchesOf(LogicalPlan node) {
     Expr condition = ((Join) node.operator()).residual();
     Set<Column> left = Set.copyOf(node.input().columns());
     for (Expr conjunct : condition.conjuncts()) {

@@ -47,6 +47,7 @@ final class SpreadKeylessJoin implements TransformationRule {
   @Override
   public List<LogicalPlan> apply(LogicalPlan plan, TransformationContext context) {
     return KeylessJoins.in(plan)
+        .filter(node -> SplitJoinOnOr.branchesOf(node).isEmpty())
         .flatMap(
             node ->
                 spread(node, context)

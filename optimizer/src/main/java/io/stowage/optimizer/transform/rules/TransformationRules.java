@@ -21,7 +21,7 @@ public final class TransformationRules {
           new ReduceBySemiJoin(),
           new SplitGroupingSets(),
           new SplitLargeWindow(),
- new SetOperationAsJoin(),
+          new SetOperationAsJoin(),
           new SplitJoinOnOr(),
           new SpreadKeylessJoin());
 

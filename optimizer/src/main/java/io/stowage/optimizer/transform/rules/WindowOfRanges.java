@@ -2,31 +2,36 @@ package io.stowage.optimizer.transform.rules;
 
 import io.stowage.model.expr.AggregateCall;
 import io.stowage.model.expr.AggregateFunction;
-import java.util.ArrayList;
 import io.stowage.model.expr.Column;
-import io.stowage.model.type.DataType;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
-import java.util.List;
 import io.stowage.model.expr.Literal;
-import java.util.Optional;
 import io.stowage.model.expr.ScalarFunction;
-import java.util.Set;
-import io.stowage.optimizer.transform.TransformationContext;
 import io.stowage.model.expr.WindowCall;
 import io.stowage.model.expr.WindowFrame;
+import io.stowage.model.type.DataType;
+import io.stowage.optimizer.transform.TransformationContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 
 /**
  * Computes window functions, for {@link SplitLargeWindow}, from their values within a range of rows
- * and from the totals of the other ranges. It collects the calls that each of three operators needs.
+ * and from the totals of the other ranges. It collects the calls that each of three operators
+ * needs.
  */
 final class WindowOfRanges {
-  private static final Literal ZERO = Literal.bigint(0);
+
   private static final Literal ONE = Literal.bigint(1);
   private static final WindowFrame EARLIER =
       new WindowFrame(WindowFrame.Unit.ROWS, Optional.empty(), Optional.of(Literal.bigint(-1)));
   private static final Set<AggregateFunction> RUNNING =
-      Set.of(AggregateFunction.COUNT, AggregateFunction.SUM, AggregateFunction.MIN, AggregateFunction.MAX);
+      Set.of(
+          AggregateFunction.COUNT,
+          AggregateFunction.SUM,
+          AggregateFunction.MIN,
+          AggregateFunction.MAX);
 
   /** Over the rows of one range. */
   final List<WindowCall> withinRange = new ArrayList<>();
@@ -51,7 +56,8 @@ final class WindowOfRanges {
       case WindowCall.FramedAggregate(AggregateCall aggregate, WindowFrame frame) ->
           RUNNING.contains(aggregate.function())
               && AggregateSplitter.canSplit(aggregate)
-              && !(aggregate.function().ignoresDuplicates() && aggregate.output().type().equalValuesMayDiffer())
+              && !(aggregate.function().ignoresDuplicates()
+                  && aggregate.output().type().equalValuesMayDiffer())
               && frame.start().isEmpty()
               && (frame.end().isEmpty() || frame.end().equals(WindowFrame.CURRENT_ROW));
     };
@@ -60,10 +66,14 @@ final class WindowOfRanges {
   Expr valueOf(WindowCall call) {
     return switch (call) {
       case WindowCall.Ranking(Column _, WindowCall.Ranking.Kind kind) -> ranking(kind);
-      case WindowCall.Ntile(Column output, long tiles) -> FunctionCall.of(ScalarFunction.CAST, output.type(), tile(Literal.bigint(tiles)));
+      case WindowCall.Ntile(Column output, long tiles) ->
+          FunctionCall.of(ScalarFunction.CAST, output.type(), tile(Literal.bigint(tiles)));
       case WindowCall.FramedAggregate(AggregateCall aggregate, WindowFrame frame) ->
-          frame.end().isEmpty() ? ofRanges(aggregate, WindowFrame.WHOLE) : running(aggregate, frame);
-      case WindowCall.LeadOrLag _, WindowCall.NthValue _ -> throw new IllegalArgumentException(call + " cannot be combined");
+          frame.end().isEmpty()
+              ? ofRanges(aggregate, WindowFrame.WHOLE)
+              : running(aggregate, frame);
+      case WindowCall.LeadOrLag _, WindowCall.NthValue _ ->
+          throw new IllegalArgumentException(call + " cannot be combined");
     };
   }
 
@@ -72,7 +82,9 @@ final class WindowOfRanges {
       case ROW_NUMBER, RANK -> added(local(kind), ofRanges(rows(), EARLIER));
       case DENSE_RANK -> {
         Column local = local(kind);
-        yield added(local, ofRanges(new AggregateCall(local, AggregateFunction.MAX, Optional.of(local), Optional.empty()), EARLIER));
+        AggregateCall peerGroups =
+            new AggregateCall(local, AggregateFunction.MAX, Optional.of(local), Optional.empty());
+        yield added(local, ofRanges(peerGroups, AggregateFunction.SUM, EARLIER));
       }
       case PERCENT_RANK ->
           share(
@@ -82,7 +94,10 @@ final class WindowOfRanges {
     };
   }
 
-  /** The first tiles have one row more than the others. Of the two ways to count, the greater is right. */
+  /**
+   * The first tiles have one row more than the others. Of the two ways to count, the greater is
+   * right.
+   */
   private Expr tile(Literal tiles) {
     Expr before = call(ScalarFunction.SUBTRACT, ranking(WindowCall.Ranking.Kind.ROW_NUMBER), ONE);
     Expr all = allRows();
@@ -114,10 +129,19 @@ final class WindowOfRanges {
 
   /** An aggregate over the rows of all the ranges in a frame. */
   private Column ofRanges(AggregateCall aggregate, WindowFrame frame) {
+    boolean counts = aggregate.function() == AggregateFunction.COUNT;
+    return ofRanges(aggregate, counts ? AggregateFunction.SUM : aggregate.function(), frame);
+  }
+
+  private Column ofRanges(AggregateCall aggregate, AggregateFunction combining, WindowFrame frame) {
     ofRange.add(again(aggregate));
-    AggregateFunction combining = aggregate.function() == AggregateFunction.COUNT ? AggregateFunction.SUM : aggregate.function();
     AggregateCall combined =
-        again(new AggregateCall(aggregate.output(), combining, Optional.of(ofRange.getLast().output()), Optional.empty()));
+        again(
+            new AggregateCall(
+                aggregate.output(),
+                combining,
+                Optional.of(ofRange.getLast().output()),
+                Optional.empty()));
     acrossRanges.add(new WindowCall.FramedAggregate(combined, frame));
     return combined.output();
   }
@@ -127,12 +151,20 @@ final class WindowOfRanges {
   }
 
   private AggregateCall rows() {
-    return new AggregateCall(context.newColumn("rows", DataType.BIGINT), AggregateFunction.COUNT, Optional.empty(), Optional.empty());
+    return new AggregateCall(
+        context.newColumn("rows", DataType.BIGINT),
+        AggregateFunction.COUNT,
+        Optional.empty(),
+        Optional.empty());
   }
 
   /** The same call, into a new column. */
   private AggregateCall again(AggregateCall call) {
-    return new AggregateCall(context.newColumn(call.output().name(), call.output().type()), call.function(), call.argument(), call.filter());
+    return new AggregateCall(
+        context.newColumn(call.output().name(), call.output().type()),
+        call.function(),
+        call.argument(),
+        call.filter());
   }
 
   /** The sum of those that are not NULL. */

@@ -6,6 +6,7 @@ import static io.stowage.model.expr.ScalarFunction.NOT_DISTINCT;
 
 import io.stowage.columns.function.RuntimeErrorRisk;
 import io.stowage.model.expr.Column;
+import io.stowage.model.expr.CorrelatedComparison;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
@@ -18,8 +19,12 @@ import io.stowage.sql.rewrite.draft.DraftPlan;
 import io.stowage.sql.rewrite.draft.FreshColumnIdAllocator;
 import io.stowage.sql.rewrite.scalar.ColumnIdSet;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 
 /**
  * Turns equalities between a join's inputs into join keys. Expressions in them are computed below
@@ -42,8 +47,15 @@ public final class ExtractJoinKeys {
     }
     if (node.operator() instanceof Filter filter) {
       List<Expr> conjuncts = filter.condition().conjuncts();
-      return intoCrossJoin(conjuncts.getFirst(), node.input())
+      return atCrossJoin(
+              conjuncts.getFirst(),
+              node.input(),
+              join ->
+                  Equality.between(join, conjuncts.getFirst())
+                      .map(
+                          equality -> keyed(JoinKind.INNER, List.of(equality), Literal.TRUE, join)))
           .map(keyed -> apply(keyed.filtered(conjuncts.subList(1, conjuncts.size()))))
+          .or(() -> withBoundComputedBelow(conjuncts, node.input()))
           .orElse(node);
     }
     return node;
@@ -65,18 +77,50 @@ public final class ExtractJoinKeys {
     return equalities.isEmpty() ? node : keyed(join.kind(), equalities, Expr.and(residual), node);
   }
 
-  private Optional<DraftPlan> intoCrossJoin(Expr conjunct, DraftPlan node) {
+  /**
+   * Likewise for {@code CAST(a.code AS INTEGER) BETWEEN b.low AND b.high}. Once the cast is a
+   * column, the bounds cannot fail, and so they move into the join, which searches for them.
+   */
+  private Optional<DraftPlan> withBoundComputedBelow(List<Expr> conjuncts, DraftPlan input) {
+    Map<Expr, Column> columns = new HashMap<>();
+    BiFunction<Expr, DraftPlan, DraftPlan> computing =
+        (value, side) -> {
+          List<Assignment> computed = new ArrayList<>();
+          columns.put(value, columnFor(value, computed));
+          return side.extended(computed);
+        };
+    return atCrossJoin(
+            conjuncts.getFirst(),
+            input,
+            join ->
+                CorrelatedComparison.of(conjuncts.getFirst(), join.input().visible()::contains)
+                    .filter(bound -> bound.isBound() && bound.readsBothRows())
+                    .map(
+                        bound ->
+                            DraftPlan.of(
+                                join.operator(),
+                                List.of(
+                                    computing.apply(bound.inner(), join.input(JoinSide.LEFT)),
+                                    computing.apply(bound.outer(), join.input(JoinSide.RIGHT))))))
+        .map(
+            joined ->
+                joined.filtered(conjuncts.stream().map(one -> one.replacing(columns)).toList()));
+  }
+
+  /** Changes the join at which a conjunct's columns meet, if that has no condition yet. */
+  private static Optional<DraftPlan> atCrossJoin(
+      Expr conjunct, DraftPlan node, Function<DraftPlan, Optional<DraftPlan>> change) {
     if (!(node.operator() instanceof Join join) || join.kind() != JoinKind.INNER) {
       return Optional.empty();
     }
     Optional<JoinSide> side = node.sideWith(List.of(conjunct));
     if (side.isPresent()) {
-      return intoCrossJoin(conjunct, node.input(side.get()))
+      return atCrossJoin(conjunct, node.input(side.get()), change)
           .map(keyed -> node.withInput(side.get(), keyed));
     }
-    return Equality.between(node, conjunct)
-        .filter(_ -> join.keys().isEmpty() && join.residual().equals(Literal.TRUE))
-        .map(equality -> keyed(JoinKind.INNER, List.of(equality), Literal.TRUE, node));
+    return join.keys().isEmpty() && join.residual().equals(Literal.TRUE)
+        ? change.apply(node)
+        : Optional.empty();
   }
 
   private DraftPlan keyed(JoinKind kind, List<Equality> equalities, Expr residual, DraftPlan node) {

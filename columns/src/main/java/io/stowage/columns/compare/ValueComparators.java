@@ -61,9 +61,12 @@ public final class ValueComparators {
     if (length != bTo - bFrom) {
       return false;
     }
-    return length <= Long.BYTES
-        ? head(a, aFrom, aTo) == head(b, bFrom, bTo)
-        : Arrays.equals(a, aFrom, aTo, b, bFrom, bTo);
+    if (length <= Long.BYTES) {
+      return head(a, aFrom, aTo) == head(b, bFrom, bTo);
+    }
+    return (long) BIG_ENDIAN.get(a, aFrom) == (long) BIG_ENDIAN.get(b, bFrom)
+        && (long) BIG_ENDIAN.get(a, aTo - Long.BYTES) == (long) BIG_ENDIAN.get(b, bTo - Long.BYTES)
+        && (length <= 2 * Long.BYTES || Arrays.equals(a, aFrom, aTo, b, bFrom, bTo));
   }
 
   /** The first eight bytes, most significant first, padded with zeros. */

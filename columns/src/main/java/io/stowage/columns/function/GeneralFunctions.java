@@ -55,7 +55,7 @@ final class GeneralFunctions {
         define(ScalarFunction.STRING_AGG_ENTRY, NEGLIGIBLE)
             .kernel(_ -> writingText(PackedArguments::stringEntry)),
         define(ScalarFunction.DOUBLE_PAIR, NEGLIGIBLE)
-            .kernel(_ -> writingText(PackedArguments::pair)),
+            .kernel(_ -> PackedArguments::pairs),
         define(ScalarFunction.ONLY_ROW, ERROR),
         define(ScalarFunction.REFUSE, ERROR)
             .kernel(

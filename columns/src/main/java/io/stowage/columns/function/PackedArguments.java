@@ -10,6 +10,9 @@ import io.stowage.columns.vector.TextVectorBuilder;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.layout.KeyHash;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.lang.invoke.VarHandle;
+import java.lang.invoke.MethodHandles;
 
 /**
  * Packs several values into one BYTEA, because an aggregate has one argument. DISTINCT, FILTER,
@@ -26,7 +29,9 @@ import java.nio.ByteBuffer;
 public final class PackedArguments {
   private static final int LENGTHS_BYTES = 2 * Integer.BYTES;
 
-  private PackedArguments() {}
+  private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+private PackedArguments() {}
 
   /** The parts of an entry of {@code string_agg}, as positions in the array that holds it. */
   public record StringEntry(int valueStart, int delimiterStart, int delimiterEnd) {
@@ -39,17 +44,24 @@ public final class PackedArguments {
   }
 
   /** The first or the second number of a row's pair. */
-  public static double ofPair(TextVector pairs, int row, int index) {
-    return ByteBuffer.wrap(pairs.bytes()).getDouble(pairs.start(row) + index * Double.BYTES);
+  public static double ofPair(TextVector pairs, int row, int which) {
+    return Double.longBitsToDouble((long) WORDS.get(pairs.bytes(), pairs.start(row) + which * Double.BYTES));
   }
 
   /** Equal pairs get equal bytes, for the sake of DISTINCT. */
-  static void pair(KernelArguments in, int row, TextVectorBuilder out) {
-    write(
-        ByteBuffer.allocate(2 * Double.BYTES)
-            .putLong(KeyHash.word(in.doubles(0)[row]))
-            .putLong(KeyHash.word(in.doubles(1)[row])),
-        out);
+  static Vector pairs(KernelArguments in) {
+    double[] x = in.doubles(0);
+    double[] y = in.doubles(1);
+    int rows = in.rows();
+    byte[] bytes = new byte[2 * Double.BYTES * rows];
+    int[] offsets = new int[rows + 1];
+    for (int row = 0; row < rows; row++) {
+      int at = 2 * Double.BYTES * row;
+      WORDS.set(bytes, at, KeyHash.word(x[row]));
+      WORDS.set(bytes, at + Double.BYTES, KeyHash.word(y[row]));
+      offsets[row + 1] = at + 2 * Double.BYTES;
+    }
+    return TextVector.flat(bytes, offsets, null, rows);
   }
 
   static void stringEntry(KernelArguments in, int row, TextVectorBuilder out) {

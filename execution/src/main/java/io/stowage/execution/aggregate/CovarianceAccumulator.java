@@ -54,7 +54,7 @@ final class CovarianceAccumulator extends ExactDoubleAccumulator {
   }
 
   private void addPair(int at, double x, double y) {
-    sums.add(at + COUNT, 1);
+    sums.increment(at + COUNT);
     sums.add(at + X, x);
     sums.add(at + Y, y);
     addProduct(at + PRODUCTS, x, y);

@@ -66,6 +66,12 @@ final class ExactDoubleSums {
     }
   }
 
+  /** Adds one to a sum that only counts, and so is never rounded. */
+  void increment(int sum) {
+    pairs[2 * sum]++;
+    pairs[2 * sum + 1] = 0;
+  }
+
   /** As {@link #add} for each value that is not NULL, with the sum in registers. */
   void addRange(int sum, double[] values, boolean @Nullable [] nulls, int from, int to) {
     double high = pairs[2 * sum];

@@ -46,7 +46,7 @@ final class VarianceAccumulator extends ExactDoubleAccumulator {
   private void addRow(Vector values, int row, int at) {
     if (!values.isNull(row)) {
       double value = ((DoubleVector) values).values()[row];
-      sums.add(at + COUNT, 1);
+      sums.increment(at + COUNT);
       sums.add(at + SUM, value);
       addProduct(at + SQUARES, value, value);
     }

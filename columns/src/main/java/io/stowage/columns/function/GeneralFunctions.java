@@ -54,8 +54,7 @@ final class GeneralFunctions {
         define(ScalarFunction.SORT_KEY, NEGLIGIBLE).kernel(_ -> PackedArguments.sortKey()),
         define(ScalarFunction.STRING_AGG_ENTRY, NEGLIGIBLE)
             .kernel(_ -> writingText(PackedArguments::stringEntry)),
-        define(ScalarFunction.DOUBLE_PAIR, NEGLIGIBLE)
-            .kernel(_ -> PackedArguments::pairs),
+        define(ScalarFunction.DOUBLE_PAIR, NEGLIGIBLE).kernel(_ -> PackedArguments::pairs),
         define(ScalarFunction.ONLY_ROW, ERROR),
         define(ScalarFunction.REFUSE, ERROR)
             .kernel(

@@ -9,10 +9,10 @@ import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.TextVectorBuilder;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.layout.KeyHash;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.lang.invoke.VarHandle;
-import java.lang.invoke.MethodHandles;
 
 /**
  * Packs several values into one BYTEA, because an aggregate has one argument. DISTINCT, FILTER,
@@ -29,9 +29,10 @@ import java.lang.invoke.MethodHandles;
 public final class PackedArguments {
   private static final int LENGTHS_BYTES = 2 * Integer.BYTES;
 
-  private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
-private PackedArguments() {}
+  private PackedArguments() {}
 
   /** The parts of an entry of {@code string_agg}, as positions in the array that holds it. */
   public record StringEntry(int valueStart, int delimiterStart, int delimiterEnd) {
@@ -45,7 +46,8 @@ private PackedArguments() {}
 
   /** The first or the second number of a row's pair. */
   public static double ofPair(TextVector pairs, int row, int which) {
-    return Double.longBitsToDouble((long) WORDS.get(pairs.bytes(), pairs.start(row) + which * Double.BYTES));
+    return Double.longBitsToDouble(
+        (long) WORDS.get(pairs.bytes(), pairs.start(row) + which * Double.BYTES));
   }
 
   /** Equal pairs get equal bytes, for the sake of DISTINCT. */

@@ -74,7 +74,7 @@ final class Int64Arithmetic {
     if (coded == null && y.isConstant() && y.min() > 2 && within(x, 0, Long.MAX_VALUE - y.min())) {
       LongVector raised =
           (LongVector) add(x, LongVector.constant(rounding.carry(y.min()), x.size())).orElseThrow();
-      long[] quotients = IntegerArithmetic.floorQuotients(raised, y.min());
+      long[] quotients = floorQuotients(raised, y.min());
       return Optional.of(
           new ValueBounds(0, Math.ceilDiv(x.max(), y.min()))
               .vector(quotients, x.size(), raised.arena()));
@@ -154,5 +154,18 @@ final class Int64Arithmetic {
         ? Optional.of(
             (bounds == null ? ValueBounds.UNKNOWN : bounds).vector(results, x.size(), arena))
         : Optional.empty();
+  }
+
+  /** Divides by a constant above 2. Multiplying by its reciprocal is wrong by one at most. */
+  private static long[] floorQuotients(LongVector dividends, long divisor) {
+    long reciprocal = Long.divideUnsigned(-1, divisor);
+    long[] values = dividends.values();
+    long[] quotients = dividends.arena().longs(dividends.size());
+    for (int i = 0; i < dividends.size(); i++) {
+      long estimate = Math.multiplyHigh(values[i], reciprocal);
+      long rest = values[i] - estimate * divisor;
+      quotients[i] = estimate + (rest >> 63) + ((divisor - 1 - rest) >>> 63);
+    }
+    return quotients;
   }
 }

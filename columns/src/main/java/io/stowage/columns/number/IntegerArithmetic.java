@@ -28,19 +28,6 @@ public final class IntegerArithmetic {
     return require(Int64Arithmetic.divide(a, b, RoundingRule.TOWARD_ZERO), type);
   }
 
-  /** Divides by a constant above 2. Multiplying by its reciprocal is wrong by one at most. */
-  public static long[] floorQuotients(LongVector dividends, long divisor) {
-    long reciprocal = Long.divideUnsigned(-1, divisor);
-    long[] values = dividends.values();
-    long[] quotients = dividends.arena().longs(dividends.size());
-    for (int i = 0; i < dividends.size(); i++) {
-      long estimate = Math.multiplyHigh(values[i], reciprocal);
-      long rest = values[i] - estimate * divisor;
-      quotients[i] = estimate + (rest >> 63) + ((divisor - 1 - rest) >>> 63);
-    }
-    return quotients;
-  }
-
   public static Vector modulo(LongVector a, LongVector b, DataType type) {
     requireNoZero(b);
     return cast(Int64Arithmetic.remainder(a, b), type);

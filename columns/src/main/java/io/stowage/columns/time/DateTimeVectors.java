@@ -7,9 +7,7 @@ import static io.stowage.columns.time.DateTimeArithmetic.LAST_DAY;
 import static io.stowage.columns.time.DateTimeArithmetic.MINUTE;
 
 import io.stowage.columns.number.CodeArithmetic;
-import io.stowage.columns.number.IntegerArithmetic;
 import io.stowage.columns.number.RoundingRule;
-import io.stowage.columns.vector.CodeFrame;
 import io.stowage.columns.vector.LongVector;
 import java.util.function.LongBinaryOperator;
 import java.util.function.LongUnaryOperator;
@@ -22,7 +20,24 @@ public final class DateTimeVectors {
   private DateTimeVectors() {}
 
   public static LongVector toDates(LongVector timestamps) {
-    return floorDivide(timestamps, DAY);
+    LongVector coded = CodeArithmetic.divide(timestamps, DAY, RoundingRule.FLOOR);
+    if (coded != null) {
+      return coded;
+    }
+    int size = timestamps.size();
+    long[] micros = timestamps.values();
+    int[] days = timestamps.arena().ints(size);
+    int first = Integer.MAX_VALUE;
+    int last = Integer.MIN_VALUE;
+    for (int i = 0; i < size; i++) {
+      days[i] = (int) DateTimeArithmetic.toDate(micros[i]);
+      first = Math.min(first, days[i]);
+      last = Math.max(last, days[i]);
+    }
+    for (int i = 0; i < size; i++) {
+      days[i] -= first;
+    }
+    return LongVector.coded(days, first, 1, last - first, null, size, timestamps.arena());
   }
 
   public static LongVector toTimestamps(LongVector days) {
@@ -48,10 +63,10 @@ public final class DateTimeVectors {
   public static LongVector fieldOfTimestamps(String field, LongVector timestamps) {
     return switch (field) {
       case "epoch" -> timestamps;
-      case "hour" -> floorDivide(floorModulo(timestamps, DAY), HOUR);
-      case "minute" -> floorDivide(floorModulo(timestamps, HOUR), MINUTE);
-      case "second", "microseconds" -> floorModulo(timestamps, MINUTE);
-      case "milliseconds" -> floorDivide(floorModulo(timestamps, MINUTE), 1000);
+      case "hour" -> clockField(field, timestamps, DAY, HOUR);
+      case "minute" -> clockField(field, timestamps, HOUR, MINUTE);
+      case "second", "microseconds" -> clockField(field, timestamps, MINUTE, 1);
+      case "milliseconds" -> clockField(field, timestamps, MINUTE, 1000);
       default -> fieldOfDates(field, toDates(timestamps));
     };
   }
@@ -80,26 +95,14 @@ public final class DateTimeVectors {
     return new LongVector(sums, null, a.size(), a.arena());
   }
 
-  private static LongVector floorDivide(LongVector micros, long unit) {
-    LongVector coded = CodeArithmetic.divide(micros, unit, RoundingRule.FLOOR);
-    if (coded != null) {
-      return coded;
-    }
-    return CodeFrame.narrow(
-        new LongVector(
-            IntegerArithmetic.floorQuotients(micros, unit), null, micros.size(), micros.arena()));
-  }
-
-  private static LongVector floorModulo(LongVector micros, long unit) {
-    LongVector coded = CodeArithmetic.modulo(micros, unit);
-    if (coded != null) {
-      return coded;
-    }
-    long[] values = micros.values();
-    long[] rests = IntegerArithmetic.floorQuotients(micros, unit);
-    for (int i = 0; i < micros.size(); i++) {
-      rests[i] = values[i] - rests[i] * unit;
-    }
-    return LongVector.bounded(rests, 0, unit - 1, null, micros.size(), micros.arena());
+  /** The whole units since the start of a period. */
+  private static LongVector clockField(
+      String field, LongVector timestamps, long period, long unit) {
+    LongVector within = CodeArithmetic.modulo(timestamps, period);
+    LongVector coded =
+        within == null ? null : CodeArithmetic.divide(within, unit, RoundingRule.FLOOR);
+    return coded != null
+        ? coded
+        : CodeArithmetic.map(timestamps, DateTimeFields.ofTimestamp(field));
   }
 }

@@ -51,15 +51,7 @@ public record CodeFrame(long base, long step, int maxCode) {
 
   /** The same rows as codes, with the largest step that they allow, or else with exact bounds. */
   public static LongVector narrow(LongVector vector) {
-    return narrow(vector, true);
-  }
 
-  /** As {@link #narrow(LongVector)} with a step of 1, which saves two divisions for each row. */
-  public static LongVector narrowWithoutStep(LongVector vector) {
-    return narrow(vector, false);
-  }
-
-  private static LongVector narrow(LongVector vector, boolean findsStep) {
     if (vector.codes() != null) {
       return vector;
     }
@@ -70,7 +62,7 @@ public record CodeFrame(long base, long step, int maxCode) {
     }
     long[] values = tight.values();
     int size = tight.size();
-    long step = findsStep ? tight.max() - least : 1;
+    long step = tight.max() - least;
     for (int row = 0; row < size && step > 1; row++) {
       step = tight.isNull(row) ? step : gcd(values[row] - least, step);
     }

@@ -64,7 +64,7 @@ public abstract sealed class Vector
       case LongVector _ -> concatLongs(each(LongVector.class, parts), size, into);
       case Int128Vector _ -> throw new IllegalArgumentException("unscaled values are no column");
       case NumericVector _ -> concatNumbers(each(NumericVector.class, parts), size, into);
-      case DoubleVector _ -> copy(parts, new DoubleVectorBuilder(size));
+      case DoubleVector _ -> concatDoubles(each(DoubleVector.class, parts), size, into);
       case TextVector _ -> TextVectorConcatenator.of(each(TextVector.class, parts), size, into);
     };
   }
@@ -99,6 +99,16 @@ public abstract sealed class Vector
       max = Math.max(max, part.max());
     }
     return LongVector.bounded(values, min, max, nulls, size, into);
+  }
+
+  private static Vector concatDoubles(List<DoubleVector> parts, int size, VectorArena into) {
+    double[] values = into.doubles(size);
+    int at = 0;
+    for (DoubleVector part : parts) {
+      System.arraycopy(part.values(), 0, values, at, part.size());
+      at += part.size();
+    }
+    return new DoubleVector(values, NullMasks.concat(parts, size), size, into);
   }
 
   private static Vector concatNumbers(List<NumericVector> parts, int size, VectorArena into) {

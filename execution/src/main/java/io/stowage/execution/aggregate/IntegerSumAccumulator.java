@@ -119,15 +119,16 @@ final class IntegerSumAccumulator extends FixedWidthAccumulator {
       }
       return;
     }
-    long[] longs = ((LongVector) values).values();
+    LongVector longs = (LongVector) values;
     boolean[] nulls = values.nulls();
     long wrapped = 0;
     long highHalves = 0;
     int present = 0;
     for (int row = from; row < to; row++) {
       if (nulls == null || !nulls[row]) {
-        wrapped += longs[row];
-        highHalves += longs[row] >> 32;
+        long term = longs.get(row);
+        wrapped += term;
+        highHalves += term >> 32;
         present++;
       }
     }

@@ -76,7 +76,7 @@ final class MinMaxAccumulator extends FixedWidthAccumulator {
         long rank =
             real
                 ? rank(((DoubleVector) values).values()[row])
-                : ((LongVector) values).values()[row] ^ flip;
+                : ((LongVector) values).get(row) ^ flip;
         best = Math.max(best, rank);
         present = true;
       }

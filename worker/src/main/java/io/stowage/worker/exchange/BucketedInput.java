@@ -1,5 +1,6 @@
 package io.stowage.worker.exchange;
 
+import java.util.stream.IntStream;
 import io.stowage.columns.row.RowPacker;
 import io.stowage.columns.row.RowPage;
 import io.stowage.columns.row.RowUnpacker;
@@ -32,11 +33,16 @@ final class BucketedInput implements BucketCursor, CloseableResource {
   /** A table for fewer rows fits the cache anyway. */
   private static final int FEWEST_ROWS = 1 << 14;
 
-  /** Neighbouring buckets are read as one until they have about so many rows. */
-  private static final int MERGED_ROWS = 1 << 13;
+  /** Neighbouring buckets are read as one until they have at least so many rows. */
+  private static final int FEWEST_MERGED_ROWS = 1 << 13;
 
-  /** Thinner slices would cost more to visit than to divide again. */
-  private static final int FEWEST_ROWS_PER_SLICE = 32;
+  /** With many pages they get up to so many, since each slice of a page has a fixed cost. */
+  private static final int MOST_MERGED_ROWS = 1 << 16;
+
+  private static final int ROWS_PER_SLICE = 512;
+
+  /** With more senders, visiting their slices would cost more than dividing the rows again. */
+  private static final int MOST_SENDERS = 1024;
 
   private final List<RowPage> pages = new ArrayList<>();
   private final MemoryReservation memory;
@@ -50,6 +56,11 @@ final class BucketedInput implements BucketCursor, CloseableResource {
 
   private int page;
   private int taken;
+
+  /** For each page, the first and last bucket that has rows in it. */
+  private int[] firstBuckets = new int[0];
+
+  private int[] lastBuckets = new int[0];
 
   private BucketedInput(long rows, MemoryReservation memory) {
     this.memory = memory;
@@ -94,7 +105,7 @@ final class BucketedInput implements BucketCursor, CloseableResource {
   }
 
   private static boolean isMostlyPacked(List<ReceivedShufflePartition> partitions) {
-    return partitions.size() <= MERGED_ROWS / FEWEST_ROWS_PER_SLICE
+    return partitions.size() <= MOST_SENDERS
         && partitions.stream().allMatch(it -> it.arrived() == it.blocks())
         && partitions.stream()
                 .mapToLong(it -> 2 * it.packedBytes() - it.announced().encodedBytes())
@@ -145,11 +156,28 @@ final class BucketedInput implements BucketCursor, CloseableResource {
     packer.flush();
     bucket = partition * each;
     end = bucket + each;
-    step = Math.clamp((long) MERGED_ROWS * each / rows, 1, each);
+    firstBuckets = pages.stream().mapToInt(it -> bucketOf(it, 0)).toArray();
+    lastBuckets = pages.stream().mapToInt(it -> bucketOf(it, it.rows() - 1)).toArray();
+    long slices = IntStream.range(0, pages.size()).mapToLong(i -> lastBuckets[i] + 1L - firstBuckets[i]).sum();
+    long merged = Math.clamp(ROWS_PER_SLICE * slices / each, FEWEST_MERGED_ROWS, MOST_MERGED_ROWS);
+    step = Math.clamp(merged * each / rows, 1, each);
     if (pages.stream().mapToLong(it -> it.start(end) - it.start(bucket)).sum() != rows) {
       throw new IllegalStateException("a receiver was sent rows of another's buckets");
     }
     return true;
+  }
+
+  private int bucketOf(RowPage rowsOfPage, int row) {
+    int low = bucket;
+    for (int high = end - 1; low < high; ) {
+      int middle = (low + high + 1) >>> 1;
+      if (rowsOfPage.start(middle) <= row) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return low;
   }
 
   @Override
@@ -160,7 +188,10 @@ final class BucketedInput implements BucketCursor, CloseableResource {
   @Nullable Batch next(RowUnpacker unpacker, VectorArena arena) {
     for (; bucket < end; bucket += step, page = 0) {
       for (; page < pages.size(); page++, taken = 0) {
-        RowPage current = pages.get(page);
+        if (lastBuckets[page] < bucket || firstBuckets[page] >= bucket + step) {
+continue;
+}
+RowPage current = pages.get(page);
         int from = current.start(bucket) + taken;
         int to = current.start(bucket + step);
         int reached = from < to ? unpacker.fill(current, from, to) : to;

@@ -9,7 +9,6 @@ import io.stowage.execution.task.StageTaskRunner;
 import io.stowage.execution.task.TaskInputOutput;
 import io.stowage.execution.task.TaskResult;
 import io.stowage.model.plan.PhysicalPlan;
-import io.stowage.model.stage.PlannedExchange;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.Task;
 import io.stowage.model.stage.TaskReport;
@@ -204,16 +203,12 @@ final class WorkerStageExecution {
     }
   }
 
-  /** Fine buckets save the reader's time but cost bytes, so a full link gets none. */
   private TaskOutputBuffer newOutput(TaskCheckpoint checkpoint) {
     PhysicalPlan plan = stage.plan();
     return stage
         .sampling()
         .flatMap(Stage.Sampling::exchange)
         .filter(_ -> plan.delivered().order().isEmpty())
-        .map(
-            it ->
-                new PlannedExchange(it.movement(), it.grouped() && !services.pressure().isLimit()))
         .map(
             it ->
                 TaskOutputBuffer.forExchange(

@@ -1,6 +1,5 @@
 package io.stowage.worker.exchange;
 
-import java.util.stream.IntStream;
 import io.stowage.columns.row.RowPacker;
 import io.stowage.columns.row.RowPage;
 import io.stowage.columns.row.RowUnpacker;
@@ -23,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -158,7 +158,10 @@ final class BucketedInput implements BucketCursor, CloseableResource {
     end = bucket + each;
     firstBuckets = pages.stream().mapToInt(it -> bucketOf(it, 0)).toArray();
     lastBuckets = pages.stream().mapToInt(it -> bucketOf(it, it.rows() - 1)).toArray();
-    long slices = IntStream.range(0, pages.size()).mapToLong(i -> lastBuckets[i] + 1L - firstBuckets[i]).sum();
+    long slices =
+        IntStream.range(0, pages.size())
+            .mapToLong(i -> lastBuckets[i] + 1L - firstBuckets[i])
+            .sum();
     long merged = Math.clamp(ROWS_PER_SLICE * slices / each, FEWEST_MERGED_ROWS, MOST_MERGED_ROWS);
     step = Math.clamp(merged * each / rows, 1, each);
     if (pages.stream().mapToLong(it -> it.start(end) - it.start(bucket)).sum() != rows) {
@@ -189,9 +192,9 @@ final class BucketedInput implements BucketCursor, CloseableResource {
     for (; bucket < end; bucket += step, page = 0) {
       for (; page < pages.size(); page++, taken = 0) {
         if (lastBuckets[page] < bucket || firstBuckets[page] >= bucket + step) {
-continue;
-}
-RowPage current = pages.get(page);
+          continue;
+        }
+        RowPage current = pages.get(page);
         int from = current.start(bucket) + taken;
         int to = current.start(bucket + step);
         int reached = from < to ? unpacker.fill(current, from, to) : to;

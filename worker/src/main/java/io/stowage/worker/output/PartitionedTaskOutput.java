@@ -15,8 +15,8 @@ public final class PartitionedTaskOutput {
   private final ShuffleBlockCodec codec;
   private final Map<Integer, List<OutputBlock>> partitions = new HashMap<>();
 
-  PartitionedTaskOutput(List<DataType> types) {
-    codec = new ShuffleBlockCodec(types);
+  PartitionedTaskOutput(List<DataType> types, boolean anyOrder) {
+    codec = new ShuffleBlockCodec(types, anyOrder);
   }
 
   void add(int partition, List<OutputBlock> blocks) {

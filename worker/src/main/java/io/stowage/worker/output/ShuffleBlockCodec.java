@@ -5,6 +5,7 @@ import io.stowage.columns.codec.CodingLevel;
 import io.stowage.columns.row.PackedRowCodec;
 import io.stowage.columns.row.RowPage;
 import io.stowage.columns.row.RowUnpacker;
+import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.VectorArena;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -12,6 +13,7 @@ import io.stowage.model.type.DataType;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.zip.CRC32C;
 
 /**
@@ -27,15 +29,24 @@ public final class ShuffleBlockCodec {
 
   private final List<DataType> types;
   private final BlockCodec columns;
+  private final UnaryOperator<Batch> sorter;
 
   public ShuffleBlockCodec(List<DataType> types) {
+    this(types, false);
+  }
+
+  /** With {@code anyOrder}, hard coding may change the order of a block's rows. */
+  ShuffleBlockCodec(List<DataType> types, boolean anyOrder) {
+    this.sorter = anyOrder ? new BlockSorter(types)::sort : UnaryOperator.identity();
     this.types = types;
     this.columns = new BlockCodec(types);
   }
 
   byte[] encode(BlockRows rows, CodingLevel level) {
-    byte[] block = columns.encode(rows.toBatch(new RowUnpacker(types), VectorArena.HEAP), level);
-    byte form = level.includes(CodingLevel.ENTROPY) ? ENTROPY_CODED : LIGHTLY_CODED;
+    boolean hard = level.includes(CodingLevel.ENTROPY);
+    Batch batch = rows.toBatch(new RowUnpacker(types), VectorArena.HEAP);
+    byte[] block = columns.encode(hard ? sorter.apply(batch) : batch, level);
+    byte form = hard ? ENTROPY_CODED : LIGHTLY_CODED;
     return ByteBuffer.allocate(1 + block.length).put(form).put(block).array();
   }
 

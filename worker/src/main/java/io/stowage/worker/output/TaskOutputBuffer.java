@@ -78,7 +78,10 @@ public final class TaskOutputBuffer implements CloseableResource {
     stores.add(rows);
   }
 
-  /** An output for an exchange of about so many rows from all senders. */
+  /**
+   * An output for an exchange of about so many rows from all senders. Fine buckets save its
+   * reader's time but cost bytes, so a full link gets none.
+   */
   public static TaskOutputBuffer forExchange(
       List<Column> columns,
       PlannedExchange exchange,
@@ -93,7 +96,7 @@ public final class TaskOutputBuffer implements CloseableResource {
     OptionalLong groupedRows = exchange.grouped() ? OptionalLong.of(rows) : OptionalLong.empty();
     return new TaskOutputBuffer(
         ColumnPositions.types(columns),
-        Optional.of(RowBuckets.of(route, rows, exchange.grouped())),
+        Optional.of(RowBuckets.of(route, rows, exchange.grouped() && !space.savesBytes())),
         groupedRows,
         space,
         checkpoint);
@@ -190,7 +193,8 @@ public final class TaskOutputBuffer implements CloseableResource {
       TaskOutputPartitioner partitioner, TaskCheckpoint checkpoint) {
     PackedRowStore rerouted = partitioner.newStore(space, groupedRows);
     try {
-      PartitionedTaskOutput result = partitioner.partition(rows, rerouted, checkpoint);
+      PartitionedTaskOutput result =
+          partitioner.partition(rows, rerouted, groupedRows.isPresent(), checkpoint);
       own(rerouted);
       return result;
     } catch (RuntimeException | Error e) {

@@ -91,6 +91,11 @@ public final class TaskOutputMemoryBudget {
     return spills;
   }
 
+  /** Whether bytes are scarcer than processor time. */
+  boolean savesBytes() {
+    return levelOnDisk().includes(CodingLevel.STANDARD);
+  }
+
   CodingLevel levelOnDisk() {
     return levelOnDisk.get();
   }

@@ -51,13 +51,16 @@ final class TaskOutputPartitioner {
   PackedRowStore newStore(TaskOutputMemoryBudget space, OptionalLong groupedRows) {
     return new PackedRowStore(
         types,
-        route.map(it -> RowBuckets.of(it, groupedRows.orElse(0), groupedRows.isPresent())),
+        route.map(
+            it ->
+                RowBuckets.of(
+                    it, groupedRows.orElse(0), groupedRows.isPresent() && !space.savesBytes())),
         space);
   }
 
   PartitionedTaskOutput partition(
-      PackedRowStore output, PackedRowStore rerouted, TaskCheckpoint checkpoint) {
-    PartitionedTaskOutput result = new PartitionedTaskOutput(types);
+      PackedRowStore output, PackedRowStore rerouted, boolean anyOrder, TaskCheckpoint checkpoint) {
+    PartitionedTaskOutput result = new PartitionedTaskOutput(types, anyOrder);
     List<OutputBlock> mixed = assign(output, routeOfOutput, selection, result, checkpoint);
     if (!mixed.isEmpty()) {
       PackedRowStore.Writer writer = rerouted.new Writer(checkpoint);

@@ -181,6 +181,26 @@ class TaskOutputBufferTest {
   }
 
   @Test
+  void hardCodingSortsOnlyRowsThatWillBeGrouped() {
+    List<Long> keys = new Random(3).longs(8000, 0, 1 << 20).boxed().toList();
+    List<List<Value>> rows =
+        keys.stream()
+            .<List<Value>>map(key -> List.of(Value.NULL, new Value.Whole(key), Value.NULL))
+            .toList();
+    var space = new TaskOutputMemoryBudget(new MemoryPool(1 << 30), folder);
+    List<Integer> bytes = new ArrayList<>();
+    for (boolean grouped : List.of(false, true)) {
+      try (TaskOutputBuffer output = output(rows, planned(hash(2), grouped), space)) {
+        var partitioned = partition(output, MaterializedScan.whole(0, COLUMNS), hash(2), KEY);
+        bytes.add(
+            partitioned.encode(partitioned.blocks(0).getFirst(), Optional.of(CodingLevel.ENTROPY))
+                .length);
+      }
+    }
+    assertThat(bytes.getLast()).isLessThan(bytes.getFirst() * 6 / 10);
+  }
+
+  @Test
   void retiredOutputsGiveWayOldestFirst() {
     MemoryPool pool = new MemoryPool(64 << 20);
     var space = new TaskOutputMemoryBudget(pool, folder);

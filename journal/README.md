@@ -44,6 +44,7 @@ The entries also use these terms:
 
 ### Execution
 - [NUMERIC in vectors, keys and files](numeric-vectors.md). A vector has one scale until its rows differ, and the hash is the value modulo a prime.
+- [Narrow vectors, lent arrays and shared runs](narrow-vectors.md). Whole numbers are 32-bit codes whose bounds replace overflow checks, and a consumer that keeps nothing lets its input reuse arrays.
 - [Vectors](vector-forms.md). There are four physical forms of vector, with precompiled kernels that never see a NULL.
 - [Real types](real-types.md). A type may be held as another, and the binder adds a key where equal values differ in their bytes.
 - [Changing the type of a column](column-types.md). One job writes every row again, in the layout that the table had.
@@ -743,7 +744,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - **A wrong answer is not ruled out** in [the run on 1,000 machines](#many-machines), whose verdicts were not recorded.
 - Still to be measured: a third round against Spark at scale 10; the second, the changing and the daily-loaded night, and TPC-H, at full length and with stored joins;
   the processor time of a night without repeats; and the test command on 2 cores since bb4ff64.
-- To be tidied: `JobCommandProcessor` (950 lines), `CatalogState` and `ExpressionAstBuilder` should be split, `DecimalRegister` and `UnscaledRegister` should be one class, and `Draft`, `Namespace` and `Workspace` need fuller names.
+- To be tidied: `JobCommandProcessor` (950 lines), `CatalogState` and `ExpressionAstBuilder` should be split, and `Draft`, `Namespace` and `Workspace` need fuller names.
 - The SQL fuzzer's longest run ended as failed, because of the five timeouts below. Four of them remain. [Its last run](long-runs.md) failed too, for twelve slow plans on an overloaded machine.
 - [The promise check](promise-check.md) reports P30 for joins that move a partition during a fault, as the design allows. They also do so for up to a minute after one, since a coordinator avoids a worker that it could not reach until time clears the suspicion. A successful fetch should clear it.
 - [The promise check](promise-check.md) reports P30 for joins that move a partition during a fault, as the design allows. They also do so after one, [while coordinators still leave out workers](promise-check.md#the-exchanges-in-seed-928) that jobs had failed to reach.
@@ -809,8 +810,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - `x IN (...)::int` and `USING (...) AS j` are syntax errors.
 
 ### Numbers, types and keys
-- A bare division of NUMERICs takes [36 ns, where it took 21](numeric-arithmetic.md), and `GROUP BY` of a difference of timestamps [2.5 times as long](real-types.md).
-- Joins and groups on INTERVAL, jsonb and CHAR without a length do not reuse layouts. Run-time filters ignore NUMERIC keys.
+- Merge joins and windows are [two or three times above their floors](narrow-vectors.md), and metering, coalescing and the output checksum take 4% of the night.
+- Joins and groups on INTERVAL, jsonb and CHAR without a length do not reuse layouts.
 - A repeat gets a query's rows [only up to 1 MB](key-claims.md). A key cannot cover a batch whose driver writes the values into each statement's text.
 
 ### Clients

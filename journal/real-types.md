@@ -39,7 +39,7 @@ round differed by up to 60%, so only the last row is beyond the noise. The new b
 | `avg(b - a)` of 1,000 groups | 296 | 413 |
 | `GROUP BY b - a` | 475 | 1,220 |
 
-The key of that GROUP BY is now a string of bytes, where it was a BIGINT. A rule that groups by the microseconds and makes the INTERVAL afterwards is not written.
+The key of that GROUP BY is now a string of bytes, where it was a BIGINT. [A later rule](narrow-vectors.md#smaller-changes) groups by the microseconds, and makes the INTERVAL afterwards.
 
 ## What went wrong on the way
 - The first plan was to keep the fast paths in the binder, so that `b - a > '1 hour'` never built an interval. That breaks `GROUP BY b - a HAVING b - a > '1 hour'`,

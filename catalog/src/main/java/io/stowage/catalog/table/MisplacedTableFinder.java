@@ -105,19 +105,19 @@ public final class MisplacedTableFinder {
                     (double) table.statistics().bytes()));
   }
 
-  /** Groups widen for their load only when all tables are in place. */
+  /** A table that cannot be moved just now holds up only its own group. */
   public List<MisplacedTable> find(CatalogQuery.FindMisplacedTables query) {
-    List<MisplacedTable> steps = merge(query.crossings());
-    if (steps.isEmpty()) {
-      steps = groups.values().stream().flatMap(group -> settle(group).stream()).toList();
-    }
-    if (steps.isEmpty() && widths.isDivided() && !query.busy().isEmpty()) {
-      Set<WorkerId> busy = Set.copyOf(query.busy());
-      steps =
-          groups.values().stream()
-              .flatMap(group -> widenIfBusy(group, busy).stream())
-              .limit(1)
-              .toList();
+    List<MisplacedTable> steps = new ArrayList<>(merge(query.crossings()));
+    Set<String> merging = steps.stream().map(MisplacedTable::table).collect(Collectors.toSet());
+    Set<WorkerId> busy = Set.copyOf(query.busy());
+    for (List<Member> group : groups.values()) {
+      if (group.stream().noneMatch(member -> merging.contains(member.table().name()))) {
+        List<MisplacedTable> own = settle(group);
+        steps.addAll(own);
+        if (own.isEmpty() && widths.isDivided() && !busy.isEmpty()) {
+          widenIfBusy(group, busy).ifPresent(steps::add);
+        }
+      }
     }
     return steps.stream().limit(CatalogQuery.MAX_PAGE).toList();
   }

@@ -120,6 +120,8 @@ The entries also use these terms:
 - [Stored joins](stored-joins.md). A layout can hold a join of two tables. It is read only at the versions that it was built from, and the naive plan still runs the join.
 - [Jobs that kill nodes](poison-jobs.md). A job that was running at repeated deaths is run in isolation from other such jobs, and is then failed.
 - [Failure detection](membership.md). A node is dead after six seconds in which no reachable coordinator has heard from it.
+- [Placement that follows the data](placement-groups.md). Tables that are used together share a few copysets, as many as their bytes call for. The group is a value in each table's slices.
+- [Cutting splits](cutting-splits.md). Large tasks are cut by rows, by keys that every holder finds in the same file, or by finer hashes.
 - [Spreading lost work](spreading-work.md). A missing worker's share moves along a chain of copysets, to a different worker for each attempt.
 - [The control plane's cost](control-plane.md). A job costs the catalog one read and two commands, and coordinators do not cache tables.
 - [Scattered copysets](scattered-copysets.md). Only third members are scattered, so a machine is rebuilt over 48 links and files at two copies are as safe as before.
@@ -166,7 +168,6 @@ The entries also use these terms:
 - [The baseline](baseline.md). The first commit that ran the whole night is tagged, and later versions are measured against it.
 
 ### Designed, and not yet built
-- [Placement that follows the data](placement-groups.md). Tables that are used together share a placement as wide as their bytes, on copysets that are scattered just enough for repair.
 - [Splits](splits.md). Stages are cut by sort key or row groups into about a second's work, which any holder can take and a takeover can keep.
 - [Packed rows and narrow vectors](packed-rows.md). Values stay narrow codes, and a row that must move is packed once, into a fine bucket.
 - [Plans for untuned jobs](untuned-plans.md). General rules and one join on sorted bounds remove the cliffs, and recurring jobs replay their search.
@@ -755,7 +756,6 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
   recorded, so a wrong answer is not ruled out. It must be run again.
 - A rack's cut and [a partial partition](partial-partitions.md#what-is-left) raise the 99th percentile by more than three times. The hour's samples of the coordinators' and the catalog's load were lost.
 - Under heavy overload, healthy workers are declared dead for some seconds: a dozen times in the blind run on 600 workers, and hundreds of times with 600 on one machine.
-- A table keeps its number of slices when workers are added, until it is rewritten.
 
 ### The night on a saturated network
 - On 97 capped machines the links are under half full, and aware does 1.47 times blind's jobs, not 2; with second layouts 1.8 to 2.4, not 3. Half of blind's exchange

@@ -99,6 +99,16 @@ Three changes of code followed. Their shares are from the profiles, and were not
 - A read is confirmed with the followers that answered last, and the others are asked after 10 ms. That is two calls instead of three.
 - The mark of applied entries stays open, and the log's folder is not listed at every sync. The two were 6% of the catalog.
 
+Three pairs of clusters, of 7b34d893 and e048bf45, ran side by side. The later one also has kept plans, pools and the new engine. CPU ms a job:
+
+| Jobs | Coordinator before | After | Catalog before | After | Workers before | After |
+|---|---|---|---|---|---|---|
+| 1-120 | 55, 49, 60 | 44, 37, 47 | 62, 55, 66 | 28, 25, 28 | 202, 183, 217 | 231, 212, 251 |
+| 121-480 | 35, 38, 34 | 28, 27, 27 | 38, 41, 38 | 25, 27, 24 | 81, 83, 78 | 101, 102, 94 |
+| 481-1,320 | 30, 33, 30 | 23, 25, 23 | 31, 34, 31 | 22, 25, 21 | 59, 64, 56 | 68, 73, 64 |
+
+**The goal of halving both was met only for a cold catalog,** and a whole job is still far above 50 ms. The workers' share, which includes their compilers, has grown.
+
 What is left in the catalog is Ratis's hand-overs between threads, three syncs for each command, and applying it three times. Sending entries to the spare follower in batches would save perhaps a tenth. It was not
 tried, since it takes slack from every commit. Key samples did not show in the profile, and were left boxed. In the coordinator, planning is over a third, and making and sending stages a fifth.
 

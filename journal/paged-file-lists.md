@@ -25,7 +25,16 @@ for 18 million, and a worker's return on an empty disk was one command of 6.3 s.
 The heap still bounds the number of tables and of writes: about 2.4 KB for a write of many files, and a quarter of a byte for each file.
 
 ## Measured
-With 3,000 stand-in workers, one member and 4,000 tables of 1,024 files, `bench headroom` sustained 250 jobs a second. The slowest command around a worker's death took 185 ms.
+`./stowage bench headroom --workers 3000 --coordinators 1 --catalogs 1 --tables N`, with C2 in both nodes and 5 GB for the member. All processes shared a very busy machine of 32 cores, and the scratch
+file could stay in the page cache. Each line is one run. Three members were not measured, for lack of disk.
+
+| Stored tables | Files | Jobs a second | p99 | The dead worker's files | The slowest command around its death |
+|---|---|---|---|---|---|
+| 4,000 | 4 million | 250 | 232 ms | 3,601 | 185 ms |
+| 100,000 | 102 million | 600 | 124 ms | 99,601 | 460 ms |
+
+The larger run measured for 40 s and the smaller for 20, each after as long a warm-up, and the machine's load differed. So the two rates do not compare. The jobs use small tables, and
+the stand-ins list at most 500 stored files each. In both runs every stored file that lost a copy had it again within the measurement.
 
 ## What is left
 - A new leader examines absent workers' files at once, but the others at 150,000 a round. With 100 million, a missing copy of an old file may go unnoticed for over ten minutes.

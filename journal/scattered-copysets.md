@@ -66,6 +66,9 @@ A fixed window promised all of a slow link's files at once, so nothing could go 
 Repair takes whatever jobs leave of a link. Where they leave nothing, a lost or moving copy gets a quarter of the link's time, and a new file's third copy waits for its deadline. A link counts
 as free from the first heartbeat in which nothing waited for it; before, that took ten seconds. The quarter is tested with a simulated clock, and was not measured under load.
 
+**Third copies after a night still do not fill the links.** On eight workers at 8 Mbit/s, 80 freight jobs left 37.6 MB pending, and the last copy came 10.5 s after the last job. That is at most 45% of the links,
+against 41% before, in one run. The cause was not found. Repair leaves an attempt's copies to its writers for three seconds, which weighs much in so short a drain.
+
 Absent workers are awaited for 20 s, and a second more for each 250 MB that they hold, up to five minutes. That is about as long as rebuilding would take.
 
 ## Workers that could not be reached

@@ -181,12 +181,11 @@ final class JoinBoundsSearch {
           return false;
         }
         int root = (from + to) >>> 1;
-        int found = tree.rowAt(root);
-        if (tree.meets(found, limit) && !isInEarlierBranch(found)) {
+        if (tree.rootMeets(root, limit) && !isInEarlierBranch(tree.rowAt(root))) {
           pairs.probe[pairs.size] = row;
-          pairs.build[pairs.size++] = buildStart + found;
+          pairs.build[pairs.size++] = buildStart + tree.rowAt(root);
         }
-        if (root + 1 < to && tree.subtreeMayMeet((root + 1 + to) >>> 1, limit)) {
+        if (root + 1 < to && tree.laterMayMeet(root, limit)) {
           postpone(root + 1, to);
         }
         to = root;

@@ -15,7 +15,9 @@ import java.util.stream.IntStream;
 final class JoinIntervalTree {
   private final long[][] codes;
   private final int[] rows;
-  private final long[] least;
+  
+  /** For each position and bound, the least code below it and then its own, so that a step reads one cache line. */
+  private final long[] nodes;
 
   final List<JoinBoundCodes> bounds;
 
@@ -25,7 +27,7 @@ final class JoinIntervalTree {
     codes = bounds.stream().map(bound -> bound.codes).toArray(long[][]::new);
     long[] first = codes[0];
     rows = IntStream.range(0, first.length).toArray();
-    least = new long[Math.multiplyExact(rows.length, codes.length)];
+    nodes = new long[Math.multiplyExact(rows.length, 2 * codes.length)];
     for (int run = 1; run < runStarts.length; run++) {
       RowNumberSort.sort(
           rows, runStarts[run - 1], runStarts[run], (a, b) -> Long.compare(first[a], first[b]));
@@ -41,8 +43,10 @@ final class JoinIntervalTree {
     }
     int root = (from + to) >>> 1;
     long below = Math.min(fillLeast(bound, from, root), fillLeast(bound, root + 1, to));
-    least[root * codes.length + bound] = Math.min(below, codes[bound][rows[root]]);
-    return least[root * codes.length + bound];
+    int at = 2 * (root * codes.length + bound);
+    nodes[at + 1] = codes[bound][rows[root]];
+    nodes[at] = Math.min(below, nodes[at + 1]);
+    return nodes[at];
   }
 
   int rowAt(int position) {
@@ -50,11 +54,24 @@ final class JoinIntervalTree {
   }
 
   boolean subtreeMayMeet(int root, long[] limits) {
-    boolean may = true;
-    for (int bound = 0; bound < codes.length; bound++) {
-      may &= least[root * codes.length + bound] <= limits[bound];
+    return areWithin(2 * root * codes.length, limits);
+  }
+
+  boolean rootMeets(int root, long[] limits) {
+    return areWithin(2 * root * codes.length + 1, limits);
+  }
+
+  /** Whether a row after this position can meet the bound by which the rows are sorted. */
+  boolean laterMayMeet(int root, long[] limits) {
+    return nodes[2 * root * codes.length + 1] <= limits[0];
+  }
+
+  private boolean areWithin(int first, long[] limits) {
+    boolean within = true;
+    for (int bound = 0; bound < limits.length; bound++) {
+      within &= nodes[first + 2 * bound] <= limits[bound];
     }
-    return may;
+    return within;
   }
 
   boolean meets(int row, long[] limits) {

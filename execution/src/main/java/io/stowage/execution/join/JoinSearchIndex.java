@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * first task needs them, and all tasks that share the build side share them too.
  */
 final class JoinSearchIndex {
-  /** A code, the least code below it, a rank and a computed value. */
-  private static final int BYTES_PER_BOUND = 3 * Long.BYTES + Integer.BYTES;
+  /** A code and its copy in the tree, the least code below it, a rank and a computed value. */
+  private static final int BYTES_PER_BOUND = 4 * Long.BYTES + Integer.BYTES;
 
   private final ReentrantLock lock = new ReentrantLock();
   private volatile @Nullable List<JoinIntervalTree> trees;

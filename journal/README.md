@@ -34,6 +34,9 @@ The entries also use these terms:
 - [The search](search.md). Our own top-down memo keeps one plan for each group and requirement, within a budget that counts work. A clock only ends the rare search that takes too long all the same.
 - [Partitioning an output for its readers](output-keys.md). An exchange that a write needs anyway routes by the keys that readers of such tables have wanted.
 - [Choosing between logical plans](transformation-rules.md). Rules propose equivalent plans as groups of their own, and the naive plan is that of the plan chosen.
+- [Plans for untuned jobs](untuned-plans.md). General rules halve the time of TPC-DS, and leave a fifth of its exchanges.
+- [Joins on intervals](searched-joins.md). Every join can search the rows of one key, and ASOF is a window under such a join.
+- [Keeping the search's choices](kept-choices.md). Estimates are rounded, so that a kept plan equals a fresh one.
 - [Second layouts in the search](second-layout-search.md). Each layout is a memo group of its own, and one that lags is united with the rows it lacks, which alone move.
 - [The plan checker](plan-checker.md). A second derivation of properties, which shares no reasoning with the search, must accept every plan.
 - [The byte bound](byte-bound.md). Stages are measured before their rows move, and a stage starts only if the job is proven to stay within the naive plan's bytes.
@@ -170,7 +173,6 @@ The entries also use these terms:
 ### Designed, and not yet built
 - [Splits](splits.md). Stages are cut by sort key or row groups into about a second's work, which any holder can take and a takeover can keep.
 - [Packed rows and narrow vectors](packed-rows.md). Values stay narrow codes, and a row that must move is packed once, into a fine bucket.
-- [Plans for untuned jobs](untuned-plans.md). General rules and one join on sorted bounds remove the cliffs, and recurring jobs replay their search.
 
 ## Bugs
 Each entry says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.

@@ -86,7 +86,7 @@ machine was busy. By the wall clock, p99 with the rules was 147 ms in one run an
   `scripts/fuzz-sql 300277`, which [ran for over 120 s](sql-fuzzing.md#the-timeouts) for lack of it, now passes.
 - **Savings in CPU time alone.** At first any cheaper estimate won. That aggregated `journeys` below a join that moves nothing, and reordered TPC-H 21.
   On a busy machine the first took 580 ms of CPU instead of 550, and the second 660 instead of 480. The cost model does not know what run-time filters
-  save. A transformed plan must now save 2% of the cost in exchanges, or else half of the cost. That is tested for each group and again for the whole plan.
+  save. A transformed plan must now save 2% of the cost in exchanges, or else half of the cost ([later a quarter](untuned-plans.md#choices)). That is tested for each group and again for the whole plan.
 - **Semi joins on the night.** They were chosen for `revenue_leaks` and `anxious_recipients` and saved nothing, since the other table's range of keys
   had already removed most of those rows. The rule now allows for that range.
 - **A rule that drops NULL keys.** It applied to nearly every join, doubled the alternatives, and needs no costs. It became part of
@@ -106,6 +106,5 @@ queries, at 3.2 s. The limit of 3 s has yet to be checked with these rules on a 
 The fuzzers guard failing expressions by conditions and not by joins, so `TransformedQueriesTest` covers that by hand.
 
 ## Not built
-- A sum or count over one input of a join while another input is aggregated, which needs a multiplication by the count.
 - Expressions over the padded side of an outer join, and any rule for FULL joins beyond aggregating an input.
 - A semi join whose keys come from a join or a shared subplan, or that has several keys. They come from one column of one scan.

@@ -15,8 +15,11 @@ import java.util.stream.IntStream;
 final class JoinIntervalTree {
   private final long[][] codes;
   private final int[] rows;
-  
-  /** For each position and bound, the least code below it and then its own, so that a step reads one cache line. */
+
+  /**
+   * For each position and bound, the least code below it and then its own, so that a step reads one
+   * cache line.
+   */
   private final long[] nodes;
 
   final List<JoinBoundCodes> bounds;

@@ -40,16 +40,18 @@ Times are ns of one thread for a value, with statistics, checksums and a file in
 | Freight tables: write; read | 6.6; 2.05 | 6.5; 1.37 | 16; 5.5 | 19; 7.2 |
 | TPC-H with its comments: write; read | 13.4; 2.8 | 16.0; 4.2 | 23; 6.9 | 28; 8.5 |
 
+In a real cluster of four workers with computed copies off, the copies of 40 jobs (scale 1, seed 7) took 96.5 MB on free links and 80.4 MB on links of 8 Mbit/s, with equal checksums. That is one run each.
+
 | Decision | Why, and what it gave by itself |
 |---|---|
 | All numbers become 32-bit codes, and wider ones two lists of them | Frames and the entropy coder exist once, and decode into [coded vectors](packed-rows.md). |
-| Transform and width come from 144 sampled codes | A tenth of the time of trying everything, for the same bytes on freight. 192 codes instead of 120 saved 0.6%. |
+| Transform and width come from 144 sampled codes | The same bytes on freight outputs as trying everything. 192 codes instead of 120 saved 0.6%. |
 | Exceptions in frames | The plan had none. Skewed columns lose 2 to 4 of 16 to 20 bits, which is most of the step from FAST to STANDARD. Charging each two bits for its decoding costs 1% of the bytes. |
 | Corrections instead of exceptions for DOUBLEs and quotients | NaN, -0.0 and sums of decimals need no case of their own. Coordinates went from 64 bits to 22. |
 | Quotients as fractions | Averages took 64 bits whatever the level. Outputs fell from 60.2% to 56.7%. |
 | Frames interleaved in 256 lanes | Unpacking 0.52 to 0.13 ns a code, from 27% of a scan to 12%. Under C1, which only workers below 512 MB use, it is 1.8 ns instead of 0.6. |
 | NULLs as runs | Reading 1.54 to 1.37 ns. |
-| zstd for the text of tables | TPC-H would stay near 88% with LZ4. It is why a scan of every TPC-H column is slower than before. |
+| zstd for the text of tables | TPC-H would stay near 90% with LZ4 (calculated). It is why a scan of every TPC-H column is slower than before. |
 | Prediction by "the last value with this key" | A vehicle beside its trip takes 0.7 bits instead of 10.8. A source is never predicted itself, so a scan reads at most one more column for each. |
 | Row groups of a million rows, split among tasks by pages | The plan had a column's pages of many row groups together. One large group is the same on disk, with one level fewer. |
 | Pages end by their values, never with a batch | [Computed copies](computed-copies.md) need only each row group's size and level. |

@@ -72,7 +72,9 @@ public final class RetiredOutputs {
           () -> {
             try {
               evict();
-            } finally {
+} catch (StowageException _) {
+// A file could not be deleted. Its output is gone all the same, and the next review goes on.
+} finally {
               evicting.set(false);
             }
           });

@@ -144,10 +144,11 @@ public final class TaskOutputStore implements CloseableResource {
   /** Gives an output to another attempt. Returns false if it is no longer here. */
   public boolean moveTo(TaskOutputStore other, int task) {
     TaskOutputBuffer output = outputs.remove(task);
-    if (output != null) {
-      other.add(task, output);
-    }
-    return output != null;
+    if (output == null || output.isClosed()) {
+return false;
+}
+other.add(task, output);
+return true;
   }
 
   /** Leaves it to {@code keeper} for how long these outputs stay. */

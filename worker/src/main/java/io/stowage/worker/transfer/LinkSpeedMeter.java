@@ -60,6 +60,10 @@ final class LinkSpeedMeter {
     return bytes - BURST_BYTES > FAST_BYTES_PER_NANO * delayNanos;
   }
 
+  static boolean castsDoubt(long bytes, long delayNanos) {
+    return bytes > BURST_BYTES && delayNanos > LATE_NANOS;
+  }
+
   boolean wasSlowRecently(long now) {
     return slowAt.isPresent() && now - slowAt.getAsLong() < SLOW_MEMORY_NANOS;
   }

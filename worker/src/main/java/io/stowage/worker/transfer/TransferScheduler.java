@@ -128,7 +128,7 @@ public final class TransferScheduler {
         && (load().isBusy() || speed.wasSlowRecently(nanoClock.getAsLong()));
   }
 
-  /** A link counts as fast from one fast request until it next becomes the limit. */
+  /** A link counts as fast from one fast request until a slow one, or until it is the limit. */
   public synchronized LinkState linkState() {
     if (compressionPays()) {
       provenFast = false;
@@ -145,7 +145,8 @@ public final class TransferScheduler {
   }
 
   private synchronized void observeSpeed(long bytes, long startedAt) {
-    provenFast |= LinkSpeedMeter.provesFast(bytes, nanoClock.getAsLong() - startedAt);
+    long delay = nanoClock.getAsLong() - startedAt;
+provenFast = LinkSpeedMeter.provesFast(bytes, delay) || (provenFast && !LinkSpeedMeter.castsDoubt(bytes, delay));
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.stowage.columns.route;
 
+import java.util.function.IntPredicate;
+import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.compare.RowComparator;
 import io.stowage.columns.compare.RowOrder;
 import io.stowage.columns.compare.SortKeyPrefixes;
@@ -26,7 +28,10 @@ import java.util.stream.Stream;
  * compares whole keys only on a tie.
  */
 final class RangePartitionRouter implements PartitionRouter {
-  private final List<SortDirection> directions;
+  /** With so many rows for each text of a dictionary, the texts are looked up instead. */
+private static final int ROWS_PER_ENTRY = 2;
+
+private final List<SortDirection> directions;
   private final SortKeyPrefixes firstKey;
 
   /** One row for each bound, padded with NULLs beyond its length. */
@@ -86,6 +91,11 @@ final class RangePartitionRouter implements PartitionRouter {
   @Override
   public int[] partitions(Batch keys) {
     Vector first = keys.column(0);
+    RowComparator[] byKey = new RowComparator[directions.size()];
+    Arrays.setAll(byKey, c -> RowOrder.between(keys.column(c), bounds.column(c), directions.get(c)));
+    if (first instanceof TextVector text && text.entries().count() <= text.size() / ROWS_PER_ENTRY) {
+      return byEntry(text, byKey);
+    }
     BoundPrefixes ofBounds = ofAnyKey;
     if (first instanceof NumericVector numbers && numbers.isNarrow()) {
       first = numbers.unscaled();
@@ -94,9 +104,6 @@ final class RangePartitionRouter implements PartitionRouter {
     long[] prefixes = ofBounds.values;
     long[] rowPrefixes = firstKey.of(first);
     int[] partitions = ofBounds.index.countUpTo(rowPrefixes);
-    RowComparator[] byKey = new RowComparator[directions.size()];
-    Arrays.setAll(
-        byKey, c -> RowOrder.between(keys.column(c), bounds.column(c), directions.get(c)));
     for (int row = 0; row < partitions.length; row++) {
       int atMost = partitions[row];
       boolean tied = atMost > 0 && prefixes[atMost - 1] == rowPrefixes[row];
@@ -105,15 +112,40 @@ final class RangePartitionRouter implements PartitionRouter {
     return partitions;
   }
 
-  private int boundsReached(RowComparator[] byKey, int row, int atMost) {
-    if (reaches(byKey, row, atMost - 1)) {
-      return atMost;
+  /** Each entry ties with a range of bounds, often none, and only those need the other keys. */
+  private int[] byEntry(TextVector first, RowComparator[] byKey) {
+    int entries = first.entries().count();
+    RowComparator order = RowOrder.between(new TextVector(first.entries(), null, null, entries), bounds.column(0), directions.getFirst());
+    int[] below = new int[entries];
+    int[] upTo = new int[entries];
+    Arrays.setAll(below, e -> firstNot(0, lengths.length, b -> lengths[b] == 0 || order.compare(e, b) > 0));
+    Arrays.setAll(upTo, e -> firstNot(below[e], lengths.length, b -> order.compare(e, b) >= 0));
+    int[] partitions = new int[first.size()];
+    for (int row = 0; row < partitions.length; row++) {
+      int entry = first.entry(row);
+      if (first.isNull(row)) {
+        partitions[row] = search(byKey, 0, row, 0, lengths.length);
+      } else {
+        partitions[row] = below[entry] == upTo[entry] ? below[entry] : search(byKey, 1, row, below[entry], upTo[entry]);
+      }
     }
-    int low = 0;
-    int high = atMost - 1;
-    while (low < high) {
+    return partitions;
+  }
+
+  private int boundsReached(RowComparator[] byKey, int row, int atMost) {
+    return reaches(byKey, 0, row, atMost - 1) ? atMost : search(byKey, 0, row, 0, atMost - 1);
+  }
+
+  /** The first of these bounds that the row does not reach. They tie before {@code fromKey}. */
+  private int search(RowComparator[] byKey, int fromKey, int row, int from, int to) {
+    return firstNot(from, to, bound -> reaches(byKey, fromKey, row, bound));
+  }
+
+  private static int firstNot(int from, int to, IntPredicate holds) {
+    int low = from;
+    for (int high = to; low < high; ) {
       int middle = (low + high) >>> 1;
-      if (reaches(byKey, row, middle)) {
+      if (holds.test(middle)) {
         low = middle + 1;
       } else {
         high = middle;
@@ -122,8 +154,8 @@ final class RangePartitionRouter implements PartitionRouter {
     return low;
   }
 
-  private boolean reaches(RowComparator[] byKey, int row, int bound) {
-    for (int c = 0; c < lengths[bound]; c++) {
+  private boolean reaches(RowComparator[] byKey, int fromKey, int row, int bound) {
+for (int c = fromKey; c < lengths[bound]; c++) {
       int order = byKey[c].compare(row, bound);
       if (order != 0) {
         return order > 0;

@@ -1,5 +1,9 @@
 package io.stowage.columns.route;
 
+import io.stowage.columns.vector.LongVector;
+import io.stowage.model.type.SortDirection;
+import java.util.SplittableRandom;
+import io.stowage.columns.vector.Vector;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.columns.hash.RowHashes;
@@ -29,6 +33,23 @@ class PartitionRouterTest {
         assertThat(HashPartitionRouter.evenly(hashes, partitions))
             .containsExactly(0, i, i + 1, partitions - 1);
       }
+    }
+  }
+
+  @Example
+  void aDictionaryTiesWithBoundsOfAnyLength() {
+    List<DataType> types = List.of(DataType.TEXT, DataType.BIGINT);
+    List<Value> texts = List.of(Value.NULL, new Value.Text("a"), new Value.Text("long text 1"), new Value.Text("long text 2"), new Value.Text("z"));
+    int[] codes = IntStream.range(0, 35).map(row -> row % 5).toArray();
+    Batch keys = Batch.of(35, Vector.of(DataType.TEXT, texts).gather(codes, 35), LongVector.generate(35, row -> row % 7));
+    List<List<Value>> rows = keys.toRows(types);
+    for (int seed = 0; seed < 200; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      var routing = new Routing.Range(types, List.of(new SortDirection(random.nextBoolean(), random.nextBoolean()), SortDirection.ASC));
+      Scheme scheme = Scheme.through(routing, random.ints(6, 0, 35).mapToObj(row -> new RoutingPoint(rows.get(row).subList(0, random.nextInt(3)))));
+
+      assertThat(PartitionRouter.of(scheme).partitions(keys))
+          .containsExactly(rows.stream().map(routing::pointOf).mapToInt(scheme::partitionOf).toArray());
     }
   }
 

@@ -1,13 +1,12 @@
 package io.stowage.columns.route;
 
-import java.util.function.IntPredicate;
-import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.compare.RowComparator;
 import io.stowage.columns.compare.RowOrder;
 import io.stowage.columns.compare.SortKeyPrefixes;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.NumericVector;
+import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.RoutingPoint;
@@ -21,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -29,9 +29,9 @@ import java.util.stream.Stream;
  */
 final class RangePartitionRouter implements PartitionRouter {
   /** With so many rows for each text of a dictionary, the texts are looked up instead. */
-private static final int ROWS_PER_ENTRY = 2;
+  private static final int ROWS_PER_ENTRY = 2;
 
-private final List<SortDirection> directions;
+  private final List<SortDirection> directions;
   private final SortKeyPrefixes firstKey;
 
   /** One row for each bound, padded with NULLs beyond its length. */
@@ -92,8 +92,10 @@ private final List<SortDirection> directions;
   public int[] partitions(Batch keys) {
     Vector first = keys.column(0);
     RowComparator[] byKey = new RowComparator[directions.size()];
-    Arrays.setAll(byKey, c -> RowOrder.between(keys.column(c), bounds.column(c), directions.get(c)));
-    if (first instanceof TextVector text && text.entries().count() <= text.size() / ROWS_PER_ENTRY) {
+    Arrays.setAll(
+        byKey, c -> RowOrder.between(keys.column(c), bounds.column(c), directions.get(c)));
+    if (first instanceof TextVector text
+        && text.entries().count() <= text.size() / ROWS_PER_ENTRY) {
       return byEntry(text, byKey);
     }
     BoundPrefixes ofBounds = ofAnyKey;
@@ -115,10 +117,15 @@ private final List<SortDirection> directions;
   /** Each entry ties with a range of bounds, often none, and only those need the other keys. */
   private int[] byEntry(TextVector first, RowComparator[] byKey) {
     int entries = first.entries().count();
-    RowComparator order = RowOrder.between(new TextVector(first.entries(), null, null, entries), bounds.column(0), directions.getFirst());
+    RowComparator order =
+        RowOrder.between(
+            new TextVector(first.entries(), null, null, entries),
+            bounds.column(0),
+            directions.getFirst());
     int[] below = new int[entries];
     int[] upTo = new int[entries];
-    Arrays.setAll(below, e -> firstNot(0, lengths.length, b -> lengths[b] == 0 || order.compare(e, b) > 0));
+    Arrays.setAll(
+        below, e -> firstNot(0, lengths.length, b -> lengths[b] == 0 || order.compare(e, b) > 0));
     Arrays.setAll(upTo, e -> firstNot(below[e], lengths.length, b -> order.compare(e, b) >= 0));
     int[] partitions = new int[first.size()];
     for (int row = 0; row < partitions.length; row++) {
@@ -126,7 +133,10 @@ private final List<SortDirection> directions;
       if (first.isNull(row)) {
         partitions[row] = search(byKey, 0, row, 0, lengths.length);
       } else {
-        partitions[row] = below[entry] == upTo[entry] ? below[entry] : search(byKey, 1, row, below[entry], upTo[entry]);
+        partitions[row] =
+            below[entry] == upTo[entry]
+                ? below[entry]
+                : search(byKey, 1, row, below[entry], upTo[entry]);
       }
     }
     return partitions;
@@ -155,7 +165,7 @@ private final List<SortDirection> directions;
   }
 
   private boolean reaches(RowComparator[] byKey, int fromKey, int row, int bound) {
-for (int c = fromKey; c < lengths[bound]; c++) {
+    for (int c = fromKey; c < lengths[bound]; c++) {
       int order = byKey[c].compare(row, bound);
       if (order != 0) {
         return order > 0;

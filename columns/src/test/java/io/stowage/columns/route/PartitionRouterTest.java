@@ -1,21 +1,21 @@
 package io.stowage.columns.route;
 
-import io.stowage.columns.vector.LongVector;
-import io.stowage.model.type.SortDirection;
-import java.util.SplittableRandom;
-import io.stowage.columns.vector.Vector;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.columns.hash.RowHashes;
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.RandomVectors;
+import io.stowage.columns.vector.Vector;
 import io.stowage.model.layout.KeyHash;
 import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.RoutingPoint;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.SortDirection;
 import io.stowage.model.type.Value;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import net.jqwik.api.Example;
@@ -39,17 +39,38 @@ class PartitionRouterTest {
   @Example
   void aDictionaryTiesWithBoundsOfAnyLength() {
     List<DataType> types = List.of(DataType.TEXT, DataType.BIGINT);
-    List<Value> texts = List.of(Value.NULL, new Value.Text("a"), new Value.Text("long text 1"), new Value.Text("long text 2"), new Value.Text("z"));
+    List<Value> texts =
+        List.of(
+            Value.NULL,
+            new Value.Text("a"),
+            new Value.Text("long text 1"),
+            new Value.Text("long text 2"),
+            new Value.Text("z"));
     int[] codes = IntStream.range(0, 35).map(row -> row % 5).toArray();
-    Batch keys = Batch.of(35, Vector.of(DataType.TEXT, texts).gather(codes, 35), LongVector.generate(35, row -> row % 7));
+    Batch keys =
+        Batch.of(
+            35,
+            Vector.of(DataType.TEXT, texts).gather(codes, 35),
+            LongVector.generate(35, row -> row % 7));
     List<List<Value>> rows = keys.toRows(types);
     for (int seed = 0; seed < 200; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
-      var routing = new Routing.Range(types, List.of(new SortDirection(random.nextBoolean(), random.nextBoolean()), SortDirection.ASC));
-      Scheme scheme = Scheme.through(routing, random.ints(6, 0, 35).mapToObj(row -> new RoutingPoint(rows.get(row).subList(0, random.nextInt(3)))));
+      var routing =
+          new Routing.Range(
+              types,
+              List.of(
+                  new SortDirection(random.nextBoolean(), random.nextBoolean()),
+                  SortDirection.ASC));
+      Scheme scheme =
+          Scheme.through(
+              routing,
+              random
+                  .ints(6, 0, 35)
+                  .mapToObj(row -> new RoutingPoint(rows.get(row).subList(0, random.nextInt(3)))));
 
       assertThat(PartitionRouter.of(scheme).partitions(keys))
-          .containsExactly(rows.stream().map(routing::pointOf).mapToInt(scheme::partitionOf).toArray());
+          .containsExactly(
+              rows.stream().map(routing::pointOf).mapToInt(scheme::partitionOf).toArray());
     }
   }
 

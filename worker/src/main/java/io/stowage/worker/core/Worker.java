@@ -150,7 +150,8 @@ public final class Worker implements WorkerApi, AutoCloseable {
     memory.onGrowth(retiredOutputs::poolGrew);
     TransferScheduler transfers = new TransferScheduler(space.messageBytes(), System::nanoTime);
     TaskScheduler scheduler = new TaskScheduler(self + "-task", spec.cores(), memory);
-    LinkPressure pressure = new LinkPressure(transfers, scheduler::busyShare, cores);
+    LinkPressure pressure =
+        new LinkPressure(transfers, scheduler::busyShare, scheduler::diskWaitShare, cores);
     sender =
         new ReplicaSender(
             store,

@@ -72,9 +72,10 @@ public final class RetiredOutputs {
           () -> {
             try {
               evict();
-} catch (StowageException _) {
-// A file could not be deleted. Its output is gone all the same, and the next review goes on.
-} finally {
+            } catch (StowageException _) {
+              // A file could not be deleted. Its output is gone all the same, and the next review
+              // goes on.
+            } finally {
               evicting.set(false);
             }
           });

@@ -55,7 +55,10 @@ public final class TaskOutputMemoryBudget {
   public TaskOutputMemoryBudget chargedTo(
       TempSpaceTracker.UserAllowance user, UnreportedSpills attempt, LinkPressure pressure) {
     return new TaskOutputMemoryBudget(
-        this, user, attempt, () -> pressure.isLimit() ? pressure.codingLevel() : CodingLevel.FAST);
+        this,
+        user,
+        attempt,
+        () -> pressure.bytesAreScarce() ? pressure.codingLevel() : CodingLevel.FAST);
   }
 
   /** The most that one task's output, or one task's input, should keep in memory beside others. */

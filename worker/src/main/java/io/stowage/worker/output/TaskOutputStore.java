@@ -145,10 +145,10 @@ public final class TaskOutputStore implements CloseableResource {
   public boolean moveTo(TaskOutputStore other, int task) {
     TaskOutputBuffer output = outputs.remove(task);
     if (output == null || output.isClosed()) {
-return false;
-}
-other.add(task, output);
-return true;
+      return false;
+    }
+    other.add(task, output);
+    return true;
   }
 
   /** Leaves it to {@code keeper} for how long these outputs stay. */

@@ -20,4 +20,9 @@ public final class DecayingAverage {
     updatedAt = nowNanos;
     return average;
   }
+
+  /** Records that the quantity has just been greater by one for so long. */
+  public void addPulse(long nanos) {
+    average += 1 - Math.exp(-nanos / memoryNanos);
+  }
 }

@@ -58,6 +58,8 @@ public final class TaskScheduler implements IdleCoreLender, AutoCloseable {
   private boolean closed;
   private volatile int runningTasks;
   private volatile boolean hasBacklog;
+  private final DecayingAverage diskWaiters =
+      new DecayingAverage(Duration.ofSeconds(10), System.nanoTime());
   private final DecayingAverage busyShare =
       new DecayingAverage(Duration.ofSeconds(3), System.nanoTime());
 
@@ -101,6 +103,16 @@ public final class TaskScheduler implements IdleCoreLender, AutoCloseable {
   /** The share of the cores that tasks have computed on in about the last three seconds. */
   public synchronized double busyShare() {
     return busyShare.advance(System.nanoTime(), Math.min(1, (double) runningTasks / cores));
+  }
+
+  /** How many tasks for each core have waited for a disk in about the last ten seconds. */
+  public synchronized double diskWaitShare() {
+    return diskWaiters.advance(System.nanoTime(), 0) / cores;
+  }
+
+  private synchronized void noteDiskWait(long nanos) {
+    var _ = diskWaitShare();
+    diskWaiters.addPulse(nanos);
   }
 
   /** The tasks that compute or wait for their disks, up to the number of cores. */
@@ -290,6 +302,7 @@ public final class TaskScheduler implements IdleCoreLender, AutoCloseable {
       @Override
       protected void waited(long more) {
         nanos.addAndGet(more);
+        noteDiskWait(more);
       }
     }
 

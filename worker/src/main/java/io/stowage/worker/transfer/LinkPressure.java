@@ -18,16 +18,25 @@ import java.util.function.Supplier;
 public final class LinkPressure {
   private static final double MOSTLY_IDLE = 0.55;
   private static final double PARTLY_IDLE = 0.8;
+  private static final double MOSTLY_WAITING = 0.5;
 
   private final TransferScheduler transfers;
   private final DoubleSupplier busyShare;
+  private final DoubleSupplier diskWaitShare;
   private final int cores;
   private final DecayingAverage codingShare =
       new DecayingAverage(Duration.ofSeconds(1), System.nanoTime());
   private int coders;
 
-  /** {@code busyShare} gives the share of the cores that have recently run tasks. */
-  public LinkPressure(TransferScheduler transfers, DoubleSupplier busyShare, int cores) {
+  /**
+   * The shares are of the cores: those that recently ran tasks, and whose tasks waited for a disk.
+   */
+  public LinkPressure(
+      TransferScheduler transfers,
+      DoubleSupplier busyShare,
+      DoubleSupplier diskWaitShare,
+      int cores) {
+    this.diskWaitShare = diskWaitShare;
     this.cores = cores;
     this.transfers = transfers;
     this.busyShare = busyShare;
@@ -49,7 +58,12 @@ public final class LinkPressure {
 
   /** The level for files that this worker writes and copies. */
   public CodingLevel codingLevel() {
-    return isLimit() ? affordableLevel() : CodingLevel.STANDARD;
+    return bytesAreScarce() ? affordableLevel() : CodingLevel.STANDARD;
+  }
+
+  /** Whether the link or a disk is the limit. */
+  public boolean bytesAreScarce() {
+    return isLimit() || (diskWaitShare.getAsDouble() > MOSTLY_WAITING && coresAreIdle());
   }
 
   /** The level for rows that go to a worker whose link is in this state; empty for packed rows. */

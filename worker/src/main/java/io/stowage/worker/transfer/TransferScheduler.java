@@ -146,7 +146,9 @@ public final class TransferScheduler {
 
   private synchronized void observeSpeed(long bytes, long startedAt) {
     long delay = nanoClock.getAsLong() - startedAt;
-provenFast = LinkSpeedMeter.provesFast(bytes, delay) || (provenFast && !LinkSpeedMeter.castsDoubt(bytes, delay));
+    provenFast =
+        LinkSpeedMeter.provesFast(bytes, delay)
+            || (provenFast && !LinkSpeedMeter.castsDoubt(bytes, delay));
   }
 
   /**

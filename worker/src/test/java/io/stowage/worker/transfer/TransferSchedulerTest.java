@@ -1,9 +1,9 @@
 package io.stowage.worker.transfer;
 
-import io.stowage.protocol.link.LinkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.link.LinkState;
 import io.stowage.protocol.link.TransferPriority;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,14 +36,16 @@ class TransferSchedulerTest {
     AtomicLong nanos = new AtomicLong();
     TransferScheduler timing = new TransferScheduler(1 << 20, nanos::get);
     List<LinkState> states = new ArrayList<>();
-    for (long[] bytesAndMillis : new long[][] {{100_000, 0}, {1_000_000, 5}, {100, 900}, {1_000_000, 900}}) {
+    for (long[] bytesAndMillis :
+        new long[][] {{100_000, 0}, {1_000_000, 5}, {100, 900}, {1_000_000, 900}}) {
       CompletableFuture<Long> call = timing.timed(new CompletableFuture<>(), bytes -> bytes);
       nanos.addAndGet(bytesAndMillis[1] * 1_000_000);
       call.complete(bytesAndMillis[0]);
       states.add(timing.linkState());
     }
 
-    assertThat(states).containsExactly(LinkState.UNPROVEN, LinkState.FAST, LinkState.FAST, LinkState.UNPROVEN);
+    assertThat(states)
+        .containsExactly(LinkState.UNPROVEN, LinkState.FAST, LinkState.FAST, LinkState.UNPROVEN);
   }
 
   @Test

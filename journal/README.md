@@ -67,7 +67,8 @@ The entries also use these terms:
 - [Looking for the next large cost](flat-profile.md). Profiles of every process found no single large cost, and a longer training saved about a tenth of the workers' time.
 
 ### Network
-- [Exchanges](exchange.md). A task's output stays unpartitioned on its worker until the next stage pulls it.
+- [Exchanges](exchange.md). A task's output stays on its worker until the next stage pulls it.
+- [Exchanges of packed rows](bucketed-exchange.md). A row is packed once into a bucket, coded as hard as its link needs, and written at most once.
 - [Flow control](flow-control.md). Each worker has a delay-based window for each direction, and downloads a task's input before the task takes a core.
 - [Congestion or failure](congestion.md). A silent worker is abandoned only if its machine accepts no connections or the membership service has declared it dead.
 - [Relays](relays.md). Among hundreds of workers, small exchanges pass through a stage of relay tasks instead of making a call for each pair.

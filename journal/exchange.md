@@ -1,6 +1,7 @@
 # Task outputs and the exchange
 
-**In short.** A task's output stays unpartitioned on its worker until the next stage pulls it.
+**In short.** A task's output stays unpartitioned on its worker until the next stage pulls it. [Packed rows in buckets](bucketed-exchange.md) have since replaced
+the materializing, partitioning and freeing that are described here.
 
 ## The problem
 The coordinator chooses how rows move only after it has measured them, so a task cannot partition its output while it runs. It

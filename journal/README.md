@@ -53,6 +53,7 @@ The entries also use these terms:
 - [Changing the type of a column](column-types.md). One job writes every row again, in the layout that the table had.
 - [Operators and memory](operators-and-memory.md). Operators pull batches, and spill when a reservation would exceed twice the memory that it leaves free.
 - [Bounded memory](bounded-memory.md). Batches, expressions and rows are limited in bytes, so that no statement can exhaust a worker.
+- [Packed rows](packed-rows.md). A row is packed once, into a page ordered by bucket, and aggregates, spilled joins and large sorts take one bucket at a time.
 - [The hash table](hash-table.md). Keys of any types are packed into a few words, so one table serves all joins and aggregates without generated code.
 - [Sorting](sort.md). Only the bits that vary in the keys are packed and radix-sorted, and merging uses the same sort.
 - [Windows](window.md). One paged implementation serves partitions of any size, at a constant cost for each row of a sliding frame.
@@ -174,6 +175,7 @@ The entries also use these terms:
 ### Designed, and not yet built
 - [Splits](splits.md). Stages are cut by sort key or row groups into about a second's work, which any holder can take and a takeover can keep.
 - [Packed rows and narrow vectors](packed-rows.md). Values stay narrow codes, and a row that must move is packed once, into a fine bucket.
+- [Plans for untuned jobs](untuned-plans.md). General rules and one join on sorted bounds remove the cliffs, and recurring jobs replay their search.
 
 ## Bugs
 Each entry says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.

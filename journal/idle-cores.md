@@ -30,6 +30,8 @@ thread if no slot has started it by the time that it is needed. So a task never 
 - `PrefetchingSortedRowReader` gathers the next megabyte of sorted rows while the window works on the present one.
 - `AsyncTaskOutputWriter` encodes a megabyte of output while the task computes the next, once the task has returned 65,536 rows.
 
+The first two have since become one [sample sort on packed rows](packed-rows.md#sorts), in which idle cores pack pages, and sort and gather the next ranges.
+
 ## The result
 Sixteen quiet cores were not to be had while this was built. So the benchmark's work for each core was reproduced on eight: two workers of four cores, two million
 rows, and 60% of them with one key, which gives the hot task 5.2 times its share. The other cores of the machine were busy. Medians of ten jobs, in milliseconds:

@@ -30,7 +30,7 @@ record KeyField(
       return lane.min() == base;
     }
     if (nulls == null) {
-      return (merge(codes(lane, scratch), rows, words[word]) & ~mask) == 0;
+      return (merge(lane, words[word], scratch) & ~mask) == 0;
     }
     long[] codes = codes(lane, scratch);
     long[] flagged = words[nullWord];
@@ -39,7 +39,7 @@ record KeyField(
       codes[row] &= ~isNull;
       flagged[row] |= nullBit & isNull;
     }
-    return (merge(codes, rows, words[word]) & ~mask) == 0 && nullBit != 0;
+    return (merge(codes, 0, rows, words[word]) & ~mask) == 0 && nullBit != 0;
   }
 
   /** Makes the id of each row that does not fit {@link PackedKeyIndex#ABSENT}. */
@@ -54,43 +54,47 @@ record KeyField(
     }
   }
 
-  private long[] codes(LongVector lane, long[] into) {
-    int rows = lane.size();
+  /** Adds a lane without NULLs, in one pass if its codes differ from this field's by a constant. */
+  private long merge(LongVector lane, long[] into, long[] scratch) {
     int[] own = lane.codes();
     long distance = lane.base() - base;
     boolean overflowed = (distance < 0) != (lane.base() < base);
     if (own != null && lane.step() == step && !overflowed && distance % step == 0) {
-      offset(own, distance / step, rows, into);
-    } else if (own == null && step == 1) {
-      offset(lane.values(), -base, rows, into);
-    } else {
-      lane.copyTo(0, into, 0, rows);
-      for (int row = 0; row < rows; row++) {
-        into[row] = divisor.quotient(into[row] - base);
-      }
+      return merge(own, distance / step, lane.size(), into);
+    }
+    return (own == null && step == 1)
+        ? merge(lane.values(), -base, lane.size(), into)
+        : merge(codes(lane, scratch), 0, lane.size(), into);
+  }
+
+  private long[] codes(LongVector lane, long[] into) {
+    int rows = lane.size();
+    lane.copyTo(0, into, 0, rows);
+    for (int row = 0; row < rows; row++) {
+      into[row] = divisor.quotient(into[row] - base);
     }
     return into;
   }
 
-  private static void offset(int[] values, long by, int rows, long[] into) {
-    for (int row = 0; row < rows; row++) {
-      into[row] = values[row] + by;
-    }
-  }
-
-  private static void offset(long[] values, long by, int rows, long[] into) {
-    for (int row = 0; row < rows; row++) {
-      into[row] = values[row] + by;
-    }
-  }
-
-  /** Returns the union of the codes' bits. */
-  private long merge(long[] codes, int rows, long[] into) {
+  /** Adds the codes {@code values[row] + offset}, and returns the union of their bits. */
+  private long merge(long[] values, long offset, int rows, long[] into) {
     long kept = mask;
     int by = shift;
     long seen = 0;
     for (int row = 0; row < rows; row++) {
-      long code = codes[row];
+      long code = values[row] + offset;
+      seen |= code;
+      into[row] |= (code & kept) << by;
+    }
+    return seen;
+  }
+
+  private long merge(int[] values, long offset, int rows, long[] into) {
+    long kept = mask;
+    int by = shift;
+    long seen = 0;
+    for (int row = 0; row < rows; row++) {
+      long code = values[row] + offset;
       seen |= code;
       into[row] |= (code & kept) << by;
     }

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -58,6 +59,39 @@ class KeyTablesTest {
                           expected.getOrDefault(TestOperatorStreams.key(row), JoinKeyIndex.ABSENT))
                   .toArray());
     }
+  }
+
+  @Property(tries = 1000)
+  void keysAreEqualWhateverTheBasesAndStepsOfTheirCodes(@ForAll long seed) {
+    RandomVectors samples = new RandomVectors(seed);
+    List<DataType> types = List.of(DataType.BIGINT, DataType.BIGINT);
+    GroupIdHashTable table = new GroupIdHashTable(types);
+    Map<List<Value>, Integer> expected = new HashMap<>();
+    Batch built = Batch.of(4, coded(samples), coded(samples));
+    int[] builtIds = new int[4];
+    JoinKeyIndex.Lookup lookup =
+        new JoinKeyIndex(types.subList(0, 1), built.project(0), builtIds).lookup();
+    List<Value> builtKeys = built.toRows(types).stream().map(List::getFirst).toList();
+    for (int batch = 0; batch < 6; batch++) {
+      Batch keys = Batch.of(4, coded(samples), coded(samples));
+      List<List<Value>> rows = keys.toRows(types);
+      assertThat(Arrays.copyOf(table.insert(keys), 4)).isEqualTo(number(rows, expected));
+      int[] found = new int[4];
+      lookup.find(keys.project(0), found);
+      for (int row = 0; row < found.length; row++) {
+        int match = builtKeys.indexOf(rows.get(row).getFirst());
+        assertThat(found[row]).isEqualTo(match < 0 ? JoinKeyIndex.ABSENT : builtIds[match]);
+      }
+    }
+  }
+
+  private static LongVector coded(RandomVectors samples) {
+    int[] codes = IntStream.generate(() -> samples.below(4)).limit(4).toArray();
+    long step = samples.pick(List.of(1L, 6L, 10L, 1L << 53, 1L << 62));
+    long top = Long.MAX_VALUE - 3 * step;
+    long base = Math.min(top, samples.pick(List.of(0L, -30L, -step, Long.MIN_VALUE, top)));
+    boolean[] nulls = {samples.below(4) == 0, false, false, false};
+    return LongVector.coded(codes, base, step, 3, nulls, 4, VectorArena.HEAP);
   }
 
   @Test

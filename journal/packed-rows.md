@@ -79,13 +79,41 @@ Joins in memory are as fast as before: 4 to 8 ns a row in the cache, and 30 to 6
 **A wrong guess.** The ranges were meant for 65,536 rows and more. At 400,000 rows they were slower (34 ns against 21, and 48 against 29), since the columns still fit the last cache.
 They now start at a million rows, or at half that if cores are idle. Top-N and the runs of a spilled sort use the same code, and runs are merged as before.
 
-## RESULTS
+## In a cluster
+Two workers of two cores, seed 437, one job at a time, in builds without an ahead-of-time cache. The figures are the workers' processor time without their compilers, as medians of at least three warm runs.
+They compare cbe1aa43 with the whole system, so they include narrow vectors, the new pages and better plans. The checksums of all 40 outputs agreed between the builds.
+
+| ms | cbe1aa43 | Now | Gain | Target |
+|---|---|---|---|---|
+| `scanner_activity` for 294 days, at scale 3 | 3,320 | 1,220 | 2.7 | 4 |
+| One job of each template, at scale 3 | 18,160 | 12,200 | 1.5 | 2.5 to 3 |
+| The same with `--wide-values`, at scale 2 | 20,890 | 17,320 | 1.2 | 1.5 |
+
+All three miss their targets. `credit_exposure` (130 to 150 ms) and `spoiled_cargo` (70 to 80) were slower, within the noise. With wide values, `spoiled_cargo` (240 to 350),
+`new_markets` (1,360 to 1,800), `claim_rates` (290 to 360) and `stalled_shipments` (120 to 140) were slower. Their causes were not found.
+
+**Why `scanner_activity` does not gain four times.** The prototype wrote no files and made no copies, which are now over a third of the job. It also counted hours in a bit set, where we use a second table.
+
+| Phase, on about 12 million rows | ns for each of them | Estimated floor |
+|---|---|---|
+| Scan and expressions | 7 | 5 |
+| Hashing, packing and unpacking | 24 | 10 |
+| Marking and aggregating | 28 | 25 |
+| Encoding and checking the output | 26 | 5 |
+| Checksums, copies and files | 15 | |
+| Collector | 8 | |
+
+Workers of 512 MB took 1.3 times the processor time of those with 5,120 MB, at scale 3. Those of 410 MB took 2.7 times that of 4 GB, but they also have only the quick compiler,
+under which our operators take between 0.6 and 1.7 times as long as before.
+In one run of `bench skew` on that cluster, a key with 30% of the rows cost joins and aggregates 0.88 to 1.23 times the time, and `window_top` 1.20. The other windows cost 1.65 to 1.88, which misses the target of 1.5.
 
 ## What did not help
 - Growing the groups of `string_agg` in fewer steps. Its time is cache misses on one array for each group.
 
 ## What is left
 - Hash joins whose table is outside the cache are the largest gap. A match misses on the index, on the start of its key's rows, and on each column.
+- Long text is copied into a page, into a block and out again, and is hashed on both sides.
+- A partial aggregate still has one table, however far it outgrows the cache.
 - A spilled sort takes two to three times as long as one in memory, because the merge sorts again.
 - Several DISTINCTs of different columns still copy each row once for each column. One mark for each would do.
 - Percentiles and `mode` are planned as windows, and so sort all rows.

@@ -13,8 +13,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes a text key in one of two ways, which the first batch decides. Long text, and text from a small dictionary, becomes ids of a {@link StringInternTable}, and each entry is looked up only once,
- * however many rows and batches use it. Other text becomes {@link ShortTextLanes}.
+ * Encodes a text key in one of two ways, which the first batch decides. Long text, and text from a
+ * small dictionary, becomes ids of a {@link StringInternTable}, and each entry is looked up only
+ * once, however many rows and batches use it. Other text becomes {@link ShortTextLanes}.
  */
 final class TextKeyEncoder implements KeyColumnEncoder {
   private static final int LARGEST_DICTIONARY = 1 << 20;
@@ -59,8 +60,9 @@ final class TextKeyEncoder implements KeyColumnEncoder {
     if (mode == Mode.UNDECIDED && text.nullCount() < rows) {
       boolean few =
           text.entries().count() <= (text.codes() == null ? FEWEST_ROWS : SMALL_DICTIONARY);
-      boolean mostlyLong = text.totalLength() >= (long) ShortTextLanes.FIRST_ID * (rows - text.nullCount());
- mode = (few || mostlyLong) ? Mode.IDS : Mode.BYTES;
+      boolean mostlyLong =
+          text.totalLength() >= (long) ShortTextLanes.FIRST_ID * (rows - text.nullCount());
+      mode = (few || mostlyLong) ? Mode.IDS : Mode.BYTES;
     }
     if (mode == Mode.BYTES) {
       ShortTextLanes.encode(text, tooLong -> ids(tooLong, arena), lanes, arena);

@@ -29,6 +29,13 @@ a bucket that lies within one of the reader's partitions is only listed, and the
 Sockets and checksums of messages add about 140, and the output's checksum 54. The prototype had none of these, knew its bounds beforehand, and hashed one packed word where we hash each key.
 Ranges now look a dictionary's texts up once, which was not timed. Packed rows on a fast link are about 1.8 times the bytes of the former blocks (339 MB against 190, for 40 jobs at scale 3).
 
+| `ExchangeBenchmark.receive`: ns for a whole line item, with errors of a fifth to two fifths | 16 partitions | 600 |
+|---|---|---|
+| For a fast link | 170 | 330 |
+| At `STANDARD` | 210 | 910 |
+
+The former code was not run beside it. Coding many small blocks is the cost to look at next on wide clusters.
+
 ## How hard to code
 Blocks are coded when they are asked for, so one exchange can change its level on the way, and no coded copy is kept. `LinkPressure` decides, for files and copies too.
 
@@ -57,7 +64,7 @@ An ordered output on disk is still written twice, and so is one whose keys chang
 They are retired instead of freed: they leave the pool and the quota, and stay in memory that nobody uses. When the pool is three quarters full their pages are written as they lie, so the blocks' numbers stay the same for a reader that is under way.
 They are dropped if that is too slow, or if they take over half of what the disk has free.
 
-`bench late-fault --no-pin` kills a worker at 85%. What remained took 0.82 of a healthy run at scale 0.5 and 1.25 at scale 1.5, where the goal is 0.6. The jobs sent 1.17 and 1.15 times a healthy run's bytes. These are single runs on the busy machine, and need repeating on a quiet one.
+`bench late-fault --no-pin` kills a worker at 85%. What remained took 0.82 of a healthy run at scale 0.5 and 1.25 at scale 1.5, where the goal is 0.6. The jobs sent 1.17 and 1.15 times a healthy run's bytes. Before, at scale 1.5, the figures were 1.59 for the time and 1.47 for the bytes; stealing shares in that gain. These are single runs on the busy machine, and need repeating on a quiet one.
 
 ## By machine, and connections
 Relays now first try to lie on their senders' machine. Rows then cross the network once, and a receiver calls each machine instead of each worker. That is chosen among more than 64 x 64 workers,

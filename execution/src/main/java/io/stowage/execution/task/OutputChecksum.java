@@ -1,5 +1,8 @@
 package io.stowage.execution.task;
 
+import io.stowage.columns.vector.ArrayGathers;
+import io.stowage.columns.codec.FastTextHash;
+import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.hash.RowHashes;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.NumericVector;
@@ -50,7 +53,11 @@ final class OutputChecksum {
     }
     Vector column = given.drawingFrom(arena);
     long[] words =
-        column instanceof NumericVector numbers ? wordsAsWritten(numbers) : RowHashes.words(column);
+        switch (column) {
+          case NumericVector numbers -> wordsAsWritten(numbers);
+          case TextVector text -> words(text);
+          default -> RowHashes.words(column);
+        };
     long scale =
         column instanceof NumericVector numbers && numbers.hasOneScale()
             ? wordOfScale(numbers.scale())
@@ -66,6 +73,20 @@ final class OutputChecksum {
         hashes[row] = fold(hashes[row], nulls[row] ? KeyHash.NULL_WORD : word);
       }
     }
+  }
+
+  /** The routing hash takes three multiplications in a row for every eight bytes. */
+  private long[] words(TextVector text) {
+    int[] codes = text.codes();
+    int entries = text.entries().count();
+    if (codes != null && entries < text.size()) {
+      return ArrayGathers.gather(words(new TextVector(text.entries(), null, null, entries)), codes, text.size(), arena);
+    }
+    long[] words = arena.longs(text.size());
+    for (int row = 0; row < text.size(); row++) {
+      words[row] = FastTextHash.of(text.bytes(), text.start(row), text.end(row));
+    }
+    return words;
   }
 
   /** Tells 1.5 from 1.50. A scale that all rows share is left for the caller to add. */

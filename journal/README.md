@@ -816,6 +816,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ### Numbers, types and keys
 - Merge joins and windows are [two or three times above their floors](narrow-vectors.md), and metering, coalescing and the output checksum take 4% of the night.
+- The night on values that pack badly is [no faster than at cbe1aa43](narrow-vectors.md#values-that-pack-badly-the-goal-was-missed).
 - Joins and groups on INTERVAL, jsonb and CHAR without a length do not reuse layouts.
 - A repeat gets a query's rows [only up to 1 MB](key-claims.md). A key cannot cover a batch whose driver writes the values into each statement's text.
 

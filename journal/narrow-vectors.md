@@ -64,3 +64,18 @@ The collector's flags were left alone, since it now takes 2.5%. After 320 jobs, 
 - NUMERICs of mixed scales, as `coalesce(discount, 0)` gives, are added, multiplied and rounded a vector at a time.
 - `GROUP BY b - a` groups by microseconds, and makes one INTERVAL for each group. That was not timed.
 - `bench night --wide-values` runs the same jobs on random 63-bit ids, long text, times to the microsecond, DOUBLEs and many NULLs.
+
+## Values that pack badly: the goal was missed
+The goal was 1.5 times the rate of cbe1aa43. The whole system at 886e4aaf gained nothing. The builds took turns on a machine of 32 cores, and every answer was right.
+
+    ./stowage bench night --wide-values --scale 3 --jobs 80 --warmup 120 --seed 423 \
+      --workers 8 --worker-cores 4 --worker-memory 6g --layout-budget 0 --concurrency 16
+
+| | Jobs an hour | Processor seconds | Exchanges, MB | Copies, MB |
+|---|---|---|---|---|
+| cbe1aa43 | 25,000, 43,500, 48,800 | 161, 149, 145 | 2,458 | 1,404 |
+| 886e4aaf | 45,700, 43,100, 50,900 | 161, 167, 148 | 2,850 | 1,008 |
+
+The first run of cbe1aa43 waited long for the host's cores. A profile of the second 80 jobs at scale 2 gave scans 14%, writing tables 8%, hash and partial aggregates 11%, zstd 4%,
+the collector 4%, and the compilers still 17%. The routing hash of long text took about 4%, since the checksum, the router and the hash table each computed it.
+The checksum now uses `FastTextHash`, which was not timed. Long text is also still copied at every step, and carrying one hash with it was not tried.

@@ -1,11 +1,11 @@
 package io.stowage.execution.task;
 
-import io.stowage.columns.vector.ArrayGathers;
 import io.stowage.columns.codec.FastTextHash;
-import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.hash.RowHashes;
+import io.stowage.columns.vector.ArrayGathers;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.NumericVector;
+import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.VectorArena;
 import io.stowage.model.layout.KeyHash;
@@ -80,7 +80,8 @@ final class OutputChecksum {
     int[] codes = text.codes();
     int entries = text.entries().count();
     if (codes != null && entries < text.size()) {
-      return ArrayGathers.gather(words(new TextVector(text.entries(), null, null, entries)), codes, text.size(), arena);
+      return ArrayGathers.gather(
+          words(new TextVector(text.entries(), null, null, entries)), codes, text.size(), arena);
     }
     long[] words = arena.longs(text.size());
     for (int row = 0; row < text.size(); row++) {

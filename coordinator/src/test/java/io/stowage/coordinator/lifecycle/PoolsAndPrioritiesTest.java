@@ -44,6 +44,12 @@ class PoolsAndPrioritiesTest extends InMemoryClusterTestBase {
   }
 
   @Test
+  void aJobOfOneTaskShowsItsProcessorTime() {
+    client.run("SELECT g FROM generate_series(1, 1000) g WHERE md5(repeat(g::text, 3000)) = ''");
+    assertThat(client.lastJob("workers, exchanges, cpu_ms > 0")).isEqualTo("1|0|t");
+  }
+
+  @Test
   void aJobShowsItsTermsAndWhatItUsed() {
     admin.run("CREATE POOL night; ALTER USER ann SET pool = night");
     assertThat(client.error("SET priority = urgent")).startsWith("22023");

@@ -188,7 +188,7 @@ final class WorkerStageExecution {
       }
       computedTasks.incrementAndGet();
 
-      TaskReport report = result.report().plus(inputs.charge(task)).plus(attempt.takeUsage());
+      TaskReport report = result.report().plus(inputs.charge(task));
       if (held) {
         batch.madeOutput(report);
       }
@@ -219,9 +219,11 @@ final class WorkerStageExecution {
                     ColumnPositions.types(plan.columns()), services.space(), checkpoint));
   }
 
+  /** A task's processor time is known only once its work has returned to the scheduler. */
   private Computed replicate(Run run) {
     return new Computed(
-        run.result(), services.awaitedTransfers().add(replicationBatcher.replicate(run.writing())));
+        new TaskResult(run.result().report().plus(attempt.takeUsage()), run.result().written()),
+        services.awaitedTransfers().add(replicationBatcher.replicate(run.writing())));
   }
 
   /**

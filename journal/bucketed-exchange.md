@@ -51,6 +51,8 @@ Files and runs are also coded harder while tasks wait for a disk more than half 
 When memory is refused, all of an output's pages become one run, ordered by bucket, whose blocks are sent as they lie. A run for open ranges is cut at its own quantiles, eight to a range, so about an eighth is routed again.
 A receiver downloads what fits its memory, and streams the rest while it runs, from sixteen senders at a time. Neighbouring receivers read the same senders together, so a sender reads ahead in windows of 2 MB. That pattern was not traced on a real disk.
 
+Streaming has a price: a task that is run again fetches its streamed blocks a second time, where a downloaded input was kept for it. Gathers were streamed at first too, and `SlowLinkTest.aTaskThatIsRunAgainFetchesNothingTwice` then waited for ever for half of one to arrive. Asking for coded blocks, so that memory holds more, did not cure that, since its rows hardly compress. A gather crosses a single link, so it is downloaded whole again, to disk if need be. A large repartition still pays the price, and no test measures it.
+
 | 10 million rows, two workers of 300 MB | Hash join | Aggregate | Window | Global rank | Skewed join | Skewed window |
 |---|---|---|---|---|---|---|
 | `wire_bytes`, MB | 199 | 197 | 218 | 42 | 55 | 55 |

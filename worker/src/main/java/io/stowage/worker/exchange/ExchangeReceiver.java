@@ -45,7 +45,7 @@ final class ExchangeReceiver implements CloseableResource {
 
   /**
    * Registers the shuffle partitions that a task needs. One that an earlier task needs too is
-   * downloaded only once. So a broadcast is never streamed, however large it is.
+   * downloaded only once.
    */
   void add(
       Task task,
@@ -76,7 +76,7 @@ final class ExchangeReceiver implements CloseableResource {
                           wanted,
                           buffer,
                           rank,
-                          isLarge && !exchange.isBroadcast(),
+                          isLarge && exchange.mayBeStreamed(),
                           new CompletableFuture<>()))
               .arrival());
     }

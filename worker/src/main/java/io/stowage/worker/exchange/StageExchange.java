@@ -43,6 +43,14 @@ record StageExchange(Stage stage, int node, PhysicalPlan plan, ExchangeKind move
     return movement instanceof ExchangeKind.Broadcast;
   }
 
+  /**
+   * Whether a large input may be read without being kept. Several tasks read a broadcast. A gather
+   * crosses one link, which would carry the whole exchange again if its task were run again.
+   */
+  boolean mayBeStreamed() {
+    return !isBroadcast() && !(movement instanceof ExchangeKind.Gather);
+  }
+
   boolean onlyRelays(Task task) {
     return task.sources().get(node) instanceof TaskInput.Senders senders && senders.inTransit();
   }

@@ -33,6 +33,14 @@ Each line is one run with cold JVMs on a shared machine, and includes those abov
 | A slow link is noticed in one round trip | 33.3 | 21.9 | 292 | 60 |
 | 6499bf60, which also has the new pages and repair that fills idle links | 31.6 | 7.1 | 230 | |
 
+**By themselves,** computed copies gain 1.14 times on the scoreboard's `capped-links`, not the 1.70 that was calculated before files became smaller. These runs alternated on a quiet machine, at
+aa00aaab with seed 421, and their 120 checksums agreed. Exchanges were then 845 MB of what was left. Each third run also moved 180 MB more in background jobs.
+
+| `STOWAGE_COMPUTED_COPIES` | Jobs an hour | Kernel MB | Copies MB | Processor seconds |
+|---|---|---|---|---|
+| `never` | 4,718; 4,667; 4,204 | 1,819; 1,819; 2,014 | 816; 818; 824 | 376; 335; 368 |
+| `auto` | 5,307; 5,604; 4,793 | 1,497; 1,479; 1,634 | 513; 488; 457 | 401; 422; 447 |
+
 ## Why the link's zstd gained nothing
 The second line was a disappointment, and had the same cause as that older puzzle. The benchmark caps the links after loading, when the congestion windows have grown to 10 MB.
 A window shrinks by at most the bytes that pass through it, so for half the run workers took links of 1 MB/s for 10 to 85 MB/s. They neither computed nor, at first, compressed.

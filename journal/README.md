@@ -127,6 +127,7 @@ The entries also use these terms:
 - [Jobs that kill nodes](poison-jobs.md). A job that was running at repeated deaths is run in isolation from other such jobs, and is then failed.
 - [Failure detection](membership.md). A node is dead after six seconds in which no reachable coordinator has heard from it.
 - [Placement that follows the data](placement-groups.md). Tables that are used together share a few copysets, as many as their bytes call for. The group is a value in each table's slices.
+- [Splits](splits.md). Stages are cut into about a second's work, which any holder can take and a takeover can keep.
 - [Cutting splits](cutting-splits.md). Large tasks are cut by rows, by keys that every holder finds in the same file, or by finer hashes.
 - [Spreading lost work](spreading-work.md). A missing worker's share moves along a chain of copysets, to a different worker for each attempt.
 - [The control plane's cost](control-plane.md). A job costs the catalog one read and two commands, and coordinators do not cache tables.
@@ -172,11 +173,6 @@ The entries also use these terms:
 - [The scoreboard](scoreboard.md). Seven fixed benchmarks measure any build until its last third copy, and each large change adds its rows.
 - [Measuring whole nights](whole-nights.md). Rounds are checked by checksum and dropped one at a time, so that background jobs are counted and outputs do not inflate the disk budget.
 - [The baseline](baseline.md). The first commit that ran the whole night is tagged, and later versions are measured against it.
-
-### Designed, and not yet built
-- [Splits](splits.md). Stages are cut by sort key or row groups into about a second's work, which any holder can take and a takeover can keep.
-- [Packed rows and narrow vectors](packed-rows.md). Values stay narrow codes, and a row that must move is packed once, into a fine bucket.
-- [Plans for untuned jobs](untuned-plans.md). General rules and one join on sorted bounds remove the cliffs, and recurring jobs replay their search.
 
 ## Bugs
 Each entry says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
@@ -753,13 +749,14 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
   the processor time of a night without repeats; and the test command on 2 cores since bb4ff64.
 - To be tidied: `JobCommandProcessor` (950 lines), `CatalogState` and `ExpressionAstBuilder` should be split, and `Draft`, `Namespace` and `Workspace` need fuller names.
 - The SQL fuzzer's longest run ended as failed, because of the five timeouts below. Four of them remain. [Its last run](long-runs.md) failed too, for twelve slow plans on an overloaded machine.
-- [The promise check](promise-check.md) reports P30 for joins that move a partition during a fault, as the design allows. They also do so for up to a minute after one, since a coordinator avoids a worker that it could not reach until time clears the suspicion. A successful fetch should clear it.
 - [The promise check](promise-check.md) reports P30 for joins that move a partition during a fault, as the design allows. They also do so after one, [while coordinators still leave out workers](promise-check.md#the-exchanges-in-seed-928) that jobs had failed to reach.
 - `SlowNetworkTest` [twice came near its limit](bugs/test-slow-network-near-its-limit.md), and we could not make it do so again.
 
 ### Many machines
 - **[The run on 1,000 machines failed](../docs/scale.md#one-thousand-machines)**, on a network with many broken links. Of 54 jobs, 41 failed or did not pass their check, and the reasons were not
   recorded, so a wrong answer is not ruled out. It must be run again.
+- On 260 machines, [workers spend most of their time outside operators](groups-on-260-machines.md#what-limits-it), and tasks that only wait their turn are run twice.
+- Links are not shared by pool or by user, and a takeover writes a job's files again.
 - A rack's cut and [a partial partition](partial-partitions.md#what-is-left) raise the 99th percentile by more than three times. The hour's samples of the coordinators' and the catalog's load were lost.
 - Under heavy overload, healthy workers are declared dead for some seconds: a dozen times in the blind run on 600 workers, and hundreds of times with 600 on one machine.
 

@@ -1,6 +1,6 @@
 # Splits, and keeping finished work
 
-**Status: designed, not built.** Figures are measured at cbe1aa43. [The task scheduler](task-scheduler.md) is its first part.
+This is the design, with figures of cbe1aa43. [The task scheduler](task-scheduler.md), [cutting splits](cutting-splits.md) and [keeping finished work](kept-work.md) say what was built.
 
 ## The problem
 A stage has one task for each core, and a worker answers for all its tasks at once. So there is nothing to hand to an idle worker, and a fault repeats whole stages.

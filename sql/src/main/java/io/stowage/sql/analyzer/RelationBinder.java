@@ -94,7 +94,7 @@ record RelationBinder(StatementBindingContext context) {
     try {
       List<SqlToken> tokens = TokenCursor.of(view.query()).takeUntil(_ -> false);
       context.ids.budget().spendOnView(view.query().length(), tokens.size());
-      ParsedQuery parsed = ParsedQuery.parse(tokens);
+      ParsedQuery parsed = ParsedQuery.parseStored(tokens);
       return guarded(view, new QueryBinder(context).bind(parsed.tree(), NameScope.outermost()))
           .withNames(view.fields().stream().map(Field::name).toList());
     } catch (SqlTextException e) {

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.antlr.v4.runtime.CommonToken;
 import org.antlr.v4.runtime.CommonTokenStream;
 import org.antlr.v4.runtime.ListTokenSource;
@@ -61,6 +62,12 @@ final class AntlrTokenAdapter {
         && (tokens.get(position - 1).kind() == SqlToken.Kind.SYMBOL
             ? tokens.get(position - 1).isOneOf(CLOSERS)
             : !tokens.get(position - 1).isOneOf(BEFORE_NAME));
+  }
+
+  /** Whether the name stands before a dot anywhere. */
+  boolean hasQualifier(String name) {
+    return IntStream.range(1, tokens.size())
+        .anyMatch(i -> tokens.get(i).is(".") && tokens.get(i - 1).value().equals(name));
   }
 
   SqlToken at(org.antlr.v4.runtime.Token typed) {

@@ -29,10 +29,19 @@ public record ParsedQuery(QueryExpression tree, Map<String, String> references) 
 
   /** Parses a query. The last token only marks its end. */
   public static ParsedQuery parse(List<SqlToken> query) {
+    return parseQuery(query, /* isStored= */ false);
+  }
+
+  /** Parses the text of a view, which keeps the meaning that it had when it was accepted. */
+  public static ParsedQuery parseStored(List<SqlToken> query) {
+    return parseQuery(query, /* isStored= */ true);
+  }
+
+  private static ParsedQuery parseQuery(List<SqlToken> query, boolean isStored) {
     return parse(
         query,
         (tokens, parser) -> {
-          QueryAstBuilder builder = new QueryAstBuilder(tokens);
+          QueryAstBuilder builder = new QueryAstBuilder(tokens, isStored);
           QueryExpression tree = builder.query(parser.singleQuery().query());
           return new ParsedQuery(tree, builder.tables());
         });

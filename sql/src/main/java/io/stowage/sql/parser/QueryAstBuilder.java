@@ -1,5 +1,6 @@
 package io.stowage.sql.parser;
 
+import io.stowage.model.error.SqlState;
 import io.stowage.model.plan.JoinKind;
 import io.stowage.sql.lexer.CanonicalTableName;
 import io.stowage.sql.lexer.IcebergTableReference;
@@ -56,9 +57,11 @@ final class QueryAstBuilder {
   private final ExpressionAstBuilder expressions;
   private final Map<String, String> tables = new TreeMap<>();
   private final List<String> withNames = new ArrayList<>();
+  private final boolean isStored;
 
-  QueryAstBuilder(AntlrTokenAdapter tokens) {
+  QueryAstBuilder(AntlrTokenAdapter tokens, boolean isStored) {
     this.tokens = tokens;
+    this.isStored = isStored;
     this.expressions = new ExpressionAstBuilder(tokens, depth, this::query);
   }
 
@@ -313,6 +316,14 @@ final class QueryAstBuilder {
   private Optional<Alias> alias(@Nullable AliasContext alias) {
     if (alias == null) {
       return Optional.empty();
+    }
+    if (alias.asof != null && !isStored && !tokens.hasQualifier("asof")) {
+      // Either reading of "t ASOF JOIN u USING (k)" would silently give somebody the wrong rows.
+      throw tokens
+          .first(alias)
+          .error(
+              SqlState.SYNTAX_ERROR,
+              "ASOF could be an alias here; for an ASOF join give its left table an alias, and otherwise write AS asof");
     }
     SqlToken name = alias.label() == null ? tokens.first(alias) : expressions.label(alias.label());
     return Optional.of(new Alias(name, names(alias.names())));

@@ -37,7 +37,7 @@ final class RowChangeAstBuilder {
 
   RowChangeAstBuilder(AntlrTokenAdapter tokens) {
     this.tokens = tokens;
-    this.queries = new QueryAstBuilder(tokens);
+    this.queries = new QueryAstBuilder(tokens, /* isStored= */ false);
     this.expressions = queries.expressions();
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.model.layout.ClusterShape;
+import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.TableLookup;
 import io.stowage.model.table.View;
@@ -27,7 +28,7 @@ class OlderViewTest {
   private static final Field KEPT = new Field("k", DataType.INTEGER);
 
   /** Reads a view of a relation that has lost its first column, which the view has not marked. */
-  private static void read(String query, String reader) {
+  private static LogicalQuery read(String query, String reader) {
     View input = new View("t", "SELECT 1", "UTC", List.of(KEPT), List.of(), 0);
     List<View.InputColumn> columns =
         List.of(
@@ -36,9 +37,8 @@ class OlderViewTest {
     View view =
         new View("v", query, "UTC", List.of(KEPT), List.of(new View.Input("t", "t", columns)), 0);
     TableLookup tables = TableLookup.of(List.of()).withViews(List.of(input, view), List.of());
-    var _ =
-        new StatementBinder(tables, ClusterShape.even(1, 1, 1), Instant.EPOCH)
-            .bind((SqlStatement.Planned) StatementParser.parseOne(reader));
+    return new StatementBinder(tables, ClusterShape.even(1, 1, 1), Instant.EPOCH)
+        .bind((SqlStatement.Planned) StatementParser.parseOne(reader));
   }
 
   /** The types that are listed for the query if it replaces a view of an older release. */
@@ -53,6 +53,17 @@ class OlderViewTest {
     return new ViewDefinitionBinder(
             new StatementBinder(tables, ClusterShape.even(1, 1, 1), Instant.EPOCH))
         .bind(create).fields().stream().map(Field::type).toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT k FROM t asof JOIN t u USING (k)",
+        "SELECT k FROM (TABLE t) asof LEFT JOIN (VALUES (1), (2)) u (x) ON x <= k"
+      })
+  void anAliasAsofDoesNotBecomeAnAsofJoin(String query) {
+    assertThat(read(query, "TABLE v").root())
+        .isEqualTo(read(query.replace("asof", "AS asof"), "TABLE v").root());
   }
 
   @Test

@@ -103,8 +103,8 @@ public final class JoinStatementGenerator {
   private String source(String table) {
     return choices
         .oneOf(
-            "%s",
-            "%s",
+            "%1$s %1$s",
+            "%1$s %1$s",
             "(SELECT * FROM %1$s WHERE id %% 3 > 0) %1$s",
             "(SELECT * FROM %1$s ORDER BY id LIMIT 200) %1$s",
             "(SELECT DISTINCT * FROM %1$s) %1$s")

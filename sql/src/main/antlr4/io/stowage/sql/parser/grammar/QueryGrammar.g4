@@ -104,7 +104,8 @@ source
 
 sourceArgument : ((name | 'null') '=>')? expression ;
 
-alias : ('as' label | name) names? ;
+// As in PostgreSQL, a source that has no other alias takes ASOF for one.
+alias : ('as' label | name) names? | asof='asof' ;
 
 // Expressions. In both rules, an alternative binds more tightly than those after it.
 

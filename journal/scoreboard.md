@@ -59,6 +59,43 @@ Each line alternated with cbe1aa43 on one machine, and that ran first. `night-1`
 The ratio of the small jobs is the scheduler's gain alone, and the 5% of the bytes are NUMERIC's. The night's median rate is 1.7% lower, far inside the noise. But in the one quiet pair the rate was 3.5% lower and the
 processor time 13% higher, and the medians of processor time differ by 7%. So a cost of that size is not ruled out, and it was not traced to any one change.
 
+### Placement groups, the new engine, pages, computed copies and stealing
+In each table two builds alternated on one machine, and the upper one ran first. Unless a table says otherwise, it shows all changes between its commits together.
+
+**`late-fault`, seed 1002.** No job was wrong or failed.
+
+| Build | After a worker's kill | After the coordinator's | With a slow worker | The healthy job, s | Processor ms for a job | MB for a job | The cores' wait for the host, s |
+|---|---|---|---|---|---|---|---|
+| cbe1aa43 | 1.33; 1.72; 1.39 | 0.927; 1.22; 1.56 | 3.21; 3.13; 3.62 | 12.8; 7.07; 8.91 | 48,770; 28,120; 33,960 | 669 | 94; 0; 1 |
+| 9c55aed6 | 0.515; 0.837; 1.07 | 0.220; 0.336; 0.345 | 1.19; 1.57; 1.50 | 10.2; 6.85; 6.92 | 39,270; 27,520; 28,070 | 967; 962; 962 | 81; 0; 0 |
+
+The main figure is the larger of the first two, and it misses the goal of 0.6. The new build's first ratios are too good, since they divide by a slow healthy run: after the worker's kill,
+5.27, 5.73 and 7.41 s remained, against cbe1aa43's 17.0, 12.1 and 12.4 s. **The healthy job sends 44% more bytes than before.** These runs do not show why.
+Detecting the coordinator's death, which is left out, took 7.68, 6.88 and 6.71 s, against 6.60, 6.68 and 5.75 s.
+
+**`night-10`, seed 1001,** at an earlier commit. The ranges of the rates overlap, as do those of the processor times.
+
+| Build | Thousands of jobs an hour | Processor ms for a job | MB for a job |
+|---|---|---|---|
+| cbe1aa43 | 43.9; 47.8; 47.5 | 2,249; 2,041; 2,066 | 36.9 |
+| 9b8ffd75 | 50.6; 49.0; 45.6 | 1,950; 1,942; 2,166 | 35.1 |
+
+**`many-workers`, seed 421.** The comparison is with 7b34d893, not cbe1aa43. [The entry on placement groups](placement-groups.md) has the details.
+
+| Build | Processor time, 128 workers over 8 | The same without compilers | Packets, 128 over 8 | Jobs an hour on 128 |
+|---|---|---|---|---|
+| 7b34d893 | 9.16; 8.94; 10.9 | 8.45; 7.77; 8.30 | 21.4; 21.0; 22.4 | 25,593; 26,688; 16,631 |
+| d3ac284a | 2.02; 1.63; 1.53 | 1.61; 1.20; 1.17 | 1.38; 1.13; 1.18 | 53,177; 94,643; 82,803 |
+
+On 8 workers, the processor time of the 80 jobs rose from 35 to 43 s, and the compilers' part of it from 12 to 18 s.
+
+**`capped-links`, seed 421.** Both rows are of aa00aaab, before the new exchange, so they show [computed copies](computed-copies.md) alone. The row of cbe1aa43 above has another seed, and did not alternate with these.
+
+| `STOWAGE_COMPUTED_COPIES` | Jobs an hour | The kernel's MB, for all 120 jobs | Processor seconds, for all |
+|---|---|---|---|
+| `never` | 4,718; 4,667; 4,204 | 1,819; 1,819; 2,014 | 376; 335; 368 |
+| `auto` | 5,307; 5,604; 4,793 | 1,497; 1,479; 1,634 | 401; 422; 447 |
+
 ## How far to trust them
 - **Rates follow the host.** The machine's cores waited for the host's for 500 to 1,400 processor seconds in each run of `night-10`, and for over 200 in
   the first two of `night-1`. Those rates are too low: the third run of `night-1`, which hardly waited, was 19% faster than the first. The nights' processor time

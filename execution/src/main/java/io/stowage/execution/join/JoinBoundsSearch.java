@@ -1,11 +1,9 @@
 package io.stowage.execution.join;
 
 import io.stowage.columns.compare.EqualKeyRuns;
-import io.stowage.columns.expression.CompiledProjection;
 import io.stowage.columns.vector.Batch;
 import io.stowage.execution.memory.MemoryReservation;
 import io.stowage.execution.operator.TaskContext;
-import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.CorrelatedComparison;
 import io.stowage.model.plan.JoinBounds;
 import io.stowage.model.plan.JoinSide;
@@ -34,8 +32,8 @@ final class JoinBoundsSearch {
   private final TaskContext context;
   private final ProbeBuildJoinSpec roles;
   private final JoinBounds bounds;
-  private final CompiledProjection buildValues;
-  private final CompiledProjection probeValues;
+  private final JoinBoundValues buildValues;
+  private final JoinBoundValues probeValues;
   private final MemoryReservation memory;
   private final long bytesPerRow;
 
@@ -67,10 +65,10 @@ final class JoinBoundsSearch {
     List<CorrelatedComparison> all =
         bounds.branches().stream().flatMap(List::stream).map(JoinBounds.Bound::comparison).toList();
     buildValues =
-        CompiledProjection.compile(
+        new JoinBoundValues(
             all.stream().map(CorrelatedComparison::inner).toList(), roles.buildColumns());
     probeValues =
-        CompiledProjection.compile(
+        new JoinBoundValues(
             all.stream().map(CorrelatedComparison::outer).toList(), roles.probeColumns());
     memory = context.reserve();
     bytesPerRow = JoinSearchIndex.bytesPerRow(roles.join(), roles.buildColumns());
@@ -122,7 +120,7 @@ final class JoinBoundsSearch {
       index.make(context, this::makeTrees);
     }
     trees = Objects.requireNonNullElse(index.trees(), List.of());
-    Batch values = trees.isEmpty() ? null : evaluate(probeValues, probe.slice(from, to));
+    Batch values = trees.isEmpty() ? null : probeValues.of(probe.slice(from, to), context);
     if (values == null) {
       return false;
     }
@@ -208,9 +206,9 @@ final class JoinBoundsSearch {
     return false;
   }
 
-  /** None if a bound cannot be computed for every row. */
+  /** None if a bound cannot be computed and kept for every row. */
   private List<JoinIntervalTree> makeTrees() {
-    Batch values = evaluate(buildValues, build);
+    Batch values = buildValues.of(build, context);
     if (values == null) {
       return List.of();
     }
@@ -227,26 +225,5 @@ final class JoinBoundsSearch {
       made.add(new JoinIntervalTree(coded, runStarts));
     }
     return made;
-  }
-
-  /**
-   * The bounds' values, or null if a row's cannot be computed. The join's condition may never
-   * compute that value, so the rows are then not searched, and the condition alone decides whether
-   * the job fails.
-   */
-  private @Nullable Batch evaluate(CompiledProjection values, Batch rows) {
-    List<Batch> parts = new ArrayList<>();
-    try {
-      for (int from = 0; from < rows.rows(); from += parts.getLast().rows()) {
-        context.checkCancelled();
-        parts.add(values.apply(rows.slice(from, Math.min(rows.rows(), from + Batch.TARGET_ROWS))));
-      }
-    } catch (StowageException e) {
-      if (e.state().code().startsWith("22")) {
-        return null;
-      }
-      throw e;
-    }
-    return Batch.concat(parts);
   }
 }

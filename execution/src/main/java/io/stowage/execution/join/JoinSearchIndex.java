@@ -2,6 +2,7 @@ package io.stowage.execution.join;
 
 import io.stowage.execution.operator.TaskContext;
 import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
 import io.stowage.model.plan.Join;
 import io.stowage.model.plan.JoinBounds;
 import java.util.List;
@@ -15,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * first task needs them, and all tasks that share the build side share them too.
  */
 final class JoinSearchIndex {
-  /** A code and its copy in the tree, the least code below it, a rank and a computed value. */
-  private static final int BYTES_PER_BOUND = 4 * Long.BYTES + Integer.BYTES;
+  /** A code and its copy in the tree, the least code below it, and a rank. */
+  private static final int BYTES_PER_BOUND = 3 * Long.BYTES + Integer.BYTES;
 
   private final ReentrantLock lock = new ReentrantLock();
   private volatile @Nullable List<JoinIntervalTree> trees;
@@ -24,9 +25,19 @@ final class JoinSearchIndex {
   /** The memory that the trees take for each build row, or 0 if the join has none. */
   static long bytesPerRow(Join join, List<Column> buildColumns) {
     return JoinBounds.searchedBy(join, buildColumns).stream()
-        .flatMap(bounds -> bounds.branches().stream())
-        .mapToLong(branch -> 2L * Integer.BYTES + (long) BYTES_PER_BOUND * branch.size())
+        .mapToLong(JoinSearchIndex::bytesPerRow)
         .sum();
+  }
+
+  private static long bytesPerRow(JoinBounds bounds) {
+    List<Expr> values =
+        bounds.branches().stream()
+            .flatMap(List::stream)
+            .map(bound -> bound.comparison().inner())
+            .toList();
+    return 2L * Integer.BYTES * bounds.branches().size()
+        + (long) BYTES_PER_BOUND * values.size()
+        + JoinBoundValues.bytesPerRow(values);
   }
 
   /** The trees, or null if nobody has made them yet. */

@@ -283,9 +283,79 @@ Before the first fault, a transaction that had been confirmed was sent again. It
 **The system was right, and the check is at fault.** [The manual](../docs/job-keys.md#what-a-repeat-gets) gives that answer for whatever goes wrong in the repeat of work that has succeeded, and cbe1aa43 has the same message.
 A plain 53000 would say that nothing was published. The check accepts a full queue as the cause of a 53000, but demands a fault for a 40003.
 
-The verdict was not eased, and the seed was not run again, so an odd seed can report this again. A rule as strict would accept that 40003 only if it quotes a full queue with a time to try again, and its write is confirmed. It needs a second reader.
+The seed was not run again. From seed 2003 on, the verdict accepts that 40003 only if it quotes a full queue with a time to try again, its write is confirmed, and the job that it names is that key's and is done.
+Four forged records that each lack one of these are caught. The rule needs a second reader.
 
 One query of this run took 25.6 s to plan. A coordinator was paused for 25.5 s.
+
+## Groups, takeovers, computed copies and pools
+The check's cluster has 12 cores and idle links, so by itself it had one group and computed no copies. No task was large enough to split, and no fault was aimed at a takeover.
+[P91 to P100](../docs/promises.md#added-with-cluster-version-6) list what is promised of these.
+
+| Mechanism | Reached by | How a run shows it | Not reached |
+|---|---|---|---|
+| Groups widen, narrow, move and merge | `groups`, `regroup`, `--small-groups` | It counts finished REGROUPs, by hand and by the system | Widening for load; more copysets than slices, which needs 16 machines |
+| Splits | `splits` | Its plans have 4 to 8 tasks for one slice, under scans, joins, aggregates and windows | Splits of receivers and of writes |
+| Adoption after a write to an input | `takeover` | It counts jobs that were still orphans after the write | External inputs |
+| Computed and streamed copies, and the file format | `computed`, `--computed-copies`. Every run compares all copies byte for byte. | The workers' counts of computed bytes | The higher coding levels, unless `slow links` calls for them |
+| Pools | `pooled`, `rival pools` | Samples of `system.pools`, and each user's jobs | How much sooner a priority or a deadline ends a job |
+| Several disks | `one of two disks` | `stowage_failed_disks` | One of them that hangs or fills alone |
+| Kept plans, new joins and exchanges | `groups`, and every workload that repeats a query | Only by the answers | Relays |
+| Stolen tasks, stages that start singly, repair | Any run | Only by the answers, and by `min_copies` | File lists that outgrow the catalog's memory |
+
+Each seed ran once, two at a time, with nodes that started cold, at load averages of 15 to 75 on 32 cores. Regroupings are by hand and by the system. Orphans are jobs that were taken over after a change of their tables.
+
+| Commit | Seed | Faults | Requests | Regroupings | Orphans | Result |
+|---|---|---|---|---|---|---|
+| 524fed50 | 2001 | 9 | 5,859 | | | **Reported as broken**: P38, once, [across a layout's refresh](#the-two-bounds-in-seed-2001) |
+| 524fed50 | 2002 | 15 | 3,552 | | | Held |
+| da950d66 | 2003 | 12 | 11,460 | 192, 69 | 3 | Held. Over 159 MB of copies were computed. |
+| da950d66 | 2004 | 11 | 5,308 | 75, 1 | 5 | **Reported as broken**: P19 and P61, 27 times, by [the check's slip](#slips-of-the-new-workloads). Shares of 1 and 3 got 130 and 430 jobs. |
+| c8d1d001 | 2005 | 16 | 5,850 | 91, 27 | | **Reported as broken**: P70, five times, by [the check's slip](#slips-of-the-new-workloads) |
+| da950d66 with a planted bug | 2006 | 8 | 2,158 | | 6 | **Missed [the bug](#a-planted-bug-in-adoption)** |
+| c0e4422d | 2007 | 21 | 15,424 | 65, 33 | 2 | Held |
+| da950d66 with a planted bug | 2008 | 7 | 1,128 | | 9 | Caught it in five jobs |
+| c0e4422d | 2009 | 4 | 6,557 | 0, 8 | | Held. [Seed 1005's answer](#the-full-queue-in-seed-1005) came again, and was accepted. |
+| c0e4422d | 2010 | 17 | 10,791 | 264, 75 | 14 | Held. It grew from three workers to six. |
+
+| Seed | `--seconds` | Small groups, computed copies | `--only` | `--faults`, with `--each-fault` if several |
+|---|---|---|---|---|
+| 2001 | 120 | Both, with slices of 64 KB | | |
+| 2002 | 120 | Both, with slices of 64 KB | heavy, pages, types, ordered, orders, days | |
+| 2003 | 150 | Both | groups, computed, pooled, ledger, regroup | takeover, one of two disks, kill, pause, worker disk, aimed, one way |
+| 2004 | 120 | Copies | splits, groups, pooled | rival pools, takeover, one worker, kill, damage |
+| 2005 | 150 | Both | groups, computed, splits, days, columns, slow, regroup | power cut, one of two disks, drain, dead disk, hung disk, full disk, rack power cut, two workers |
+| 2006, 2008 | 70, 50 | | swap | takeover |
+| 2007 | 120 | Both | sessions, churn, columns, slow, pooled, groups, resent | takeover, flood, aimed, one of two disks, lost replies, all coordinators, cut, slow links |
+| 2009 | 60 | Groups | sessions, churn, crowded, pooled, swap, resent, orders | none |
+| 2010 | 170 | Groups | heavy, groups, regroup, pooled | takeover (2), one of two disks, takeover, flicker, takeover (2), add worker, takeover, add worker (2), one way |
+
+### The two bounds in seed 2001
+A join with a grouping moved 465,317 bytes, and the next job, the same query under `naive`, moved 461,981. The check takes the tables to be at rest by then, but the system was refreshing a second layout of one.
+The run's disks were started again, and gave all the same figures:
+
+| The layout | Logical plan | `aware` | `naive` |
+|---|---|---|---|
+| Not used | An aggregate below the join | 465,317 | 840,693 |
+| Used | As written | 150,207 | 461,981 |
+
+So each job kept its own bound, and the check had compared two snapshots. The verdict was not eased, and this can recur.
+It also shows [W9](../docs/promises.md#where-the-documents-promise-less) in a real job. The early aggregate was expected to halve the rows and merged none, so **`aware` moved 0.7% more than the naive plan of the query as written.**
+
+### Slips of the new workloads
+Both were corrected, and those judgements were given again from the same records, where they then held. Both need a second reader.
+
+- **Seed 2004.** The model of `splits` has one row for each 1,000, and the verdict compared `UPDATE 18000` with its 18. It now multiplies, and still demands the exact count.
+- **Seed 2005.** `regroup` altered tables whose workloads say that nobody else does. Each 40001 had a client's confirmed REGROUP of that table within its transaction, which is a listed conflict.
+  The verdict now accepts it only with such an overlap. A REGROUP in the background excuses nothing: those gave way to open transactions, with 55006.
+
+### A planted bug in adoption
+A client cannot see that work was adopted. So a build was given a bug: `InheritedTasks.Share` ignored a task's files. In seed 2006 three of four changes happened to be of columns, which change the plan too, and half of the jobs had ended or been cancelled.
+The changes now come in turn, the jobs are longer, and the fault strikes sooner. Seed 2008 then had three stale answers, and two that mixed two snapshots.
+
+### A limited pool is often idle
+No sample of seeds 2003 and 2004 had more than `max_jobs` running. But in 225 of seed 2004's 496 the pool ran nothing while jobs waited, faults included.
+Each place that the catalog deals out is good for one job, and these jobs are short. The manual allows that wait.
 
 ## The worker that froze in seed 306
 The cluster had been upgraded from 9b87dbd5, and was being rolled back. One second after a worker had started again **with the old build**, and 0.2 s after the next worker was killed,

@@ -1,28 +1,32 @@
 """Chooses the workloads of a run, sets them up, and keeps their clients at work."""
 import os
+import re
 import threading
 
 from access import CREDENTIAL, Intruder, Revoked
 from borrowed import S3
 from client import PASSWORD, Client
 from crowded import Crowded
+from groups import Computed, Groups, Splits, regroup
 from layouts import Deletes, Foreign, Pages, Reuse
 from meaning import Names, Values
+from pools import Pooled
 from private import Closed, Erased
 from resent import Resent
 from retyped import Types
 from service import Hostile, Placement, Stops, export_swap
+from takeover import Takeover
 from together import Founded, Heirs, Lent, Moments
 from workloads import Columns, Days, Export, Heavy, Iceberg, Ledger, Ordered, Orders, Rights, Sequence, Sessions, Slow, Swap, churn, import_batch
 
 
 class Workloads:
-    def __init__(self, shared, lake, only, held_back):
+    def __init__(self, shared, lake, only, held_back, faults=()):
         self.shared, self.lake, self.ledger = shared, lake, Ledger(lake)
         self.all = [Orders(), Columns(), Days(), Slow(), Rights(), self.ledger, Swap(), Export(f'file://{lake}', 'folder'), Export(f'file://{lake}', 'file.parquet'), Resent()]
         only_when_named = [Heavy(), Ordered(), Iceberg(), Values(lake), Names(), Pages(), Reuse(), Foreign(lake), Deletes(lake), Revoked(), Intruder(lake),
                            Export('s3://b', 's3-folder'), Export('s3://b', 's3-file.parquet'), Stops(), Placement(), Hostile(), Moments(), Lent(), Heirs(), Founded(),
-                           Types(), Erased(), Closed(), Crowded()]
+                           Types(), Erased(), Closed(), Crowded(), Groups(), Splits(), Computed(), Pooled()]
         self.all += [each for each in only_when_named if each.name in (only or [])]
         self.sessions = Sessions(lake) if 'sessions' in (only or []) else None
         self.churns, self.imports = ('churn' in (only or [])), ('imports' in (only or []))
@@ -31,6 +35,9 @@ class Workloads:
         self.bucket = S3() if any(each.name.startswith('s3-') for each in self.all) else None
         only = only + ['ledger'] if self.sessions or self.churns or self.imports else only
         self.active = [each for each in self.all if not only or each.name in only]
+        self.takeover, self.has_rival_pools = Takeover(), 'rival pools' in faults
+        self.all += [self.takeover] * ('takeover' in faults)
+        self.regroups_all = 'regroup' in (only or [])
         self.crowd, self.plans_kept = 3 if only else 1, set()
         self.held_back, self.finalized = tuple(held_back), threading.Event()
 
@@ -41,6 +48,8 @@ class Workloads:
             users += Closed.ADMIN_SETUP
         else:
             users = ['GRANT CREATE ON SCHEMA public TO PUBLIC', 'GRANT CREATE ON DATABASE stowage TO PUBLIC', *users]
+        users += ['CREATE POOL triple WITH (share = 3)'] * self.has_rival_pools
+        users += Pooled.ADMIN_SETUP * any(isinstance(workload, Pooled) for workload in self.active)
         statements = [(admin, sql) for sql in (*users, f"CREATE LOCATION lake 'file://{self.lake}'", 'GRANT ALL ON LOCATION lake TO ann')] + [(ann, 'CREATE SCHEMA yard')]
         if self.bucket:
             options = f"endpoint 'http://127.0.0.1:{self.bucket.server.server_port}', access_key_id 'id', secret_access_key '{CREDENTIAL}'"
@@ -61,12 +70,16 @@ class Workloads:
 
     def start(self):
         for workload in self.active:
-            for n in range(4 * min(self.crowd, 2) if workload is self.ledger else {'resent': 6 if self.crowd > 1 else 3, 'iceberg': 2, 'revoked': 4, 's3-folder': 2, 's3-file.parquet': 2, 'moments': 2, 'lent': 3, 'founded': 3, 'crowded': 16}.get(workload.name, 1)):
+            for n in range(4 * min(self.crowd, 2) if workload is self.ledger else {'resent': 6 if self.crowd > 1 else 3, 'iceberg': 2, 'revoked': 4, 's3-folder': 2, 's3-file.parquet': 2, 'moments': 2, 'lent': 3, 'founded': 3, 'crowded': 16, 'pooled': 8}.get(workload.name, 1)):
                 self._repeat(Client(self.shared, f'{workload.name} writer {n}', getattr(workload, 'writer', 'ann'), getattr(workload, 'rude', .3)), workload.write_one, workload.pause / self.crowd)
             for n in range((2 if workload.name in ('orders', 'ledger') else 1) * self.crowd):
-                self._repeat(Client(self.shared, f'{workload.name} reader {n}', getattr(workload, 'reader', 'ann')), workload.read_one, .8 / self.crowd)
+                self._repeat(Client(self.shared, f'{workload.name} reader {n}', getattr(workload, 'reader', 'ann')), workload.read_one, getattr(workload, 'read_pause', .8) / self.crowd)
             if isinstance(workload, Revoked):
                 self._repeat(Client(self.shared, 'governor'), workload.govern, 2)
+            if isinstance(workload, Pooled):
+                self._repeat(Client(self.shared, 'pool watcher', 'admin'), workload.watch, .5)
+            for user in ('ann', 'admin') * isinstance(workload, Groups):
+                self._repeat(Client(self.shared, f'groups regrouper {user}', user), lambda client: regroup(client, Groups.TABLES), 8)
             if workload.maintain:
                 self._repeat(Client(self.shared, f'{workload.name} upkeep'),
                              lambda client, of=workload: client.other(of.maintain(client.random), object=of.name, upkeep=True), 5 / self.crowd)
@@ -76,6 +89,9 @@ class Workloads:
             self._repeat(Client(self.shared, f'churner {n}'), churn, 1)
         for n in range(2 * self.imports):
             self._repeat(Client(self.shared, f'importer {n}'), lambda client: import_batch(client, self.lake), 1)
+        if self.regroups_all:
+            tables = [made[1] for workload in self.active for sql, _ in workload.setup if (made := re.match(r'CREATE TABLE ((?:yard\.)?\w+) ', sql))]
+            self._repeat(Client(self.shared, 'regrouper'), lambda client: regroup(client, tables), 2)
         if self.exports:
             self._repeat(Client(self.shared, 'exporter'), lambda client: export_swap(client, self.lake), 3)
         if self.sessions:
@@ -117,6 +133,13 @@ class Workloads:
             client = Client(self.shared, 'file counter')
             sql = "SELECT files, partitions FROM system.tables WHERE name = 'ra' AND files <= 10 * partitions"
             self.shared.history.add('merged', in_time='code' not in client.insist(lambda: {} if client.other(sql).get('rows') else {'code': ''}, 60))
+
+    def record_groups_and_pools(self):
+        for workload in self.active:
+            if isinstance(workload, Groups):
+                workload.await_settled(Client(self.shared, 'group watcher'))
+            if isinstance(workload, Pooled):
+                workload.record_terms(Client(self.shared, 'pool auditor', 'admin'))
 
     def await_erasure(self, folder):
         for workload in self.active:

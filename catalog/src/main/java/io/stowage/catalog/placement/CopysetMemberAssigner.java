@@ -182,6 +182,10 @@ final class CopysetMemberAssigner {
         relieve(set, firstPlace, level);
       }
     }
+    if (scatters && !oneRack) {
+      // A large rack's workers may have fallen below every level, and still share a copyset.
+      movable.forEach(set -> relieve(set, firstPlace, 0));
+    }
   }
 
   private void relieve(List<WorkerLoadCount> set, int firstPlace, int level) {

@@ -11,6 +11,7 @@ import io.stowage.model.type.DataType;
 import io.stowage.protocol.rpc.NodeAddress;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,6 +70,19 @@ class CopysetScatterPolicyTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"16, 1, 1, 4", "24, 3, 2, 7", "30, 1, 4, 10", "40, 4, 1, 8"})
+  void everyCopysetSpansTwoRacksOfUnequalSize(
+      int machines, int perMachine, int cores, int inSmallRack) {
+    List<WorkerSpec> workers =
+        workers(machines, perMachine, cores, machine -> machine < inSmallRack ? 0 : 1);
+    for (Copyset home : CopysetScatterPolicy.of(workers).first().homes()) {
+      assertThat(home.members())
+          .anyMatch(member -> machineOf(member) < inSmallRack)
+          .anyMatch(member -> machineOf(member) >= inSmallRack);
+    }
+  }
+
   private static long pairs(ClusterPlacement placement) {
     return placement.homes().stream()
         .map(home -> Set.copyOf(home.members().subList(0, 2)))
@@ -81,6 +95,11 @@ class CopysetScatterPolicyTest {
   }
 
   private static List<WorkerSpec> workers(int machines, int perMachine, int cores) {
+    return workers(machines, perMachine, cores, machine -> machine % 3);
+  }
+
+  private static List<WorkerSpec> workers(
+      int machines, int perMachine, int cores, IntUnaryOperator rackOf) {
     return IntStream.range(0, 10 * machines)
         .filter(i -> i % 10 < perMachine)
         .mapToObj(
@@ -89,7 +108,7 @@ class CopysetScatterPolicyTest {
                     new WorkerId(Integer.toString(i)),
                     NodeAddress.loopback(i),
                     "m" + i / 10,
-                    "r" + i / 10 % 3,
+                    "r" + rackOf.applyAsInt(i / 10),
                     cores,
                     1))
         .toList();

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
 /**
@@ -27,11 +28,11 @@ import java.util.stream.Collectors;
  * <p>It remembers each table's unsettled files. After a change of the topology it examines only
  * those, and the files of the workers that have changed, which the index by worker names. A new
  * leader knows nothing yet. It starts with the absent workers' files, and gets through the others a
- * part at a time, the newest first.
+ * part at a time: the newest tables, and those that have waited longest.
  */
 public final class ReplicaSurvey {
   /** About half a second's work. */
-  private static final int NEW_FILES_PER_CALL = 150_000;
+  static final int NEW_FILES_PER_CALL = 150_000;
 
   private static final Urgency HEALTHY = new Urgency(Integer.MAX_VALUE, Long.MAX_VALUE);
 
@@ -44,13 +45,17 @@ public final class ReplicaSurvey {
     /** Whether every file has been examined since the table's versions last changed. */
     boolean complete;
 
+    /** When it was last completed, or else first seen. */
+    long lastTurn;
+
     Map<Long, BitSet> unsettled = Map.of();
     Urgency urgency = HEALTHY;
     Set<WorkerId> queues = Set.of();
     int repairs;
 
-    SurveyedTable(String key, TableVersionSet files) {
+    SurveyedTable(String key, TableVersionSet files, long turn) {
       this.key = key;
+      this.lastTurn = turn;
       this.files = files;
     }
   }
@@ -58,6 +63,7 @@ public final class ReplicaSurvey {
   private final Map<String, SurveyedTable> tables = new LinkedHashMap<>();
   private final TopologyChangeTracker changes;
   private ReplicaRepairFinder finder;
+  private long turns;
 
   public ReplicaSurvey(ClusterTopology topology) {
     finder = new ReplicaRepairFinder(topology);
@@ -81,7 +87,7 @@ public final class ReplicaSurvey {
     }
     versionSets.forEach(
         (key, files) ->
-            update(tables.computeIfAbsent(key, _ -> new SurveyedTable(key, files)), files));
+            update(tables.computeIfAbsent(key, _ -> new SurveyedTable(key, files, turns++)), files));
     if (tables.size() > versionSets.size()) {
       tables.keySet().retainAll(versionSets.keySet());
     }
@@ -123,15 +129,22 @@ public final class ReplicaSurvey {
   }
 
   private void completeSome() {
-    Iterator<SurveyedTable> newestFirst =
+    completeInOrderOf(table -> -table.files.versions().getFirst().number());
+    // Otherwise a large table that keeps changing would use up every call.
+    completeInOrderOf(table -> table.lastTurn);
+  }
+
+  private void completeInOrderOf(ToLongFunction<SurveyedTable> rank) {
+    Iterator<SurveyedTable> incomplete =
         tables.values().stream()
             .filter(table -> !table.complete)
-            .sorted(Comparator.comparingLong(table -> -table.files.versions().getFirst().number()))
+            .sorted(Comparator.comparingLong(rank))
             .iterator();
-    for (long room = NEW_FILES_PER_CALL; room > 0 && newestFirst.hasNext(); ) {
-      SurveyedTable table = newestFirst.next();
+    for (long room = NEW_FILES_PER_CALL / 2; room > 0 && incomplete.hasNext(); ) {
+      SurveyedTable table = incomplete.next();
       examine(table, allOf(table.files));
       table.complete = true;
+      table.lastTurn = turns++;
       room -= MetadataSize.sum(table.files.groups().values(), AttemptFileGroup::size);
     }
   }

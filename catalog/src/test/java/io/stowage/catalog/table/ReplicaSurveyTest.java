@@ -112,6 +112,21 @@ class ReplicaSurveyTest {
   }
 
   @Test
+  void aLargeTableThatKeepsChangingHidesNoOtherTablesMissingCopy() {
+    var s = new CatalogTestDriver(catalog, 3);
+    FileId waiting = s.write("small", w(0), w(1));
+    CatalogTestDriver.RunningJob job = s.start("large");
+    DataFile[] files =
+        IntStream.range(0, ReplicaSurvey.NEW_FILES_PER_CALL)
+            .mapToObj(i -> CatalogTestDriver.file(job, i, RoutingInterval.ALL, w(0), w(1), w(2)))
+            .toArray(DataFile[]::new);
+    s.commit(job, new TableChange.Create(CatalogTestDriver.unpartitioned(files)));
+    var _ = find(ALL);
+    s.deleteRow("large", w(0), w(1), w(2));
+    assertThat(find(ALL)).extracting(repair -> repair.file().id()).containsExactly(waiting);
+  }
+
+  @Test
   void aLongInventoryHasTheSameEffectInPages() {
     var s = new CatalogTestDriver(catalog, 3);
     List<FileId> files =

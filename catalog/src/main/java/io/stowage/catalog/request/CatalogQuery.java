@@ -250,6 +250,9 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
   record FindGroupFamily(String table, Optional<String> creator)
       implements CatalogQuery<GroupFamily> {}
 
+  /** Whether a table's first rows can take it to another group without failing a transaction. */
+  record MayRegroupByAppend(String table) implements CatalogQuery<Boolean> {}
+
   /**
    * Which of these files the worker may delete. While collection is suspended, only revoked
    * replicas of live files.

@@ -11,6 +11,7 @@ import io.stowage.model.schema.ObjectKind;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.SessionScope;
 import io.stowage.model.table.SecondLayout;
+import io.stowage.model.table.Table;
 import io.stowage.model.table.View;
 import io.stowage.protocol.version.SoftwareRelease;
 import java.util.Collection;
@@ -134,6 +135,24 @@ public final class Namespace {
     return isTransactionLost()
         ? Optional.of(CatalogTransaction.lost())
         : transaction.flatMap(own -> own.conflictOver(name));
+  }
+
+  /**
+   * Whether an append may take a table to another co-location group. That is a new layout version,
+   * which would fail other transactions that have only appended. Any may begin before this
+   * session's own ends, so that must have given the table a new version already.
+   */
+  public boolean mayRegroupByAppend(String table) {
+    if (ObjectNames.isTemporary(table)) {
+      return true;
+    }
+    return transaction.isEmpty()
+        ? !workspaces.isDrafted(table)
+        : !layoutVersionOf(keyOf(table)).equals(layoutVersionOf(committedKeyOf(table)));
+  }
+
+  private Optional<Long> layoutVersionOf(String key) {
+    return objects.tables().table(key).map(Table::layoutVersion);
   }
 
   /** Throws if the transaction has been rolled back, as when its coordinator was declared dead. */

@@ -552,6 +552,7 @@ public final class CatalogState {
             new GroupFamilyFinder(List.copyOf(tables.versionSets().values()), this::ownerOf);
         yield () -> finder.find(find);
       }
+      case CatalogQuery.MayRegroupByAppend(String name) -> ready(names.mayRegroupByAppend(name));
       case CatalogQuery.FindMisplacedTables find -> misplacedTables(find);
       case CatalogQuery.FindRepairs find -> inTurn(repairSearch, () -> repairs(find));
       case CatalogQuery.FindGarbage(WorkerId worker, long since, List<FileId> files) ->

@@ -574,6 +574,9 @@ final class JobCommandProcessor {
     if (!accessControl.mayChange(job.submission().principal(), target, command.change())) {
       return new CommitReply.Conflict("the right to change table \"%s\" was lost".formatted(name));
     }
+    if (regroupsByAppend(target, command.change()) && !editor.names().mayRegroupByAppend(name)) {
+      return new CommitReply.Conflict("a transaction has changed table \"%s\"".formatted(name));
+    }
     requireNoTransactionOver(name, job, command.change());
     Runnable updateDependents = editor.prepareFor(name, command.change());
     quotas.requireRoom(job.submission().user(), target, command.change());
@@ -665,6 +668,19 @@ final class JobCommandProcessor {
                     .filter(committer::replaces)
                     .isPresent())
         .findFirst();
+  }
+
+  /** One that chooses range bounds alters the table in any case, and does not count. */
+  private boolean regroupsByAppend(String key, TableChange change) {
+    return change instanceof TableChange.Append append
+        && tables
+            .table(key)
+            .flatMap(table -> table.layout().slices())
+            .filter(before -> !before.isOpen())
+            .flatMap(
+                before ->
+                    append.layout().slices().filter(after -> !after.group().equals(before.group())))
+            .isPresent();
   }
 
   /** A split would fail such a transaction. The system's own can be tried again later instead. */

@@ -6,6 +6,7 @@ import io.stowage.catalog.reply.GroupFamily;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.model.layout.ColocationGroup;
 import io.stowage.model.layout.GroupWidthPolicy;
+import io.stowage.model.layout.KeyHash;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.table.Table;
@@ -21,6 +22,9 @@ import java.util.function.LongSupplier;
  * the group of its user's other tables in the schema, and widens it if the new table needs that.
  */
 record JobGroupChooser(Catalog catalog, PlanningSnapshot snapshot) {
+  /** An estimate of up to so many times the inputs' real size may widen their group. */
+  private static final int MOST_TRUSTED_GROWTH = 4;
+
   /** The snapshot in the group that suits the statement's inputs. */
   PlanningSnapshot forInputs(SqlStatement statement) {
     List<Table> inputs = inputsOf(statement);
@@ -49,7 +53,7 @@ record JobGroupChooser(Catalog catalog, PlanningSnapshot snapshot) {
     }
     if (statement instanceof SqlStatement.Insert insert
         && !insert.reads().contains(insert.table())) {
-      return forFirstRows(snapshot.tables().get(insert.table()), estimate);
+      return forFirstRows(insert, estimate);
     }
     if (!(statement instanceof SqlStatement.CreateTableAs create)) {
       return Optional.empty();
@@ -62,17 +66,19 @@ record JobGroupChooser(Catalog catalog, PlanningSnapshot snapshot) {
     return create
         .layout()
         .partitioning()
-        .flatMap(_ -> ifOverwhelmed(snapshot.group(), estimate.getAsLong()))
+        .flatMap(_ -> ifOverwhelmed(create, snapshot.group(), estimate.getAsLong()))
         .map(snapshot::in);
   }
 
-  private Optional<PlanningSnapshot> forFirstRows(Table target, LongSupplier estimate) {
+  private Optional<PlanningSnapshot> forFirstRows(SqlStatement.Insert insert, LongSupplier estimate) {
+    Table target = snapshot.tables().get(insert.table());
     if (target.statistics().files() > 0
         || !snapshot.views().isEmpty()
         || !(target.layout().partitioning() instanceof TablePartitioning.Partitioned old)) {
       return Optional.empty();
     }
-    return ifOverwhelmed(old.slices().group(), estimate.getAsLong())
+    return ifOverwhelmed(insert, old.slices().group(), estimate.getAsLong())
+        .filter(_ -> catalog.call(new CatalogQuery.MayRegroupByAppend(insert.table())))
         .map(
             group ->
                 snapshot
@@ -82,10 +88,23 @@ record JobGroupChooser(Catalog catalog, PlanningSnapshot snapshot) {
                             target.layout().withPartitioning(old.in(group, widthOf(group))))));
   }
 
-  private Optional<ColocationGroup> ifOverwhelmed(ColocationGroup group, long bytes) {
-    return Optional.of(group)
-        .filter(_ -> widths().overwhelms(widthOf(group), (double) bytes))
-        .map(_ -> resized(group, bytes));
+  /**
+   * A group's tables follow its widest, and never go back. So an output that is only thought to be
+   * far larger than its inputs goes to another group, instead of widening theirs.
+   */
+  private Optional<ColocationGroup> ifOverwhelmed(
+      SqlStatement statement, ColocationGroup group, long bytes) {
+    if (!widths().overwhelms(widthOf(group), (double) bytes)) {
+      return Optional.empty();
+    }
+    long read = inputsOf(statement).stream().mapToLong(table -> table.statistics().bytes()).sum();
+    if (read == 0 || bytes <= MOST_TRUSTED_GROWTH * read) {
+      return Optional.of(resized(group, bytes));
+    }
+    int width = widths().widthFor((double) bytes);
+    return Optional.of(
+        GroupCopysetChooser.create(
+            snapshot.topology(), KeyHash.combine(group.id(), -width) | 1, width));
   }
 
   /** A table that is loaded anew stays in its group, which may have been merged with another. */

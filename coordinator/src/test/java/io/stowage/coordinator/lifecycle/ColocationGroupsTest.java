@@ -2,6 +2,7 @@ package io.stowage.coordinator.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.coordinator.maintenance.MaintenanceRunner;
 import io.stowage.coordinator.maintenance.RegroupJobGenerator;
 import io.stowage.coordinator.workload.WorkloadProfileUpdater;
@@ -20,6 +21,7 @@ class ColocationGroupsTest extends InMemoryClusterTestBase {
   private static final String BY_KEY = "PARTITIONED BY HASH (k) SORTED BY (k)";
   private static final String JOIN =
       "SET broadcast = off; SELECT count(*), sum(a.v + b.v) FROM a JOIN b USING (k)";
+  private static final String NUMBERS = "(SELECT k FROM generate_series(1, 20000) g(k))";
   private static final String JOINED = "20000|180000";
 
   private Duration now = Duration.ZERO;
@@ -32,6 +34,12 @@ class ColocationGroupsTest extends InMemoryClusterTestBase {
   private static String load(String table, String layout) {
     return "CREATE TABLE %s %s AS SELECT i AS k, i %% 10 AS v FROM generate_series(1, 20000) g(i)"
         .formatted(table, layout);
+  }
+
+  /** A query that is expected to give billions of rows, and gives one. */
+  private static String overestimated(String input) {
+    return "SELECT x.k FROM %1$s x, %1$s y, %1$s z WHERE x.k * x.k < 2 AND y.k * y.k < 2 AND z.k * z.k < 2"
+        .formatted(input);
   }
 
   private Scheme slices(String table) {
@@ -155,6 +163,54 @@ class ColocationGroupsTest extends InMemoryClusterTestBase {
     int all = cluster.catalog().topology().groupWidths().widest();
     assertThat(client.run("EXPLAIN INSERT INTO a SELECT * FROM generate_series(1, 100000000000)"))
         .contains("hash(k)/" + all);
+  }
+
+  @Test
+  void transactionsThatOnlyAppendNeverConflictHoweverLargeTheirFirstRows() {
+    client.run("CREATE TABLE a (k BIGINT) " + BY_KEY);
+    var other = cluster.first().connect("ann");
+    for (var session : List.of(client, other)) {
+      session.run("BEGIN");
+      session.run("INSERT INTO a " + overestimated(NUMBERS));
+    }
+    cluster.first().connect("ann").run("INSERT INTO a " + overestimated(NUMBERS));
+    other.run("COMMIT");
+    client.run("COMMIT");
+    assertThat(client.run("SELECT count(*) FROM a")).isEqualTo("3");
+  }
+
+  @Test
+  void aLargeFirstInsertSparesATransactionThatBeganMeanwhile() {
+    client.run("CREATE TABLE a (k BIGINT) " + BY_KEY);
+    var other = cluster.first().connect("ann");
+    cluster
+        .first()
+        .before(JobCatalogCommand.Commit.class, () -> other.run("BEGIN; INSERT INTO a VALUES (7)"));
+    client.run("INSERT INTO a " + overestimated(NUMBERS));
+    other.run("COMMIT");
+    assertThat(client.run("SELECT sum(k) FROM a")).isEqualTo("8");
+  }
+
+  @Test
+  void largeFirstRowsWidenATableThatNoOtherTransactionCanBeUsing() {
+    client.run("CREATE TABLE a (k BIGINT) " + BY_KEY);
+    client.run("BEGIN; CREATE TABLE b (k BIGINT) " + BY_KEY);
+    client.run("INSERT INTO b " + overestimated(NUMBERS) + "; COMMIT");
+    client.run("INSERT INTO a " + overestimated(NUMBERS));
+    assertThat(slices("a").partitions()).isGreaterThan(4).isEqualTo(slices("b").partitions());
+  }
+
+  @Test
+  void anOverestimatedOutputWidensNoOtherTable() {
+    client.run(load("a", BY_KEY));
+    Scheme before = slices("a");
+    var bob = cluster.first().connect("bob");
+    bob.run("CREATE TABLE c %s AS %s".formatted(BY_KEY, overestimated("a")));
+    bob.run("CREATE TABLE d %s AS SELECT k FROM a WHERE k < 0".formatted(BY_KEY));
+    bob.run("INSERT INTO d " + overestimated("a"));
+    regroup(Set.of());
+    assertThat(slices("c").partitions()).isGreaterThan(4).isEqualTo(slices("d").partitions());
+    assertThat(slices("a")).isEqualTo(before);
   }
 
   @Test

@@ -24,6 +24,11 @@ class ColocationGroupsTest extends InMemoryClusterTestBase {
   private static final String NUMBERS = "(SELECT k FROM generate_series(1, 20000) g(k))";
   private static final String JOINED = "20000|180000";
 
+  /** A query that is expected to give billions of rows, and gives one. */
+  private static final String SEEMS_LARGE =
+      "SELECT x.k FROM %1$s x, %1$s y, %1$s z WHERE x.k * x.k < 2 AND y.k * y.k < 2 AND z.k * z.k < 2"
+          .formatted(NUMBERS);
+
   private Duration now = Duration.ZERO;
 
   @Override
@@ -34,12 +39,6 @@ class ColocationGroupsTest extends InMemoryClusterTestBase {
   private static String load(String table, String layout) {
     return "CREATE TABLE %s %s AS SELECT i AS k, i %% 10 AS v FROM generate_series(1, 20000) g(i)"
         .formatted(table, layout);
-  }
-
-  /** A query that is expected to give billions of rows, and gives one. */
-  private static String overestimated(String input) {
-    return "SELECT x.k FROM %1$s x, %1$s y, %1$s z WHERE x.k * x.k < 2 AND y.k * y.k < 2 AND z.k * z.k < 2"
-        .formatted(input);
   }
 
   private Scheme slices(String table) {
@@ -171,9 +170,9 @@ class ColocationGroupsTest extends InMemoryClusterTestBase {
     var other = cluster.first().connect("ann");
     for (var session : List.of(client, other)) {
       session.run("BEGIN");
-      session.run("INSERT INTO a " + overestimated(NUMBERS));
+      session.run("INSERT INTO a " + SEEMS_LARGE);
     }
-    cluster.first().connect("ann").run("INSERT INTO a " + overestimated(NUMBERS));
+    cluster.first().connect("ann").run("INSERT INTO a " + SEEMS_LARGE);
     other.run("COMMIT");
     client.run("COMMIT");
     assertThat(client.run("SELECT count(*) FROM a")).isEqualTo("3");
@@ -186,7 +185,7 @@ class ColocationGroupsTest extends InMemoryClusterTestBase {
     cluster
         .first()
         .before(JobCatalogCommand.Commit.class, () -> other.run("BEGIN; INSERT INTO a VALUES (7)"));
-    client.run("INSERT INTO a " + overestimated(NUMBERS));
+    client.run("INSERT INTO a " + SEEMS_LARGE);
     other.run("COMMIT");
     assertThat(client.run("SELECT sum(k) FROM a")).isEqualTo("8");
   }
@@ -195,9 +194,25 @@ class ColocationGroupsTest extends InMemoryClusterTestBase {
   void largeFirstRowsWidenATableThatNoOtherTransactionCanBeUsing() {
     client.run("CREATE TABLE a (k BIGINT) " + BY_KEY);
     client.run("BEGIN; CREATE TABLE b (k BIGINT) " + BY_KEY);
-    client.run("INSERT INTO b " + overestimated(NUMBERS) + "; COMMIT");
-    client.run("INSERT INTO a " + overestimated(NUMBERS));
+    client.run("INSERT INTO b " + SEEMS_LARGE + "; COMMIT");
+    client.run("INSERT INTO a " + SEEMS_LARGE);
     assertThat(slices("a").partitions()).isGreaterThan(4).isEqualTo(slices("b").partitions());
+  }
+
+  @Test
+  void aRangeTablesFirstRowsChooseItsNumberOfPartitionsUnlessThatWasDeclared() {
+    client.run("CREATE TABLE a (k BIGINT) PARTITIONED BY RANGE (k)");
+    client.run("CREATE TABLE b (k BIGINT) PARTITIONED BY RANGE (k) PARTITIONS 4");
+    int all = cluster.catalog().topology().groupWidths().widest();
+    String explain = "EXPLAIN INSERT INTO %s SELECT k %% 999999937 FROM generate_series(1, 100000000000) g(k)";
+    assertThat(client.run(explain.formatted("a"))).contains("range(k)/" + all + " sampled");
+    assertThat(client.run(explain.formatted("b"))).contains("range(k)/4 sampled");
+
+    client.run("ALTER TABLE a REGROUP SLICES 8");
+    client.run("INSERT INTO a " + NUMBERS);
+    client.run("ALTER TABLE a REGROUP SLICES 16");
+    assertThat(slices("a").partitions()).isEqualTo(8);
+    assertThat(client.run("SELECT count(*) FROM a")).isEqualTo("20000");
   }
 
   @Test
@@ -205,9 +220,16 @@ class ColocationGroupsTest extends InMemoryClusterTestBase {
     client.run(load("a", BY_KEY));
     Scheme before = slices("a");
     var bob = cluster.first().connect("bob");
-    bob.run("CREATE TABLE c %s AS %s".formatted(BY_KEY, overestimated("a")));
-    bob.run("CREATE TABLE d %s AS SELECT k FROM a WHERE k < 0".formatted(BY_KEY));
-    bob.run("INSERT INTO d " + overestimated("a"));
+    // 40 million rows of ten columns are expected.
+    String nothing =
+        "SELECT x.k + y.k AS k, %s FROM a x JOIN a y ON 2 * x.v = 2 * y.v + 1"
+            .formatted(
+                IntStream.range(1, 10)
+                    .mapToObj("x.k - %1$d * y.k AS c%1$d"::formatted)
+                    .collect(Collectors.joining(", ")));
+    bob.run("CREATE TABLE c %s AS %s".formatted(BY_KEY, nothing));
+    bob.run("CREATE TABLE d %s AS %s LIMIT 0".formatted(BY_KEY, nothing));
+    bob.run("INSERT INTO d " + nothing + " UNION ALL SELECT 1" + ", 1".repeat(9));
     regroup(Set.of());
     assertThat(slices("c").partitions()).isGreaterThan(4).isEqualTo(slices("d").partitions());
     assertThat(slices("a")).isEqualTo(before);

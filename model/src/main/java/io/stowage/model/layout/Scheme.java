@@ -34,9 +34,10 @@ public final class Scheme {
   private final int hashCode;
   private final @Nullable Scheme original;
   private final ColocationGroup group;
+  private final boolean followsWidth;
 
   private Scheme(Routing routing, List<RoutingPoint> bounds, int partitions) {
-    this(routing, bounds, partitions, null, ColocationGroup.CLUSTER);
+    this(routing, bounds, partitions, null, ColocationGroup.CLUSTER, false);
   }
 
   private Scheme(
@@ -44,8 +45,10 @@ public final class Scheme {
       List<RoutingPoint> bounds,
       int partitions,
       @Nullable Scheme original,
-      ColocationGroup group) {
+      ColocationGroup group,
+      boolean followsWidth) {
     this.group = group;
+    this.followsWidth = followsWidth;
     this.original = original;
     this.routing = routing;
     this.bounds = routing instanceof Routing.Hash ? HashBounds.of(bounds) : List.copyOf(bounds);
@@ -74,6 +77,11 @@ public final class Scheme {
   /** A range scheme whose bounds are still to be chosen; one partition needs none. */
   public static Scheme open(Routing.Range routing, int partitions) {
     return new Scheme(routing, List.of(), partitions);
+  }
+
+  /** Likewise, with a partition for each slice of whichever group it is in by then. */
+  public static Scheme openForWidth(Routing.Range routing, int width) {
+    return new Scheme(routing, List.of(), width, null, ColocationGroup.CLUSTER, width > 1);
   }
 
   /** Bounds at these hashes, which take no more memory than the array. */
@@ -111,12 +119,17 @@ public final class Scheme {
     return group.equals(other)
         ? this
         : new Scheme(
-            routing, bounds, partitions, original == null ? null : original.in(other), other);
+            routing, bounds, partitions, original == null ? null : original.in(other), other, followsWidth);
   }
 
   /** Whether slices like these are on the workers of a group of this width. */
   public boolean liesIn(ColocationGroup other, int width) {
     return group.liesWith(other) && (routing instanceof Routing.Range || partitions == width);
+  }
+
+  /** Whether it is open, and its number of partitions was not declared. */
+  public boolean followsWidth() {
+    return followsWidth;
   }
 
   public boolean isOpen() {
@@ -169,7 +182,7 @@ public final class Scheme {
     Scheme finer = cutAt(points);
     return finer.partitions == partitions
         ? this
-        : new Scheme(routing, finer.bounds, finer.partitions, original(), group);
+        : new Scheme(routing, finer.bounds, finer.partitions, original(), group, false);
   }
 
   /** This scheme as it was before it first grew. */
@@ -221,6 +234,7 @@ public final class Scheme {
         && routing.equals(that.routing)
         && bounds.equals(that.bounds)
         && group.equals(that.group)
+        && followsWidth == that.followsWidth
         && Objects.equals(original, that.original);
   }
 

@@ -50,6 +50,10 @@ public sealed interface TablePartitioning {
               scheme.equals(slices) && !scheme.group().equals(ColocationGroup.CLUSTER);
           yield new Partitioned(follows ? next : scheme.in(ColocationGroup.CLUSTER), keys, next);
         }
+        case Routing.Range range when scheme.followsWidth() -> {
+          Scheme next = Scheme.openForWidth(range, width).in(group);
+          yield new Partitioned(next, keys, next);
+        }
         case Routing.Range _ -> new Partitioned(scheme.in(group), keys, slices.in(group));
       };
     }

@@ -102,7 +102,8 @@ public final class LayoutMessageCodec {
     var message =
         ModelProto.Scheme.newBuilder()
             .setRouting(encode(scheme.routing()))
-            .setPartitions(scheme.partitions());
+            .setPartitions(scheme.partitions())
+            .setFollowsWidth(scheme.followsWidth());
     switch (scheme.routing()) {
       case Routing.Hash _ when scheme.isEvenHash() -> {}
       case Routing.Hash _ -> scheme.bounds().forEach(bound -> message.addHashBounds(bound.hash()));
@@ -134,6 +135,8 @@ public final class LayoutMessageCodec {
               hash,
               Scheme.hashBounds(
                   message.getHashBoundsList().stream().mapToLong(Long::longValue).toArray()));
+      case Routing.Range range when message.getFollowsWidth() ->
+          Scheme.openForWidth(range, message.getPartitions());
       case Routing.Range range when message.getRangeBoundsCount() == 0 ->
           Scheme.open(range, message.getPartitions());
       case Routing.Range range ->

@@ -22,6 +22,7 @@ import io.stowage.sql.statement.UntypedConstant;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -133,10 +134,16 @@ record LayoutBinder(
     }
     Scheme scheme =
         bounds.isEmpty()
-            ? Scheme.open(routing, clause.partitions().orElse(cluster.slices()))
+            ? open(routing, clause.partitions())
             : Scheme.of(routing, bounds);
     return new TablePartitioning.Partitioned(scheme, keys, scheme)
         .in(cluster.group(), cluster.slices());
+  }
+
+  private Scheme open(Routing.Range routing, OptionalInt declared) {
+    return declared.isPresent() || cluster.group().spansCluster()
+        ? Scheme.open(routing, declared.orElse(cluster.slices()))
+        : Scheme.openForWidth(routing, cluster.slices());
   }
 
   private static RoutingPoint bound(List<UntypedConstant> written, List<DataType> types) {

@@ -15,6 +15,7 @@ import io.stowage.protocol.origin.HighWaterMarkFile;
 import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.rpc.RpcTransport;
 import java.io.EOFException;
+import java.io.IOError;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -28,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -325,6 +327,19 @@ public final class RaftReplica implements AutoCloseable {
     return leads && rpc.othersAreNotPast(term, group.majority() - 1)
         ? Optional.of(state)
         : Optional.empty();
+  }
+
+  /**
+   * Answers from the {@link #currentState}. Empty also if this member fails meanwhile, since the
+   * read may then have seen half of a command.
+   */
+  public <R> Optional<R> read(Function<CatalogState, R> reader) {
+    try {
+      return currentState().map(reader).filter(_ -> isAlive() && !pager.isBroken());
+    } catch (IOError e) {
+      machine.fail(e);
+      return Optional.empty();
+    }
   }
 
   /** This member's state, which may be behind. */

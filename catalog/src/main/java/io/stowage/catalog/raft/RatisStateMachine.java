@@ -207,6 +207,10 @@ final class RatisStateMachine extends BaseStateMachine {
 
   @Override
   public synchronized CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    if (failure.isPresent()) {
+      // Ratis goes on after an entry has failed, and would send replies from a state without it.
+      throw new IllegalStateException("this member has failed", failure.get());
+    }
     LogEntryProto logged = transaction.getLogEntry();
     byte[] bytes = logged.getStateMachineLogEntry().getLogData().toByteArray();
     CommandResult result;

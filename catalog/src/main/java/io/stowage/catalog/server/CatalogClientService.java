@@ -249,7 +249,7 @@ final class CatalogClientService {
                               .now()
                               .flatMap(now -> replica.apply(each, now, smallestHeap.bytes()))));
       case CatalogRead<R> query ->
-          replica.currentState().map(state -> locations.decryptIn(state.read(query)));
+          replica.read(state -> locations.decryptIn(state.read(query)));
     };
   }
 

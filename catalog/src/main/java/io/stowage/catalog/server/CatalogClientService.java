@@ -248,8 +248,7 @@ final class CatalogClientService {
                           clock
                               .now()
                               .flatMap(now -> replica.apply(each, now, smallestHeap.bytes()))));
-      case CatalogRead<R> query ->
-          replica.read(state -> locations.decryptIn(state.read(query)));
+      case CatalogRead<R> query -> replica.read(state -> locations.decryptIn(state.read(query)));
     };
   }
 

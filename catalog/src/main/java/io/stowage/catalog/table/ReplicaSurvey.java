@@ -87,7 +87,8 @@ public final class ReplicaSurvey {
     }
     versionSets.forEach(
         (key, files) ->
-            update(tables.computeIfAbsent(key, _ -> new SurveyedTable(key, files, turns++)), files));
+            update(
+                tables.computeIfAbsent(key, _ -> new SurveyedTable(key, files, turns++)), files));
     if (tables.size() > versionSets.size()) {
       tables.keySet().retainAll(versionSets.keySet());
     }

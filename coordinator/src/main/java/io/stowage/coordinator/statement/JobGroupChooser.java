@@ -70,7 +70,8 @@ record JobGroupChooser(Catalog catalog, PlanningSnapshot snapshot) {
         .map(snapshot::in);
   }
 
-  private Optional<PlanningSnapshot> forFirstRows(SqlStatement.Insert insert, LongSupplier estimate) {
+  private Optional<PlanningSnapshot> forFirstRows(
+      SqlStatement.Insert insert, LongSupplier estimate) {
     Table target = snapshot.tables().get(insert.table());
     if (target.statistics().files() > 0
         || !snapshot.views().isEmpty()

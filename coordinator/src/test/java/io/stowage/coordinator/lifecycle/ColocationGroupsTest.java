@@ -204,7 +204,8 @@ class ColocationGroupsTest extends InMemoryClusterTestBase {
     client.run("CREATE TABLE a (k BIGINT) PARTITIONED BY RANGE (k)");
     client.run("CREATE TABLE b (k BIGINT) PARTITIONED BY RANGE (k) PARTITIONS 4");
     int all = cluster.catalog().topology().groupWidths().widest();
-    String explain = "EXPLAIN INSERT INTO %s SELECT k %% 999999937 FROM generate_series(1, 100000000000) g(k)";
+    String explain =
+        "EXPLAIN INSERT INTO %s SELECT k %% 999999937 FROM generate_series(1, 100000000000) g(k)";
     assertThat(client.run(explain.formatted("a"))).contains("range(k)/" + all + " sampled");
     assertThat(client.run(explain.formatted("b"))).contains("range(k)/4 sampled");
 

@@ -119,7 +119,12 @@ public final class Scheme {
     return group.equals(other)
         ? this
         : new Scheme(
-            routing, bounds, partitions, original == null ? null : original.in(other), other, followsWidth);
+            routing,
+            bounds,
+            partitions,
+            original == null ? null : original.in(other),
+            other,
+            followsWidth);
   }
 
   /** Whether slices like these are on the workers of a group of this width. */

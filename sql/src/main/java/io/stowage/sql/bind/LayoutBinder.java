@@ -22,7 +22,6 @@ import io.stowage.sql.statement.UntypedConstant;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -133,9 +132,7 @@ record LayoutBinder(
       bounds.add(bound);
     }
     Scheme scheme =
-        bounds.isEmpty()
-            ? open(routing, clause.partitions())
-            : Scheme.of(routing, bounds);
+        bounds.isEmpty() ? open(routing, clause.partitions()) : Scheme.of(routing, bounds);
     return new TablePartitioning.Partitioned(scheme, keys, scheme)
         .in(cluster.group(), cluster.slices());
   }

@@ -1,5 +1,7 @@
 package io.stowage.storage.disk;
 
+import org.jspecify.annotations.Nullable;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -14,6 +16,9 @@ public final class Disk {
   private final DiskScheduler scheduler = new DiskScheduler();
   private final AtomicBoolean suspected = new AtomicBoolean();
   private volatile long freeBytes;
+
+  /** What the file system called the folder at the first check. */
+  private volatile @Nullable Object identity;
 
   Disk(Path folder) {
     this.folder = folder;
@@ -37,8 +42,9 @@ public final class Disk {
     return freeBytes;
   }
 
-  /** Throws if the folder is gone or, once suspected, takes no synced write. It may also hang. */
+  /** Throws if the folder is gone, has been replaced or, once suspected, takes no synced write. It may also hang. */
   void check() throws IOException {
+    requireSameFolder();
     freeBytes = Files.getFileStore(folder).getUsableSpace();
     if (suspected.getAndSet(false)) {
       try (FileChannel probe =
@@ -50,6 +56,17 @@ public final class Disk {
         probe.write(ByteBuffer.allocate(1));
         probe.force(false);
       }
+    }
+  }
+
+  /** An unmounted disk leaves its mount point behind, and a temporary file makes its folders. */
+  private void requireSameFolder() throws IOException {
+    Object first = identity;
+    Object now = Files.readAttributes(folder, BasicFileAttributes.class).fileKey();
+    if (first == null) {
+      identity = now;
+    } else if (!first.equals(now)) {
+      throw new IOException("another folder has taken its place");
     }
   }
 }

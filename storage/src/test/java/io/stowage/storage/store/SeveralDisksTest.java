@@ -3,6 +3,7 @@ package io.stowage.storage.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stowage.storage.disk.TempFolders;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.table.DataFile;
@@ -39,6 +40,21 @@ class SeveralDisksTest {
     assertThatThrownBy(() -> store.sync(List.of(lost.getFirst().id())))
         .isInstanceOf(DamagedFileException.class);
     writeFiles(store).forEach(open()::verify);
+  }
+
+  @Test
+  void aDiskHasFailedEvenIfASpillMakesItsFolderAgain() throws IOException {
+    DiskSet disks = open().disks();
+    disks.check().join();
+    Files.move(folder.resolve("a"), folder.resolve("unmounted"));
+    for (int i = 0; i < 10; i++) {
+      new TempFolders(disks, "scratch").create(".spill").close();
+    }
+    assertThat(folder.resolve("a")).isDirectory();
+
+    disks.check().join();
+
+    assertThat(disks.failures()).isOne();
   }
 
   @Test

@@ -1,7 +1,11 @@
 package io.stowage.storage.read;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.stowage.storage.fixture.FileStoreFixture.assertSameRows;
 
+import io.stowage.storage.store.DamagedFileException;
+import java.io.RandomAccessFile;
 import io.stowage.columns.codec.CodingLevel;
 import io.stowage.columns.vector.Batch;
 import io.stowage.model.expr.Column;
@@ -117,16 +121,81 @@ class FileFormatCompatibilityTest {
     }
   }
 
-  private static void checkRecordedFile(
-      Path folder, Stage.FieldsAndLayout shape, List<List<Value>> rows) throws IOException {
+  @Test
+  void everyFlippedByteOfAParquetFileIsAnErrorOrHarmless() throws IOException {
+    flipEachByte(FOLDER, ROWS);
+    flipEachByte(NARROW_FOLDER, NARROW_ROWS);
+  }
+
+  /** Only what other readers need, the page headers and the first four bytes, is harmless. */
+  private static void flipEachByte(Path folder, List<List<Value>> rows) throws IOException {
+    try (FileStoreFixture store = new FileStoreFixture()) {
+      DataFile file = restore(folder, rows.size(), store);
+      Path path = store.store().pathOf(file.id());
+      byte[] intact = Files.readAllBytes(path);
+      int harmless = 0;
+      try (RandomAccessFile raw = new RandomAccessFile(path.toFile(), "rw")) {
+        for (int at = 0; at < intact.length; at++) {
+          raw.seek(at);
+          raw.write(intact[at] ^ (1 << (at % 8)));
+          try {
+            assertSameRows(store.read(SHAPE, file), rows);
+            harmless++;
+          } catch (DamagedFileException e) {
+            assertThat(e.file()).isEqualTo(file.id());
+          }
+          assertThatThrownBy(() -> store.store().verify(file))
+              .isInstanceOf(DamagedFileException.class);
+          raw.seek(at);
+          raw.write(intact[at]);
+        }
+      }
+      assertThat(harmless).isLessThan(intact.length / 5);
+    }
+  }
+
+  @Test
+  void everyTruncationOfAParquetFileIsAnErrorEvenIfTheCatalogAgrees() throws IOException {
+    try (FileStoreFixture store = new FileStoreFixture()) {
+      DataFile file = restore(FOLDER, ROWS.size(), store);
+      try (var raw = new RandomAccessFile(store.store().pathOf(file.id()).toFile(), "rw")) {
+        for (long size = file.size() - 1; size >= 0; size--) {
+          raw.setLength(size);
+          assertDamaged(store, file, file.id(), size);
+        }
+      }
+    }
+  }
+
+  @Test
+  void aParquetFileUnderAnotherFilesNameIsDetected() throws IOException {
+    try (FileStoreFixture store = new FileStoreFixture()) {
+      DataFile file = restore(FOLDER, ROWS.size(), store);
+      var other = new FileId(7, 1, 0);
+      Files.copy(store.store().pathOf(file.id()), store.store().pathOf(other));
+      assertDamaged(store, file, other, file.size());
+    }
+  }
+
+  private static void assertDamaged(FileStoreFixture store, DataFile like, FileId id, long size) {
+    var file = new DataFile(id, like.interval(), 0, like.rows(), size, like.checksum(), List.of());
+    assertThatThrownBy(() -> store.read(SHAPE, file))
+        .isInstanceOf(DamagedFileException.class)
+        .hasMessageContaining(id.toString());
+  }
+
+  private static DataFile restore(Path folder, int rows, FileStoreFixture store) throws IOException {
     Path recorded = folder.resolve("7-0-0.parquet");
     int checksum = Integer.parseInt(Files.readString(folder.resolve("checksum")));
     var id = new FileId(7, 0, 0);
-    var file =
-        new DataFile(
-            id, RoutingInterval.ALL, 0, rows.size(), Files.size(recorded), checksum, List.of());
+    Files.copy(recorded, store.store().pathOf(id).resolveSibling(recorded.getFileName()));
+    return new DataFile(id, RoutingInterval.ALL, 0, rows, Files.size(recorded), checksum, List.of());
+  }
+
+  private static void checkRecordedFile(
+      Path folder, Stage.FieldsAndLayout shape, List<List<Value>> rows) throws IOException {
     try (FileStoreFixture store = new FileStoreFixture()) {
-      Files.copy(recorded, store.store().pathOf(id).resolveSibling(recorded.getFileName()));
+      DataFile file = restore(folder, rows.size(), store);
       assertSameRows(store.read(shape, file), rows);
       // Only the last page has this row, as its statistics must still say.
       Value last = rows.getLast().getFirst();

@@ -10,7 +10,7 @@ Users were equal, so a night could not be put before ad hoc queries, and one use
 |---|---|---|
 | Strict or weighted priorities? | A group that yields gets a sixteenth, and starts 50 ms behind | Strict order, under which a user who gives every job a deadline would stop the others |
 | When might a job miss its deadline? | After a fifth of its allowed time, or in its last minute. A job that is allowed three times its time alone then has 2.4 times left. | Predicted running times, which are often wrong tenfold |
-| Who enforces `max_jobs` among coordinators? | A read of the catalog deals the places to the oldest jobs, four times a second. Two jobs that start at one instant can exceed the limit. | Begin, which would be exact. But a query counts as running while its cursor is open, so a session could wait for itself for ever. |
+| Who enforces `max_jobs` among coordinators? | A read of the catalog deals the places to the oldest jobs, four times a second. Two jobs that start at one instant can exceed the limit. Coordinators ask each other which queries only wait for their clients, and [leave those out](bugs/copies-and-scheduling-review.md). | Begin, which would be exact. But a query counts as running while its cursor is open, so a session could wait for itself for ever. |
 
 **What failed.** At first the last free place for long jobs went to any job that had none, as [before](task-scheduler.md). A pool of one user then fell short of its share in three of five simulated cases,
 beside a pool of twelve users. That place is now not kept from a pool that has had less.

@@ -60,6 +60,11 @@ public final class LocalActivity implements CoordinatorActivityApi {
   }
 
   @Override
+  public List<Long> deliveringJobs() {
+    return recorded().filter(WatchedJob::isDelivering).map(job -> job.id().orElseThrow()).toList();
+  }
+
+  @Override
   public List<Long> jobsWithPlans() {
     return Stream.concat(
             recorded().map(job -> job.id().orElseThrow()).toList().stream(),

@@ -13,6 +13,9 @@ public interface WatchedJob {
   /** Its figures so far. It must have an id. */
   JobActivity activity();
 
+  /** Whether it has nothing left to do but to send its rows. */
+  boolean isDelivering();
+
   /** Empty until it has started to run a plan. */
   Optional<PlanReport> plan();
 

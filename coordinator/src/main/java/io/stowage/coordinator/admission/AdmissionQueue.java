@@ -65,7 +65,7 @@ public final class AdmissionQueue {
   /** The waiting jobs that have deadlines. */
   private final NavigableSet<Ticket> withDeadlines = new TreeSet<>(BY_DEADLINE);
 
-  private PoolDirectory pools = new PoolDirectory(List.of(), "", false);
+  private PoolDirectory pools = new PoolDirectory(List.of(), "", false, Set.of());
   private int overtakings;
   private int largeJobs;
   private final int maxQueued;
@@ -257,9 +257,7 @@ public final class AdmissionQueue {
               .orElseThrow(() -> refusal(user));
       leave(longest.waiting.getLast());
     }
-    Ticket ticket = new Ticket(queueOf(user), urgency, now);
-    startWaiting(ticket);
-    return ticket;
+    return reenter(user, urgency, now);
   }
 
   /** Likewise, for a job of normal priority without a deadline. */
@@ -302,6 +300,18 @@ public final class AdmissionQueue {
   public synchronized Ticket readmit(String user) {
     Ticket ticket = new Ticket(queueOf(user), JobUrgency.NORMAL, Instant.EPOCH);
     start(ticket);
+    return ticket;
+  }
+
+  /** Whether the user's pool limits how many jobs run at once. */
+  public synchronized boolean limitsJobsOf(String user) {
+    return pools.poolOf(user).limitsJobs();
+  }
+
+  /** Queues a job that had been waiting at an earlier coordinator, even if this queue is full. */
+  public synchronized Ticket reenter(String user, JobUrgency urgency, Instant submitted) {
+    Ticket ticket = new Ticket(queueOf(user), urgency, submitted);
+    startWaiting(ticket);
     return ticket;
   }
 

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.admission;
 
+import java.util.Set;
 import io.stowage.catalog.reply.PoolUsage;
 import io.stowage.model.scheduling.ResourcePool;
 import java.util.HashMap;
@@ -16,7 +17,8 @@ public final class PoolDirectory {
   private final Map<String, Integer> dealtPlaces = new HashMap<>();
   private ResourcePool usual = ResourcePool.DEFAULT;
 
-  public PoolDirectory(List<PoolUsage> pools, String coordinator, boolean hasPeers) {
+  /** The {@code delivering} jobs only wait for their clients to read, and so need no place. */
+  public PoolDirectory(List<PoolUsage> pools, String coordinator, boolean hasPeers, Set<Long> delivering) {
     for (PoolUsage usage : pools) {
       ResourcePool pool = usage.pool();
       usage.membership().users().forEach(user -> poolOfUser.put(user, pool));
@@ -24,7 +26,7 @@ public final class PoolDirectory {
         usual = pool;
       }
       if (hasPeers && pool.limitsJobs()) {
-        dealtPlaces.put(pool.name(), usage.places().getOrDefault(coordinator, 0));
+        dealtPlaces.put(pool.name(), (int) usage.claims().stream().filter(claim -> !delivering.contains(claim.job())).limit(pool.maxJobs()).filter(claim -> claim.coordinator().equals(coordinator)).count());
       }
     }
   }

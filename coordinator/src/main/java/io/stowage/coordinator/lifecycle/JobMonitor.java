@@ -18,6 +18,7 @@ final class JobMonitor implements WatchedJob {
   private final JobEventLog log;
   private final JobMetricsCollector metrics;
   private volatile @Nullable Supplier<String> waitingFor;
+  private volatile boolean delivering;
 
   JobMonitor(StatementRequest request, Supplier<OptionalLong> id, JobEventLog log) {
     this.id = id;
@@ -48,6 +49,12 @@ final class JobMonitor implements WatchedJob {
   /** Notes that the job has nothing left to do but to send its rows. */
   void waitForClient() {
     waitingFor = () -> "its client to read the rows";
+    delivering = true;
+  }
+
+  @Override
+  public boolean isDelivering() {
+    return delivering;
   }
 
   @Override

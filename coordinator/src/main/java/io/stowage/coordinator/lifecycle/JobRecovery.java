@@ -1,5 +1,7 @@
 package io.stowage.coordinator.lifecycle;
 
+import java.util.Comparator;
+import java.util.Set;
 import com.google.common.base.Throwables;
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.JobRecord;
@@ -62,6 +64,10 @@ final class JobRecovery implements AutoCloseable {
       Executors.newCachedThreadPool(Thread.ofPlatform().name("resumed job").daemon().factory());
 
   private final Map<Adoption, JobCatalogClient> adopted = new ConcurrentHashMap<>();
+
+  /** The jobs that go through the queue after all, since they had yet to get a place in their pool. */
+  private final Set<JobCatalogClient> queuedAgain = ConcurrentHashMap.newKeySet();
+
   private final Semaphore inDoubt = new Semaphore(MOST_IN_DOUBT);
   private final Semaphore resuming = new Semaphore(MOST_ADOPTED);
 
@@ -79,11 +85,11 @@ final class JobRecovery implements AutoCloseable {
    */
   void adoptOrphans() {
     List<RegisteredCoordinator> coordinators = context.clusterView().topology().coordinators();
-    // A job that waits for a store outside the cluster must not keep others from being adopted.
+    // A job that waits for a store outside the cluster, or for its pool, must not keep others from being adopted.
     int room =
         MOST_ADOPTED
             - (int)
-                adopted.values().stream().filter(it -> it.unsettledPublication().isEmpty()).count();
+                adopted.values().stream().filter(it -> it.unsettledPublication().isEmpty() && !queuedAgain.contains(it)).count();
     CoordinatorId self = context.clusterView().self();
     if (coordinators.equals(cleared)
         || room <= 0
@@ -91,15 +97,24 @@ final class JobRecovery implements AutoCloseable {
       return;
     }
     int taken = 0;
-    for (JobRecord job : context.catalog().call(new JobCatalogCommand.TakeOver(self, room))) {
+    // Jobs that were running take their places before those that were waiting can.
+    List<JobRecord> orphans =
+        context.catalog().call(new JobCatalogCommand.TakeOver(self, room)).stream()
+            .sorted(Comparator.comparing(job -> job.attempt().isEmpty()))
+            .toList();
+    for (JobRecord job : orphans) {
       Adoption adoption = new Adoption(job.id(), self);
       JobCatalogClient jobClient = context.newJobClient(job.submission());
       if (adopted.putIfAbsent(adoption, jobClient) == null) {
         taken++;
         jobClient.adopt(job);
+        Optional<AdmissionQueue.Ticket> place = job.attempt().map(_ -> queue.readmit(job.submission().user()));
         retryUntilRecorded(
-            () -> resume(job.submission(), jobClient, Instant.ofEpochMilli(job.submittedAt())),
-            () -> adopted.remove(adoption));
+            () -> resume(job.submission(), jobClient, Instant.ofEpochMilli(job.submittedAt()), place),
+            () -> {
+place.ifPresent(AdmissionQueue.Ticket::close);
+adopted.remove(adoption);
+});
       }
     }
     cleared = taken < room ? coordinators : cleared;
@@ -111,7 +126,7 @@ final class JobRecovery implements AutoCloseable {
    */
   void resolveInDoubt(JobSubmission submission, JobCatalogClient jobClient, Instant now) {
     if (submission.key().isPresent()) {
-      finishInBackground(jobClient, () -> resume(submission, jobClient, now));
+      finishInBackground(jobClient, () -> resume(submission, jobClient, now, Optional.empty()));
     } else {
       end(
           jobClient,
@@ -156,7 +171,7 @@ final class JobRecovery implements AutoCloseable {
    * Runs a write to its end. Any other job fails, because it needs a client that is no longer
    * there.
    */
-  private void resume(JobSubmission submission, JobCatalogClient jobClient, Instant now) {
+  private void resume(JobSubmission submission, JobCatalogClient jobClient, Instant now, Optional<AdmissionQueue.Ticket> place) {
     if (new OutsidePublisher(context, jobClient).settle()) {
       return;
     }
@@ -178,17 +193,35 @@ final class JobRecovery implements AutoCloseable {
             jobClient.id(),
             submission.user(),
             "is resumed without its client, after its coordinator or the catalog was lost");
-    resuming.acquireUninterruptibly();
+    String user = submission.user();
+    if (!jobClient.hasBegun() && queue.limitsJobsOf(user) && !order.get().jobSettings().isMaintenance()) {
+      queuedAgain.add(jobClient);
+      try {
+        run(order.get(), jobClient, now, () -> queue.reenter(user, order.get().jobSettings().urgency(), now));
+      } finally {
+        queuedAgain.remove(jobClient);
+      }
+    } else {
+      resuming.acquireUninterruptibly();
+      try {
+        run(order.get(), jobClient, now, () -> place.filter(AdmissionQueue.Ticket::mayRun).orElseGet(() -> queue.readmit(user)));
+      } finally {
+        resuming.release();
+      }
+    }
+  }
+
+  private void run(StatementRequest request, JobCatalogClient jobClient, Instant now, Supplier<AdmissionQueue.Ticket> admission) {
     // The time starts again, so that no two coordinators' clocks are compared.
     var cancellation = new StatementCancellation();
     var ended = new CompletableFuture<Boolean>();
-    order.get().jobSettings().timeout().ifPresent(time -> cancellation.cancelAfter(time, ended));
+    request.jobSettings().timeout().ifPresent(time -> cancellation.cancelAfter(time, ended));
     try {
       JobLifecycle lifecycle =
           new JobLifecycle(
-              context, order.get(), Optional.empty(), jobClient, cancellation, now, () -> {});
+              context, request, Optional.empty(), jobClient, cancellation, now, () -> {});
       Future<AttemptOutcome.Final> outcome =
-          jobThreads.submit(() -> lifecycle.runWhenAdmitted(queue.readmit(submission.user())));
+          jobThreads.submit(() -> lifecycle.runWhenAdmitted(admission.get()));
       if (outcome.get() instanceof AttemptOutcome.Delivering(Supplier<ResultRowStream> unwanted)) {
         unwanted.get().close();
       }
@@ -199,7 +232,6 @@ final class JobRecovery implements AutoCloseable {
       throw CatalogUnreachableException.ofShutdown();
     } finally {
       ended.complete(true);
-      resuming.release();
     }
   }
 

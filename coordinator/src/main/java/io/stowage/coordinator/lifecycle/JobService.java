@@ -14,7 +14,6 @@ import io.stowage.coordinator.admission.AdmissionCapacity;
 import io.stowage.coordinator.admission.AdmissionQueue;
 import io.stowage.coordinator.admission.ClusterJobCounts;
 import io.stowage.coordinator.admission.MemoryAdmissionController;
-import io.stowage.coordinator.admission.PoolDirectory;
 import io.stowage.coordinator.catalogclient.BatchedJobRequests;
 import io.stowage.coordinator.catalogclient.CancelledJobWatcher;
 import io.stowage.coordinator.catalogclient.CatalogUnreachableException;
@@ -101,6 +100,7 @@ public final class JobService implements StatementExecutor, AutoCloseable {
   private final AdmissionQueue maintenance =
       new AdmissionQueue(Integer.MAX_VALUE, 0, System::nanoTime);
 
+  private final PoolReader pools;
   private final JobRecovery recovery;
   private final CatalogJobKeys keys;
   private volatile boolean hasUserJobsElsewhere;
@@ -142,6 +142,7 @@ public final class JobService implements StatementExecutor, AutoCloseable {
     this.spools = options.spools();
     this.tempSpace = new TempSpaceTracker(DiskCapacity.bytesOf(spools));
     this.queue = AdmissionQueue.ofJobs(capacity.jobs(), options.maxQueued(), System::nanoTime);
+    this.pools = new PoolReader(context, queue);
     this.recovery = new JobRecovery(context, queue);
     this.keys = new CatalogJobKeys(context, recovery);
     CopyInputSpool.deleteLeftovers(spools);
@@ -160,7 +161,7 @@ public final class JobService implements StatementExecutor, AutoCloseable {
     AdmissionCapacity capacity =
         AdmissionCapacity.of(topology, demand, context.clusterView().self().name());
     queue.resize(capacity.jobs(), demand);
-    readPools();
+    pools.read();
     context.memoryAdmission().resize(capacity);
     recovery.adoptOrphans();
     context.cancelledJobs().tick();
@@ -171,15 +172,6 @@ public final class JobService implements StatementExecutor, AutoCloseable {
                   .flatMap(byUser -> byUser.keySet().stream())
                   .anyMatch(user -> !user.equals(BuiltInUsers.SYSTEM));
     }
-  }
-
-  /** One thread reads at a time, so that an older answer cannot replace a newer one. */
-  private synchronized void readPools() {
-    queue.setPools(
-        new PoolDirectory(
-            catalog.call(new CatalogQuery.ListPools()),
-            context.clusterView().self().name(),
-            context.clusterView().topology().liveCoordinators().size() > 1));
   }
 
   /**
@@ -364,7 +356,7 @@ public final class JobService implements StatementExecutor, AutoCloseable {
             cancellation);
     if (request.statement() instanceof SqlStatement.Administer statement
         && statement.decree() instanceof AccessCommand.PoolCommand) {
-      readPools();
+      pools.read();
     }
     return ReplyBuilder.of(request.statement(), new AttemptOutcome.Recorded(job));
   }

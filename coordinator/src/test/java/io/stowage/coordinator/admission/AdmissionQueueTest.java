@@ -3,6 +3,7 @@ package io.stowage.coordinator.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Set;
 import io.stowage.catalog.access.PoolMembership;
 import io.stowage.catalog.reply.PoolUsage;
 import io.stowage.model.access.UserLimit;
@@ -33,7 +34,7 @@ class AdmissionQueueTest {
         new PoolMembership(new ResourcePool(users[0], share, maxJobs), List.of(users)),
         0,
         0,
-        Map.of("here", placesHere));
+        IntStream.range(0, placesHere).mapToObj(job -> new PoolUsage.PlaceClaim(job, "here")).toList());
   }
 
   @Test
@@ -58,7 +59,7 @@ class AdmissionQueueTest {
   @Test
   void placesGoToPoolsByTheirShares() {
     AdmissionQueue queue = gate(0, 100);
-    queue.setPools(new PoolDirectory(List.of(pool(3, UserLimit.UNLIMITED, 0, "a")), "here", true));
+    queue.setPools(new PoolDirectory(List.of(pool(3, UserLimit.UNLIMITED, 0, "a")), "here", true, Set.of()));
     List<AdmissionQueue.Ticket> own = Stream.generate(() -> queue.enter("a")).limit(20).toList();
     IntStream.range(0, 20).forEach(user -> queue.enter("b" + user));
     queue.resize(12, ClusterJobCounts.NONE);
@@ -68,13 +69,13 @@ class AdmissionQueueTest {
   @Test
   void amongCoordinatorsEachPlaceOfALimitedPoolIsGoodForOneJob() {
     AdmissionQueue queue = gate(10, 100);
-    queue.setPools(new PoolDirectory(List.of(pool(1, 3, 1, "a")), "here", true));
+    queue.setPools(new PoolDirectory(List.of(pool(1, 3, 1, "a")), "here", true, Set.of()));
     AdmissionQueue.Ticket first = queue.enter("a");
     AdmissionQueue.Ticket second = queue.enter("a");
     assertThat(first.mayRun()).isTrue();
     first.close();
     assertThat(second.mayRun()).isFalse();
-    queue.setPools(new PoolDirectory(List.of(pool(1, 3, 1, "a")), "here", true));
+    queue.setPools(new PoolDirectory(List.of(pool(1, 3, 1, "a")), "here", true, Set.of()));
     assertThat(second.mayRun()).isTrue();
   }
 

@@ -50,6 +50,36 @@ class PoolsAndPrioritiesTest extends InMemoryClusterTestBase {
   }
 
   @Test
+  void waitingJobsThatAreTakenOverStillWaitForTheirPool() {
+    admin.run("CREATE POOL night WITH (max_jobs = 1); ALTER USER ann SET pool = night");
+    InMemoryTestCluster.TestCoordinator heir;
+    SessionTestClient watcher;
+    String usage = "SELECT running, queued FROM system.pools WHERE name = 'night'";
+    try (InMemoryTestCluster.PausePoint tasks = cluster.holdTasks()) {
+      for (int i = 0; i < 20; i++) {
+        var _ = cluster.connect().start("CREATE TABLE t%d AS SELECT i FROM generate_series(1, 9) i".formatted(i));
+        tasks.awaitArrival();
+      }
+      InMemoryTestCluster.eventually(() -> admin.run(usage).equals("1|19"));
+      heir = cluster.addCoordinator(JobServiceOptions.DEFAULT_MAX_QUEUED);
+      watcher = heir.connect("admin");
+      cluster.declareDead(cluster.first());
+
+      InMemoryTestCluster.eventually(
+          () -> {
+            heir.tick();
+            return watcher.run("SELECT waiting_for FROM system.jobs").lines().filter(it -> it.startsWith("a place in pool night")).count() == 19;
+          });
+    }
+    InMemoryTestCluster.eventually(
+        () -> {
+          heir.tick();
+          return watcher.run(usage).equals("0|0");
+        });
+    assertThat(watcher.run("SELECT count(*) FROM t19")).isEqualTo("9");
+  }
+
+  @Test
   void aJobShowsItsTermsAndWhatItUsed() {
     admin.run("CREATE POOL night; ALTER USER ann SET pool = night");
     assertThat(client.error("SET priority = urgent")).startsWith("22023");

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * What one coordinator knows only in its memory, and tells the others for their system tables. The
+ * What one coordinator knows only in its memory, and tells the others for their system tables and pools. The
  * calls block, and throw a {@link StowageException} if they are not answered. They look up no
  * rights.
  */
@@ -33,6 +33,9 @@ public interface CoordinatorActivityApi {
 
   /** Its unfinished jobs. */
   List<JobActivity> jobs();
+
+  /** Its jobs that have nothing left to do but to send their rows. */
+  List<Long> deliveringJobs();
 
   /** The jobs for which it has a {@link #plan}. */
   List<Long> jobsWithPlans();

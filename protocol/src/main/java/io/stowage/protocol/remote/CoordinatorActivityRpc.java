@@ -30,6 +30,8 @@ public final class CoordinatorActivityRpc implements CoordinatorActivityApi {
       RpcMethod.of("jobs", Nothing.parser(), ActivityProto.JobActivities.parser());
   private static final RpcMethod<Nothing, ActivityProto.JobIds> JOBS_WITH_PLANS =
       RpcMethod.of("jobs with plans", Nothing.parser(), ActivityProto.JobIds.parser());
+  private static final RpcMethod<Nothing, ActivityProto.JobIds> DELIVERING_JOBS =
+      RpcMethod.of("delivering jobs", Nothing.parser(), ActivityProto.JobIds.parser());
   private static final RpcMethod<ActivityProto.PlanRequest, ActivityProto.PlanJson> PLAN =
       RpcMethod.of("plan", ActivityProto.PlanRequest.parser(), ActivityProto.PlanJson.parser());
   private static final RpcMethod<Nothing, ActivityProto.RepairActivities> REPAIRS =
@@ -53,12 +55,18 @@ public final class CoordinatorActivityRpc implements CoordinatorActivityApi {
                 ActivityProto.PlanJson.newBuilder()
                     .setJson(own.plan(it.getJob(), it.getReadsAll()).orElse(""))
                     .build())
+        .answers(DELIVERING_JOBS, _ -> ActivityProto.JobIds.newBuilder().addAllJobs(own.deliveringJobs()).build())
         .answers(REPAIRS, _ -> ActivityMessageCodec.encodeRepairs(own.repairs()));
   }
 
   @Override
   public List<JobActivity> jobs() {
     return ActivityMessageCodec.decode(stub.call(JOBS, Nothing.getDefaultInstance(), DEADLINE));
+  }
+
+  @Override
+  public List<Long> deliveringJobs() {
+    return stub.call(DELIVERING_JOBS, Nothing.getDefaultInstance(), DEADLINE).getJobsList();
   }
 
   @Override

@@ -713,6 +713,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`catalog-last-review`](bugs/catalog-last-review.md). What an independent review of the last fixes tried and found.
 - [`clients-last-hunt`](bugs/clients-last-hunt.md). A search for bugs in the clients and connectors.
 - [`placement-and-repair-review`](bugs/placement-and-repair-review.md). What a review of co-location groups, scattered copysets and paged lists of files tried and found.
+- [`copies-and-scheduling-review`](bugs/copies-and-scheduling-review.md). An attempt to break computed copies, several disks, kept work and pools.
 - [`core-last-hunt`](bugs/core-last-hunt.md). What a last hunt in the core tried and found.
 - [`files-last-fixes-review`](bugs/files-last-fixes-review.md). An attempt to break eight of the last fixes.
 - [`final-last-fixes-review`](bugs/final-last-fixes-review.md). Attempts to break the last five fixes.

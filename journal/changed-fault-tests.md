@@ -46,3 +46,22 @@ An ordinary job of the same user still waits about a second for each endless job
 | Two patches of `scripts/planted` | They follow the code. | Each plants the same bug, and expects the same failure. |
 
 `scripts/outside-check` has not changed.
+
+## The changes from 7b34d893 to c8d1d001
+Another model read these, and had written none of them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `CorruptFileDetectionTest` | Every bit must now be an error, but only in the new format. | Stricter there, and **weaker for Parquet**, which is still read. Restored: `FileFormatCompatibilityTest` flips each byte of two recorded files with the old limit, truncates one and gives it another's name. All pass. |
+| `outcome-later-write-taken-for-part` | It must now pass, for psycopg 3, which never cuts a batch. | **Weaker, and not restored.** Its other case is a stated limit that no script shows. It still happens: with psycopg2's `execute_batch` of 100 keyed updates and then one more, sent twice, the counter is 101 and not 102. |
+| `SlowLinkTest` | Its workers never compute copies. | Its assertions are the same, but it is **narrower**: `ComputedCopiesTest` always computes, so no test of the worker shows what the default chooses on a saturated link. |
+| `CatalogCodecTest` | The case of a reply with a later release's field is gone. | No successor, and none is needed, since releases no longer run side by side. Truncated requests are new. |
+| `SimulatedCatalogGroup`, `ReplayCheckingCatalog` | Commands go through `propose`, as in a real member. | As strict: each logged command is still checked. Neither lets another command come between computing a placement and logging it. |
+| `RepairPlanTest` | The assertion on `heaviestLoad` went with that method. | As strict: the four files of 25 bytes that it demands are the same budget. |
+| `TaskRecoveryTest` | The old case fills the memory first, so that retired outputs are dropped. | Stricter: it has the same assertions, and a second case for kept outputs. |
+| `HostileClientTest`, `limits-coordinator-frozen`, the promise check's endless query | Other regular expressions, since the old ones became fast | As strict. The test fails if its expression ends before the timeout. The script has no such control, but its PREPARE still runs into the planning limit of 3 s. The promise check's was not timed. |
+| `StageMessageCodecTest` | Files that lack a third copy keep their holders. | As strict: that is the new rule, and it still demands equality. |
+| The simulation and the layout fuzzer | Every other run of 100 or 200 seeds always computes copies. | As strict: the simulation's first 30 seeds are as they were, and eight are added. A long run now needs more seeds to send as many copies. |
+| `BlockCodecTest` | Its 2,000 forged blocks are spread over four levels. | It has the same demands, and fewer tries for each level. |
+| `ReplicationTest`, `LocalDataFileStoreTest`, `RpcClientConnectionTest`, `StageTaskRunnerTest`, `CopysetLoadBalancerTest` | They follow new signatures. | As strict |
+| `NarrowColumnsTest`, deleted | Nothing writes narrow columns any more. | A recorded file still shows that they are read. |

@@ -13,7 +13,8 @@ import java.util.List;
  * @param claims if the pool limits its jobs, those that may be due a place, in order: all that run,
  *     and then those that have waited longest
  */
-public record PoolUsage(PoolMembership membership, int running, int queued, List<PlaceClaim> claims) {
+public record PoolUsage(
+    PoolMembership membership, int running, int queued, List<PlaceClaim> claims) {
   /** A job that wants one of the pool's places, at the coordinator that owns it. */
   public record PlaceClaim(long job, String coordinator) {}
 

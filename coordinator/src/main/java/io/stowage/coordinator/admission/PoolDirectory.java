@@ -1,11 +1,11 @@
 package io.stowage.coordinator.admission;
 
-import java.util.Set;
 import io.stowage.catalog.reply.PoolUsage;
 import io.stowage.model.scheduling.ResourcePool;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The pools as one coordinator last read them. Among several coordinators, the catalog deals out
@@ -18,7 +18,8 @@ public final class PoolDirectory {
   private ResourcePool usual = ResourcePool.DEFAULT;
 
   /** The {@code delivering} jobs only wait for their clients to read, and so need no place. */
-  public PoolDirectory(List<PoolUsage> pools, String coordinator, boolean hasPeers, Set<Long> delivering) {
+  public PoolDirectory(
+      List<PoolUsage> pools, String coordinator, boolean hasPeers, Set<Long> delivering) {
     for (PoolUsage usage : pools) {
       ResourcePool pool = usage.pool();
       usage.membership().users().forEach(user -> poolOfUser.put(user, pool));
@@ -26,7 +27,14 @@ public final class PoolDirectory {
         usual = pool;
       }
       if (hasPeers && pool.limitsJobs()) {
-        dealtPlaces.put(pool.name(), (int) usage.claims().stream().filter(claim -> !delivering.contains(claim.job())).limit(pool.maxJobs()).filter(claim -> claim.coordinator().equals(coordinator)).count());
+        dealtPlaces.put(
+            pool.name(),
+            (int)
+                usage.claims().stream()
+                    .filter(claim -> !delivering.contains(claim.job()))
+                    .limit(pool.maxJobs())
+                    .filter(claim -> claim.coordinator().equals(coordinator))
+                    .count());
       }
     }
   }

@@ -1,7 +1,5 @@
 package io.stowage.coordinator.lifecycle;
 
-import java.util.Comparator;
-import java.util.Set;
 import com.google.common.base.Throwables;
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.JobRecord;
@@ -21,10 +19,12 @@ import io.stowage.model.error.StowageException;
 import io.stowage.sql.statement.SqlStatement;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -65,7 +65,9 @@ final class JobRecovery implements AutoCloseable {
 
   private final Map<Adoption, JobCatalogClient> adopted = new ConcurrentHashMap<>();
 
-  /** The jobs that go through the queue after all, since they had yet to get a place in their pool. */
+  /**
+   * The jobs that go through the queue after all, since they had yet to get a place in their pool.
+   */
   private final Set<JobCatalogClient> queuedAgain = ConcurrentHashMap.newKeySet();
 
   private final Semaphore inDoubt = new Semaphore(MOST_IN_DOUBT);
@@ -85,11 +87,14 @@ final class JobRecovery implements AutoCloseable {
    */
   void adoptOrphans() {
     List<RegisteredCoordinator> coordinators = context.clusterView().topology().coordinators();
-    // A job that waits for a store outside the cluster, or for its pool, must not keep others from being adopted.
+    // A job that waits for a store outside the cluster, or for its pool, must not keep others from
+    // being adopted.
     int room =
         MOST_ADOPTED
             - (int)
-                adopted.values().stream().filter(it -> it.unsettledPublication().isEmpty() && !queuedAgain.contains(it)).count();
+                adopted.values().stream()
+                    .filter(it -> it.unsettledPublication().isEmpty() && !queuedAgain.contains(it))
+                    .count();
     CoordinatorId self = context.clusterView().self();
     if (coordinators.equals(cleared)
         || room <= 0
@@ -108,13 +113,15 @@ final class JobRecovery implements AutoCloseable {
       if (adopted.putIfAbsent(adoption, jobClient) == null) {
         taken++;
         jobClient.adopt(job);
-        Optional<AdmissionQueue.Ticket> place = job.attempt().map(_ -> queue.readmit(job.submission().user()));
+        Optional<AdmissionQueue.Ticket> place =
+            job.attempt().map(_ -> queue.readmit(job.submission().user()));
         retryUntilRecorded(
-            () -> resume(job.submission(), jobClient, Instant.ofEpochMilli(job.submittedAt()), place),
+            () ->
+                resume(job.submission(), jobClient, Instant.ofEpochMilli(job.submittedAt()), place),
             () -> {
-place.ifPresent(AdmissionQueue.Ticket::close);
-adopted.remove(adoption);
-});
+              place.ifPresent(AdmissionQueue.Ticket::close);
+              adopted.remove(adoption);
+            });
       }
     }
     cleared = taken < room ? coordinators : cleared;
@@ -171,7 +178,11 @@ adopted.remove(adoption);
    * Runs a write to its end. Any other job fails, because it needs a client that is no longer
    * there.
    */
-  private void resume(JobSubmission submission, JobCatalogClient jobClient, Instant now, Optional<AdmissionQueue.Ticket> place) {
+  private void resume(
+      JobSubmission submission,
+      JobCatalogClient jobClient,
+      Instant now,
+      Optional<AdmissionQueue.Ticket> place) {
     if (new OutsidePublisher(context, jobClient).settle()) {
       return;
     }
@@ -194,24 +205,38 @@ adopted.remove(adoption);
             submission.user(),
             "is resumed without its client, after its coordinator or the catalog was lost");
     String user = submission.user();
-    if (!jobClient.hasBegun() && queue.limitsJobsOf(user) && !order.get().jobSettings().isMaintenance()) {
+    if (!jobClient.hasBegun()
+        && queue.limitsJobsOf(user)
+        && !order.get().jobSettings().isMaintenance()) {
       queuedAgain.add(jobClient);
       try {
-        run(order.get(), jobClient, now, () -> queue.reenter(user, order.get().jobSettings().urgency(), now));
+        run(
+            order.get(),
+            jobClient,
+            now,
+            () -> queue.reenter(user, order.get().jobSettings().urgency(), now));
       } finally {
         queuedAgain.remove(jobClient);
       }
     } else {
       resuming.acquireUninterruptibly();
       try {
-        run(order.get(), jobClient, now, () -> place.filter(AdmissionQueue.Ticket::mayRun).orElseGet(() -> queue.readmit(user)));
+        run(
+            order.get(),
+            jobClient,
+            now,
+            () -> place.filter(AdmissionQueue.Ticket::mayRun).orElseGet(() -> queue.readmit(user)));
       } finally {
         resuming.release();
       }
     }
   }
 
-  private void run(StatementRequest request, JobCatalogClient jobClient, Instant now, Supplier<AdmissionQueue.Ticket> admission) {
+  private void run(
+      StatementRequest request,
+      JobCatalogClient jobClient,
+      Instant now,
+      Supplier<AdmissionQueue.Ticket> admission) {
     // The time starts again, so that no two coordinators' clocks are compared.
     var cancellation = new StatementCancellation();
     var ended = new CompletableFuture<Boolean>();

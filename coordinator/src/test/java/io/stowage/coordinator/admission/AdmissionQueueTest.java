@@ -3,7 +3,6 @@ package io.stowage.coordinator.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.Set;
 import io.stowage.catalog.access.PoolMembership;
 import io.stowage.catalog.reply.PoolUsage;
 import io.stowage.model.access.UserLimit;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -34,7 +34,9 @@ class AdmissionQueueTest {
         new PoolMembership(new ResourcePool(users[0], share, maxJobs), List.of(users)),
         0,
         0,
-        IntStream.range(0, placesHere).mapToObj(job -> new PoolUsage.PlaceClaim(job, "here")).toList());
+        IntStream.range(0, placesHere)
+            .mapToObj(job -> new PoolUsage.PlaceClaim(job, "here"))
+            .toList());
   }
 
   @Test
@@ -59,7 +61,8 @@ class AdmissionQueueTest {
   @Test
   void placesGoToPoolsByTheirShares() {
     AdmissionQueue queue = gate(0, 100);
-    queue.setPools(new PoolDirectory(List.of(pool(3, UserLimit.UNLIMITED, 0, "a")), "here", true, Set.of()));
+    queue.setPools(
+        new PoolDirectory(List.of(pool(3, UserLimit.UNLIMITED, 0, "a")), "here", true, Set.of()));
     List<AdmissionQueue.Ticket> own = Stream.generate(() -> queue.enter("a")).limit(20).toList();
     IntStream.range(0, 20).forEach(user -> queue.enter("b" + user));
     queue.resize(12, ClusterJobCounts.NONE);

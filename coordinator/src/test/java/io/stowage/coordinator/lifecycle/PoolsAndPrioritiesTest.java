@@ -57,7 +57,10 @@ class PoolsAndPrioritiesTest extends InMemoryClusterTestBase {
     String usage = "SELECT running, queued FROM system.pools WHERE name = 'night'";
     try (InMemoryTestCluster.PausePoint tasks = cluster.holdTasks()) {
       for (int i = 0; i < 20; i++) {
-        var _ = cluster.connect().start("CREATE TABLE t%d AS SELECT i FROM generate_series(1, 9) i".formatted(i));
+        var _ =
+            cluster
+                .connect()
+                .start("CREATE TABLE t%d AS SELECT i FROM generate_series(1, 9) i".formatted(i));
         tasks.awaitArrival();
       }
       InMemoryTestCluster.eventually(() -> admin.run(usage).equals("1|19"));
@@ -68,7 +71,12 @@ class PoolsAndPrioritiesTest extends InMemoryClusterTestBase {
       InMemoryTestCluster.eventually(
           () -> {
             heir.tick();
-            return watcher.run("SELECT waiting_for FROM system.jobs").lines().filter(it -> it.startsWith("a place in pool night")).count() == 19;
+            return watcher
+                    .run("SELECT waiting_for FROM system.jobs")
+                    .lines()
+                    .filter(it -> it.startsWith("a place in pool night"))
+                    .count()
+                == 19;
           });
     }
     InMemoryTestCluster.eventually(

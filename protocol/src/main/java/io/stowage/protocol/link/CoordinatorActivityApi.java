@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * What one coordinator knows only in its memory, and tells the others for their system tables and pools. The
- * calls block, and throw a {@link StowageException} if they are not answered. They look up no
- * rights.
+ * What one coordinator knows only in its memory, and tells the others for their system tables and
+ * pools. The calls block, and throw a {@link StowageException} if they are not answered. They look
+ * up no rights.
  */
 public interface CoordinatorActivityApi {
   /** The figures so far of a job that is queued or running, as in {@code system.jobs}. */

@@ -55,7 +55,9 @@ public final class CoordinatorActivityRpc implements CoordinatorActivityApi {
                 ActivityProto.PlanJson.newBuilder()
                     .setJson(own.plan(it.getJob(), it.getReadsAll()).orElse(""))
                     .build())
-        .answers(DELIVERING_JOBS, _ -> ActivityProto.JobIds.newBuilder().addAllJobs(own.deliveringJobs()).build())
+        .answers(
+            DELIVERING_JOBS,
+            _ -> ActivityProto.JobIds.newBuilder().addAllJobs(own.deliveringJobs()).build())
         .answers(REPAIRS, _ -> ActivityMessageCodec.encodeRepairs(own.repairs()));
   }
 

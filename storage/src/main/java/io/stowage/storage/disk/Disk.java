@@ -1,14 +1,14 @@
 package io.stowage.storage.disk;
 
-import org.jspecify.annotations.Nullable;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /** One of a worker's data folders, which stands for the disk that it is on. */
 public final class Disk {
@@ -42,7 +42,10 @@ public final class Disk {
     return freeBytes;
   }
 
-  /** Throws if the folder is gone, has been replaced or, once suspected, takes no synced write. It may also hang. */
+  /**
+   * Throws if the folder is gone, has been replaced or, once suspected, takes no synced write. It
+   * may also hang.
+   */
   void check() throws IOException {
     requireSameFolder();
     freeBytes = Files.getFileStore(folder).getUsableSpace();

@@ -1,11 +1,9 @@
 package io.stowage.storage.read;
 
+import static io.stowage.storage.fixture.FileStoreFixture.assertSameRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static io.stowage.storage.fixture.FileStoreFixture.assertSameRows;
 
-import io.stowage.storage.store.DamagedFileException;
-import java.io.RandomAccessFile;
 import io.stowage.columns.codec.CodingLevel;
 import io.stowage.columns.vector.Batch;
 import io.stowage.model.expr.Column;
@@ -28,7 +26,9 @@ import io.stowage.model.type.Value;
 import io.stowage.storage.fixture.FileStoreFixture;
 import io.stowage.storage.fixture.RandomRowGenerator;
 import io.stowage.storage.fixture.RecordedRows;
+import io.stowage.storage.store.DamagedFileException;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -184,12 +184,14 @@ class FileFormatCompatibilityTest {
         .hasMessageContaining(id.toString());
   }
 
-  private static DataFile restore(Path folder, int rows, FileStoreFixture store) throws IOException {
+  private static DataFile restore(Path folder, int rows, FileStoreFixture store)
+      throws IOException {
     Path recorded = folder.resolve("7-0-0.parquet");
     int checksum = Integer.parseInt(Files.readString(folder.resolve("checksum")));
     var id = new FileId(7, 0, 0);
     Files.copy(recorded, store.store().pathOf(id).resolveSibling(recorded.getFileName()));
-    return new DataFile(id, RoutingInterval.ALL, 0, rows, Files.size(recorded), checksum, List.of());
+    return new DataFile(
+        id, RoutingInterval.ALL, 0, rows, Files.size(recorded), checksum, List.of());
   }
 
   private static void checkRecordedFile(

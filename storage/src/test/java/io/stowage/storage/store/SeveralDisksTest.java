@@ -3,12 +3,12 @@ package io.stowage.storage.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stowage.storage.disk.TempFolders;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.storage.disk.DiskSet;
+import io.stowage.storage.disk.TempFolders;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

@@ -12,8 +12,8 @@ A model that had not written this code read it at 524fed50, and ran it on local 
 | A reader's empty output widened all tables of its input's group to the whole cluster, for good. | It was estimated at over 1 GB, kept its group's id, and the others followed the widest. | An output that is estimated at over four times its inputs gets a new group. | `ColocationGroupsTest` |
 | A range table that was made empty kept four partitions, however large its first load. | Its count was fixed when it was made, and looked declared. | An open scheme records that its count follows the width. | `ColocationGroupsTest` |
 
-The fourth fix has a price. A transaction that loads a large batch into an empty table that it did not create writes through that table's few slices. A hash table is spread afterwards, and a range table keeps its
-few partitions. Widening the empty table in a job of its own before the load would avoid that, and was not built.
+The fourth fix has a price. A transaction that loads a large batch into an empty table that it did not create writes through that table's few slices, and is spread afterwards.
+Widening the empty table in a job of its own before the load would avoid that, and was not built.
 
 ## Tried, and found right
 - Six sessions sent 9,400 random statements, half of them queries that were checked against a model, with groups forced down to their size. They mixed REGROUP with transactions, deletions, updates, ALTER TYPE, splits,

@@ -79,7 +79,11 @@ record JobGroupChooser(Catalog catalog, PlanningSnapshot snapshot) {
       return Optional.empty();
     }
     return ifOverwhelmed(insert, old.slices().group(), estimate.getAsLong())
-        .filter(_ -> catalog.call(new CatalogQuery.MayRegroupByAppend(insert.table())))
+        // Choosing range bounds is a new layout version in any case.
+        .filter(
+            _ ->
+                old.scheme().isOpen()
+                    || catalog.call(new CatalogQuery.MayRegroupByAppend(insert.table())))
         .map(
             group ->
                 snapshot

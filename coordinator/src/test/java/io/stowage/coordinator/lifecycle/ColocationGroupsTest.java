@@ -206,8 +206,10 @@ class ColocationGroupsTest extends InMemoryClusterTestBase {
     int all = cluster.catalog().topology().groupWidths().widest();
     String explain =
         "EXPLAIN INSERT INTO %s SELECT k %% 999999937 FROM generate_series(1, 100000000000) g(k)";
+    client.run("BEGIN; INSERT INTO a SELECT 1 WHERE false");
     assertThat(client.run(explain.formatted("a"))).contains("range(k)/" + all + " sampled");
     assertThat(client.run(explain.formatted("b"))).contains("range(k)/4 sampled");
+    client.run("ROLLBACK");
 
     client.run("ALTER TABLE a REGROUP SLICES 8");
     client.run("INSERT INTO a " + NUMBERS);

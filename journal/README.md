@@ -715,6 +715,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`placement-and-repair-review`](bugs/placement-and-repair-review.md). What a review of co-location groups, scattered copysets and paged lists of files tried and found.
 - [`copies-and-scheduling-review`](bugs/copies-and-scheduling-review.md). An attempt to break computed copies, several disks, kept work and pools.
 - [`core-last-hunt`](bugs/core-last-hunt.md). What a last hunt in the core tried and found.
+- [`engine-and-plans-review`](bugs/engine-and-plans-review.md). A model's attempt to break the new engine and plan rules.
 - [`files-last-fixes-review`](bugs/files-last-fixes-review.md). An attempt to break eight of the last fixes.
 - [`final-last-fixes-review`](bugs/final-last-fixes-review.md). Attempts to break the last five fixes.
 - [`functions-hunt`](bugs/functions-hunt.md). What a new hunt in functions tried and found.

@@ -28,3 +28,14 @@ An adopted output keeps its task's id, and a task that reads other outputs names
 Not kept are written files, whose names belong to their attempt, and stages that use `now()`, which a takeover takes from the catalog's clock.
 
 ## Measured
+[The scoreboard](scoreboard.md) has the runs of `bench late-fault` on four workers, alternately with cbe1aa43. After a coordinator's death the goal of 0.6 is met in every run.
+With a slow worker the ratio is about 1.5, which is just the goal. **After a worker's death the goal is missed.** Sixteen workers were not run, and stealing, adoption and kept outputs were not timed apart.
+
+`bench shares` ran once, for 20 s on three workers of a busy machine, and with jobs of another size than it has now. That settles nothing.
+
+| | Goal | That run |
+|---|---|---|
+| Deadlines met | 99% | 10 of 10 |
+| Jobs under overload, over the peak | 0.9 | 1.0 |
+| Rows under overload | 0.9 | **0.66** |
+| Each busy pool's service, over its share | 0.9 to 1.1 | 1.04 and **0.87** |

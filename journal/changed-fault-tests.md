@@ -53,7 +53,7 @@ Another model read these, and had written none of them.
 | Test | Change | Verdict |
 |---|---|---|
 | `CorruptFileDetectionTest` | Every bit must now be an error, but only in the new format. | Stricter there, and **weaker for Parquet**, which is still read. Restored: `FileFormatCompatibilityTest` flips each byte of two recorded files with the old limit, truncates one and gives it another's name. All pass. |
-| `outcome-later-write-taken-for-part` | It must now pass, for psycopg 3, which never cuts a batch. | **Weaker, and not restored.** Its other case is a stated limit that no script shows. It still happens: with psycopg2's `execute_batch` of 100 keyed updates and then one more, sent twice, the counter is 101 and not 102. |
+| `outcome-later-write-taken-for-part` | It must now pass, for psycopg 3, which never cuts a batch. | **Weaker.** Its other case is now the open script `outcome-write-after-full-page-skipped`. It still happens: with psycopg2's `execute_batch` of 100 keyed updates and then one more, sent twice, the counter is 101 and not 102. |
 | `SlowLinkTest` | Its workers never compute copies. | Its assertions are the same, but it is **narrower**: `ComputedCopiesTest` always computes, so no test of the worker shows what the default chooses on a saturated link. |
 | `CatalogCodecTest` | The case of a reply with a later release's field is gone. | No successor, and none is needed, since releases no longer run side by side. Truncated requests are new. |
 | `SimulatedCatalogGroup`, `ReplayCheckingCatalog` | Commands go through `propose`, as in a real member. | As strict: each logged command is still checked. Neither lets another command come between computing a placement and logging it. |

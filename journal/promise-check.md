@@ -303,7 +303,7 @@ The check's cluster has 12 cores and idle links, so by itself it had one group a
 | Kept plans, new joins and exchanges | `groups`, and every workload that repeats a query | Only by the answers | Relays |
 | Stolen tasks, stages that start singly, repair | Any run | Only by the answers, and by `min_copies` | File lists that outgrow the catalog's memory |
 
-Each seed ran once, two at a time, with nodes that started cold, at load averages of 15 to 75 on 32 cores. Regroupings are by hand and by the system. Orphans are jobs that were taken over after a change of their tables.
+Each seed ran once, two at a time, with nodes that started cold, at load averages of about 15 to 135 on 32 cores. Regroupings are by hand and by the system. Orphans are jobs that were taken over after a change of their tables.
 
 | Commit | Seed | Faults | Requests | Regroupings | Orphans | Result |
 |---|---|---|---|---|---|---|
@@ -317,6 +317,12 @@ Each seed ran once, two at a time, with nodes that started cold, at load average
 | da950d66 with a planted bug | 2008 | 7 | 1,128 | | 9 | Caught it in five jobs |
 | c0e4422d | 2009 | 4 | 6,557 | 0, 8 | | Held. [Seed 1005's answer](#the-full-queue-in-seed-1005) came again, and was accepted. |
 | c0e4422d | 2010 | 17 | 10,791 | 264, 75 | 14 | Held. It grew from three workers to six. |
+| 32cf591f | 2011 | 18 | 5,000 | | | Held |
+| 32cf591f | 2012 | 10 | 8,205 | 191, 45 | 5 | Held. Shares of 1 and 3 got 118 and 418 jobs. |
+| 67acb4bc | 2013 | 11 | 4,325 | 0, 19 | | Held |
+| 67acb4bc | 2014 | 11 | 3,961 | 126, 28 | 6 | Held |
+
+In seeds 2001, 2007, 2011 and 2013 the longest planning took 7 to 26 s of the clock, faults included, which is not judged.
 
 | Seed | `--seconds` | Small groups, computed copies | `--only` | `--faults`, with `--each-fault` if several |
 |---|---|---|---|---|
@@ -329,6 +335,10 @@ Each seed ran once, two at a time, with nodes that started cold, at load average
 | 2007 | 120 | Both | sessions, churn, columns, slow, pooled, groups, resent | takeover, flood, aimed, one of two disks, lost replies, all coordinators, cut, slow links |
 | 2009 | 60 | Groups | sessions, churn, crowded, pooled, swap, resent, orders | none |
 | 2010 | 170 | Groups | heavy, groups, regroup, pooled | takeover (2), one of two disks, takeover, flicker, takeover (2), add worker, takeover, add worker (2), one way |
+| 2011 | 120 | | | |
+| 2012 | 110 | Both, with `--tls` | groups, computed, splits, pooled, regroup, slow, erased | takeover, one of two disks, rival pools, damage, takeover, rack power cut, old disk |
+| 2013 | 90 | Both | | |
+| 2014 | 90 | Both | groups, splits, pooled, regroup, slow | takeover, one of two disks, failing writes, takeover, no majority, aimed |
 
 ### The two bounds in seed 2001
 A join with a grouping moved 465,317 bytes, and the next job, the same query under `naive`, moved 461,981. The check takes the tables to be at rest by then, but the system was refreshing a second layout of one.
@@ -352,6 +362,10 @@ Both were corrected, and those judgements were given again from the same records
 ### A planted bug in adoption
 A client cannot see that work was adopted. So a build was given a bug: `InheritedTasks.Share` ignored a task's files. In seed 2006 three of four changes happened to be of columns, which change the plan too, and half of the jobs had ended or been cancelled.
 The changes now come in turn, the jobs are longer, and the fault strikes sooner. Seed 2008 then had three stale answers, and two that mixed two snapshots.
+
+### What these runs missed
+Reviews found bugs in builds on which the check had held. A takeover ignored `max_jobs`, but the check judges that limit only while no coordinator is at fault. A cursor kept a pool's place, but `pooled` opens none.
+A large first INSERT failed other transactions, but the check fills its tables before its clients start.
 
 ### A limited pool is often idle
 No sample of seeds 2003 and 2004 had more than `max_jobs` running. But in 225 of seed 2004's 496 the pool ran nothing while jobs waited, faults included.

@@ -61,6 +61,7 @@ processor time 13% higher, and the medians of processor time differ by 7%. So a 
 
 ### Placement groups, the new engine, pages, computed copies and stealing
 In each table two builds alternated on one machine, and the upper one ran first. Unless a table says otherwise, it shows all changes between its commits together.
+`night-1`, `tpcds` and `small-beside-large` have no rows for these changes yet.
 
 **`late-fault`, seed 1002.** No job was wrong or failed.
 
@@ -72,6 +73,18 @@ In each table two builds alternated on one machine, and the upper one ran first.
 The main figure is the larger of the first two, and it misses the goal of 0.6. The new build's first ratios are too good, since they divide by a slow healthy run: after the worker's kill,
 5.27, 5.73 and 7.41 s remained, against cbe1aa43's 17.0, 12.1 and 12.4 s. **The healthy job sends 44% more bytes than before.** These runs do not show why.
 Detecting the coordinator's death, which is left out, took 7.68, 6.88 and 6.71 s, against 6.60, 6.68 and 5.75 s.
+
+**`night-10`, seed 1002.** No job was wrong or failed.
+
+| Build | Jobs an hour | Processor ms for a job | MB for a job | Exchanges, MB | Copies, MB | The cores' wait for the host, s |
+|---|---|---|---|---|---|---|
+| cbe1aa43 | 22,163; 29,952; 19,171 | 3,210; 3,160; 3,225 | 49.1; 49.2; 48.7 | 1,715; 1,718; 1,707 | 2,209; 2,222; 2,187 | 176; 132; 782 |
+| 9bb2b61e | 33,934; 34,311; 36,376 | 2,908; 2,841; 2,650 | 47.7; 48.6; 49.3 | 2,394; 2,487; 2,541 | 1,411; 1,402; 1,405 | 14; 14; 39 |
+
+By the medians, a job takes 0.89 of cbe1aa43's processor time and 0.99 of its bytes, where the goal for each is a third. The median rate is 1.55 times as high, but that overstates the gain,
+since cbe1aa43 waited longer for the host in every pair. In the quietest pair it is 1.15 times. Copies fell by 36%, but **exchanges grew by 45%,** although `shuffled_bytes` fell from 7,382 to 7,250 MB.
+The two `visits` jobs shuffle the same 348.5 MB in both builds, and send 141, 131 and 114 MB instead of 44. That points to how exchanges are coded on these uncapped links, but it was not traced.
+The kernel carried 3,435, 3,513 and 3,570 MB, against 3,784, 3,776 and 3,703. The jobs' p99 was 3.91, 3.85 and 3.38 s, against 3.90, 3.54 and 5.12 s.
 
 **`night-10`, seed 1001,** at an earlier commit. The ranges of the rates overlap, as do those of the processor times.
 

@@ -65,3 +65,10 @@ Another model read these, and had written none of them.
 | `BlockCodecTest` | Its 2,000 forged blocks are spread over four levels. | It has the same demands, and fewer tries for each level. |
 | `ReplicationTest`, `LocalDataFileStoreTest`, `RpcClientConnectionTest`, `StageTaskRunnerTest`, `CopysetLoadBalancerTest` | They follow new signatures. | As strict |
 | `NarrowColumnsTest`, deleted | Nothing writes narrow columns any more. | A recorded file still shows that they are read. |
+
+## Three rules of the promise check
+Each was changed after a run had failed, and then had a second reader. The rule for a refused repeat and the row counts of `splits` are as strict as before, and so are `CopysetScatterPolicyTest` and `AdmissionQueueTest`.
+
+The rule that excuses a 40001 beside a client's REGROUP was too broad, and the workloads `groups`, `splits` and `computed` accepted every 40001. Now the rule holds only for an explicit transaction, and those workloads
+expect no conflicts. The six records that have such errors (seeds 2003, 2005, 2007, 2010, 2012 and 2014) hold when they are judged so.
+It still excuses a REGROUP of unknown outcome that never applied, and one that ended between two sendings.

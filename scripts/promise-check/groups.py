@@ -10,7 +10,7 @@ BY_ID = 'PARTITIONED BY HASH (id) SORTED BY (id)'
 
 class Groups(Sequence):
     """The tables start in two schemas, and so in two groups if groups are small. `ga` grows, so that its group must widen."""
-    name, next_id, SETTLING_SECONDS = 'groups', 3001, 120
+    name, conflicts, next_id, SETTLING_SECONDS = 'groups', False, 3001, 120
     TABLES = ('ga', 'yard.gb', 'gr', 'gd')
     JOIN = 'SELECT a.id, max(a.v + b.w) AS v FROM ga a JOIN yard.gb b ON a.id = b.id GROUP BY a.id'
     ASOF = 'SELECT count(*), sum(a.v), sum(b.w) FROM ga a ASOF JOIN yard.gb b ON a.id = b.id AND a.v >= b.w'
@@ -79,7 +79,7 @@ def regroup(client: Client, tables: list[str]) -> None:
 
 class Splits(Sequence):
     """All rows have one key, so one slice has enough of them for its tasks to be split. Four rows share each sort key. The model has a row for each 1,000."""
-    name, pause, read_pause, BLOCKS = 'splits', 20, 20, 9000
+    name, conflicts, pause, read_pause, BLOCKS = 'splits', False, 20, 20, 9000
     setup = [('CREATE TABLE big PARTITIONED BY HASH (one) SORTED BY (k) AS SELECT i / 100000000 AS one, i / 4 AS k, i::bigint AS id, 0::bigint AS v '
               f'FROM {series(1000, 1000 * BLOCKS + 999)}', '')]
     model_setup = [f'CREATE TABLE big AS SELECT i AS block, 1000 AS n, 1000000 * i + 499500 AS ids, 0 AS vs FROM {series(1, BLOCKS)}']
@@ -103,7 +103,7 @@ class Splits(Sequence):
 
 class Computed(Sequence):
     """Writes that need no exchange, so that the holders of their inputs can compute their copies. Later changes name those rows by their positions."""
-    name = 'computed'
+    name, conflicts = 'computed', False
     setup = [('CREATE TABLE ca (id bigint, v bigint, pad text)', 'PARTITIONED BY HASH (id)'), ('CREATE TABLE cb (id bigint, v bigint, pad text)', 'PARTITIONED BY HASH (id)'),
              (f'INSERT INTO ca SELECT i / 2, i * 7919 % 1009, md5(CAST(i AS text)) FROM {series(1, 30000)}', '')]
 

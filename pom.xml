@@ -490,6 +490,10 @@
           <configuration>
             <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow ${test.jvm.flags}</argLine>
             <forkCount>${test.lanes}</forkCount>
+            <environmentVariables>
+              <!-- No test may ask its machine for a role. -->
+              <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
+            </environmentVariables>
             <systemPropertyVariables>
               <jqwik.database>target/jqwik-database-$${surefire.forkNumber}</jqwik.database>
             </systemPropertyVariables>

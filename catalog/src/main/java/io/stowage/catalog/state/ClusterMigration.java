@@ -11,7 +11,8 @@ import io.stowage.catalog.schema.WorkspaceRegistry;
  */
 record ClusterMigration(
     NodeRegistry nodes,
-    JobCommandProcessor jobs,
+    AttemptRegistry attempts,
+    JobEnder ender,
     WorkspaceRegistry workspaces,
     ReplicaTracker replicas,
     CatalogObjects objects) {
@@ -30,7 +31,7 @@ record ClusterMigration(
   }
 
   private void toVersion5() {
-    nodes.startRecordingPublications(jobs.lastOutsideWriter());
+    nodes.startRecordingPublications(ender.lastOutsideWriter());
     TrackingByName.startTrackingAncestors(workspaces, objects);
     replicas.startPinningBackups();
   }
@@ -40,6 +41,6 @@ record ClusterMigration(
     nodes.setUnboundViews(true);
     nodes.askForPlacement();
     objects.tables().assumeGoals();
-    jobs.pinByIds(IdMigration.apply(objects, workspaces));
+    attempts.pinByIds(IdMigration.apply(objects, workspaces));
   }
 }

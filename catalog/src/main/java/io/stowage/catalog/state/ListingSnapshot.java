@@ -38,7 +38,7 @@ record ListingSnapshot(
       case CatalogQuery.ListTables(String after, int limit) ->
           TableSummaryBuilder.page(
                   tables.tailMap(after, false).values().stream()
-                      .limit(CatalogState.pageSize(limit)),
+                      .limit(CatalogQueryProcessor.pageSize(limit)),
                   topology)
               .get();
       case CatalogQuery.ListPartitions(String name) ->

@@ -600,4 +600,11 @@ public final class TableMetadataStore {
     }
     return ImmutableSet.copyOf(workers);
   }
+
+  /** The published tables and the private ones, by key. */
+  public Map<String, TableVersionSet> allVersionSets() {
+    Map<String, TableVersionSet> all = new TreeMap<>(versionSets);
+    all.putAll(privateVersionSets);
+    return all;
+  }
 }

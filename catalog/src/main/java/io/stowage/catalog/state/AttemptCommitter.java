@@ -1,0 +1,247 @@
+package io.stowage.catalog.state;
+
+import io.stowage.catalog.access.AccessControl;
+import io.stowage.catalog.job.JobAttempt;
+import io.stowage.catalog.job.JobPurpose;
+import io.stowage.catalog.job.JobRecord;
+import io.stowage.catalog.job.JobState;
+import io.stowage.catalog.job.JobSubmission;
+import io.stowage.catalog.job.TableChange;
+import io.stowage.catalog.naming.ObjectDirectory;
+import io.stowage.catalog.naming.StorageKeys;
+import io.stowage.catalog.node.RegisteredWorker;
+import io.stowage.catalog.placement.Copyset;
+import io.stowage.catalog.reply.CommitReply;
+import io.stowage.catalog.request.JobCatalogCommand;
+import io.stowage.catalog.schema.NamespaceEditor;
+import io.stowage.catalog.schema.TransactionCommitter;
+import io.stowage.catalog.schema.WorkspaceRegistry;
+import io.stowage.catalog.table.CommitConflictDetector;
+import io.stowage.catalog.table.TableMetadataStore;
+import io.stowage.catalog.table.TableVersionSet;
+import io.stowage.catalog.time.CatalogTime;
+import io.stowage.model.access.UserIdentity;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.FileId;
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.version.SoftwareRelease;
+import java.util.List;
+import java.util.Optional;
+
+/** Applies Commit: checks an attempt's change, publishes it and ends the job. */
+final class AttemptCommitter {
+  private final CatalogSequence sequence;
+  private final NodeRegistry nodes;
+  private final ObjectDirectory directory;
+  private final TableMetadataStore tables;
+  private final JobRecordStore jobStore;
+  private final AccessControl accessControl;
+  private final WorkspaceRegistry workspaces;
+  private final JobEnder ender;
+  private final UserQuotaChecker quotas;
+
+  AttemptCommitter(CatalogStores stores, JobEnder ender) {
+    sequence = stores.sequence();
+    nodes = stores.nodes();
+    directory = stores.directory();
+    tables = stores.tables();
+    jobStore = stores.jobStore();
+    accessControl = stores.accessControl();
+    workspaces = stores.workspaces();
+    this.ender = ender;
+    quotas = stores.quotas();
+  }
+
+  CommitReply commit(JobCatalogCommand.Commit command, CatalogTime now) {
+    JobRecord job = jobStore.get(command.job());
+    Optional<JobAttempt> named =
+        job.attempt().filter(latest -> latest.number() == command.attempt());
+    if (named.isPresent() && job.state() == JobState.DONE) {
+      return new CommitReply.Published(job);
+    }
+    if (named.isEmpty() || job.liveAttempt().isEmpty()) {
+      return new CommitReply.Fenced(job);
+    }
+    JobAttempt attempt = named.get();
+    if (attempt.target().isEmpty()
+        || command.change().files().stream()
+            .anyMatch(file -> file.id().attempt() != attempt.number())) {
+      throw new StowageException(
+          SqlState.INTERNAL_ERROR,
+          "job %d commits without a target, or with the files of another attempt"
+              .formatted(job.id()));
+    }
+    String scopedName = attempt.target().get();
+    String name = StorageKeys.nameOf(scopedName);
+    String target = directory.keyOf(scopedName);
+    var editor =
+        new NamespaceEditor(workspaces.namespaceOf(job.submission()), job.submission().principal());
+    editor.names().requireOpenTransaction();
+    if (job.submission().transaction().filter(workspaces::isOvertaken).isPresent()
+        && !editor.names().scopedNameOf(name).equals(scopedName)) {
+      return new CommitReply.Conflict("another sending of the transaction was committed");
+    }
+    Optional<String> conflict =
+        new CommitConflictDetector(tables, attempt, target).conflict(command.change());
+    if (conflict.isPresent()) {
+      return new CommitReply.Conflict(conflict.get());
+    }
+    if (!accessControl.mayChange(job.submission().principal(), target, command.change())) {
+      return new CommitReply.Conflict("the right to change table \"%s\" was lost".formatted(name));
+    }
+    if (regroupsByAppend(target, command.change()) && !editor.names().mayRegroupByAppend(name)) {
+      return new CommitReply.Conflict("a transaction has changed table \"%s\"".formatted(name));
+    }
+    requireNoTransactionOver(name, job, command.change());
+    Runnable updateDependents = editor.prepareFor(name, command.change());
+    quotas.requireRoom(job.submission().user(), target, command.change());
+    Optional<JobRecord> awaited =
+        jobStore.unfinished().stream()
+            .filter(other -> mustWaitFor(other, job, attempt))
+            .findFirst();
+    // The awaited job may be a suspect that waits for this one to end.
+    if (awaited.isPresent() && !job.crashHistory().isolated()) {
+      return new CommitReply.Deferred(awaited.get().id());
+    }
+    TableChange change =
+        command
+            .change()
+            .withFiles(
+                command.change().files().stream()
+                    .map(file -> withValidReceipts(file, command))
+                    .toList());
+    long required = requiredMachines(change);
+    List<FileId> unsafe =
+        change.files().stream()
+            .filter(file -> machines(file.holders()) < required)
+            .map(DataFile::id)
+            .toList();
+    if (!unsafe.isEmpty()) {
+      return new CommitReply.TooFewReplicas(unsafe);
+    }
+    long version = sequence.last() + 1;
+    Optional<TableVersionSet> next = tables.withChange(target, attempt.number(), change, version);
+    next.ifPresent(
+        versions ->
+            workspaces.memory().requireRoomFor(job.submission().user(), target, change, versions));
+    var _ = sequence.next();
+    nodes.fixPlacement();
+    String key = editor.names().objects().keyForStoring(scopedName);
+    accessControl.recordChange(job.submission().user(), key, command.change());
+    next.ifPresentOrElse(versions -> tables.publish(key, versions), () -> tables.drop(key));
+    updateDependents.run();
+    if (next.isPresent() && nodes.clusterVersion() >= SoftwareRelease.STRICT_RIGHTS_VERSION) {
+      accessControl.recordBounds(
+          job.submission().user(),
+          key,
+          change,
+          tables.table(key).orElseThrow(),
+          attempt.purpose() == JobPurpose.BORROWING_BOUNDS);
+    }
+    return new CommitReply.Published(
+        ender.end(job, JobState.DONE, Optional.empty(), command.metrics(), now));
+  }
+
+  /**
+   * Whether a commit is deferred for another job that writes the same table. A compaction waits for
+   * any job that it could force to start again. Every job waits for an older, ordinary job that has
+   * had to start again already.
+   */
+  private static boolean mustWaitFor(JobRecord other, JobRecord job, JobAttempt attempt) {
+    return other
+        .liveAttempt()
+        .filter(rival -> rival.target().equals(attempt.target()))
+        .filter(
+            rival ->
+                (attempt.purpose() == JobPurpose.COMPACTION
+                        && rival.purpose() != JobPurpose.COMPACTION
+                        && rival.readsTarget())
+                    || goesBefore(other, job.id()))
+        .isPresent();
+  }
+
+  private static boolean goesBefore(JobRecord other, long job) {
+    return other.id() < job
+        && other.liveAttempt().filter(it -> it.turn() > 0 && it.purpose().isForUser()).isPresent();
+  }
+
+  /**
+   * A COMMIT likewise waits for such a job, if it would make that start yet again. It is as old as
+   * its transaction's last write, so later jobs cannot keep it waiting. Before cluster version 5
+   * those writes are not recorded, and it waits for nobody.
+   */
+  Optional<JobRecord> awaitedBy(TransactionCommitter committer, JobSubmission commit) {
+    long lastWrite = commit.transaction().map(jobStore.privateWrites()::lastJobOf).orElse(0L);
+    return jobStore.unfinished().stream()
+        .filter(other -> goesBefore(other, lastWrite))
+        .filter(
+            other ->
+                other
+                    .liveAttempt()
+                    .filter(JobAttempt::readsTarget)
+                    .flatMap(JobAttempt::target)
+                    .filter(committer::replaces)
+                    .isPresent())
+        .findFirst();
+  }
+
+  /** One that chooses range bounds alters the table in any case, and does not count. */
+  private boolean regroupsByAppend(String key, TableChange change) {
+    return change instanceof TableChange.Append append
+        && tables
+            .table(key)
+            .flatMap(table -> table.layout().slices())
+            .filter(before -> !before.isOpen())
+            .flatMap(
+                before ->
+                    append.layout().slices().filter(after -> !after.group().equals(before.group())))
+            .isPresent();
+  }
+
+  /** A split would fail such a transaction. The system's own can be tried again later instead. */
+  private void requireNoTransactionOver(String table, JobRecord job, TableChange change) {
+    if (change instanceof TableChange.Rewrite
+        && job.submission().principal().equals(UserIdentity.SYSTEM)
+        && nodes.clusterVersion() >= SoftwareRelease.COMMIT_CONFLICTS_VERSION
+        && workspaces.isDrafted(table)) {
+      throw new StowageException(
+          SqlState.OBJECT_IN_USE,
+          "an open transaction has changed table \"%s\", so it will be split later"
+              .formatted(table));
+    }
+  }
+
+  private DataFile withValidReceipts(DataFile file, JobCatalogCommand.Commit commit) {
+    return file.heldBy(
+        file.holders().stream()
+            .distinct()
+            .filter(
+                holder ->
+                    nodes.find(holder).filter(worker -> isValidHolder(worker, commit)).isPresent())
+            .toList());
+  }
+
+  private static boolean isValidHolder(RegisteredWorker worker, JobCatalogCommand.Commit commit) {
+    return worker.serves()
+        && (worker.incarnation() < commit.attempt()
+            || commit.newcomers().getOrDefault(worker.id(), 0L) == worker.incarnation());
+  }
+
+  /** A compaction must not leave a table's rows on fewer machines than they were on before. */
+  private long requiredMachines(TableChange change) {
+    long before =
+        change instanceof TableChange.Compact compact && compact.secondLayout().isEmpty()
+            ? compact.replaced().stream()
+                .mapToLong(file -> machines(tables.holders(file).orElseThrow()))
+                .max()
+                .orElse(0)
+            : 0;
+    return Math.clamp(before, Copyset.SAFE_COPIES, Copyset.COPIES);
+  }
+
+  private long machines(List<WorkerId> holders) {
+    return holders.stream().map(holder -> nodes.worker(holder).spec().machine()).distinct().count();
+  }
+}

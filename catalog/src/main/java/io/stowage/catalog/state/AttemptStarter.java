@@ -1,0 +1,154 @@
+package io.stowage.catalog.state;
+
+import io.stowage.catalog.access.AccessControl;
+import io.stowage.catalog.job.JobAttempt;
+import io.stowage.catalog.job.JobReadWriteSet;
+import io.stowage.catalog.job.JobRecord;
+import io.stowage.catalog.naming.ObjectDirectory;
+import io.stowage.catalog.naming.StorageKeys;
+import io.stowage.catalog.reply.BeginReply;
+import io.stowage.catalog.reply.ManifestPage;
+import io.stowage.catalog.reply.ManifestPosition;
+import io.stowage.catalog.request.JobCatalogCommand;
+import io.stowage.catalog.schema.Namespace;
+import io.stowage.catalog.schema.NamespaceReader;
+import io.stowage.catalog.schema.WorkspaceRegistry;
+import io.stowage.catalog.table.ManifestPager;
+import io.stowage.catalog.table.TableMetadataStore;
+import io.stowage.catalog.time.CatalogTime;
+import io.stowage.model.access.UserIdentity;
+import io.stowage.model.access.UserLimit;
+import io.stowage.model.table.Table;
+import io.stowage.model.table.TableManifest;
+import io.stowage.model.table.TableVersionAssumption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * Applies Begin: verifies what a plan assumes, pins its inputs and fences the job's older attempt.
+ */
+final class AttemptStarter {
+  private final CatalogSequence sequence;
+  private final NodeRegistry nodes;
+  private final ObjectDirectory directory;
+  private final TableMetadataStore tables;
+  private final JobRecordStore jobStore;
+  private final AccessControl accessControl;
+  private final WorkspaceRegistry workspaces;
+  private final AttemptRegistry attempts;
+
+  AttemptStarter(CatalogStores stores, AttemptRegistry attempts) {
+    sequence = stores.sequence();
+    nodes = stores.nodes();
+    directory = stores.directory();
+    tables = stores.tables();
+    jobStore = stores.jobStore();
+    accessControl = stores.accessControl();
+    workspaces = stores.workspaces();
+    this.attempts = attempts;
+  }
+
+  BeginReply begin(JobCatalogCommand.Begin command, CatalogTime now) {
+    JobRecord job = jobStore.get(command.job());
+    Optional<JobAttempt> live = job.liveAttempt();
+    if (job.ended()
+        || !job.owner().equals(command.owner())
+        || live.filter(attempt -> attempt.turn() > command.turn()).isPresent()) {
+      return new BeginReply.Superseded(job);
+    }
+    if (live.isPresent() && live.get().turn() == command.turn()) {
+      return begun(job, live.get(), command.readWriteSet());
+    }
+    var _ = accessControl.requireUser(job.submission().principal());
+    JobReadWriteSet readWriteSet = command.readWriteSet();
+    Namespace names = workspaces.namespaceOf(job.submission());
+    List<String> stale = staleObjects(readWriteSet, names, job.submission().principal());
+    if (!stale.isEmpty()) {
+      return new BeginReply.Stale(stale);
+    }
+    names.requireReserveToChange(readWriteSet.target().stream().toList());
+    Optional<String> target = readWriteSet.target().map(names::scopedNameForChange);
+    if (target.isPresent()) {
+      nodes.fixPlacement();
+    }
+    List<JobAttempt.PinnedInput> inputs =
+        readWriteSet.assumptions().stream()
+            .map(TableVersionAssumption::table)
+            .distinct()
+            .map(
+                name ->
+                    new JobAttempt.PinnedInput(
+                        names.scopedNameOf(name),
+                        tables.table(names.keyOf(name)).orElseThrow().dataVersion(),
+                        names.idOf(name)))
+            .toList();
+    JobAttempt attempt =
+        new JobAttempt(
+            sequence.next(),
+            command.owner(),
+            command.turn(),
+            now.millis(),
+            target,
+            inputs,
+            readWriteSet.purpose());
+    attempts.open(attempt);
+    live.ifPresent(attempts::close);
+    jobStore.update(job.running(attempt));
+    return begun(job, attempt, readWriteSet);
+  }
+
+  /** The tables and views that are not as the plan assumes, or no longer the user's to read. */
+  private List<String> staleObjects(JobReadWriteSet plan, Namespace names, UserIdentity user) {
+    List<String> conflicting =
+        Stream.concat(
+                plan.assumptions().stream().map(TableVersionAssumption::table),
+                plan.target().stream())
+            .filter(table -> names.conflictOver(table).isPresent())
+            .toList();
+    if (!conflicting.isEmpty()) {
+      // Planning again reports the conflict.
+      return conflicting;
+    }
+    NamespaceReader reader = new NamespaceReader(names);
+    Stream<String> staleTables =
+        plan.assumptions().stream()
+            .filter(
+                assumption -> {
+                  Optional<Table> table = tables.table(names.keyForReading(assumption.table()));
+                  return table.filter(assumption::holdsFor).isEmpty()
+                      || !reader.mayPin(user, assumption.table(), plan);
+                })
+            .map(TableVersionAssumption::table);
+    return Stream.concat(staleTables, reader.staleViews(user, plan.views())).distinct().toList();
+  }
+
+  private BeginReply begun(JobRecord job, JobAttempt attempt, JobReadWriteSet readWriteSet) {
+    Map<String, TableManifest> inputs = new TreeMap<>();
+    List<ManifestPosition> unread = new ArrayList<>();
+    ManifestPager pager = ManifestPager.forOneReply();
+    for (JobAttempt.PinnedInput input : attempt.inputs()) {
+      String table = StorageKeys.nameOf(input.table());
+      ManifestPage page =
+          tables.pinnedPage(
+              input.key(),
+              table,
+              attempt.number(),
+              layout -> readWriteSet.readsLayout(table, layout),
+              pager);
+      inputs.put(table, page.manifest());
+      page.next().ifPresent(unread::add);
+    }
+
+    return new BeginReply.Begun(
+        attempt.number(),
+        inputs,
+        attempt.target().map(directory::keyOf).flatMap(tables::table),
+        nodes.version(),
+        accessControl.requireUser(job.submission().principal()).limit(UserLimit.MAX_TEMP_BYTES),
+        unread);
+  }
+}

@@ -1,0 +1,34 @@
+package io.stowage.catalog.state;
+
+import io.stowage.catalog.access.AccessControl;
+import io.stowage.catalog.naming.ObjectDirectory;
+import io.stowage.catalog.schema.CatalogObjects;
+import io.stowage.catalog.schema.WorkspaceRegistry;
+import io.stowage.catalog.table.TableMetadataStore;
+
+/** The parts of the catalog's state that its commands and queries share. */
+record CatalogStores(
+    CatalogSequence sequence,
+    NodeRegistry nodes,
+    CatalogObjects objects,
+    WorkspaceRegistry workspaces,
+    JobRecordStore jobStore,
+    StagedFileStore stagedFiles,
+    GarbageHintLog garbageHints) {
+  ObjectDirectory directory() {
+    return objects.directory();
+  }
+
+  TableMetadataStore tables() {
+    return objects.tables();
+  }
+
+  AccessControl accessControl() {
+    return objects.accessControl();
+  }
+
+  UserQuotaChecker quotas() {
+    return new UserQuotaChecker(
+        directory(), accessControl(), tables(), jobStore, nodes::clusterVersion);
+  }
+}

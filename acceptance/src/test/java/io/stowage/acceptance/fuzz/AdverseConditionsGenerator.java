@@ -113,7 +113,8 @@ record AdverseConditionsGenerator(SeededRandom random, FuzzClusterTestbed testbe
         table.dataVersion(),
         table.uniqueKeys(),
         new TableStatistics(exact.rows(), exact.largestSliceRows(), exact.files(), fields),
-        table.secondLayouts());
+        table.secondLayouts(),
+        table.constraints());
   }
 
   private FieldStatistics withWrongEstimates(FieldStatistics field, long values) {

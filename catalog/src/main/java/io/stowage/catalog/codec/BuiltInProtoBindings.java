@@ -14,6 +14,7 @@ import io.stowage.model.table.FieldStatistics;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
+import io.stowage.model.table.TableConstraint;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.WorkerId;
 import io.stowage.model.type.Value;
@@ -62,6 +63,11 @@ final class BuiltInProtoBindings {
         TableMessageCodec::encode,
         TableMessageCodec::decode);
     add(Field.class, ModelProto.Field.class, TableMessageCodec::encode, TableMessageCodec::decode);
+    add(
+        TableConstraint.class,
+        ModelProto.TableConstraint.class,
+        TableMessageCodec::encode,
+        TableMessageCodec::decode);
     add(
         FieldStatistics.class,
         ModelProto.FieldStatistics.class,

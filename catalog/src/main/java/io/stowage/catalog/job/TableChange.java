@@ -8,6 +8,7 @@ import io.stowage.model.table.FieldStatistics;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.StoredJoin;
+import io.stowage.model.table.TableConstraint;
 import io.stowage.model.table.TablePart;
 import io.stowage.model.table.TableStatistics;
 import io.stowage.model.type.Value;
@@ -98,9 +99,23 @@ public sealed interface TableChange {
       Layout layout,
       List<List<Integer>> uniqueKeys,
       List<FieldStatistics> statistics,
-      List<DataFile> files) {
+      List<DataFile> files,
+      List<TableConstraint> constraints) {
+    public TableContents(
+        List<Field> fields,
+        Layout layout,
+        List<List<Integer>> uniqueKeys,
+        List<FieldStatistics> statistics,
+        List<DataFile> files) {
+      this(fields, layout, uniqueKeys, statistics, files, List.of());
+    }
+
     TableContents withFiles(List<DataFile> others) {
-      return new TableContents(fields, layout, uniqueKeys, statistics, others);
+      return new TableContents(fields, layout, uniqueKeys, statistics, others, constraints);
+    }
+
+    public TableContents withConstraints(List<TableConstraint> others) {
+      return new TableContents(fields, layout, uniqueKeys, statistics, files, others);
     }
 
     public static TableContents empty(List<Field> fields, Layout layout) {
@@ -136,7 +151,8 @@ public sealed interface TableChange {
   }
 
   /**
-   * Appends rows to a target that still has this layout version.
+   * Appends rows to a target that still has this layout version. If it has a declared key, the
+   * attempt must have pinned it, and its rows must not have changed since.
    *
    * @param layout the layout in which the rows were written. It is the table's, with the bounds
    *     filled in if the table's range scheme had none yet.
@@ -166,9 +182,16 @@ public sealed interface TableChange {
    *
    * @param fields all of the target's fields from now on, each with its identity
    * @param cascade whether to drop the views that use a dropped field, which are otherwise an error
+   * @param constraints all of the target's from now on. If the attempt has read the target to check
+   *     them, its rows must not have changed since.
    */
-  record AlterFields(long layoutVersion, List<Field> fields, boolean cascade)
+  record AlterFields(
+      long layoutVersion, List<Field> fields, boolean cascade, List<TableConstraint> constraints)
       implements TableChange {
+    public AlterFields(long layoutVersion, List<Field> fields, boolean cascade) {
+      this(layoutVersion, fields, cascade, List.of());
+    }
+
     @Override
     public List<DataFile> files() {
       return List.of();

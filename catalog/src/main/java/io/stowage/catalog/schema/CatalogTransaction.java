@@ -167,6 +167,8 @@ public record CatalogTransaction(
         draft.withOrigin(
             change instanceof TableChange.Append rows
                     && rows.layoutVersion() == table.orElseThrow().layoutVersion()
+                    // Keys that others add meanwhile were not checked against these rows.
+                    && table.orElseThrow().declaredKeys().isEmpty()
                 ? draft.origin().map(origin -> origin.plus(rows))
                 : Optional.empty()));
   }

@@ -61,20 +61,23 @@ public final class CommitConflictDetector {
   private boolean appliesTo(Table table, TableChange change) {
     return switch (change) {
       case TableChange.Create _ -> false;
-      case TableChange.Replace _ ->
-          !attempt.readsTarget() || pinnedTable().dataVersion() == table.dataVersion();
-      case TableChange.Append append -> table.layoutVersion() == append.layoutVersion();
+      case TableChange.Replace _ -> !attempt.readsTarget() || hasSameRows(table);
+      case TableChange.Append append ->
+          table.layoutVersion() == append.layoutVersion()
+              && (table.declaredKeys().isEmpty() || (attempt.readsTarget() && hasSameRows(table)));
       case TableChange.Rewrite rewrite ->
           table.layoutVersion() == rewrite.layoutVersion()
               && table.dataVersion() == rewrite.dataVersion()
               && (!attempt.readsTarget() || stillHasAll());
-      case TableChange.AlterFields alter -> table.layoutVersion() == alter.layoutVersion();
+      case TableChange.AlterFields alter ->
+          table.layoutVersion() == alter.layoutVersion()
+              && (!attempt.readsTarget() || hasSameRows(table));
       case TableChange.ConvertFields convert ->
           table.layoutVersion() == convert.fields().layoutVersion()
               && table.dataVersion() == convert.dataVersion()
               && retypesAllLayouts(table, convert);
       case TableChange.ChangeRows rows ->
-          pinnedTable().dataVersion() == table.dataVersion()
+          hasSameRows(table)
               && hasSameLayout(table)
               && areUnchanged(rows.touched(), TablePart.WHOLE);
       case TableChange.Drop _, TableChange.Truncate _ -> true;
@@ -140,6 +143,10 @@ public final class CommitConflictDetector {
 
   private TableManifest pinned(List<FileId> only) {
     return TableExcerpt.of(tables.versionsOf(key), pinnedVersion(), only.stream()).manifest();
+  }
+
+  private boolean hasSameRows(Table table) {
+    return pinnedTable().dataVersion() == table.dataVersion();
   }
 
   private boolean hasSameLayout(Table table) {

@@ -73,7 +73,8 @@ final class FieldAlteration {
             version,
             table.uniqueKeys().stream().filter(this::areKept).map(this::renumbered).toList(),
             withFields(table.statistics(), fieldStatistics()),
-            layouts);
+            layouts,
+            List.of());
     return new TableManifest(
         altered,
         before.files(),

@@ -12,6 +12,7 @@ import io.stowage.model.table.Field;
 import io.stowage.model.table.FieldStatistics;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
+import io.stowage.model.table.TableConstraint;
 import io.stowage.model.table.TableStatistics;
 import io.stowage.model.type.Value;
 import java.util.ArrayList;
@@ -68,7 +69,16 @@ public final class MetadataSize {
     return ENTRY
         + of(field.name())
         + of(field.rules().fallback())
+        + of(field.rules().computedDefault().orElse(""))
         + field.identity().map(identity -> of(identity.initialValue())).orElse(0L);
+  }
+
+  private static long of(TableConstraint constraint) {
+    return ENTRY * (1L + constraint.fields().size())
+        + of(constraint.name())
+        + sum(constraint.keys(), MetadataSize::of)
+        + of(constraint.condition().orElse(""))
+        + of(constraint.references());
   }
 
   public static long of(Table table) {
@@ -137,6 +147,7 @@ public final class MetadataSize {
     return OBJECT
         + of(table.name())
         + sum(table.fields(), MetadataSize::of)
+        + sum(table.constraints(), MetadataSize::of)
         + ofWithoutSchemes(table.layout())
         + of(table.statistics())
         + sum(table.secondLayouts(), second -> ofWithoutSchemes(second, table));

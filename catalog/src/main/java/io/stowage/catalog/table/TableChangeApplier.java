@@ -2,7 +2,9 @@ package io.stowage.catalog.table;
 
 import io.stowage.catalog.job.TableChange;
 import io.stowage.model.table.SecondLayout;
+import io.stowage.model.table.TableConstraint;
 import io.stowage.model.table.TableManifest;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -25,38 +27,67 @@ public final class TableChangeApplier {
       TableChange change,
       long version) {
     return Optional.ofNullable(
-        switch (change) {
-          case TableChange.Create(TableChange.TableContents contents) ->
-              TableManifestBuilder.of(name, contents, version, version);
-          case TableChange.Replace(TableChange.TableContents contents, _) ->
-              TableManifestBuilder.of(name, contents, version, version);
-          case TableChange.Append append ->
-              SecondLayoutChanges.afterAppend(
-                  current.get(), TableManifestBuilder.appended(current.get(), append, version));
-          case TableChange.ChangeRows rows ->
-              RowChangeApplier.changed(current.get(), rows, version);
-          case TableChange.Truncate _ -> RowChangeApplier.truncated(current.get(), version);
-          case TableChange.Rewrite rewrite ->
-              SecondLayoutChanges.afterRewrite(
-                  current.get(),
-                  TableManifestBuilder.rewritten(current.get(), rewrite, version),
-                  version);
-          case TableChange.AlterFields alter ->
-              new FieldAlteration(current.get(), alter.fields(), version).apply();
-          case TableChange.ConvertFields convert -> converted(current.get(), convert, version);
-          case TableChange.Compact compact when compact.secondLayout().isPresent() ->
-              SecondLayoutChanges.compacted(current.get(), compact.secondLayout().get(), compact);
-          case TableChange.Compact compact ->
-              SecondLayoutChanges.afterRewrite(
-                  current.get(), TableManifestBuilder.compacted(current.get(), compact), version);
-          case TableChange.BuildLayout build ->
-              SecondLayoutChanges.built(current.get(), read.get(), build, version);
-          case TableChange.ExtendLayout extend ->
-              SecondLayoutChanges.extended(current.get(), read.get(), extend, version);
-          case TableChange.DropLayout(String layout) ->
-              SecondLayoutChanges.dropped(current.get(), layout);
-          case TableChange.Drop _ -> null;
-        });
+            switch (change) {
+              case TableChange.Create(TableChange.TableContents contents) ->
+                  TableManifestBuilder.of(name, contents, version, version);
+              case TableChange.Replace(TableChange.TableContents contents, _) ->
+                  TableManifestBuilder.of(name, contents, version, version);
+              case TableChange.Append append ->
+                  SecondLayoutChanges.afterAppend(
+                      current.get(), TableManifestBuilder.appended(current.get(), append, version));
+              case TableChange.ChangeRows rows ->
+                  RowChangeApplier.changed(current.get(), rows, version);
+              case TableChange.Truncate _ -> RowChangeApplier.truncated(current.get(), version);
+              case TableChange.Rewrite rewrite ->
+                  SecondLayoutChanges.afterRewrite(
+                      current.get(),
+                      TableManifestBuilder.rewritten(current.get(), rewrite, version),
+                      version);
+              case TableChange.AlterFields alter ->
+                  new FieldAlteration(current.get(), alter.fields(), version).apply();
+              case TableChange.ConvertFields convert -> converted(current.get(), convert, version);
+              case TableChange.Compact compact when compact.secondLayout().isPresent() ->
+                  SecondLayoutChanges.compacted(
+                      current.get(), compact.secondLayout().get(), compact);
+              case TableChange.Compact compact ->
+                  SecondLayoutChanges.afterRewrite(
+                      current.get(),
+                      TableManifestBuilder.compacted(current.get(), compact),
+                      version);
+              case TableChange.BuildLayout build ->
+                  SecondLayoutChanges.built(current.get(), read.get(), build, version);
+              case TableChange.ExtendLayout extend ->
+                  SecondLayoutChanges.extended(current.get(), read.get(), extend, version);
+              case TableChange.DropLayout(String layout) ->
+                  SecondLayoutChanges.dropped(current.get(), layout);
+              case TableChange.Drop _ -> null;
+            })
+        .map(
+            next ->
+                new TableManifest(
+                    next.table().withConstraints(constraintsAfter(change, current)),
+                    next.files(),
+                    next.layouts()));
+  }
+
+  private static List<TableConstraint> constraintsAfter(
+      TableChange change, Supplier<TableManifest> current) {
+    return switch (change) {
+      case TableChange.Create create -> create.contents().constraints();
+      case TableChange.Replace replace -> replace.contents().constraints();
+      case TableChange.AlterFields alter -> alter.constraints();
+      case TableChange.ConvertFields convert -> convert.fields().constraints();
+      case TableChange.Append _,
+          TableChange.ChangeRows _,
+          TableChange.Truncate _,
+          TableChange.Rewrite _,
+          TableChange.Compact _,
+          TableChange.BuildLayout _,
+          TableChange.ExtendLayout _,
+          TableChange.DropLayout _,
+          TableChange.Drop _ ->
+          current.get().table().constraints();
+    };
   }
 
   private static TableManifest converted(

@@ -2,13 +2,12 @@ package io.stowage.model.layout;
 
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
+import io.stowage.model.table.TableConstraint;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -27,7 +26,6 @@ import java.util.stream.Stream;
  */
 public record Subpartitioning(
     List<Integer> fields, Expr expression, String text, boolean needsVersion5) {
-  private static final Pattern STRING_OR_PLACEHOLDER = Pattern.compile("'[^']*'|\\$(\\d+)");
 
   public Subpartitioning {
     fields = List.copyOf(fields);
@@ -55,14 +53,7 @@ public record Subpartitioning(
 
   /** The expression as SQL, given the name of the field at each position. */
   public String sql(IntFunction<String> nameOfField) {
-    return STRING_OR_PLACEHOLDER
-        .matcher(text)
-        .replaceAll(
-            match ->
-                Matcher.quoteReplacement(
-                    match.group(1) == null
-                        ? match.group()
-                        : nameOfField.apply(fields.get(Integer.parseInt(match.group(1)) - 1))));
+    return TableConstraint.withNames(text, number -> nameOfField.apply(fields.get(number - 1)));
   }
 
   /** The same expression, where its fields are at other positions. */

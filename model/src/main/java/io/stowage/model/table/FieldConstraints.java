@@ -19,6 +19,7 @@ import java.util.OptionalInt;
  * @param rounded whether such a DECIMAL was made of a quotient or a root, so that what is computed
  *     from it may be rounded too. A DOUBLE with it is a NUMERIC in PostgreSQL, such as a variance.
  * @param neverRounds whether such a DECIMAL refuses even a quotient that it would have to round
+ * @param computedDefault the SQL of a DEFAULT that is no literal, which each write computes
  */
 public record FieldConstraints(
     boolean required,
@@ -26,7 +27,8 @@ public record FieldConstraints(
     OptionalInt fewestPlaces,
     Optional<ZonedDefault> zonedDefault,
     boolean rounded,
-    boolean neverRounds) {
+    boolean neverRounds,
+    Optional<String> computedDefault) {
   /** A DEFAULT as it was written, in another type than its column's. */
   public record ZonedDefault(Value value, DataType type) {}
 
@@ -37,30 +39,57 @@ public record FieldConstraints(
   }
 
   public FieldConstraints(boolean required, Value fallback, OptionalInt fewestPlaces) {
-    this(required, fallback, fewestPlaces, Optional.empty(), isUsuallyRounded(fewestPlaces), false);
+    this(
+        required,
+        fallback,
+        fewestPlaces,
+        Optional.empty(),
+        isUsuallyRounded(fewestPlaces),
+        false,
+        Optional.empty());
   }
 
   /** Those of a DECIMAL that stands in for a plain NUMERIC in another system. */
   public static FieldConstraints ofExactValues(int fewestPlaces) {
     return new FieldConstraints(
-        false, Value.NULL, OptionalInt.of(fewestPlaces), Optional.empty(), false, true);
+        false,
+        Value.NULL,
+        OptionalInt.of(fewestPlaces),
+        Optional.empty(),
+        false,
+        true,
+        Optional.empty());
   }
 
   public FieldConstraints withRequired(boolean other) {
-    return new FieldConstraints(other, fallback, fewestPlaces, zonedDefault, rounded, neverRounds);
+    return new FieldConstraints(
+        other, fallback, fewestPlaces, zonedDefault, rounded, neverRounds, computedDefault);
   }
 
   public FieldConstraints withFallback(Value other) {
     return new FieldConstraints(
-        required, other, fewestPlaces, Optional.empty(), rounded, neverRounds);
+        required, other, fewestPlaces, Optional.empty(), rounded, neverRounds, Optional.empty());
+  }
+
+  public FieldConstraints withComputedDefault(String sql) {
+    return new FieldConstraints(
+        required,
+        Value.NULL,
+        fewestPlaces,
+        Optional.empty(),
+        rounded,
+        neverRounds,
+        Optional.of(sql));
   }
 
   public FieldConstraints withZonedDefault(Optional<ZonedDefault> other) {
-    return new FieldConstraints(required, fallback, fewestPlaces, other, rounded, neverRounds);
+    return new FieldConstraints(
+        required, fallback, fewestPlaces, other, rounded, neverRounds, computedDefault);
   }
 
   public FieldConstraints withRounded(boolean other) {
-    return new FieldConstraints(required, fallback, fewestPlaces, zonedDefault, other, neverRounds);
+    return new FieldConstraints(
+        required, fallback, fewestPlaces, zonedDefault, other, neverRounds, computedDefault);
   }
 
   /**

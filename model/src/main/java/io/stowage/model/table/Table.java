@@ -16,6 +16,7 @@ import java.util.stream.Stream;
  * @param uniqueKeys sets of field positions in which no two rows agree, NULLs counting as equal.
  *     Like the statistics, they hold for this data version only.
  * @param secondLayouts those that are complete enough to be read
+ * @param constraints its keys and CHECKs. Every row of this version was checked against them.
  */
 public record Table(
     String name,
@@ -25,7 +26,8 @@ public record Table(
     long dataVersion,
     List<List<Integer>> uniqueKeys,
     TableStatistics statistics,
-    List<SecondLayout> secondLayouts) {
+    List<SecondLayout> secondLayouts,
+    List<TableConstraint> constraints) {
   /**
    * A BIGINT that a scan can read as if it were the field at this position. It numbers the rows of
    * a pinned manifest: see {@link TableManifest#firstRowIds}.
@@ -38,9 +40,10 @@ public record Table(
     secondLayouts = List.copyOf(secondLayouts);
     fields = List.copyOf(fields);
     uniqueKeys = List.copyOf(uniqueKeys);
+    constraints = List.copyOf(constraints);
   }
 
-  /** A table without second layouts. */
+  /** A table without second layouts or constraints. */
   public Table(
       String name,
       List<Field> fields,
@@ -49,23 +52,89 @@ public record Table(
       long dataVersion,
       List<List<Integer>> uniqueKeys,
       TableStatistics statistics) {
-    this(name, fields, layout, layoutVersion, dataVersion, uniqueKeys, statistics, List.of());
+    this(
+        name,
+        fields,
+        layout,
+        layoutVersion,
+        dataVersion,
+        uniqueKeys,
+        statistics,
+        List.of(),
+        List.of());
   }
 
   /** This version as if it had another layout. */
   public Table with(Layout other) {
     return new Table(
-        name, fields, other, layoutVersion, dataVersion, uniqueKeys, statistics, secondLayouts);
+        name,
+        fields,
+        other,
+        layoutVersion,
+        dataVersion,
+        uniqueKeys,
+        statistics,
+        secondLayouts,
+        constraints);
   }
 
   public Table withStatistics(TableStatistics other) {
     return new Table(
-        name, fields, layout, layoutVersion, dataVersion, uniqueKeys, other, secondLayouts);
+        name,
+        fields,
+        layout,
+        layoutVersion,
+        dataVersion,
+        uniqueKeys,
+        other,
+        secondLayouts,
+        constraints);
   }
 
   public Table withUniqueKeys(List<List<Integer>> others) {
     return new Table(
-        name, fields, layout, layoutVersion, dataVersion, others, statistics, secondLayouts);
+        name,
+        fields,
+        layout,
+        layoutVersion,
+        dataVersion,
+        others,
+        statistics,
+        secondLayouts,
+        constraints);
+  }
+
+  /**
+   * This version with other constraints. A declared key is one of the unique keys while no row has
+   * a NULL in it, since it allows any number of those.
+   */
+  public Table withConstraints(List<TableConstraint> others) {
+    Stream<List<Integer>> declared =
+        others.stream()
+            .filter(TableConstraint::isPlainKey)
+            .filter(
+                key ->
+                    key.nullsEqual()
+                        || key.fields().stream()
+                            .allMatch(field -> statistics.ofField(field).nulls() == 0))
+            .map(TableConstraint::fields);
+    return new Table(
+        name,
+        fields,
+        layout,
+        layoutVersion,
+        dataVersion,
+        others.isEmpty()
+            ? uniqueKeys
+            : Stream.concat(uniqueKeys.stream(), declared).distinct().toList(),
+        statistics,
+        secondLayouts,
+        others);
+  }
+
+  /** The keys that every write must check against the rows that are there. */
+  public List<TableConstraint> declaredKeys() {
+    return constraints.stream().filter(constraint -> constraint.kind().isKey()).toList();
   }
 
   /**
@@ -84,12 +153,28 @@ public record Table(
 
   public Table named(String other) {
     return new Table(
-        other, fields, layout, layoutVersion, dataVersion, uniqueKeys, statistics, secondLayouts);
+        other,
+        fields,
+        layout,
+        layoutVersion,
+        dataVersion,
+        uniqueKeys,
+        statistics,
+        secondLayouts,
+        constraints);
   }
 
   public Table withSecondLayouts(List<SecondLayout> others) {
     return new Table(
-        name, fields, layout, layoutVersion, dataVersion, uniqueKeys, statistics, others);
+        name,
+        fields,
+        layout,
+        layoutVersion,
+        dataVersion,
+        uniqueKeys,
+        statistics,
+        others,
+        constraints);
   }
 
   /** This version as if nothing were known of its least, greatest and most frequent values. */
@@ -102,7 +187,8 @@ public record Table(
         dataVersion,
         uniqueKeys,
         statistics.withoutValues(),
-        secondLayouts.stream().map(SecondLayout::withoutValuesInStatistics).toList());
+        secondLayouts.stream().map(SecondLayout::withoutValuesInStatistics).toList(),
+        constraints);
   }
 
   /** Those of its layouts, the second ones included, that are partitioned by range. */

@@ -10,6 +10,7 @@ import io.stowage.model.table.FieldStatistics;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
+import io.stowage.model.table.TableConstraint;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.TableStatistics;
 import io.stowage.model.table.WorkerId;
@@ -45,6 +46,7 @@ public final class TableMessageCodec {
                     .setType(ValueMessageCodec.encode(written.type())));
 
     message.setNeverRounds(field.rules().neverRounds());
+    field.rules().computedDefault().ifPresent(message::setComputedDefault);
     field.rules().fewestPlaces().ifPresent(message::setFewestPlaces);
     if (field.rules().rounded()
         != FieldConstraints.isUsuallyRounded(field.rules().fewestPlaces())) {
@@ -78,7 +80,8 @@ public final class TableMessageCodec {
             message.hasRounded()
                 ? message.getRounded()
                 : FieldConstraints.isUsuallyRounded(fewestPlaces),
-            message.getNeverRounds());
+            message.getNeverRounds(),
+            Optional.of(message.getComputedDefault()).filter(_ -> message.hasComputedDefault()));
     Optional<FieldIdentity> identity =
         message.hasIdentity()
             ? Optional.of(
@@ -165,6 +168,7 @@ public final class TableMessageCodec {
                 key -> ModelProto.UniqueKey.newBuilder().addAllFields(key).build()))
         .setStatistics(encode(table.statistics()))
         .addAllSecondLayouts(each(table.secondLayouts(), TableMessageCodec::encode))
+        .addAllConstraints(each(table.constraints(), TableMessageCodec::encode))
         .build();
   }
 
@@ -177,7 +181,34 @@ public final class TableMessageCodec {
         message.getDataVersion(),
         each(message.getUniqueKeysList(), key -> List.copyOf(key.getFieldsList())),
         decode(message.getStatistics()),
-        each(message.getSecondLayoutsList(), TableMessageCodec::decode));
+        each(message.getSecondLayoutsList(), TableMessageCodec::decode),
+        each(message.getConstraintsList(), TableMessageCodec::decode));
+  }
+
+  public static ModelProto.TableConstraint encode(TableConstraint constraint) {
+    var message = ModelProto.TableConstraint.newBuilder();
+    constraint.condition().ifPresent(message::setCondition);
+    return message
+        .setName(constraint.name())
+        .setKind(ModelProto.TableConstraint.Kind.valueOf(constraint.kind().name()))
+        .addAllFields(constraint.fields())
+        .addAllKeys(constraint.keys())
+        .setNullsEqual(constraint.nullsEqual())
+        .setTimeZone(constraint.timeZone())
+        .setReferences(constraint.references())
+        .build();
+  }
+
+  public static TableConstraint decode(ModelProto.TableConstraint message) {
+    return new TableConstraint(
+        message.getName(),
+        TableConstraint.Kind.valueOf(message.getKind().name()),
+        message.getFieldsList(),
+        message.getKeysList(),
+        Optional.of(message.getCondition()).filter(_ -> message.hasCondition()),
+        message.getNullsEqual(),
+        message.getTimeZone(),
+        message.getReferences());
   }
 
   public static ModelProto.SecondLayout encode(SecondLayout layout) {

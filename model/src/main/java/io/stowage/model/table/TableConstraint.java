@@ -1,0 +1,114 @@
+package io.stowage.model.table;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * A key or a CHECK of one version of a table. Its expressions are SQL in which {@code $n} stands
+ * for the n-th of its fields, so that columns can be renamed. For example:
+ *
+ * <pre>
+ *                                               fields      keys        condition
+ *   PRIMARY KEY (depot, day)                    depot, day  $1, $2
+ *   CHECK (kg &gt; 0)                              kg                      $1 &gt; 0
+ *   UNIQUE INDEX (lower(mail)) WHERE NOT gone   mail, gone  lower($1)   NOT $2
+ * </pre>
+ *
+ * @param fields the positions of the fields that it reads
+ * @param condition what a CHECK requires, or the rows that an index covers
+ * @param nullsEqual whether a key has NULLS NOT DISTINCT
+ * @param timeZone the zone of the session that declared it, in which its expressions are computed
+ * @param references what follows REFERENCES in a foreign key, as it was written, or else empty
+ */
+public record TableConstraint(
+    String name,
+    Kind kind,
+    List<Integer> fields,
+    List<String> keys,
+    Optional<String> condition,
+    boolean nullsEqual,
+    String timeZone,
+    String references) {
+  private static final Pattern QUOTED_OR_PLACEHOLDER =
+      Pattern.compile("'[^']*'|\"[^\"]*\"|\\$(\\d+)");
+
+  /** A foreign key is only recorded. Nothing enforces it or relies on it. */
+  public enum Kind {
+    PRIMARY_KEY,
+    UNIQUE,
+    UNIQUE_INDEX,
+    CHECK,
+    FOREIGN_KEY;
+
+    public boolean isKey() {
+      return this == PRIMARY_KEY || this == UNIQUE || this == UNIQUE_INDEX;
+    }
+
+    public boolean isEnforced() {
+      return isKey() || this == CHECK;
+    }
+  }
+
+  public TableConstraint {
+    fields = List.copyOf(fields);
+    keys = List.copyOf(keys);
+  }
+
+  /** The field that one of its keys is, unless that key is computed. */
+  public Optional<Integer> fieldOf(String key) {
+    return key.matches("\\$\\d+")
+        ? Optional.of(fields.get(Integer.parseInt(key.substring(1)) - 1))
+        : Optional.empty();
+  }
+
+  /** Whether it is a key of just its fields, in all rows. */
+  public boolean isPlainKey() {
+    return kind.isKey()
+        && condition.isEmpty()
+        && keys.stream().allMatch(key -> fieldOf(key).isPresent());
+  }
+
+  /** One of its expressions as SQL, given the name of the field at each position. */
+  public String sql(String expression, IntFunction<String> nameOfField) {
+    return withNames(expression, number -> nameOfField.apply(fields.get(number - 1)));
+  }
+
+  /** The SQL with each {@code $n} replaced, unless that is within quotes. */
+  public static String withNames(String sql, IntFunction<String> ofNumber) {
+    return QUOTED_OR_PLACEHOLDER
+        .matcher(sql)
+        .replaceAll(
+            match ->
+                Matcher.quoteReplacement(
+                    match.group(1) == null
+                        ? match.group()
+                        : ofNumber.apply(Integer.parseInt(match.group(1)))));
+  }
+
+  public TableConstraint named(String other) {
+    return new TableConstraint(
+        other, kind, fields, keys, condition, nullsEqual, timeZone, references);
+  }
+
+  public TableConstraint as(Kind other) {
+    return new TableConstraint(
+        name, other, fields, keys, condition, nullsEqual, timeZone, references);
+  }
+
+  /** The same, where its fields are at other positions. */
+  public TableConstraint renumbered(IntUnaryOperator position) {
+    return new TableConstraint(
+        name,
+        kind,
+        fields.stream().map(position::applyAsInt).toList(),
+        keys,
+        condition,
+        nullsEqual,
+        timeZone,
+        references);
+  }
+}

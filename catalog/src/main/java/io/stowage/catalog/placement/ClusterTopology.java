@@ -141,6 +141,7 @@ public record ClusterTopology(
 
   public GroupWidthPolicy groupWidths() {
     return GroupWidthPolicy.of(
+        workers.size(),
         workers.values().stream().mapToInt(worker -> worker.spec().cores()).sum(),
         placement.slices(),
         placement.homes().size());

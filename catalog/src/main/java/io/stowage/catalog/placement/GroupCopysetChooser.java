@@ -36,7 +36,7 @@ public final class GroupCopysetChooser {
     this.topology = topology;
   }
 
-  /** A new group. Its width is a power of two, or at least the cluster's. */
+  /** A new group. Its width is a power of two, unless it spans the cluster. */
   public static ColocationGroup create(ClusterTopology topology, long id, int width) {
     return resized(topology, new ColocationGroup(id, List.of()), width);
   }
@@ -45,9 +45,9 @@ public final class GroupCopysetChooser {
   public static ColocationGroup resized(
       ClusterTopology topology, ColocationGroup group, int width) {
     int slices = topology.placement().slices();
-    return width < slices
-        ? new ColocationGroup(group.id(), new GroupCopysetChooser(topology).points(group, width))
-        : new ColocationGroup(group.id(), List.of(), width == slices ? 0 : width);
+    return topology.groupWidths().spansCluster(width)
+        ? new ColocationGroup(group.id(), List.of(), width == slices ? 0 : width)
+        : new ColocationGroup(group.id(), new GroupCopysetChooser(topology).points(group, width));
   }
 
   private List<Integer> points(ColocationGroup group, int width) {

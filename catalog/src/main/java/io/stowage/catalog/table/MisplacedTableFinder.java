@@ -44,7 +44,7 @@ import java.util.stream.Stream;
  */
 public final class MisplacedTableFinder {
   /** What a job costs by itself, as bytes moved. */
-  private static final long JOB_BYTES = GroupWidthPolicy.SLICE_BYTES / 16;
+  private static final long JOB_BYTES = GroupWidthPolicy.SLICE_BYTES / 32;
 
   /** How many times wider than its bytes call for a busy group may get. */
   private static final int MOST_WIDENING_FOR_LOAD = 4;
@@ -164,8 +164,16 @@ public final class MisplacedTableFinder {
     Set<Member> leaders = new TreeSet<>(WIDEST_FIRST);
     group.stream()
         .filter(member -> fillsCluster || !member.slices().group().equals(ColocationGroup.CLUSTER))
+        .filter(member -> !isFromSmallCluster(member))
         .forEachOrdered(leaders::add);
     return List.copyOf(leaders);
+  }
+
+  /** Once the cluster has grown, all such groups would crowd onto the same few of its workers. */
+  private boolean isFromSmallCluster(Member member) {
+    return member.slices().group().ownSlices() > 0
+        && !widths.isSmall()
+        && !widths.spansCluster(member.width());
   }
 
   private Optional<Member> leaderFor(Member member, List<Member> leaders) {

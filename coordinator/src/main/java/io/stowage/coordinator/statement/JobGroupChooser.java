@@ -78,7 +78,9 @@ record JobGroupChooser(Catalog catalog, PlanningSnapshot snapshot) {
         || !(target.layout().partitioning() instanceof TablePartitioning.Partitioned old)) {
       return Optional.empty();
     }
-    return ifOverwhelmed(insert, old.slices().group(), estimate.getAsLong())
+    long bytes = estimate.getAsLong();
+    return ifOverwhelmed(insert, old.slices().group(), bytes)
+        .or(() -> widerForLoad(insert, old.slices().group(), bytes))
         // Choosing range bounds is a new layout version in any case.
         .filter(
             _ ->
@@ -91,6 +93,19 @@ record JobGroupChooser(Catalog catalog, PlanningSnapshot snapshot) {
                     .with(
                         target.with(
                             target.layout().withPartitioning(old.in(group, widthOf(group))))));
+  }
+
+  /** A load into an empty table is given the width that a new table of its rows would have. */
+  private Optional<ColocationGroup> widerForLoad(
+      SqlStatement.Insert insert, ColocationGroup group, long bytes) {
+    if (inputsOf(insert).stream().anyMatch(table -> table.statistics().bytes() > 0)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+            catalog.call(new CatalogQuery.FindGroupFamily(insert.table(), Optional.empty())))
+        .filter(family -> family.id() == group.id())
+        .map(family -> suiting(family, bytes))
+        .filter(wider -> wider.id() == group.id() && widthOf(wider) > widthOf(group));
   }
 
   /**

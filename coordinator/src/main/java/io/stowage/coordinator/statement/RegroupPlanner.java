@@ -76,7 +76,7 @@ record RegroupPlanner(
         Math.min(
             statement.slices().orElse(group.width(placement().slices())),
             snapshot.cluster().widths().widest());
-    if (width < placement().slices() && Integer.bitCount(width) != 1) {
+    if (!snapshot.cluster().widths().spansCluster(width) && Integer.bitCount(width) != 1) {
       throw new StowageException(
           SqlState.INVALID_TABLE_DEFINITION,
           "table \"%s\" cannot have %d slices; give a power of two, or at least the cluster's %d"

@@ -223,16 +223,16 @@ class ColocationGroupsTest extends InMemoryClusterTestBase {
     client.run(load("a", BY_KEY));
     Scheme before = slices("a");
     var bob = cluster.first().connect("bob");
-    // 40 million rows of ten columns are expected.
+    // 40 million rows of twenty columns are expected.
     String nothing =
         "SELECT x.k + y.k AS k, %s FROM a x JOIN a y ON 2 * x.v = 2 * y.v + 1"
             .formatted(
-                IntStream.range(1, 10)
+                IntStream.range(1, 20)
                     .mapToObj("x.k - %1$d * y.k AS c%1$d"::formatted)
                     .collect(Collectors.joining(", ")));
     bob.run("CREATE TABLE c %s AS %s".formatted(BY_KEY, nothing));
     bob.run("CREATE TABLE d %s AS %s LIMIT 0".formatted(BY_KEY, nothing));
-    bob.run("INSERT INTO d " + nothing + " UNION ALL SELECT 1" + ", 1".repeat(9));
+    bob.run("INSERT INTO d " + nothing + " UNION ALL SELECT 1" + ", 1".repeat(19));
     regroup(Set.of());
     assertThat(slices("c").partitions()).isGreaterThan(4).isEqualTo(slices("d").partitions());
     assertThat(slices("a")).isEqualTo(before);

@@ -61,7 +61,6 @@ import java.util.stream.Stream;
  * A catalog, production workers and any number of coordinators, in one process and without sockets.
  */
 public final class InMemoryTestCluster implements AutoCloseable {
-  private static final int CORES = 1;
   private static final long MEMORY = 128 << 20;
 
   private static final Pattern FILE_NAME = Pattern.compile("(\\d+)-(\\d+)-(\\d+)\\.\\w+");
@@ -172,14 +171,28 @@ public final class InMemoryTestCluster implements AutoCloseable {
   }
 
   private InMemoryTestCluster(Path folder, int workers, Consumer<Catalog> prepare, String setUp) {
+    this(folder, workers, 1, prepare, setUp);
+  }
+
+  static InMemoryTestCluster withCores(Path folder, int workers, int cores) {
+    return new InMemoryTestCluster(
+        folder,
+        workers,
+        cores,
+        InMemoryTestCluster::keepOpen,
+        "CREATE USER ann; CREATE USER bob SUPERUSER");
+  }
+
+  private InMemoryTestCluster(
+      Path folder, int workers, int cores, Consumer<Catalog> prepare, String setUp) {
     this.folder = folder;
     prepare.accept(catalog);
-    engine = new InProcessEngine(folder, workers, CORES, MEMORY);
+    engine = new InProcessEngine(folder, workers, cores, MEMORY);
     for (WorkerId id : engine.workers()) {
       RegisteredWorker joining =
           catalog.call(
               new MembershipCatalogCommand.RegisterWorker(
-                  new WorkerSpec(id, NodeAddress.loopback(1), "m" + id, "", CORES, MEMORY),
+                  new WorkerSpec(id, NodeAddress.loopback(1), "m" + id, "", cores, MEMORY),
                   id.name()));
       catalog.call(
           new MembershipCatalogCommand.ReportInventory(id, joining.incarnation(), List.of()));

@@ -21,10 +21,10 @@ import java.util.List;
  *
  * @param points the upper halves of the points. None if the group spans the cluster: each slice
  *     then lies at its own position on the ring.
- * @param fineSlices the width of a group that spans the cluster and has more slices than it;
+ * @param ownSlices the width of a group that spans the cluster with more or fewer slices than it;
  *     otherwise 0
  */
-public record ColocationGroup(long id, List<Integer> points, int fineSlices) {
+public record ColocationGroup(long id, List<Integer> points, int ownSlices) {
   /** The group of all tables of a small cluster, and of those from before cluster version 6. */
   public static final ColocationGroup CLUSTER = new ColocationGroup(0, List.of());
 
@@ -41,7 +41,7 @@ public record ColocationGroup(long id, List<Integer> points, int fineSlices) {
   }
 
   public ColocationGroup withId(long other) {
-    return new ColocationGroup(other, points, fineSlices);
+    return new ColocationGroup(other, points, ownSlices);
   }
 
   public boolean spansCluster() {
@@ -50,12 +50,12 @@ public record ColocationGroup(long id, List<Integer> points, int fineSlices) {
 
   /** Whether its new tables get whatever slices the cluster has by then. */
   public boolean hasClustersSlices() {
-    return spansCluster() && fineSlices == 0;
+    return spansCluster() && ownSlices == 0;
   }
 
   /** How many slices it has, on a cluster of so many. */
   public int width(int clusterSlices) {
-    return spansCluster() ? Math.max(clusterSlices, fineSlices) : points.size();
+    return hasClustersSlices() ? clusterSlices : Math.max(ownSlices, points.size());
   }
 
   /** The point on the ring of the copyset of one of its slices. */

@@ -2,31 +2,35 @@ package io.stowage.model.layout;
 
 /**
  * Chooses the width of a {@link ColocationGroup} from the bytes of its largest table, counted as in
- * {@code DataSize}. On 1,000 slices, a table of 50 MB gets 4 slices, one of 1 GB gets 64, and one
- * of 5 GB gets all. See journal/placement-groups.md for the measurements.
+ * {@code DataSize}. On 1,000 slices, a table of 50 MB gets 4 slices, one of 1 GB gets 32, and one
+ * of 10 GB gets all. See journal/placement-groups.md for the measurements.
  *
  * @param narrowest the width of a group of tiny tables
  * @param clusterSlices the slices of the cluster, about one for each core
  * @param widest the width at which a group uses every copyset
+ * @param isSmall whether the cluster is so small that every group lies on all its workers
  */
-public record GroupWidthPolicy(int narrowest, int clusterSlices, int widest) {
-  /** About 50 ms of work, which is several times what a task costs by itself. */
-  public static final long SLICE_BYTES = Long.getLong("stowage.placement.sliceBytes", 16 << 20);
+public record GroupWidthPolicy(int narrowest, int clusterSlices, int widest, boolean isSmall) {
+  /** About 25 ms of a usual job's work. Its tasks and files cost 7 ms for each slice besides. */
+  public static final long SLICE_BYTES = Long.getLong("stowage.placement.sliceBytes", 32 << 20);
 
   /**
-   * A cluster of up to so many cores is one group. A task on each core costs little there, and no
-   * table ever has to move to meet another.
+   * On a cluster of up to so many cores, every group spans all workers. So no table ever has to
+   * move to meet another, and groups differ only in how many slices they have on each worker.
    */
   private static final int MOST_UNDIVIDED_CORES =
       Integer.getInteger("stowage.placement.undividedCores", 32);
 
   private static final int NARROWEST = Integer.getInteger("stowage.placement.narrowest", 4);
 
+  /** Fewer slices would save little more, and leave a job that runs alone too few cores. */
+  private static final int NARROWEST_ON_ALL_WORKERS = 2 * NARROWEST;
+
   /** In a group of up to this width, even the smallest tables are co-located with the others. */
   private static final int WIDTH_FOR_ANY_TABLE = 128;
 
   /** A wider group has only tables that fill at least one part in so many of each slice. */
-  private static final int MOST_SPARSE = 128;
+  private static final int MOST_SPARSE = 256;
 
   /** Slices that are filled to less than one part in so many are never split. */
   private static final int WORTH_WIDENING_AT_ONE_IN = 4;
@@ -39,17 +43,35 @@ public record GroupWidthPolicy(int narrowest, int clusterSlices, int widest) {
    * repair over more links. That is worth their cost only once each slice has this many times
    * {@link #SLICE_BYTES}.
    */
-  private static final int FULLNESS_BEYOND_CORES = 32;
+  private static final int FULLNESS_BEYOND_CORES = 16;
 
   public static GroupWidthPolicy undivided(int slices) {
-    return new GroupWidthPolicy(slices, slices, slices);
+    return new GroupWidthPolicy(slices, slices, slices, true);
   }
 
   /** A cluster has fewer slices than cores if it has grown, and more if it has shrunk. */
-  public static GroupWidthPolicy of(int cores, int slices, int copysets) {
+  public static GroupWidthPolicy of(int workers, int cores, int slices, int copysets) {
     boolean isSmall = Math.max(cores, slices / 2) <= MOST_UNDIVIDED_CORES;
     return new GroupWidthPolicy(
-        isSmall ? slices : Math.min(NARROWEST, slices), slices, Math.max(slices, copysets));
+        isSmall ? halvedWhileEven(slices, Math.max(1, workers)) : Math.min(NARROWEST, slices),
+        slices,
+        Math.max(slices, copysets),
+        isSmall);
+  }
+
+  /** Halves the slices for as long as each worker keeps as even a share as it has. */
+  private static int halvedWhileEven(int slices, int workers) {
+    int unit = slices % workers == 0 ? workers : 1;
+    int width = slices;
+    while (width % (2 * unit) == 0 && width / 2 >= Math.max(workers, NARROWEST_ON_ALL_WORKERS)) {
+      width /= 2;
+    }
+    return width;
+  }
+
+  /** Whether each slice of a group of this width lies where the cluster's slices within it do. */
+  public boolean spansCluster(int width) {
+    return width >= clusterSlices || (isSmall && rounded(width) == width);
   }
 
   /** Whether groups can differ at all. */
@@ -66,9 +88,13 @@ public record GroupWidthPolicy(int narrowest, int clusterSlices, int widest) {
     return Math.min(width, widest);
   }
 
-  /** The next power of two, or the cluster's slices if that is more than half of them. */
+  /**
+   * The next power of two, or the cluster's slices if that is more than half of them. A small
+   * cluster counts in multiples of its narrowest width instead.
+   */
   public int rounded(int slices) {
-    long width = Long.highestOneBit(2L * slices - 1);
+    int unit = isSmall ? narrowest : 1;
+    long width = unit * Long.highestOneBit(2L * Math.ceilDiv(slices, unit) - 1);
     return 2 * width > clusterSlices ? clusterSlices : (int) width;
   }
 

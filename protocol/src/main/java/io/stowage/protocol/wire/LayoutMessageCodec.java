@@ -88,7 +88,7 @@ public final class LayoutMessageCodec {
           .getGroupBuilder()
           .setId(scheme.group().id())
           .addAllPoints(scheme.group().points())
-          .setFineSlices(scheme.group().fineSlices());
+          .setOwnSlices(scheme.group().ownSlices());
     }
     if (scheme.partitions() > scheme.original().partitions()) {
       IntStream.range(1, scheme.partitions())
@@ -120,7 +120,7 @@ public final class LayoutMessageCodec {
                 new ColocationGroup(
                     message.getGroup().getId(),
                     message.getGroup().getPointsList(),
-                    message.getGroup().getFineSlices()));
+                    message.getGroup().getOwnSlices()));
     return message.getAddedBoundsCount() == 0
         ? original
         : original.grownAt(each(message.getAddedBoundsList(), LayoutMessageCodec::decode));

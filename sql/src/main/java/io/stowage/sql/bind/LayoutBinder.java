@@ -138,7 +138,7 @@ record LayoutBinder(
   }
 
   private Scheme open(Routing.Range routing, OptionalInt declared) {
-    return declared.isPresent() || cluster.group().spansCluster()
+    return declared.isPresent() || cluster.slices() >= cluster.widths().clusterSlices()
         ? Scheme.open(routing, declared.orElse(cluster.slices()))
         : Scheme.openForWidth(routing, cluster.slices());
   }

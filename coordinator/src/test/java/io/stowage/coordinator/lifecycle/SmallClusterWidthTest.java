@@ -1,0 +1,54 @@
+package io.stowage.coordinator.lifecycle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** On a small cluster, tables differ in width but all lie together. */
+class SmallClusterWidthTest {
+  private static final String LOAD =
+      "CREATE TABLE %s PARTITIONED BY HASH (k) SORTED BY (k) AS SELECT k FROM generate_series(1, 20000) g(k)";
+
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @CsvSource({"4, 8, 8", "8, 4, 8", "3, 8, 12", "5, 4, 10", "16, 2, 16", "8, 3, 24"})
+  void tablesOfAnyUserAndWidthJoinInPlace(int workers, int cores, int narrowest) {
+    try (var cluster = InMemoryTestCluster.withCores(folder, workers, cores)) {
+      var bob = cluster.first().connect("bob");
+      cluster.connect().run(LOAD.formatted("a"));
+      bob.run(LOAD.formatted("b"));
+      assertThat(bob.run("SELECT DISTINCT partitions FROM system.tables"))
+          .isEqualTo("" + narrowest);
+
+      for (int width : new int[] {narrowest, workers * cores}) {
+        bob.run("ALTER TABLE b REGROUP SLICES " + width);
+        assertThat(bob.run("SET broadcast = off; SELECT count(*) FROM a JOIN b USING (k)"))
+            .isEqualTo("20000");
+        assertThat(Long.parseLong(bob.lastJob("shuffled_bytes"))).isLessThan(2000);
+        assertThat(bob.lastJob("sorted_rows")).isEqualTo("0");
+      }
+      assertThat(cluster.fallbacks()).isEmpty();
+    }
+  }
+
+  @Test
+  void aLoadWidensItsEmptyTableAndTheNextFollows() {
+    try (var cluster = InMemoryTestCluster.withCores(folder, 4, 8)) {
+      var client = cluster.connect();
+      client.run("CREATE TABLE a (k BIGINT) PARTITIONED BY HASH (k)");
+      client.run("CREATE TABLE b (k BIGINT) PARTITIONED BY HASH (k)");
+      // The filter is expected to keep a good part of the rows, and keeps one.
+      client.run(
+          "INSERT INTO a SELECT k FROM generate_series(1::bigint, 60000000) g(k) WHERE k / 60000000 <> 0");
+      client.run("INSERT INTO b VALUES (60000000)");
+
+      assertThat(client.run("SELECT partitions FROM system.tables")).isEqualTo("16\n16");
+      assertThat(client.run("SELECT count(*) FROM a JOIN b USING (k)")).isEqualTo("1");
+    }
+  }
+}

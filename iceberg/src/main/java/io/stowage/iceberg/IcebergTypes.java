@@ -55,6 +55,10 @@ final class IcebergTypes {
       case DOUBLE -> Types.DoubleType.get();
       case DECIMAL -> Types.DecimalType.of(type.precision(), type.scale());
       case TIME -> Types.TimeType.get();
+      case ARRAY ->
+          throw new StowageException(
+              SqlState.FEATURE_NOT_SUPPORTED,
+              "an array cannot be written to an Iceberg table; cast the column to TEXT, or take to_jsonb of it");
       case INTERVAL ->
           throw new StowageException(
               SqlState.FEATURE_NOT_SUPPORTED,

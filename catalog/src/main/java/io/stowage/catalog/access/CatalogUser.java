@@ -4,7 +4,7 @@ import io.stowage.catalog.job.JobRecord;
 import io.stowage.model.access.BuiltInUsers;
 import io.stowage.model.access.ScramVerifier;
 import io.stowage.model.access.UserIdentity;
-import io.stowage.model.access.UserLimit;
+import io.stowage.model.limit.UserLimit;
 import io.stowage.model.schema.ObjectNames;
 import java.util.EnumMap;
 import java.util.List;

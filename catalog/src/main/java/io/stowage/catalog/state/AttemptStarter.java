@@ -17,7 +17,7 @@ import io.stowage.catalog.table.ManifestPager;
 import io.stowage.catalog.table.TableMetadataStore;
 import io.stowage.catalog.time.CatalogTime;
 import io.stowage.model.access.UserIdentity;
-import io.stowage.model.access.UserLimit;
+import io.stowage.model.limit.UserLimit;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.TableVersionAssumption;

@@ -6,6 +6,7 @@ import static io.stowage.columns.expression.ComparisonEvaluator.LESS;
 
 import io.stowage.columns.function.DecimalKernels;
 import io.stowage.columns.function.FunctionDefinitions;
+import io.stowage.columns.function.JsonFunctions;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
@@ -167,6 +168,8 @@ final class ExpressionCompiler {
       case ONLY_ROW ->
           NonStrictFunctionEvaluators.onlyRow(compile(call.argument(0)), compile(call.argument(1)));
       case KEY_HASH -> NonStrictFunctionEvaluators.keyHash(arguments(call));
+      case ARRAY_OF -> NonStrictFunctionEvaluators.arrayOf(arguments(call));
+      case ARRAY_MAP, ARRAY_ANY -> new ArrayLambdaEvaluator(call, this);
       case ROUND, CAST -> roundedQuotient(call).orElseGet(() -> strict(call));
       case ADD, SUBTRACT -> strict(withLiteralsAtScale(call));
       default -> strict(call);
@@ -190,7 +193,7 @@ final class ExpressionCompiler {
   }
 
   private List<ExpressionEvaluator> arguments(FunctionCall call) {
-    return call.arguments().stream().map(this::compile).toList();
+    return JsonFunctions.checkedArguments(call).stream().map(this::compile).toList();
   }
 
   private ExpressionEvaluator comparison(FunctionCall call, int accepted) {
@@ -289,7 +292,7 @@ final class ExpressionCompiler {
 
   private void countOccurrences(Expr expr) {
     if (expr instanceof FunctionCall call && occurrences.merge(call, 1, Integer::sum) == 1) {
-      call.arguments().forEach(this::countOccurrences);
+      JsonFunctions.checkedArguments(call).forEach(this::countOccurrences);
     }
   }
 

@@ -2,11 +2,14 @@ package io.stowage.columns.expression;
 
 import io.stowage.columns.compare.KeyEquality;
 import io.stowage.columns.hash.RowHashes;
+import io.stowage.columns.vector.ArrayVectors;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.TextVectorBuilder;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.type.ArrayWriter;
 import java.util.List;
 
 /**
@@ -57,5 +60,24 @@ final class NonStrictFunctionEvaluators {
             RowHashes.of(
                 Batch.of(
                     context.rows(), keys.stream().map(key -> key.evaluate(context)).toList())));
+  }
+
+  static ExpressionEvaluator arrayOf(List<ExpressionEvaluator> elements) {
+    return context -> {
+      long mark = context.budget().mark();
+      Vector[] values =
+          elements.stream().map(element -> element.evaluate(context)).toArray(Vector[]::new);
+      var out =
+          new TextVectorBuilder(context.rows(), 8L * context.rows(), context.budget().textRoom());
+      ArrayWriter array = new ArrayWriter();
+      for (int row = 0; row < context.rows(); row++) {
+        for (Vector value : values) {
+          ArrayVectors.add(value, row, array);
+        }
+        ArrayVectors.finishRow(array.buffer(), out);
+      }
+      context.budget().releaseTo(mark);
+      return context.budget().charge(out.build());
+    };
   }
 }

@@ -9,6 +9,7 @@ import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.type.ArrayType;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.NumericLimits;
 import io.stowage.model.type.NumericType;
@@ -92,6 +93,7 @@ final class CallRisks {
 
   private static boolean castCannotFail(DataType from, DataType to) {
     return to.equals(from)
+        || (from instanceof ArrayType && to instanceof ArrayType)
         || (LosslessCasts.isExact(to) && LosslessCasts.isLossless(from, to))
         || (to.equals(DataType.DOUBLE)
             && LosslessCasts.isExact(from)

@@ -15,6 +15,7 @@ import io.stowage.columns.vector.VectorBuilder;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
+import io.stowage.model.type.ArrayType;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.SqlTimeZone;
 import io.stowage.model.type.ValueTextFormat;
@@ -75,6 +76,8 @@ final class CastKernels {
                           NumericKernels.whole(DateTimeArithmetic::toTime)));
       case TIME, INTERVAL -> IntervalKernels.cast(from, to);
       case UUID, BYTEA, BYTES -> Optional.empty();
+      // A cast that changes an element is an ARRAY_MAP.
+      case ARRAY -> when(to instanceof ArrayType, in -> in.vector(0));
     };
   }
 

@@ -23,6 +23,9 @@ public final class DeclaredTypeFitter {
     if (type.equals(type.heldAs())) {
       return values;
     }
+    if (type.isJson()) {
+      return JsonFunctions.fit((TextVector) values, type);
+    }
     if (type instanceof CharacterType character) {
       return fitTexts((TextVector) values, character);
     }

@@ -21,6 +21,7 @@ public final class FunctionDefinitions {
             TextFunctions.all(),
             DateTimeFunctions.all(),
             IntervalFunctions.all(),
+            ArrayFunctions.all(),
             JsonFunctions.all())
         .flatMap(List::stream)
         .forEach(

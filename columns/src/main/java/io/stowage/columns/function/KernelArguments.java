@@ -1,11 +1,13 @@
 package io.stowage.columns.function;
 
 import io.stowage.columns.text.Utf8Slice;
+import io.stowage.columns.vector.ArrayVectors;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.TextVectorBuilder;
 import io.stowage.columns.vector.Vector;
+import io.stowage.model.type.ArrayCursor;
 
 /** The argument vectors that are passed to a kernel. They have one or more rows, and no NULLs. */
 public final class KernelArguments {
@@ -58,5 +60,9 @@ public final class KernelArguments {
 
   Utf8Slice text(int argument, int row) {
     return Utf8Slice.at(texts(argument), row);
+  }
+
+  ArrayCursor elements(int argument, int row) {
+    return ArrayVectors.cursor(texts(argument), row);
   }
 }

@@ -34,7 +34,8 @@ public final class LosslessCasts {
           TIME,
           INTERVAL,
           JSON,
-          JSONB ->
+          JSONB,
+          ARRAY ->
           false;
     };
   }

@@ -56,6 +56,18 @@ final class PatternMatchKernels {
     };
   }
 
+  static ScalarKernel regexSplit() {
+    CompiledPatternCache<RegexMatcher> patterns = new CompiledPatternCache<>(2, RegexMatcher::new);
+    return ArrayFunctions.writingArray(
+        (in, row, out) -> patterns.at(in, row).split(in.text(0, row), out));
+  }
+
+  static ScalarKernel regexMatches() {
+    CompiledPatternCache<RegexMatcher> patterns = new CompiledPatternCache<>(2, RegexMatcher::new);
+    return ArrayFunctions.writingArray(
+        (in, row, out) -> patterns.at(in, row).collectMatches(in.text(0, row), out));
+  }
+
   static ScalarKernel toChar() {
     CompiledPatternCache<TimestampFormatter> patterns =
         new CompiledPatternCache<>(1, (text, _) -> new TimestampFormatter(text));

@@ -5,8 +5,6 @@ import io.stowage.columns.text.TextTransformFunctions;
 import io.stowage.columns.text.Utf8Slice;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.TextVectorBuilder;
-import java.util.Optional;
-import java.util.function.BiFunction;
 
 /**
  * Builds kernels from functions of one row, and implements the text functions that need several
@@ -36,17 +34,6 @@ final class TextKernels {
 
   static ScalarKernel returningText(RowToText rowToText) {
     return writingText((in, row, out) -> rowToText.apply(in, row).writeTo(out));
-  }
-
-  /** A kernel whose result is NULL where the function finds nothing. */
-  static ScalarKernel findingText(BiFunction<KernelArguments, Integer, Optional<String>> function) {
-    return in -> {
-      TextVectorBuilder out = in.newText();
-      for (int row = 0; row < in.rows(); row++) {
-        function.apply(in, row).ifPresentOrElse(out::append, out::appendNull);
-      }
-      return out.build();
-    };
   }
 
   static ScalarKernel writingText(RowTextWriter writer) {

@@ -2,7 +2,10 @@ package io.stowage.columns.function;
 
 import io.stowage.columns.text.Utf8Slice;
 import io.stowage.columns.time.DateTimeArithmetic;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.Interval;
 import io.stowage.model.type.SqlTimeZone;
 
 /** The kernels whose last argument is the name of a time zone. An instance belongs to one call. */
@@ -21,18 +24,39 @@ final class TimeZoneKernels {
   /** As in PostgreSQL, the months and then the days each keep the time that the clocks show. */
   ScalarKernel addMonthsAndDays() {
     return TextKernels.returningLong(
-        (in, row) -> {
-          SqlTimeZone zone = zone(in, row);
-          long instant = in.longs(0)[row];
-          long months = in.longs(1)[row];
-          long days = in.longs(2)[row];
-          if (months != 0) {
-            instant = zone.fromLocal(DateTimeArithmetic.addMonths(zone.toLocal(instant), months));
+        (in, row) -> add(in.longs(0)[row], in.longs(1)[row], in.longs(2)[row], zone(in, row)));
+  }
+
+  /** Each moment of a series is computed from the one before it. */
+  ScalarKernel series() {
+    return ArrayFunctions.writingArray(
+        (in, row, out) -> {
+          Interval step =
+              Interval.read(in.texts(2).bytes(), in.texts(2).start(row), in.texts(2).end(row));
+          int direction = Long.signum(step.key().dayAndTimeMicros());
+          if (direction == 0) {
+            throw new StowageException(
+                SqlState.INVALID_PARAMETER_VALUE, "the step of generate_series must not be zero");
           }
-          return days == 0
-              ? instant
-              : zone.fromLocal(DateTimeArithmetic.addDaysToTimestamp(zone.toLocal(instant), days));
+          SqlTimeZone zone = zone(in, row);
+          long moment = in.longs(0)[row];
+          while (direction > 0 ? moment <= in.longs(1)[row] : moment >= in.longs(1)[row]) {
+            out.addWhole(moment);
+            moment =
+                DateTimeArithmetic.addMicros(
+                    add(moment, step.months(), step.days(), zone), step.micros());
+          }
         });
+  }
+
+  private static long add(long start, long months, long days, SqlTimeZone zone) {
+    long instant =
+        months == 0
+            ? start
+            : zone.fromLocal(DateTimeArithmetic.addMonths(zone.toLocal(start), months));
+    return days == 0
+        ? instant
+        : zone.fromLocal(DateTimeArithmetic.addDaysToTimestamp(zone.toLocal(instant), days));
   }
 
   /** The zone is the session's, and so the same in every row. */

@@ -74,7 +74,8 @@ public final class FastValueFormatter {
           TIME,
           INTERVAL,
           JSON,
-          JSONB ->
+          JSONB,
+          ARRAY ->
           false;
     };
   }

@@ -44,7 +44,7 @@ public final class FastValueParser {
       case DATE -> to - from == DATE_LENGTH ? date(bytes, from) : NOT_PARSED;
       case TIMESTAMP -> timestamp(bytes, from, to);
       case TIMESTAMPTZ -> instant(bytes, from, to);
-      case REAL, TEXT, UUID, BYTEA, BYTES, TIME, INTERVAL, JSON, JSONB -> NOT_PARSED;
+      case REAL, TEXT, UUID, BYTEA, BYTES, TIME, INTERVAL, JSON, JSONB, ARRAY -> NOT_PARSED;
     };
   }
 

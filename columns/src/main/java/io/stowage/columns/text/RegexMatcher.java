@@ -4,6 +4,7 @@ import io.stowage.columns.vector.TextVectorBuilder;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
+import io.stowage.model.type.ArrayWriter;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -96,6 +97,49 @@ public final class RegexMatcher {
       start = global ? nextStart(text, Math.max(end, start + 1)) : -1;
     }
     out.extend(text.bytes, copied, text.to);
+  }
+
+  /**
+   * Adds the parts between the matches to an array. An empty match does not count at either end of
+   * the text, or right after another.
+   */
+  public void split(Utf8Slice text, ArrayWriter parts) {
+    findStarts(text);
+    int copied = text.from;
+    int start = nextStart(text, text.from);
+    for (int end = endFrom(text, start); end >= 0; end = endFrom(text, start)) {
+      if (start < text.to && end > copied) {
+        parts.addString(text.bytes, copied, start);
+        copied = end;
+      }
+      start = nextStart(text, Math.max(end, start + 1));
+    }
+    parts.addString(text.bytes, copied, text.to);
+  }
+
+  /** Adds the array of the first match's groups, or with flag g one for each match. */
+  public void collectMatches(Utf8Slice text, ArrayWriter matches) {
+    findStarts(text);
+    ArrayWriter groups = new ArrayWriter();
+    int start = nextStart(text, text.from);
+    for (int end = endFrom(text, start); end >= 0; end = endFrom(text, start)) {
+      groups.buffer().clear();
+      if (hasGroups()) {
+        dissect(text, start, end);
+      } else {
+        groups.addString(text.bytes, start, end);
+      }
+      for (int group = 1; group <= groupCount; group++) {
+        Utf8Slice part = dissector.group(group);
+        if (part == null) {
+          groups.addNull();
+        } else {
+          part.addTo(groups);
+        }
+      }
+      matches.addString(groups.buffer().bytes(), 0, groups.buffer().size());
+      start = global ? nextStart(text, Math.max(end, start + 1)) : -1;
+    }
   }
 
   private void expand(

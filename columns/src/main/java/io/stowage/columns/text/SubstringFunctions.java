@@ -2,6 +2,7 @@ package io.stowage.columns.text;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.type.ArrayWriter;
 
 /** SQL functions that return a part of their text, or find one. */
 public final class SubstringFunctions {
@@ -88,5 +89,18 @@ public final class SubstringFunctions {
 
   private static boolean contains(Utf8Slice characters, Utf8Slice character) {
     return characters.find(character, characters.from) >= 0;
+  }
+
+  /** Adds the parts between the delimiters to an array. An empty text has no parts. */
+  public static void split(Utf8Slice text, Utf8Slice delimiter, ArrayWriter parts) {
+    int start = text.from;
+    for (int at;
+        delimiter.octets() > 0 && (at = text.find(delimiter, start)) >= 0;
+        start = at + delimiter.octets()) {
+      parts.addString(text.bytes, start, at);
+    }
+    if (text.octets() > 0) {
+      parts.addString(text.bytes, start, text.to);
+    }
   }
 }

@@ -4,6 +4,7 @@ import io.stowage.columns.compare.ValueComparators;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.TextVectorBuilder;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
+import io.stowage.model.type.ArrayWriter;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -44,6 +45,10 @@ public final class Utf8Slice {
   /** Adds these bytes to the row that is being built. */
   public void writeTo(TextVectorBuilder builder) {
     builder.extend(bytes, from, to);
+  }
+
+  public void addTo(ArrayWriter array) {
+    array.addString(bytes, from, to);
   }
 
   public int octets() {

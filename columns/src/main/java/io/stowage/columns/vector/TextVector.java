@@ -228,6 +228,7 @@ public final class TextVector extends Vector {
     return type.equals(DataType.BYTEA)
             || type.equals(DataType.UUID)
             || type.kind() == DataType.Kind.INTERVAL
+            || type.kind() == DataType.Kind.ARRAY
         ? Value.Binary.of(bytes(), start(row), end(row))
         : new Value.Text(string(row));
   }

@@ -78,7 +78,7 @@ public final class RandomVectors {
       case BOOLEAN -> Value.of(random.nextBoolean());
       case SMALLINT, INTEGER, BIGINT -> whole(Math.min(bits, Byte.SIZE * type.width() - 1));
       case DATE -> whole(Math.min(bits, 19));
-      case REAL, UUID, BYTEA, TIME, INTERVAL, JSON, JSONB ->
+      case REAL, UUID, BYTEA, TIME, INTERVAL, JSON, JSONB, ARRAY ->
           throw new IllegalArgumentException("no random values of " + type);
       case TIMESTAMP, TIMESTAMPTZ -> whole(Math.min(bits + 30, 55));
       case DOUBLE ->

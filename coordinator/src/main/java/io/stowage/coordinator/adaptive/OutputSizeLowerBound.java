@@ -27,6 +27,7 @@ import io.stowage.model.plan.TableWrite;
 import io.stowage.model.plan.TopN;
 import io.stowage.model.plan.TopNPerGroup;
 import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Unnest;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 import io.stowage.model.table.FieldStatistics;
@@ -65,6 +66,7 @@ record OutputSizeLowerBound(long rows, Map<Column, Long> columnBytes) {
       case Values _,
           Filter _,
           Expand _,
+          Unnest _,
           UnionAll _,
           HashAggregate _,
           StreamAggregate _,

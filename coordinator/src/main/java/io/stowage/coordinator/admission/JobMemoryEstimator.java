@@ -23,6 +23,7 @@ import io.stowage.model.plan.TableWrite;
 import io.stowage.model.plan.TopN;
 import io.stowage.model.plan.TopNPerGroup;
 import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Unnest;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 import io.stowage.model.property.Distribution;
@@ -58,6 +59,7 @@ public record JobMemoryEstimator(int workers) {
           Filter _,
           Project _,
           Expand _,
+          Unnest _,
           MergeJoin _,
           StreamAggregate _,
           PartialAggregate _,

@@ -3,9 +3,9 @@ package io.stowage.coordinator.node;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.model.access.LoginAccount;
-import io.stowage.model.access.UserLimit;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.limit.UserLimit;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 

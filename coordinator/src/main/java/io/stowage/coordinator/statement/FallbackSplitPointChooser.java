@@ -3,10 +3,12 @@ package io.stowage.coordinator.statement;
 import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.layout.RoutingPoint;
+import io.stowage.model.type.ArrayValues;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Interval;
 import io.stowage.model.type.Value;
 import java.math.BigDecimal;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -48,6 +50,7 @@ final class FallbackSplitPointChooser {
       case DECIMAL -> new Value.Exact(BigDecimal.ZERO);
       case TIME -> new Value.Whole(12 * Interval.MICROS_PER_HOUR);
       case INTERVAL -> Interval.ZERO.value();
+      case ARRAY -> ArrayValues.of(List.of(Value.NULL));
       case TEXT, JSON, JSONB, BYTES -> new Value.Text(" ");
     };
   }

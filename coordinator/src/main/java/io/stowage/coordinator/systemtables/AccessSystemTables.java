@@ -9,7 +9,7 @@ import io.stowage.catalog.access.TableGrant;
 import io.stowage.catalog.reply.PoolUsage;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.model.access.BuiltInUsers;
-import io.stowage.model.access.UserLimit;
+import io.stowage.model.limit.UserLimit;
 import io.stowage.model.scheduling.ResourcePool;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;

@@ -14,6 +14,7 @@ import io.stowage.model.plan.Sort;
 import io.stowage.model.plan.StreamAggregate;
 import io.stowage.model.plan.TableScan;
 import io.stowage.model.plan.TableWrite;
+import io.stowage.model.plan.Unnest;
 import io.stowage.model.plan.Window;
 import io.stowage.model.property.Distribution;
 import io.stowage.model.stage.NaiveShuffleMeteringPoints;
@@ -120,7 +121,7 @@ record SortKeySplitter(DataLocations locations, SplitPolicy policy) {
       case HashAggregate aggregate -> !Collections.disjoint(keys, aggregate.aggregate().keys());
       case Window window -> !Collections.disjoint(keys, window.keys());
       case TableWrite write -> !write.write().globallyOrdered();
-      case Filter _, Project _, Sort _, Expand _ -> true;
+      case Filter _, Project _, Sort _, Expand _, Unnest _ -> true;
       case PhysicalOperator other -> NaiveShuffleMeteringPoints.shrinks(other);
     };
   }

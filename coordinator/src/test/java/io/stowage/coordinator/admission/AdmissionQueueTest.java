@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.catalog.access.PoolMembership;
 import io.stowage.catalog.reply.PoolUsage;
-import io.stowage.model.access.UserLimit;
+import io.stowage.model.limit.UserLimit;
 import io.stowage.model.scheduling.JobPriority;
 import io.stowage.model.scheduling.JobUrgency;
 import io.stowage.model.scheduling.ResourcePool;

@@ -101,7 +101,8 @@ record RandomAggregateCase(Aggregate aggregate, List<Column> columns, List<List<
               TIME,
               INTERVAL,
               JSON,
-              JSONB ->
+              JSONB,
+              ARRAY ->
               List.of();
         });
     AggregateFunction function = samples.pick(functions);

@@ -13,14 +13,15 @@ import io.stowage.gateway.wire.ValueFormatCodes;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Literal;
+import io.stowage.model.type.ArrayType;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.PgArrayText;
 import io.stowage.model.type.SqlTimeZone;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
 import io.stowage.sql.bind.ParameterValue;
 import io.stowage.sql.bind.StatementDescription;
 import io.stowage.sql.lexer.SqlToken;
-import io.stowage.sql.pgtype.PgArrayText;
 import io.stowage.sql.pgtype.PgBaseType;
 import io.stowage.sql.pgtype.PgType;
 import io.stowage.sql.pgtype.ResultColumn;
@@ -109,7 +110,13 @@ final class PreparedSqlStatement {
 
   private List<Optional<DataType>> declaredTypes() {
     return declared.stream()
-        .map(type -> type.filter(known -> !known.isArray()).map(PgType::dataType))
+        .map(
+            type ->
+                type.map(
+                    known ->
+                        known.isArray()
+                            ? new ArrayType(known.element().dataType())
+                            : known.dataType()))
         .toList();
   }
 

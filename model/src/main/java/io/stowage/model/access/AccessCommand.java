@@ -1,6 +1,7 @@
 package io.stowage.model.access;
 
 import io.stowage.model.external.Location;
+import io.stowage.model.limit.UserLimit;
 import io.stowage.model.scheduling.ResourcePool;
 import java.util.List;
 import java.util.Optional;

@@ -235,12 +235,80 @@ public enum ScalarFunction {
   JSONB_ELEMENT,
   /** A JSON text and a TEXT, which is a key for an object and an index for an array. */
   JSON_PATH_STEP,
+  /** A JSON text and a TEXT[] of such steps. */
+  JSON_PATH,
   /**
    * A JSON text as {@code ->>} gives it: a string without its quotes and escapes, and NULL for
    * null.
    */
   JSON_TEXT,
   JSON_ARRAY_LENGTH,
+  /** A JSON text: the name of its kind, such as {@code object}. */
+  JSON_TYPEOF,
+
+  /** A JSON array: the texts of its elements, as a TEXT[]. */
+  JSON_ELEMENTS,
+  /** A JSON object: its keys, as a TEXT[]. */
+  JSON_OBJECT_KEYS,
+  /** A JSON object: the texts of its values, as a TEXT[]. */
+  JSON_OBJECT_VALUES,
+  /** Two jsonb texts: whether the first contains the second. */
+  JSON_CONTAINS,
+  /** A JSON text and a TEXT: whether that is one of its keys, or of its strings. */
+  JSON_EXISTS,
+  /** Two JSON texts, joined as by {@code ||}. The results from here on are not normalized. */
+  JSON_CONCAT,
+  /** A JSON text and a TEXT[]: the text without those keys or strings. */
+  JSON_WITHOUT,
+  /** A JSON text, a path, the name of an edit, and the JSON text to put there. */
+  JSON_EDIT,
+  JSON_STRIP_NULLS,
+  JSON_PRETTY,
+  /** A TEXT: the JSON string that spells it. */
+  JSON_QUOTE,
+
+  /** One or more values, which may be NULL: the array of them. */
+  ARRAY_OF,
+  /**
+   * An array, an expression that reads no column, and any further values. The result has the
+   * expression's value for each element.
+   */
+  ARRAY_MAP,
+  /** As {@link #ARRAY_MAP}, for a condition: the OR of its values. */
+  ARRAY_ANY,
+  /**
+   * A literal position. In the expression of those two, 0 stands for the element, and 1 for the
+   * first further value.
+   */
+  LAMBDA_ARGUMENT,
+  CARDINALITY,
+  /** An array and an index from 1: that element, or NULL. */
+  ARRAY_ELEMENT,
+  /** An array, and the first and last index to keep. */
+  ARRAY_SLICE,
+  /**
+   * An array, and another of one element: the indexes at which the first has that element. This and
+   * the next four compare elements as they are held.
+   */
+  ARRAY_POSITIONS,
+  /** Two arrays: whether the first has every element of the second. It has no NULL. */
+  ARRAY_CONTAINS,
+  /** As {@link #ARRAY_CONTAINS}, for any element. */
+  ARRAY_OVERLAPS,
+  /** An array, its elements' keys, an array of one key, and the array to put where that key is. */
+  ARRAY_REPLACE,
+  /** An array and its elements' keys: those elements whose key is not that of the one before. */
+  ARRAY_WITHOUT_REPEATS,
+  /** A TEXT[] and a delimiter. NULLs are left out. */
+  ARRAY_TO_STRING,
+  /** A TEXT and a delimiter. */
+  STRING_TO_ARRAY,
+  /** Text, pattern and flags: the TEXT[] of what lies between the matches. */
+  REGEXP_SPLIT,
+  /** Text, pattern and flags: for each match, the bytes of the TEXT[] of its groups. */
+  REGEXP_MATCHES,
+  /** Two moments, an INTERVAL and the name of a zone: the array of the steps between them. */
+  TIMESTAMP_SERIES,
 
   /**
    * A value and a BOOLEAN for descending: a BYTEA that sorts as the value does, starts with the
@@ -291,6 +359,7 @@ public enum ScalarFunction {
   public boolean mayFindNothing() {
     return this == SCALE
         || this == REGEXP_SUBSTR
+        || this == ARRAY_ELEMENT
         || EnumSet.range(JSON_FIELD, JSON_TEXT).contains(this);
   }
 
@@ -306,6 +375,10 @@ public enum ScalarFunction {
           COALESCE,
           GREATEST,
           LEAST,
+          ARRAY_OF,
+          ARRAY_MAP,
+          ARRAY_ANY,
+          LAMBDA_ARGUMENT,
           ONLY_ROW,
           KEY_HASH);
 }

@@ -44,7 +44,7 @@ public record IcebergBucketHash(int modulus) implements HashFunction {
       case SMALLINT, INTEGER, BIGINT, TEXT, DATE, TIMESTAMP, TIMESTAMPTZ, UUID, BYTEA -> true;
       case TIME, JSON, JSONB -> true;
       case DECIMAL -> ((NumericType) type).isFixedWidth();
-      case BOOLEAN, DOUBLE, REAL, BYTES, INTERVAL -> false;
+      case BOOLEAN, DOUBLE, REAL, BYTES, INTERVAL, ARRAY -> false;
     };
   }
 

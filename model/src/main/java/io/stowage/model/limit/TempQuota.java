@@ -1,7 +1,5 @@
 package io.stowage.model.limit;
 
-import io.stowage.model.access.UserLimit;
-
 /** How many bytes of temporary files all of one user's jobs may have on one node. */
 public record TempQuota(String user, long bytes) {
   public static final TempQuota UNLIMITED = new TempQuota("", UserLimit.UNLIMITED);

@@ -1,6 +1,5 @@
 package io.stowage.model.limit;
 
-import io.stowage.model.access.UserLimit;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import java.util.Map;

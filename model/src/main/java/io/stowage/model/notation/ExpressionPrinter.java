@@ -86,7 +86,7 @@ final class ExpressionPrinter {
       case BOOLEAN -> literal.equals(Literal.TRUE) ? "TRUE" : "FALSE";
       case SMALLINT, INTEGER, BIGINT, DOUBLE, REAL, DECIMAL ->
           ValueTextFormat.format(type, literal.value());
-      case TEXT, JSON, JSONB, BYTES ->
+      case TEXT, JSON, JSONB, ARRAY, BYTES ->
           "'" + ValueTextFormat.format(type, literal.value()).replace("'", "''") + "'";
       case DATE, TIMESTAMP, TIMESTAMPTZ, TIME, INTERVAL, UUID, BYTEA ->
           type + " '" + ValueTextFormat.format(type, literal.value()) + "'";

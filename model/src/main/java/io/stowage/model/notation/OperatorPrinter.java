@@ -40,6 +40,7 @@ import io.stowage.model.plan.TableWrite;
 import io.stowage.model.plan.TopN;
 import io.stowage.model.plan.TopNPerGroup;
 import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Unnest;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 import io.stowage.model.table.SecondLayout;
@@ -74,6 +75,12 @@ final class OperatorPrinter {
           "Series [%s] from %d step %d rows %d".formatted(exprs.of(column), first, step, count);
       case Filter filter -> "Filter " + exprs.of(filter.condition());
       case Project project -> "Project" + brackets(project.assignments(), this::assignment);
+      case Unnest unnest ->
+          (unnest.keepsEmpty() ? "Unnest left" : "Unnest")
+              + columns(unnest.kept())
+              + columns(unnest.defined())
+              + " :="
+              + columns(unnest.sources());
       case Expand expand -> expand(expand);
       case Join join -> "Join" + join(join) + " ->" + columns(join.output());
       case HashJoin(Join join, JoinSide build) ->

@@ -16,7 +16,7 @@ public enum FilterPushability {
   /** Whether a filter on a column can be pushed to the operator's input at the given position. */
   public static FilterPushability through(PhysicalOperator operator, int input, Column column) {
     return switch (operator) {
-      case Filter _, Project _, Expand _, Sort _, Exchange _ -> ROWS;
+      case Filter _, Project _, Expand _, Unnest _, Sort _, Exchange _ -> ROWS;
       case PhysicalJoin joining -> toSide(joining.join(), input);
       case HashAggregate(Aggregate aggregate) -> ifAmong(aggregate.keys(), column);
       case PartialAggregate(Aggregate aggregate) -> ifAmong(aggregate.keys(), column);

@@ -12,6 +12,7 @@ public sealed interface LogicalOperator extends Operator
         Filter,
         Project,
         Expand,
+        Unnest,
         Join,
         Aggregate,
         Window,

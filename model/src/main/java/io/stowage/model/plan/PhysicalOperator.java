@@ -9,6 +9,7 @@ public sealed interface PhysicalOperator extends Operator
         Filter,
         Project,
         Expand,
+        Unnest,
         PhysicalJoin,
         HashAggregate,
         StreamAggregate,

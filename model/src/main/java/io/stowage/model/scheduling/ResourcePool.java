@@ -1,6 +1,6 @@
 package io.stowage.model.scheduling;
 
-import io.stowage.model.access.UserLimit;
+import io.stowage.model.limit.UserLimit;
 
 /**
  * A group of users who share a part of the cluster. Busy pools get it in proportion to their

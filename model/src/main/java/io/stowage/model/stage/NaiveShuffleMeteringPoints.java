@@ -22,6 +22,7 @@ import io.stowage.model.plan.TableWrite;
 import io.stowage.model.plan.TopN;
 import io.stowage.model.plan.TopNPerGroup;
 import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Unnest;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 
@@ -47,6 +48,7 @@ public final class NaiveShuffleMeteringPoints {
           Filter _,
           Project _,
           Expand _,
+          Unnest _,
           UnionAll _ ->
           false;
       case PartialAggregate _, TopNPerGroup _, TopN _, PartialLimit _, Sort _, Exchange _ -> false;

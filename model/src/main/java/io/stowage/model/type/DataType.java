@@ -6,7 +6,7 @@ package io.stowage.model.type;
  * they are held.
  */
 public sealed interface DataType
-    permits DataType.Simple, NumericType, CharacterType, RoundedTimeType {
+    permits DataType.Simple, NumericType, CharacterType, RoundedTimeType, ArrayType {
   /** The most digits of a DECIMAL in Parquet and Iceberg, which always fit 128 bits. */
   int MAX_PRECISION = 38;
 
@@ -63,7 +63,9 @@ public sealed interface DataType
     /** A JSON text as it was written. */
     JSON(PhysicalForm.BYTES, 4),
     /** A JSON text as PostgreSQL's jsonb writes it. */
-    JSONB(PhysicalForm.BYTES, 4);
+    JSONB(PhysicalForm.BYTES, 4),
+    /** See {@link ArrayType}. */
+    ARRAY(PhysicalForm.BYTES, 4);
 
     private final PhysicalForm form;
     private final int width;
@@ -116,7 +118,7 @@ public sealed interface DataType
     if (kind == Kind.DECIMAL) {
       return precision == 0 && scale == 0 ? NumericType.PLAIN : NumericType.of(precision, scale);
     }
-    if (precision != 0 || scale != 0) {
+    if (precision != 0 || scale != 0 || kind == Kind.ARRAY) {
       throw new IllegalArgumentException("no type %s(%d,%d)".formatted(kind, precision, scale));
     }
     return new Simple(kind);

@@ -24,7 +24,10 @@ public sealed interface Value {
   /** A TEXT, or a value of a type that is held as one. */
   record Text(String value) implements Value {}
 
-  /** A BYTEA, a UUID or an {@link Interval}, as two lower-case hexadecimal digits for each byte. */
+  /**
+   * A BYTEA, a UUID, an array or an {@link Interval}, as two lower-case hexadecimal digits for each
+   * byte.
+   */
   record Binary(String hex) implements Value {
     public static Binary of(byte[] bytes, int from, int to) {
       return new Binary(HexFormat.of().formatHex(bytes, from, to));

@@ -35,6 +35,9 @@ public final class ValueTextFormat {
    * this type, as storing it in a column does.
    */
   public static Value fit(DataType type, Value value) {
+    if (type instanceof ArrayType array) {
+      return ArrayValues.fit(array, value);
+    }
     if (value instanceof Value.Text(String text) && !type.equals(DataType.TEXT)) {
       return new Value.Text(
           type instanceof CharacterType character
@@ -60,6 +63,7 @@ public final class ValueTextFormat {
       case INTERVAL -> IntervalParser.parse(text).value();
       case TEXT, JSON, JSONB -> new Value.Text(withoutNul(text));
       case UUID -> BinaryTextFormat.parseUuid(text);
+      case ARRAY -> ArrayValues.parse((ArrayType) type, text);
       case BYTEA -> BinaryTextFormat.parseBytea(text);
       case BYTES -> throw new IllegalArgumentException("BYTES has no text form");
     };
@@ -88,6 +92,7 @@ public final class ValueTextFormat {
       case Value.Real(double real) -> NumberTextFormat.formatFloatingPoint(type, real);
       case Value.Exact(BigDecimal exact) -> exact.toPlainString();
       case Value.Text(String text) -> text;
+      case Value.Binary _ when type instanceof ArrayType array -> ArrayValues.format(array, value);
       case Value.Binary _ when type.kind() == DataType.Kind.INTERVAL ->
           Interval.of(value).toString();
       case Value.Binary(String hex) ->
@@ -105,7 +110,7 @@ public final class ValueTextFormat {
       case TIMESTAMP -> DateTimeTextFormat.formatTimestamp(value);
       case TIMESTAMPTZ -> DateTimeTextFormat.formatInstant(value, SqlTimeZone.current());
       case TIME -> DateTimeTextFormat.formatTime(value);
-      case DOUBLE, REAL, DECIMAL, TEXT, UUID, BYTEA, BYTES, INTERVAL, JSON, JSONB ->
+      case DOUBLE, REAL, DECIMAL, TEXT, UUID, BYTEA, BYTES, INTERVAL, JSON, JSONB, ARRAY ->
           throw new IllegalArgumentException("a whole number is no " + type);
     };
   }

@@ -37,6 +37,7 @@ import io.stowage.model.plan.TableWrite;
 import io.stowage.model.plan.TopN;
 import io.stowage.model.plan.TopNPerGroup;
 import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Unnest;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 import io.stowage.model.property.Distribution;
@@ -230,7 +231,7 @@ public final class SecondLayoutCandidateFinder {
           descendIntoColumnsOf(node.input(), target);
       case StreamAggregate stream when isEager(stream.aggregate()) ->
           descendIntoColumnsOf(node.input(), target);
-      case Filter _, Expand _, Sort _, PartialAggregate _, TopNPerGroup _ ->
+      case Filter _, Expand _, Unnest _, Sort _, PartialAggregate _, TopNPerGroup _ ->
           descendIntoColumnsOf(node.input(), target);
       case Exchange _,
           HashAggregate _,

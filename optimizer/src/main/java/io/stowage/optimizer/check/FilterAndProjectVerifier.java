@@ -7,7 +7,9 @@ import io.stowage.model.plan.Expand;
 import io.stowage.model.plan.Filter;
 import io.stowage.model.plan.Project;
 import io.stowage.model.plan.Project.Assignment;
+import io.stowage.model.plan.Unnest;
 import io.stowage.model.property.DeliveredProperties;
+import io.stowage.model.type.ArrayType;
 import io.stowage.model.type.DataType;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,5 +78,30 @@ final class FilterAndProjectVerifier {
         input.blanked(),
         facts,
         DeliveredProperties.unordered(input.distribution()));
+  }
+
+  /** Each row is paired with the positions of its elements, and the pairs keep the rows' order. */
+  static VerifiedOperatorProperties unnest(Unnest unnest, VerifiedOperatorProperties input) {
+    input.requireReadable(unnest.kept());
+    input.requireReadable(unnest.sources());
+    PlanRejection.require(
+        unnest.sources().stream()
+            .allMatch(
+                source ->
+                    source.type() instanceof ArrayType || source.type().equals(DataType.BIGINT)),
+        "it unnests what is neither an array nor a count");
+    PlanRejection.require(
+        unnest.sources().size() == unnest.elements().size(),
+        "an array has no column for its elements");
+    VerifiedFacts position = new VerifiedFacts(input.facts().variables());
+    VerifiedFacts facts = VerifiedFacts.combining(input.facts(), position);
+    facts.define(unnest.defined());
+    unnest
+        .ordinal()
+        .ifPresent(
+            ordinal ->
+                facts.addDependency(facts.variables().of(List.of(ordinal)), position.identity()));
+    return new VerifiedOperatorProperties(
+        unnest.columns(List.of()), input.blanked(), facts, input.delivered());
   }
 }

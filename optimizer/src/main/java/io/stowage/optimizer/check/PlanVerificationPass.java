@@ -26,6 +26,7 @@ import io.stowage.model.plan.TableWrite;
 import io.stowage.model.plan.TopN;
 import io.stowage.model.plan.TopNPerGroup;
 import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Unnest;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 import io.stowage.model.property.DeliveredProperties;
@@ -120,6 +121,7 @@ final class PlanVerificationPass {
       case MaterializedScan scan -> materialized.read(scan, claim);
       case Filter filter -> FilterAndProjectVerifier.filter(filter, only(inputs));
       case Project project -> FilterAndProjectVerifier.project(project, only(inputs));
+      case Unnest unnest -> FilterAndProjectVerifier.unnest(unnest, only(inputs));
       case Expand expand -> FilterAndProjectVerifier.expand(expand, only(inputs));
       case HashJoin join ->
           new JoinPlanVerifier(join.join(), inputs).hashed(join.build(), claim.distribution());

@@ -16,6 +16,7 @@ import io.stowage.model.plan.PartialAggregate;
 import io.stowage.model.plan.Project;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Unnest;
 import io.stowage.model.plan.Window;
 import io.stowage.model.table.TableStatistics;
 import io.stowage.model.type.DataType;
@@ -136,6 +137,21 @@ public final class CardinalityEstimator {
         .forEach(a -> values.put(a.column(), ExpressionEstimator.of(a.value(), input)));
     return OutputEstimate.of(
         input.rows(), project.columns(List.of()), c -> Objects.requireNonNull(values.get(c)));
+  }
+
+  /** The number of elements is guessed from the bytes of the first array. */
+  public static OutputEstimate unnest(Unnest unnest, OutputEstimate input) {
+    double elementBytes = unnest.elements().getFirst().type().isByteString() ? 8 : 4;
+    double rows =
+        input.rows()
+            * Math.max(3, input.column(unnest.sources().getFirst()).bytes() / elementBytes);
+    return OutputEstimate.of(
+        rows,
+        unnest.columns(List.of()),
+        column ->
+            unnest.kept().contains(column)
+                ? input.column(column).withDistinct(input.rows())
+                : ColumnEstimate.guess(column.type(), input.rows()));
   }
 
   public static OutputEstimate expand(Expand expand, OutputEstimate input) {

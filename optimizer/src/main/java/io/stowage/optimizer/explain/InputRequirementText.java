@@ -27,6 +27,7 @@ import io.stowage.model.plan.TableWrite;
 import io.stowage.model.plan.TopN;
 import io.stowage.model.plan.TopNPerGroup;
 import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Unnest;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 import java.util.List;
@@ -81,6 +82,7 @@ record InputRequirementText(String distribution, Optional<String> order) {
               Filter _,
               Project _,
               Expand _,
+              Unnest _,
               UnionAll _,
               PartialAggregate _,
               TopNPerGroup _,

@@ -26,6 +26,7 @@ import io.stowage.model.plan.TableWrite;
 import io.stowage.model.plan.TopN;
 import io.stowage.model.plan.TopNPerGroup;
 import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Unnest;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 import io.stowage.model.property.Distribution;
@@ -84,6 +85,7 @@ final class PropertyOriginTracer {
       case Filter _,
           Project _,
           Expand _,
+          Unnest _,
           HashAggregate _,
           StreamAggregate _,
           PartialAggregate _,
@@ -115,6 +117,7 @@ final class PropertyOriginTracer {
           Filter _,
           Project _,
           Expand _,
+          Unnest _,
           HashAggregate _,
           StreamAggregate _,
           PartialAggregate _,

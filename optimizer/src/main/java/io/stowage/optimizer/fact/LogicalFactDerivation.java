@@ -13,6 +13,7 @@ import io.stowage.model.plan.Limit;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.Project;
 import io.stowage.model.plan.Scan;
+import io.stowage.model.plan.Unnest;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 import java.util.List;
@@ -182,5 +183,16 @@ public final class LogicalFactDerivation {
 
   public static LogicalFacts limit(Limit limit, LogicalFacts input) {
     return limit.count() <= 1 ? input.withKey(List.of()) : input;
+  }
+
+  /** Each row is paired with its elements, which the ordinal tells apart. */
+  public static LogicalFacts unnest(Unnest unnest, LogicalFacts input) {
+    LogicalFacts positions =
+        unnest
+            .ordinal()
+            .map(List::of)
+            .map(key -> LogicalFacts.none(key).withKey(key))
+            .orElse(LogicalFacts.none(List.of()));
+    return input.pairedWith(positions).withColumns(unnest.elements());
   }
 }

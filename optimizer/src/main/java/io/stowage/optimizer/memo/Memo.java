@@ -14,6 +14,7 @@ import io.stowage.model.plan.Project;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Unnest;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 import io.stowage.model.property.Distribution;
@@ -220,6 +221,7 @@ public final class Memo {
       case Join join -> LogicalFactDerivation.join(join, inputs.getFirst(), inputs.getLast());
       case Aggregate aggregate -> LogicalFactDerivation.aggregate(aggregate, inputs.getFirst());
       case Window window -> LogicalFactDerivation.window(window, inputs.getFirst());
+      case Unnest unnest -> LogicalFactDerivation.unnest(unnest, inputs.getFirst());
       case Limit limit -> LogicalFactDerivation.limit(limit, inputs.getFirst());
       case ResultSink _, LogicalWrite _ -> inputs.getFirst();
       case UnionAll _ when SecondLayoutReads.isChosenRead(expression) -> inputs.getFirst();
@@ -243,6 +245,7 @@ public final class Memo {
       case Filter filter ->
           CardinalityEstimator.filter(filter.condition(), columns, inputs.getFirst());
       case Project project -> CardinalityEstimator.project(project, inputs.getFirst());
+      case Unnest unnest -> CardinalityEstimator.unnest(unnest, inputs.getFirst());
       case Expand expand -> CardinalityEstimator.expand(expand, inputs.getFirst());
       case Join join -> CardinalityEstimator.join(join, inputs.getFirst(), inputs.getLast());
       case Aggregate aggregate ->
@@ -278,7 +281,7 @@ public final class Memo {
       case Values _ -> OfferedProperties.SINGLE;
       case GenerateSeries series ->
           new OfferedProperties(List.of(), List.of(series.order()), false, false);
-      case Filter _, Project _ -> expression.input().offers();
+      case Filter _, Project _, Unnest _ -> expression.input().offers();
       case Expand expand -> OfferedPropertyDerivation.expand(expand, expression.input());
       case Join join ->
           storedJoinReads.of(expression).stream()

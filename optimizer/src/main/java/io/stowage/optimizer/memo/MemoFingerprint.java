@@ -18,6 +18,7 @@ import io.stowage.model.plan.Project;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Unnest;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 import io.stowage.model.type.Value;
@@ -90,7 +91,13 @@ public final class MemoFingerprint {
             .forEach(keys -> add(keys.fields(), RoundEstimates.of((double) keys.bytes())));
       }
       case Values _, GenerateSeries _ -> {}
-      case MaterializedScan _, Expand _, Aggregate _, Window _, UnionAll _, ResultSink _ ->
+      case MaterializedScan _,
+          Expand _,
+          Unnest _,
+          Aggregate _,
+          Window _,
+          UnionAll _,
+          ResultSink _ ->
           add(operator);
     }
   }

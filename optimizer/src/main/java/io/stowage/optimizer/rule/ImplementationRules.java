@@ -14,6 +14,7 @@ import io.stowage.model.plan.Project;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Unnest;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 import io.stowage.optimizer.memo.Memo;
@@ -79,6 +80,8 @@ public final class ImplementationRules implements AlternativeGenerator {
           FilterAndProjectImplementationRules.passing(goal, filter, expression.input());
       case Project project ->
           FilterAndProjectImplementationRules.passing(goal, project, expression.input());
+      case Unnest unnest ->
+          FilterAndProjectImplementationRules.passing(goal, unnest, expression.input());
       case Expand expand ->
           FilterAndProjectImplementationRules.expand(goal, expand, expression.input());
       case UnionAll union -> UnionImplementationRule.inPlace(goal, union, expression.inputs());

@@ -7,6 +7,7 @@ import io.stowage.model.plan.LogicalOperator;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.Project;
 import io.stowage.model.plan.Scan;
+import io.stowage.model.plan.Unnest;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -64,6 +65,8 @@ record ColumnPruner(Predicate<LogicalPlan> isPruned, Predicate<LogicalPlan> isFi
                   project.assignments().stream()
                       .filter(one -> wanted.contains(one.column()))
                       .toList());
+          case Unnest unnest ->
+              unnest.keeping(unnest.kept().stream().filter(wanted::contains).toList());
           case LogicalOperator other -> other;
         };
     Set<Column> needed = new HashSet<>(kept);

@@ -19,6 +19,7 @@ import io.stowage.model.plan.Project;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Unnest;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 import java.util.ArrayList;
@@ -104,6 +105,7 @@ public final class LogicalPlanEditor {
           case Scan _, MaterializedScan _, Values _, GenerateSeries _ -> Stream.empty();
           case Filter filter -> Stream.of(filter.condition());
           case Project project -> computedBy(project).stream().map(Project.Assignment::value);
+          case Unnest unnest -> unnest.sources().stream();
           case Expand expand ->
               Stream.concat(
                   expand.kept().stream(), expand.variants().stream().flatMap(List::stream));
@@ -130,6 +132,7 @@ public final class LogicalPlanEditor {
     return switch (operator) {
       case Join join -> join(join, inputs.getFirst(), inputs.getLast());
       case Project project -> extend(inputs.getFirst(), computedBy(project));
+      case Unnest unnest -> new LogicalPlan(unnest.keeping(inputs.getFirst().columns()), inputs);
       default -> new LogicalPlan(operator, inputs);
     };
   }

@@ -31,6 +31,7 @@ import io.stowage.model.plan.TableWrite;
 import io.stowage.model.plan.TopN;
 import io.stowage.model.plan.TopNPerGroup;
 import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Unnest;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 import java.util.List;
@@ -67,6 +68,7 @@ final class PlanDecoder {
       case SERIES -> series(message.getSeries());
       case FILTER -> new Filter(terms.expr(message.getFilter()));
       case PROJECT -> project(message.getProject());
+      case UNNEST -> unnest(message.getUnnest());
       case EXPAND -> expand(message.getExpand());
       case HASH_JOIN ->
           new HashJoin(
@@ -128,6 +130,15 @@ final class PlanDecoder {
         each(
             message.getAssignmentsList(),
             it -> new Project.Assignment(terms.column(it.getColumn()), terms.expr(it.getValue()))));
+  }
+
+  private Unnest unnest(PlanProto.Unnest message) {
+    return new Unnest(
+        terms.columns(message.getKeptList()),
+        terms.columns(message.getSourcesList()),
+        terms.columns(message.getElementsList()),
+        terms.columns(message.getOrdinalList()).stream().findFirst(),
+        message.getKeepsEmpty());
   }
 
   private Expand expand(PlanProto.Expand message) {

@@ -34,6 +34,7 @@ import io.stowage.model.plan.TableWrite;
 import io.stowage.model.plan.TopN;
 import io.stowage.model.plan.TopNPerGroup;
 import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Unnest;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 import io.stowage.model.table.TablePart;
@@ -84,6 +85,14 @@ final class PlanEncoder {
                   .setCount(series.count()));
       case Filter filter -> message.setFilter(terms.expr(filter.condition()));
       case Project project -> message.setProject(project(project));
+      case Unnest unnest ->
+          message.setUnnest(
+              PlanProto.Unnest.newBuilder()
+                  .addAllKept(terms.columns(unnest.kept()))
+                  .addAllSources(terms.columns(unnest.sources()))
+                  .addAllElements(terms.columns(unnest.elements()))
+                  .addAllOrdinal(terms.columns(unnest.ordinal().stream().toList()))
+                  .setKeepsEmpty(unnest.keepsEmpty()));
       case Expand expand -> message.setExpand(expand(expand));
       case HashJoin(Join join, JoinSide build) ->
           message.setHashJoin(

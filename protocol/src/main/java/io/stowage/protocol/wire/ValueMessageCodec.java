@@ -3,6 +3,7 @@ package io.stowage.protocol.wire;
 import com.google.protobuf.ByteString;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.type.ArrayType;
 import io.stowage.model.type.CharacterType;
 import io.stowage.model.type.DataSize;
 import io.stowage.model.type.DataType;
@@ -74,6 +75,8 @@ public final class ValueMessageCodec {
       length.ifPresent(message.getCharacterBuilder().setPadded(padded)::setLength);
     } else if (type instanceof RoundedTimeType time) {
       message.setPlacesOfSeconds(time.places());
+    } else if (type instanceof ArrayType(DataType element)) {
+      message.setElement(encode(element));
     }
     return message
         .setKind(ModelProto.DataType.Kind.valueOf(type.kind().name()))
@@ -83,6 +86,9 @@ public final class ValueMessageCodec {
   }
 
   public static DataType decode(ModelProto.DataType message) {
+    if (message.hasElement()) {
+      return new ArrayType(decode(message.getElement()));
+    }
     if (message.hasCharacter()) {
       var character = message.getCharacter();
       return new CharacterType(

@@ -19,9 +19,12 @@ import io.stowage.sql.planbuilder.OrderedSetAggregatePlanner;
 import io.stowage.sql.subquery.SubqueryPlaceholders;
 import io.stowage.sql.syntax.GroupByClause;
 import io.stowage.sql.typing.AggregateFunctionResolver;
+import io.stowage.sql.typing.ArrayTyping;
 import io.stowage.sql.typing.BoundExpression;
+import io.stowage.sql.typing.CollectingAggregates;
 import io.stowage.sql.typing.ComparisonKeys;
 import io.stowage.sql.typing.ConditionalFunctionResolver;
+import io.stowage.sql.typing.LiteralTyping;
 import io.stowage.sql.typing.TypeCoercion;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -33,7 +36,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -63,7 +65,16 @@ final class AggregationAnalyzer {
   private Map<Expr, Integer> keys = Map.of();
 
   private @Nullable GroupByPlanner grouping;
-  private Set<Column> ungrouped = Set.of();
+  private final Set<Column> ungrouped = new HashSet<>();
+
+  /** The calls that collect values in no order of their own. */
+  private final List<UnorderedCall> collections = new ArrayList<>();
+
+  private record UnorderedCall(
+      String name,
+      List<BoundExpression> arguments,
+      Optional<Expr> filter,
+      BoundExpression result) {}
 
   private record ColumnReference(FromClauseNamespace.VisibleColumn column, SqlToken token) {}
 
@@ -193,11 +204,21 @@ final class AggregationAnalyzer {
         List.of(name, arguments, distinct, filter),
         _ -> {
           Optional<Expr> passes = filter.map(input::column);
+          if (name.startsWith("percentile")
+              && arguments.size() > 1
+              && arguments.getFirst().is(DataType.Kind.ARRAY)) {
+            return percentiles(name, arguments, passes);
+          }
           if (AggregateFunctionResolver.isOrdered(name)) {
             return OrderedSetAggregatePlanner.apply(name, arguments, passes, grouping());
           }
           List<BoundExpression> guarded =
-              AggregateFunctionResolver.inOrder(name, arguments, inputOrder).stream()
+              Stream.concat(
+                      CollectingAggregates.inOrder(name, arguments, inputOrder).stream(),
+                      passes
+                          .filter(_ -> CollectingAggregates.mindsNulls(name))
+                          .map(BoundExpression::of)
+                          .stream())
                   .map(a -> a.map(value -> guarded(value, passes)))
                   .toList();
           AggregateFunctionResolver.Accumulator into = grouping().accumulator(distinct, passes);
@@ -208,8 +229,39 @@ final class AggregationAnalyzer {
           if (filter.isEmpty() && arguments.stream().allMatch(BoundExpression::isConstant)) {
             result.columns().forEach(ofConstants::add);
           }
+          if (!distinct && CollectingAggregates.isUnordered(name, arguments)) {
+            collections.add(new UnorderedCall(name, arguments, filter, result));
+          }
           return result;
         });
+  }
+
+  /** A percentile for each of an array of fractions. */
+  private BoundExpression percentiles(
+      String name, List<BoundExpression> arguments, Optional<Expr> passes) {
+    Literal fractions =
+        LiteralTyping.require(arguments.getFirst().value(), "a percentile's fractions");
+    List<BoundExpression> each =
+        ArrayTyping.candidates(BoundExpression.of(fractions)).orElse(List.of()).stream()
+            .map(
+                fraction ->
+                    OrderedSetAggregatePlanner.apply(
+                        name,
+                        Stream.concat(Stream.of(fraction), arguments.stream().skip(1)).toList(),
+                        passes,
+                        grouping()))
+            .toList();
+    Expr count =
+        grouping()
+            .accumulator(false, passes)
+            .count(Optional.of(guarded(arguments.get(1).value(), passes)));
+    return BoundExpression.of(
+        ConditionalFunctionResolver.when(
+            Expr.and(
+                List.of(
+                    FunctionCall.predicate(ScalarFunction.GREATER, count, Literal.bigint(0)),
+                    ConditionalFunctionResolver.isNotNull(fractions))),
+            ArrayTyping.construct(each)));
   }
 
   /** Binds a call of the function GROUPING. */
@@ -227,9 +279,48 @@ final class AggregationAnalyzer {
         positions, _ -> BoundExpression.of(grouping().groupingBits(positions)));
   }
 
+  /**
+   * {@code array_agg(id), array_agg(name)} must list the rows in one order, but by itself each
+   * would sort its own values. So each is computed again, sorted by the values of all. The first
+   * computation is then unused, and is dropped from the plan.
+   */
+  private void alignCollections() {
+    if (collections.size() < 2
+        || collections.stream().noneMatch(call -> CollectingAggregates.mindsNulls(call.name()))) {
+      return;
+    }
+    List<BoundExpression> keys =
+        collections.stream()
+            .flatMap(
+                call ->
+                    call.arguments().stream()
+                        .filter(argument -> !argument.isConstant())
+                        .map(argument -> argument.map(value -> guarded(value, call.filter()))))
+            .distinct()
+            .map(CollectingAggregates::tieBreaker)
+            .toList();
+    for (UnorderedCall call : List.copyOf(collections)) {
+      List<BoundExpression> sorted =
+          Stream.concat(
+                  CollectingAggregates.inOrder(call.name(), call.arguments(), inputOrder).stream(),
+                  keys.stream())
+              .toList();
+      Streams.forEachPair(
+          call.result().columns(),
+          aggregate(call.name(), sorted, false, call.filter()).columns(),
+          partsOfKeys::put);
+    }
+  }
+
   void finish() {
+    alignCollections();
     grouping().finish();
-    ungrouped = from.planColumns().collect(Collectors.toSet());
+    from.planColumns().forEach(this::noteInput);
+  }
+
+  /** Notes a column that exists only before the rows are grouped. */
+  void noteInput(Column column) {
+    ungrouped.add(column);
   }
 
   /**

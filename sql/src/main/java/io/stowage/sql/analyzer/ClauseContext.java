@@ -11,14 +11,14 @@ import java.util.function.Function;
  * @param name what error messages call the clause
  * @param aggregation collects the aggregates, if they are allowed
  * @param windows collects the window functions, if they are allowed
- * @param series collects a call of generate_series, if that is allowed
+ * @param rowFunctions collects the functions that return rows, if they are allowed
  * @param outputs looks up a name in the select list, which is tried if no FROM clause has it
  */
 record ClauseContext(
     String name,
     Optional<AggregationAnalyzer> aggregation,
     Optional<WindowFunctionAnalyzer> windows,
-    Optional<SelectListGenerateSeries> series,
+    Optional<SelectListRowFunctions> rowFunctions,
     Function<SqlToken, Optional<BoundExpression>> outputs) {
 
   /** A clause whose expressions are computed from one row. */
@@ -27,11 +27,17 @@ record ClauseContext(
         name, Optional.empty(), Optional.empty(), Optional.empty(), _ -> Optional.empty());
   }
 
-  ClauseContext withSelectList(Function<SqlToken, Optional<BoundExpression>> selectList) {
-    return new ClauseContext(name, aggregation, windows, series, selectList);
+  ClauseContext allowing(SelectListRowFunctions functions) {
+    return new ClauseContext(name, aggregation, windows, Optional.of(functions), outputs);
   }
 
-  /** The context of what CASE and COALESCE choose from. A series would multiply every row. */
+  ClauseContext withSelectList(Function<SqlToken, Optional<BoundExpression>> selectList) {
+    return new ClauseContext(name, aggregation, windows, rowFunctions, selectList);
+  }
+
+  /**
+   * The context of what CASE and COALESCE choose from. A function of rows would multiply every row.
+   */
   ClauseContext withinChoice() {
     return new ClauseContext(name, aggregation, windows, Optional.empty(), outputs);
   }

@@ -13,6 +13,7 @@ import io.stowage.sql.typing.BoundExpression;
 import io.stowage.sql.typing.CatalogTypeCasts;
 import io.stowage.sql.typing.LiteralTyping;
 import io.stowage.sql.typing.PaddedText;
+import io.stowage.sql.typing.RowFunctionResolver;
 import io.stowage.sql.typing.ScalarFunctionResolver;
 import io.stowage.sql.typing.TypeCoercion;
 import java.util.ArrayList;
@@ -84,10 +85,14 @@ record ExpressionBinder(StatementBindingContext context, NameScope scope) {
       case ExpressionSyntax.Cast cast -> TypeCoercion.cast(bind(cast.operand()), cast.type());
       case ExpressionSyntax.PgCast cast -> cast(cast);
       case ExpressionSyntax.ArrayOfList array ->
-          new BoundExpression.ArrayElements(bind(array.elements()));
+          BoundExpression.of(ArrayTyping.construct(bind(array.elements())));
       case ExpressionSyntax.AnyOfArray any -> new PredicateBinder(this).anyOfArray(any);
-      case ExpressionSyntax.ArrayOfQuery _, ExpressionSyntax.Subscript _ ->
-          throw token.unsupported("an array outside ANY and ALL");
+      case ExpressionSyntax.ArrayOfQuery array -> new PredicateBinder(this).arrayOf(array.query());
+      case ExpressionSyntax.Subscript subscript ->
+          call("[]", bind(List.of(subscript.array(), subscript.index())));
+      case ExpressionSyntax.FieldSelection(_, ExpressionSyntax.FunctionCall call)
+          when RowFunctionResolver.exists(call.name()) ->
+          new FunctionCallBinder(this, call).field(token);
       case ExpressionSyntax.Case choice -> in(scope.clause().withinChoice()).caseExpression(choice);
       case ExpressionSyntax.Between between -> between(between);
       case ExpressionSyntax.Comparison comparison ->
@@ -126,6 +131,9 @@ record ExpressionBinder(StatementBindingContext context, NameScope scope) {
           .unsupported(
               type + " here",
               "only a query of nothing but pg_catalog and information_schema can use it");
+    }
+    if (type.isArray() && cast.operand() instanceof ExpressionSyntax.ArrayOfList list) {
+      return ArrayTyping.castEach(bind(list.elements()), type);
     }
     return type.isArray()
         ? ArrayTyping.cast(bind(cast.operand()), type)

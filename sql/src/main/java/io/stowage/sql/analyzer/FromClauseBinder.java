@@ -14,6 +14,7 @@ import io.stowage.sql.analyzer.FromClauseNamespace.VisibleColumn;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
 import io.stowage.sql.planbuilder.RelationPlan;
+import io.stowage.sql.planbuilder.UnnestPlanner;
 import io.stowage.sql.subquery.OuterValueForms;
 import io.stowage.sql.syntax.ExpressionSyntax;
 import io.stowage.sql.syntax.FromClauseItem;
@@ -101,8 +102,7 @@ record FromClauseBinder(StatementBindingContext context, NameScope outer) {
               new QueryBinder(context).bind(query, lateral ? lateralScope(before) : outer),
               Optional.empty(),
               alias);
-      case FromClauseItem.TableFunction function ->
-          aliased(rowsOf(function, before), Optional.of(function.name()), function.alias());
+      case FromClauseItem.TableFunction function -> rowsOf(function, before);
       case FromClauseItem.JoinedTable join -> join(join, before);
       case FromClauseItem.AliasedJoin(FromClauseItem join, Alias alias) -> {
         BoundFrom joined = bind(join, before);
@@ -139,28 +139,16 @@ record FromClauseBinder(StatementBindingContext context, NameScope outer) {
             table.plan(), table.names().inSchema(relations.schemaOf(name)), table.order());
   }
 
-  private BoundQuery rowsOf(FromClauseItem.TableFunction function, FromClauseNamespace before) {
-    SqlToken name = function.name();
-    if (ExternalTableName.FUNCTIONS.contains(name.value())) {
-      return new ExternalTableCallBinder(context, lateralScope(before)).bind(function);
-    }
-    if (!name.value().equals(SelectListGenerateSeries.FUNCTION) || !function.options().isEmpty()) {
-      throw name.error(
-          SqlState.UNDEFINED_FUNCTION,
-          "FROM takes no function but generate_series and those that read files, such as read_parquet");
-    }
-    List<BoundExpression> arguments =
-        context.constants.inlinedFor(
-            name.value(),
-            new ExpressionBinder(context, lateralScope(before)).bind(function.arguments()));
-    String column =
-        function
-            .alias()
-            .map(a -> a.columns().isEmpty() ? a.name() : a.columns().getFirst())
-            .orElse(name)
-            .value();
-    return BoundQuery.of(
-        SelectListGenerateSeries.rows(name, column, arguments, context.ids), List.of(column));
+  private BoundFrom rowsOf(FromClauseItem.TableFunction function, FromClauseNamespace before) {
+    boolean readsFiles = ExternalTableName.FUNCTIONS.contains(function.name().value());
+    BoundQuery query =
+        readsFiles
+            ? new ExternalTableCallBinder(context, lateralScope(before)).bind(function)
+            : new RowFunctionCallBinder(context, lateralScope(before)).bind(function);
+    BoundFrom rows = aliased(query, Optional.of(function.name()), function.alias());
+    return readsFiles || query.fields().size() > 1 || !function.declared().isEmpty()
+        ? rows
+        : new BoundFrom(rows.plan(), rows.names().asScalar(), rows.order());
   }
 
   private NameScope lateralScope(FromClauseNamespace before) {
@@ -180,9 +168,9 @@ record FromClauseBinder(StatementBindingContext context, NameScope outer) {
                     .extend(forms.assignments())
                     .build(),
                 first.names());
-    if (join.kind().pads(JoinSide.LEFT)
-        && !Collections.disjoint(
-            context.subqueries.freeColumns(right.plan()), left.plan().columns())) {
+    Set<Column> free = context.subqueries.freeColumns(right.plan());
+    boolean isLateral = !free.isEmpty() && !Collections.disjoint(free, left.plan().columns());
+    if (join.kind().pads(JoinSide.LEFT) && isLateral) {
       throw join.token()
           .error(
               SqlState.INVALID_COLUMN_REFERENCE,
@@ -210,7 +198,10 @@ record FromClauseBinder(StatementBindingContext context, NameScope outer) {
               on -> asof.join(plan, right.plan(), on));
     }
     Function<List<Expr>, LogicalPlanBuilder> joined =
-        on -> plan.join(join.kind(), right.plan(), on);
+        on ->
+            isLateral && UnnestPlanner.tryJoinInPlace(plan, join.kind(), second.plan(), on)
+                ? plan
+                : plan.join(join.kind(), right.plan(), on);
     if (join.criteria() instanceof JoinCriteria.On(ExpressionSyntax condition)) {
       return on(condition, names, joined);
     }

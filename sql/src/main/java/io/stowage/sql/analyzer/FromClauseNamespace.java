@@ -27,8 +27,13 @@ final class FromClauseNamespace {
     }
   }
 
-  /** A table, subquery or function under its name. Only a table without an alias has a schema. */
-  record Source(SqlToken name, Optional<Schema> schema, List<VisibleColumn> columns) {}
+  /**
+   * A table, subquery or function under its name. Only a table without an alias has a schema.
+   *
+   * @param isScalar whether it is a function of one column, for which its name stands too
+   */
+  record Source(
+      SqlToken name, Optional<Schema> schema, List<VisibleColumn> columns, boolean isScalar) {}
 
   /**
    * The schema of a table in FROM.
@@ -64,7 +69,8 @@ final class FromClauseNamespace {
                 i -> new VisibleColumn(source.map(SqlToken::value), names.get(i), values.get(i)))
             .toList();
     return new FromClauseNamespace(
-        source.stream().map(name -> new Source(name, Optional.empty(), columns)).toList(), columns);
+        source.stream().map(name -> new Source(name, Optional.empty(), columns, false)).toList(),
+        columns);
   }
 
   List<VisibleColumn> columns() {
@@ -98,7 +104,15 @@ final class FromClauseNamespace {
 
   FromClauseNamespace inSchema(Schema schema) {
     return new FromClauseNamespace(
-        sources.stream().map(s -> new Source(s.name(), Optional.of(schema), s.columns())).toList(),
+        sources.stream()
+            .map(s -> new Source(s.name(), Optional.of(schema), s.columns(), false))
+            .toList(),
+        columns);
+  }
+
+  FromClauseNamespace asScalar() {
+    return new FromClauseNamespace(
+        sources.stream().map(s -> new Source(s.name(), s.schema(), s.columns(), true)).toList(),
         columns);
   }
 

@@ -6,13 +6,17 @@ import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.type.SortDirection;
 import io.stowage.sql.lexer.SqlTextException;
+import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.planbuilder.OrderedSetAggregatePlanner;
 import io.stowage.sql.syntax.ExpressionSyntax;
 import io.stowage.sql.syntax.OrderByItem;
 import io.stowage.sql.syntax.WindowSpecification;
 import io.stowage.sql.typing.AggregateFunctionResolver;
 import io.stowage.sql.typing.BoundExpression;
+import io.stowage.sql.typing.CollectingAggregates;
 import io.stowage.sql.typing.DeclaredTypeCasts;
+import io.stowage.sql.typing.JsonConstructors;
+import io.stowage.sql.typing.RowFunctionResolver;
 import io.stowage.sql.typing.ScalarFunctionResolver;
 import io.stowage.sql.typing.TypeCoercion;
 import java.util.ArrayList;
@@ -21,20 +25,31 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Binds one call of a scalar function, an aggregate or a window function. */
 record FunctionCallBinder(ExpressionBinder expressions, ExpressionSyntax.FunctionCall call) {
   private static final String GROUPING = "grouping";
   private static final int MAX_GROUPING_ARGUMENTS = 31;
+  private static final Set<String> TAKE_ROWS =
+      SqlToken.words(
+          "to_json to_jsonb row_to_json json_agg jsonb_agg json_object_agg jsonb_object_agg"
+              + " json_build_object jsonb_build_object json_build_array jsonb_build_array");
 
   BoundExpression bind() {
     String name = call.name();
     if (!call.orderBy().isEmpty() && (!name.endsWith("_agg") || call.over().isPresent())) {
       throw call.token().unsupported("ORDER BY in this aggregate");
     }
-    if (name.equals(AggregateFunctionResolver.STRING_AGG) && call.arguments().size() != 2) {
-      throw error(SqlState.UNDEFINED_FUNCTION, name + " takes a value and a delimiter");
+    if (CollectingAggregates.exists(name)
+        && !CollectingAggregates.isUnordered(name, call.arguments())) {
+      throw error(
+          SqlState.UNDEFINED_FUNCTION,
+          name
+              + (name.equals(CollectingAggregates.STRING_AGG)
+                  ? " takes a value and a delimiter"
+                  : " has the wrong number of arguments"));
     }
     if (WindowFunctionAnalyzer.needsWindow(name)
         && (call.over().isEmpty() || call.filter().isPresent())) {
@@ -56,10 +71,10 @@ record FunctionCallBinder(ExpressionBinder expressions, ExpressionSyntax.Functio
 
   private BoundExpression scalar(String name) {
     Optional<BoundExpression> sessionValue = expressions.context().sessionValue(name);
-    boolean isSeries = name.equals(SelectListGenerateSeries.FUNCTION);
+    boolean returnsRows = RowFunctionResolver.exists(name);
     if (!ScalarFunctionResolver.exists(name)
         && sessionValue.isEmpty()
-        && !isSeries
+        && !returnsRows
         && !name.equals(GROUPING)) {
       throw ScalarFunctionResolver.missing(call.token());
     }
@@ -77,15 +92,26 @@ record FunctionCallBinder(ExpressionBinder expressions, ExpressionSyntax.Functio
     }
     List<BoundExpression> arguments =
         arguments(name.equals("coalesce") ? expressions.in(clause().withinChoice()) : expressions);
-    if (isSeries) {
-      return clause()
-          .series()
-          .orElseThrow(() -> call.token().unsupported("generate_series here", "put it in FROM"))
-          .call(call.token(), arguments);
+    if (returnsRows) {
+      return rowFunctions().call(call.token(), arguments, Optional.empty());
     }
     return sessionValue
         .filter(_ -> arguments.isEmpty())
         .orElseGet(() -> expressions.call(name, arguments));
+  }
+
+  /** {@code (jsonb_each(doc)).key}. */
+  BoundExpression field(SqlToken name) {
+    return rowFunctions().call(call.token(), arguments(expressions), Optional.of(name));
+  }
+
+  private SelectListRowFunctions rowFunctions() {
+    return clause()
+        .rowFunctions()
+        .orElseThrow(
+            () ->
+                call.token()
+                    .unsupported(call.name() + " here", "it returns rows, so put it in FROM"));
   }
 
   private BoundExpression grouping() {
@@ -110,7 +136,7 @@ record FunctionCallBinder(ExpressionBinder expressions, ExpressionSyntax.Functio
                 arguments.addAll(
                     OrderedSetAggregatePlanner.sortedBy(
                         ofOneRow().bind(item.key()), item.direction())));
-    if (call.name().equals(AggregateFunctionResolver.STRING_AGG)) {
+    if (CollectingAggregates.exists(call.name())) {
       arguments.addAll(sortKeys(List.copyOf(arguments)));
     }
     Optional<Expr> filter = call.filter().map(ofOneRow()::condition);
@@ -134,10 +160,10 @@ record FunctionCallBinder(ExpressionBinder expressions, ExpressionSyntax.Functio
             SqlState.INVALID_COLUMN_REFERENCE,
             "in an aggregate with DISTINCT, ORDER BY expressions must appear in the argument list");
       }
-      keys.add(AggregateFunctionResolver.sortKey(key, item.direction()));
+      keys.add(CollectingAggregates.sortKey(key, item.direction()));
     }
     if (call.distinct()) {
-      keys.add(AggregateFunctionResolver.sortKey(arguments.getFirst(), SortDirection.ASC));
+      keys.add(CollectingAggregates.sortKey(arguments.getFirst(), SortDirection.ASC));
     }
     return keys;
   }
@@ -191,18 +217,40 @@ record FunctionCallBinder(ExpressionBinder expressions, ExpressionSyntax.Functio
     if (call.filter().isPresent()) {
       BoundExpression filter = BoundExpression.of(within.condition(call.filter().get()));
       arguments =
-          (call.star() ? List.of(BoundExpression.of(Literal.TRUE)) : arguments)
-              .stream()
-                  .map(
-                      value ->
-                          ScalarFunctionResolver.call(
-                              "case", filter, value, BoundExpression.Untyped.NULL))
-                  .toList();
+          CollectingAggregates.mindsNulls(call.name())
+              ? Stream.concat(arguments.stream(), Stream.of(filter)).toList()
+              : (call.star() ? List.of(BoundExpression.of(Literal.TRUE)) : arguments)
+                  .stream()
+                      .map(
+                          value ->
+                              ScalarFunctionResolver.call(
+                                  "case", filter, value, BoundExpression.Untyped.NULL))
+                      .toList();
     }
     return windows.call(call.name(), arguments, window, within);
   }
 
+  /** The json of an argument that is a row, or names a table of FROM. */
+  private static Optional<BoundExpression> wholeRow(
+      ExpressionSyntax argument, ExpressionBinder binder) {
+    return switch (argument) {
+      case ExpressionSyntax.Row row ->
+          Optional.of(
+              JsonConstructors.ofRow(
+                  IntStream.rangeClosed(1, row.fields().size()).mapToObj(i -> "f" + i).toList(),
+                  binder.bind(row.fields())));
+      case ExpressionSyntax.ColumnName name when name.parts().size() == 1 ->
+          binder.scope().rowAsJson(name.token());
+      default -> Optional.empty();
+    };
+  }
+
   private List<BoundExpression> arguments(ExpressionBinder binder) {
+    if (TAKE_ROWS.contains(call.name())) {
+      return call.arguments().stream()
+          .map(argument -> wholeRow(argument, binder).orElseGet(() -> binder.bind(argument)))
+          .toList();
+    }
     return binder.context().constants.inlinedFor(call.name(), binder.bind(call.arguments()));
   }
 

@@ -38,7 +38,7 @@ record GroupByBinder(ExpressionBinder expressions, SelectList list, LogicalPlanB
     if (severalSets) {
       expressions.context().constants.remove(expressions.scope().names().planColumns().toList());
     }
-    List<BoundKey> keys = clause.keys().stream().map(this::bind).toList();
+    List<BoundKey> keys = clause.keys().stream().map(key -> bind(key, aggregation)).toList();
     Map<Integer, BoundExpression> copies = new HashMap<>();
     List<BoundExpression> terms = new ArrayList<>();
     List<Expr> values = new ArrayList<>();
@@ -169,7 +169,7 @@ record GroupByBinder(ExpressionBinder expressions, SelectList list, LogicalPlanB
   }
 
   /** A bare name is a column of FROM if there is one, and only otherwise an output. */
-  private BoundKey bind(GroupByClause.Key written) {
+  private BoundKey bind(GroupByClause.Key written, AggregationAnalyzer aggregation) {
     ExpressionSyntax key = written.value();
     NameScope scope = expressions.scope();
     boolean isInput =
@@ -181,6 +181,14 @@ record GroupByBinder(ExpressionBinder expressions, SelectList list, LogicalPlanB
         scope.clause().withSelectList(name -> list.named(name, this::output).map(this::output));
     BoundExpression value =
         output.map(this::output).orElseGet(() -> expressions.in(withOutputs).bind(key));
+    scope
+        .clause()
+        .rowFunctions()
+        .ifPresent(
+            functions -> {
+              functions.plan(term -> term);
+              functions.columns().forEach(aggregation::noteInput);
+            });
     // The plan computes the key under the name that the user knows it by.
     Optional<String> name = output.map(list.names()::get).or(written::alias);
     if (value instanceof BoundExpression.Typed(FunctionCall call, _)

@@ -7,6 +7,7 @@ import io.stowage.sql.lexer.CanonicalTableName;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.syntax.SelectItem;
 import io.stowage.sql.typing.BoundExpression;
+import io.stowage.sql.typing.JsonConstructors;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -69,7 +70,19 @@ record NameScope(
           outwards()
               .flatMap(scope -> scope.names.column(first).map(c -> scope.read(c, first)).stream())
               .findFirst()
-              .or(() -> clause.outputs().apply(first));
+              .or(() -> clause.outputs().apply(first))
+              .or(
+                  () ->
+                      outwards()
+                          .flatMap(
+                              scope ->
+                                  scope
+                                      .names
+                                      .source(name)
+                                      .filter(FromClauseNamespace.Source::isScalar)
+                                      .map(source -> scope.read(source.columns().getFirst(), first))
+                                      .stream())
+                          .findFirst());
     } else {
       List<SqlToken> table = parts.subList(0, parts.size() - 1);
       NameScope owner = owner(table, first);
@@ -82,6 +95,29 @@ record NameScope(
             first.error(
                 SqlState.UNDEFINED_COLUMN,
                 "column \"%s\" does not exist%s".formatted(name, hintFor(name))));
+  }
+
+  /** The json of a table's row, unless the name is that of a column. */
+  Optional<BoundExpression> rowAsJson(SqlToken name) {
+    if (outwards().anyMatch(scope -> scope.names.column(name).isPresent())) {
+      return Optional.empty();
+    }
+    return innermostWith(name.value(), _ -> true)
+        .flatMap(
+            owner ->
+                owner
+                    .names
+                    .source(name.value())
+                    .filter(source -> !source.isScalar())
+                    .map(
+                        source ->
+                            JsonConstructors.ofRow(
+                                source.columns().stream()
+                                    .map(FromClauseNamespace.VisibleColumn::name)
+                                    .toList(),
+                                source.columns().stream()
+                                    .map(column -> owner.read(column, name))
+                                    .toList())));
   }
 
   /** The headers of files often have capitals. */

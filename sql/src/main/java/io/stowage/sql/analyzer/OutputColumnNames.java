@@ -31,6 +31,8 @@ public final class OutputColumnNames {
       case ExpressionSyntax.Cast cast -> given(cast.operand());
       case ExpressionSyntax.PgCast cast -> given(cast.operand());
       case ExpressionSyntax.Subscript subscript -> given(subscript.array());
+      case ExpressionSyntax.Operation slice when slice.function().equals("[:]") ->
+          given(slice.operands().getFirst());
       case ExpressionSyntax.FieldSelection field -> Optional.of(field.token().value());
       case ExpressionSyntax.ArrayOfList _, ExpressionSyntax.ArrayOfQuery _ -> Optional.of("array");
       case ExpressionSyntax.Case choice -> choice.otherwise().flatMap(OutputColumnNames::given);

@@ -2,14 +2,19 @@ package io.stowage.sql.analyzer;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.parser.ParsedQuery;
+import io.stowage.sql.planbuilder.GroupByPlanner;
+import io.stowage.sql.planbuilder.LogicalPlanBuilder;
 import io.stowage.sql.subquery.SubqueryPlaceholders;
 import io.stowage.sql.syntax.ExpressionSyntax;
 import io.stowage.sql.syntax.ExpressionSyntax.NestedQuery;
+import io.stowage.sql.typing.AggregateFunctionResolver;
 import io.stowage.sql.typing.ArrayTyping;
 import io.stowage.sql.typing.BoundExpression;
+import io.stowage.sql.typing.CollectingAggregates;
 import io.stowage.sql.typing.ScalarFunctionResolver;
 import io.stowage.sql.typing.TypeCoercion;
 import java.util.List;
@@ -66,8 +71,40 @@ record PredicateBinder(ExpressionBinder expressions) {
           new ExpressionSyntax.AnyOfList(any.token(), any.operator(), any.left(), list.elements()));
     }
     BoundExpression left = expressions.bind(any.left());
-    return anyOf(
-        any.operator(), left, ArrayTyping.elementsFor(left, expressions.bind(any.array())));
+    if (any.array() instanceof ExpressionSyntax.ArrayOfList list) {
+      return anyOf(
+          any.operator(), left, ArrayTyping.listedFor(left, expressions.bind(list.elements())));
+    }
+    BoundExpression array = expressions.bind(any.array());
+    return ArrayTyping.candidates(array)
+        .map(elements -> anyOf(any.operator(), left, elements))
+        .orElseGet(
+            () ->
+                BoundExpression.of(
+                    ArrayTyping.any(
+                        array.value(),
+                        element -> ScalarFunctionResolver.call(any.operator(), left, element))));
+  }
+
+  /** {@code ARRAY(SELECT ...)}, which keeps the order of its query. */
+  BoundExpression arrayOf(NestedQuery written) {
+    Function<BoundQuery, List<BoundExpression>> collected =
+        query -> {
+          requireWidth(query, 1, written.token());
+          LogicalPlanBuilder rows = new LogicalPlanBuilder(expressions.context().ids, query.plan());
+          GroupByPlanner all = new GroupByPlanner(rows, List.of());
+          String name = CollectingAggregates.ARRAY_AGG;
+          Expr array =
+              AggregateFunctionResolver.apply(
+                      name,
+                      CollectingAggregates.inOrder(name, query.fields(), query.order()),
+                      all.accumulator())
+                  .value();
+          all.finish();
+          return List.of(
+              BoundExpression.of(ArrayTyping.orEmpty(subqueries().scalar(rows.build(), array))));
+        };
+    return bindSubqueryOnce(written, "array", collected).getFirst();
   }
 
   private static BoundExpression anyOf(

@@ -11,6 +11,7 @@ import io.stowage.model.plan.Limit;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.planbuilder.GroupByPlanner;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
+import io.stowage.sql.planbuilder.UnnestPlanner;
 import io.stowage.sql.planbuilder.WindowPlanner;
 import io.stowage.sql.syntax.ExpressionSyntax;
 import io.stowage.sql.syntax.OrderByItem;
@@ -45,7 +46,7 @@ final class SelectBinder {
   private final SelectList list;
   private final AggregationAnalyzer aggregation;
   private final WindowFunctionAnalyzer windows;
-  private final SelectListGenerateSeries series;
+  private final SelectListRowFunctions rowFunctions;
 
   /**
    * As in PostgreSQL, the rows of an ordered subquery keep their order until something else orders
@@ -76,9 +77,14 @@ final class SelectBinder {
     this.plan = new LogicalPlanBuilder(context.ids, from.plan());
     this.list = new SelectList(select.items(), scope);
     this.aggregation =
-        new AggregationAnalyzer(context.subqueries, plan, from.names(), select.token(), inputOrder);
+        new AggregationAnalyzer(
+            context.subqueries,
+            plan,
+            from.names(),
+            select.token(),
+            inputOrder.isEmpty() ? UnnestPlanner.orderOfElements(from.plan()) : inputOrder);
     this.windows = new WindowFunctionAnalyzer(select.windows(), context.ids);
-    this.series = new SelectListGenerateSeries(plan);
+    this.rowFunctions = new SelectListRowFunctions(plan);
   }
 
   /** Applies ORDER BY or LIMIT to a set operation or to VALUES, as if by {@code SELECT * FROM}. */
@@ -103,7 +109,8 @@ final class SelectBinder {
         .groupBy()
         .ifPresent(
             clause ->
-                new GroupByBinder(binder(ClauseContext.plain("GROUP BY")), list, plan)
+                new GroupByBinder(
+                        binder(ClauseContext.plain("GROUP BY").allowing(rowFunctions)), list, plan)
                     .bind(clause, aggregation));
 
     ClauseContext selectList =
@@ -111,7 +118,7 @@ final class SelectBinder {
             "the select list",
             Optional.of(aggregation),
             Optional.of(windows),
-            Optional.of(series),
+            Optional.of(rowFunctions),
             _ -> Optional.empty());
     int beforeOutputs = readings.count();
     List<BoundExpression> outputs =
@@ -137,7 +144,7 @@ final class SelectBinder {
     List<BoundExpression> distinctOn = select.distinctOn().stream().map(key).toList();
     if (!distinctOn.isEmpty() && !sortKeys.isEmpty()) {
       // PostgreSQL would make its rows only after it has kept the first row of each key.
-      series.requireAbsentOrAmong(Stream.concat(distinctOn.stream(), sortKeys.stream()));
+      rowFunctions.requireAbsentOrAmong(Stream.concat(distinctOn.stream(), sortKeys.stream()));
     }
     if (select.distinct()) {
       requireSelected(query.orderBy(), sortKeys, outputs);
@@ -146,15 +153,19 @@ final class SelectBinder {
     UnaryOperator<BoundExpression> regrouped = group(having);
     List<SortKey> kept = aggregation.isUsed() ? List.of() : inputOrder;
     windows.compute(plan, regrouped, kept);
+    List<SortKey> ofElements = rowFunctions.plan(regrouped);
     List<BoundExpression> fields = project(outputs.stream().map(regrouped).toList());
     boolean inherits = query.orderBy().isEmpty() && !select.distinct();
     List<SortKey> order =
         inherits
-            ? kept
+            ? thenByElements(kept, ofElements)
             : order(
                 query.orderBy(), sortKeys.stream().map(regrouped).toList(), distinctOn.isEmpty());
     if (!distinctOn.isEmpty()) {
       keepFirstOfEach(distinctOn.stream().map(regrouped).toList(), order);
+    }
+    if (!inherits && !order.isEmpty() && !select.distinct()) {
+      order = thenByElements(order, ofElements);
     }
     limit(query, order);
     List<BoundExpression> needed =
@@ -169,9 +180,7 @@ final class SelectBinder {
    */
   private UnaryOperator<BoundExpression> group(Optional<BoundExpression> having) {
     boolean grouped = having.isPresent() || aggregation.isUsed();
-    if (grouped || windows.isUsed()) {
-      series.requireAbsent();
-    }
+
     if (!grouped) {
       return term -> term;
     }
@@ -179,6 +188,13 @@ final class SelectBinder {
     having.ifPresent(
         condition -> plan.filter(aggregation.afterGrouping(condition).value().conjuncts()));
     return aggregation::afterGrouping;
+  }
+
+  /** If the rows have an order, or there is only one, the elements of each stay in theirs. */
+  private List<SortKey> thenByElements(List<SortKey> ofRows, List<SortKey> ofElements) {
+    return ofRows.isEmpty() && select.from().isPresent()
+        ? ofRows
+        : Stream.concat(ofRows.stream(), ofElements.stream()).toList();
   }
 
   private List<BoundExpression> project(List<BoundExpression> outputs) {

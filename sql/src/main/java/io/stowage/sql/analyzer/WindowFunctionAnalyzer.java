@@ -18,8 +18,8 @@ import io.stowage.sql.syntax.QueryBody;
 import io.stowage.sql.syntax.WindowSpecification;
 import io.stowage.sql.syntax.WindowSpecification.FrameBound;
 import io.stowage.sql.syntax.WindowSpecification.FrameClause;
-import io.stowage.sql.typing.AggregateFunctionResolver;
 import io.stowage.sql.typing.BoundExpression;
+import io.stowage.sql.typing.CollectingAggregates;
 import io.stowage.sql.typing.ComparisonKeys;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -121,11 +121,11 @@ final class WindowFunctionAnalyzer {
             window.orderBy().stream().map(OrderByItem::direction).toList(),
             window.orderBy().isEmpty() && dependsOnOrder(function, window));
     List<BoundExpression> arguments = new ArrayList<>(given);
-    if (function.equals(AggregateFunctionResolver.STRING_AGG)) {
+    if (CollectingAggregates.exists(function)) {
       // It joins its values in the order of the window.
       for (int i = 0; i < partitioning.order().size(); i++) {
         arguments.add(
-            AggregateFunctionResolver.sortKey(
+            CollectingAggregates.sortKey(
                 partitioning.order().get(i), partitioning.directions().get(i)));
       }
     }
@@ -164,8 +164,7 @@ final class WindowFunctionAnalyzer {
                     window
                         .call(
                             call.function(),
-                            AggregateFunctionResolver.inOrder(
-                                call.function(), arguments, inputOrder),
+                            CollectingAggregates.inOrder(call.function(), arguments, inputOrder),
                             call.frame())
                         .parts()
                         .iterator();

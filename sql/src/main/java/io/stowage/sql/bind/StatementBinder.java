@@ -324,7 +324,7 @@ public record StatementBinder(TableLookup tables, ClusterShape cluster, Instant 
       case ParameterValue.Padded(String text) ->
           BoundExpression.of(new Literal(new Value.Text(text), CharacterType.BPCHAR));
       case ParameterValue.TypedArray(PgType type, String text) ->
-          ArrayTyping.cast(BoundExpression.text(text), type);
+          ArrayTyping.cast(BoundExpression.Untyped.of(Optional.of(text)), type);
     };
   }
 }

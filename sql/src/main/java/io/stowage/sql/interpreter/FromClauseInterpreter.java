@@ -116,6 +116,9 @@ record FromClauseInterpreter(ExpressionInterpreter outside) {
   /** The only column is named after the alias. A function that is not of a set gives one row. */
   private static VirtualTable function(
       FromClauseItem.TableFunction call, ExpressionInterpreter arguments) {
+    if (call.withOrdinality() || !call.declared().isEmpty()) {
+      throw call.name().unsupported("ORDINALITY, or a list of types, in a query of the catalogs");
+    }
     Optional<VirtualTable> table =
         arguments.context().database().tableFunction(call.name().value());
     if (table.isPresent() && call.arguments().isEmpty()) {

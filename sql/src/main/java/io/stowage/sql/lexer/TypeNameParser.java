@@ -1,6 +1,7 @@
 package io.stowage.sql.lexer;
 
 import io.stowage.model.error.SqlState;
+import io.stowage.model.type.ArrayType;
 import io.stowage.model.type.CharacterType;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.NumericType;
@@ -19,7 +20,21 @@ public final class TypeNameParser {
 
   private TypeNameParser() {}
 
+  /** As in PostgreSQL, the sizes and the number of an array's dimensions mean nothing. */
   public static DataType parse(TokenCursor tokens) {
+    DataType element = parseScalar(tokens);
+    boolean isArray = tokens.accept("array");
+    while (tokens.accept("[")) {
+      isArray = true;
+      if (tokens.peek().kind() == SqlToken.Kind.NUMBER) {
+        tokens.take();
+      }
+      tokens.expect("]");
+    }
+    return isArray ? new ArrayType(element) : element;
+  }
+
+  private static DataType parseScalar(TokenCursor tokens) {
     tokens.accept("pg_catalog", ".");
     SqlToken name = tokens.name();
     return switch (name.value()) {

@@ -24,7 +24,8 @@ final class AntlrTokenAdapter {
   private static final int MAX_NESTING = 100;
   private static final Map<String, Integer> LITERALS = literals();
   private static final Set<String> OPERATORS =
-      SqlToken.words("|| & | # << >> ~* !~ !~* ~~ ~~* !~~ !~~* ^@ -> ->> #> #>>");
+      SqlToken.words(
+          "|| & | # << >> ~* !~ !~* ~~ ~~* !~~ !~~* ^@ -> ->> #> #>> @> <@ && ? ?| ?& #-");
   private static final Set<String> OPENERS = SqlToken.words("( [ case");
   private static final Set<String> CLOSERS = SqlToken.words(") ] end");
   private static final Set<String> QUERY_STARTS = SqlToken.words("select with table");

@@ -53,6 +53,7 @@ import io.stowage.sql.parser.grammar.QueryGrammarParser.RowContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.ScalarSubqueryContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.SessionValueContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.SimilarContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.SliceContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.SortItemContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.SubqueryContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.SubscriptContext;
@@ -79,6 +80,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.jspecify.annotations.Nullable;
@@ -268,6 +270,7 @@ record ExpressionAstBuilder(
                 TypeNameParser.skipCollation(tokens.cursor(collated.qualifiedName()));
                 yield of(collated.operand());
               }
+              case SliceContext slice -> slice(slice);
               case SubscriptContext subscript ->
                   new ExpressionSyntax.Subscript(
                       tokens.at(subscript.bracket),
@@ -275,6 +278,19 @@ record ExpressionAstBuilder(
                       of(subscript.expression()));
               default -> throw tokens.first(operand).syntaxError();
             });
+  }
+
+  private ExpressionSyntax slice(SliceContext slice) {
+    SqlToken at = tokens.at(slice.bracket);
+    IntFunction<ExpressionSyntax> index =
+        n -> new ExpressionSyntax.Constant(at.synthetic(SqlToken.Kind.NUMBER, Integer.toString(n)));
+    return new Operation(
+        at,
+        "[:]",
+        List.of(
+            of(slice.operand()),
+            optional(slice.lower).orElse(index.apply(1)),
+            optional(slice.upper).orElse(index.apply(Integer.MAX_VALUE))));
   }
 
   /** A chain of {@code ||} is one node, however long. */
@@ -468,7 +484,7 @@ record ExpressionAstBuilder(
         : new ExpressionSyntax.Cast(at, operand, type(type));
   }
 
-  private DataType type(TypeContext written) {
+  DataType type(TypeContext written) {
     TokenCursor cursor = tokens.cursor(written);
     DataType type = TypeNameParser.parse(cursor);
     cursor.expectEnd();

@@ -2,6 +2,7 @@ package io.stowage.sql.parser;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.plan.JoinKind;
+import io.stowage.model.table.Field;
 import io.stowage.sql.lexer.CanonicalTableName;
 import io.stowage.sql.lexer.IcebergTableReference;
 import io.stowage.sql.lexer.SqlToken;
@@ -24,6 +25,7 @@ import io.stowage.sql.parser.grammar.QueryGrammarParser.SelectContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.SelectItemContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.SetOperationContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.SourceContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.TypedAliasContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.ValuesContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.WholeTableContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.WithContext;
@@ -298,7 +300,22 @@ final class QueryAstBuilder {
         tokens.last(call.functionName()),
         List.copyOf(arguments),
         List.copyOf(options),
-        alias(call.alias()));
+        call.typedAlias() == null ? alias(call.alias()) : aliasOf(call.typedAlias()),
+        call.typedAlias() == null
+            ? List.of()
+            : call.typedAlias().typedName().stream()
+                .map(
+                    column ->
+                        new Field(tokens.first(column).value(), expressions.type(column.type())))
+                .toList(),
+        call.ordinality != null);
+  }
+
+  private Optional<Alias> aliasOf(TypedAliasContext alias) {
+    return Optional.ofNullable(alias.label())
+        .map(expressions::label)
+        .or(() -> Optional.ofNullable(alias.table).map(tokens::first))
+        .map(name -> new Alias(name, List.of()));
   }
 
   private FromClauseItem named(QualifiedNameContext written, @Nullable AliasContext alias) {

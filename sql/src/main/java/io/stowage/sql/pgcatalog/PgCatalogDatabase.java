@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 public final class PgCatalogDatabase implements VirtualDatabase {
   /** Jobs have these too, but a query of nothing else is not worth a job. */
   private static final Set<String> SESSION_WORDS =
-      SqlToken.words("version current_schema current_database current_catalog array [");
+      SqlToken.words("version current_schema current_database current_catalog");
 
   private static final Set<String> OID_ALIASES =
       Stream.of(PgBaseType.values())
@@ -84,7 +84,9 @@ public final class PgCatalogDatabase implements VirtualDatabase {
   }
 
   private static boolean hasFunction(String name) {
-    return PgCatalogFunctions.exists(name) || name.equals(KEYWORDS) || name.equals("unnest");
+    return PgCatalogFunctions.exists(name)
+        || name.equals(KEYWORDS)
+        || name.equals("_pg_expandarray");
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.stowage.sql.pgtype;
 
+import io.stowage.model.type.ArrayType;
 import io.stowage.model.type.CharacterType;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.NumericType;
@@ -80,6 +81,7 @@ public enum PgBaseType {
       case REAL -> FLOAT4;
       case UUID -> UUID;
       case BYTEA -> BYTEA;
+      case ARRAY -> of(((ArrayType) type).element());
       case BYTES -> throw new IllegalArgumentException("no result has the type " + type);
     };
   }

@@ -1,6 +1,7 @@
 package io.stowage.sql.pgtype;
 
 import io.stowage.model.table.Field;
+import io.stowage.model.type.ArrayType;
 import io.stowage.model.type.CharacterType;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.NumericType;
@@ -29,6 +30,9 @@ public record PgType(PgBaseType base, boolean isArray, int modifier) {
   private static final int SCALE_MASK = 0x7ff;
 
   public static PgType of(DataType type) {
+    if (type instanceof ArrayType(DataType element)) {
+      return of(element).array();
+    }
     if (type instanceof CharacterType(_, OptionalInt length) && length.isPresent()) {
       return PgBaseType.of(type).type().withModifier(length.getAsInt() + MODIFIER_OFFSET);
     }

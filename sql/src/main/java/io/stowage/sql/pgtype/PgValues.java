@@ -2,6 +2,7 @@ package io.stowage.sql.pgtype;
 
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.PgArrayText;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.stowage.sql.statement;
 
 import io.stowage.model.access.AccessCommand;
-import io.stowage.model.access.UserLimit;
 import io.stowage.model.error.SqlState;
+import io.stowage.model.limit.UserLimit;
 import io.stowage.model.scheduling.ResourcePool;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;

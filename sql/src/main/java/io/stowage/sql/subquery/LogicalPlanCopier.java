@@ -19,6 +19,7 @@ import io.stowage.model.plan.Project.Assignment;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Unnest;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 import io.stowage.sql.rewrite.draft.ColumnRenaming;
@@ -98,6 +99,13 @@ public final class LogicalPlanCopier {
               project.assignments().stream()
                   .map(a -> new Assignment(one(a.column()), a.value()))
                   .toList());
+      case Unnest unnest ->
+          new Unnest(
+              all(unnest.kept()),
+              unnest.sources(),
+              all(unnest.elements()),
+              unnest.ordinal().map(this::one),
+              unnest.keepsEmpty());
       case Expand expand -> new Expand(all(expand.kept()), all(expand.varied()), expand.variants());
       case Join join -> new Join(join.kind(), join.keys(), join.residual(), all(join.output()));
       case Aggregate aggregate ->

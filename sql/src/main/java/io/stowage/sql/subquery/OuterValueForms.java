@@ -12,6 +12,7 @@ import io.stowage.model.plan.LogicalOperator;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.Project;
 import io.stowage.model.plan.Project.Assignment;
+import io.stowage.model.type.ArrayType;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.sql.typing.ConditionalFunctionResolver;
@@ -91,6 +92,7 @@ public final class OuterValueForms {
         boolean shows =
             call.function() == ScalarFunction.ATAN2
                 || call.type().equals(DataType.TEXT)
+                || call.type() instanceof ArrayType
                 || (formShows && call.type().equalValuesMayDiffer())
                 || (call.argument(0).type().kind() == DataType.Kind.DECIMAL
                     && !IGNORE_SCALES.contains(call.function()));

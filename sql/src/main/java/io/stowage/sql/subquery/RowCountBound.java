@@ -13,6 +13,7 @@ import io.stowage.model.plan.Project;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Unnest;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 
@@ -33,6 +34,7 @@ enum RowCountBound {
           MaterializedScan _,
           GenerateSeries _,
           Expand _,
+          Unnest _,
           Join _,
           UnionAll _,
           ResultSink _,

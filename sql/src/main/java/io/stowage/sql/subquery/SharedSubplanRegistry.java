@@ -16,6 +16,7 @@ import io.stowage.model.plan.Project;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Unnest;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 import java.util.HashSet;
@@ -81,6 +82,7 @@ public final class SharedSubplanRegistry {
       case Scan _, MaterializedScan _, Values _, GenerateSeries _ -> true;
       case Filter _, Project _ -> isRereadable(plan.input());
       case Expand _,
+          Unnest _,
           Join _,
           Aggregate _,
           Window _,

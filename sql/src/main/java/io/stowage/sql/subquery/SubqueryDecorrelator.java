@@ -21,6 +21,7 @@ import io.stowage.model.plan.Project.Assignment;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Unnest;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 import io.stowage.sql.planbuilder.ColumnIdAllocator;
@@ -111,6 +112,7 @@ public final class SubqueryDecorrelator {
           new DecorrelatedPlan(outer, plan);
       case Filter filter -> filter(filter.condition(), plan.input(), outer);
       case Project project -> project(project, unnest(plan.input(), outer));
+      case Unnest unnest -> elements(unnest, unnest(plan.input(), outer));
       case Expand expand -> expand(expand, unnest(plan.input(), outer));
       case Aggregate aggregate -> aggregate(aggregate, unnest(plan.input(), outer));
       case Window window -> window(window, unnest(plan.input(), outer));
@@ -153,6 +155,11 @@ public final class SubqueryDecorrelator {
         rewriter(rows).assignments(project.assignments(), ShortCircuitGuard.NONE);
     Stream<Assignment> needed = rows.conditionColumns().stream().map(Assignment::keep);
     rows.plan().add(new Project(Stream.concat(computed.stream(), needed).distinct().toList()));
+    return rows;
+  }
+
+  private static DecorrelatedPlan elements(Unnest unnest, DecorrelatedPlan rows) {
+    rows.plan().add(unnest.keeping(both(unnest.kept(), rows.conditionColumns())));
     return rows;
   }
 

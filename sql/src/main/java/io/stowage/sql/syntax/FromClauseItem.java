@@ -2,6 +2,7 @@ package io.stowage.sql.syntax;
 
 import io.stowage.model.external.ExternalTableName;
 import io.stowage.model.plan.JoinKind;
+import io.stowage.model.table.Field;
 import io.stowage.sql.lexer.IcebergTableReference;
 import io.stowage.sql.lexer.SqlToken;
 import java.util.List;
@@ -20,12 +21,18 @@ public sealed interface FromClauseItem {
   record DerivedTable(QueryExpression query, boolean lateral, Optional<Alias> alias)
       implements FromClauseItem {}
 
-  /** A function that returns rows. */
+  /**
+   * A function that returns rows.
+   *
+   * @param declared the columns that the alias lists with their types
+   */
   record TableFunction(
       SqlToken name,
       List<ExpressionSyntax> arguments,
       List<NamedArgument> options,
-      Optional<Alias> alias)
+      Optional<Alias> alias,
+      List<Field> declared,
+      boolean withOrdinality)
       implements FromClauseItem {
     /**
      * The call that an Iceberg table's name stands for. Without an alias, it goes by its last part.
@@ -40,7 +47,9 @@ public sealed interface FromClauseItem {
                       new ExpressionSyntax.Constant(lastPart.synthetic(SqlToken.Kind.STRING, text)))
               .toList(),
           List.of(),
-          alias.or(() -> Optional.of(new Alias(lastPart, List.of()))));
+          alias.or(() -> Optional.of(new Alias(lastPart, List.of()))),
+          List.of(),
+          false);
     }
   }
 

@@ -5,23 +5,18 @@ import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
-import io.stowage.model.expr.SortKey;
 import io.stowage.model.type.CharacterType;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.DataType.Kind;
 import io.stowage.model.type.NumericType;
-import io.stowage.model.type.SortDirection;
-import io.stowage.model.type.Value;
 import io.stowage.sql.lexer.SqlToken;
 import java.math.BigDecimal;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -29,12 +24,11 @@ import java.util.stream.Stream;
  * For example, {@code avg} is a sum divided by a count.
  */
 public final class AggregateFunctionResolver {
-  public static final String STRING_AGG = "string_agg";
 
   private static final Set<String> NAMES =
       SqlToken.words(
           "count sum avg min max bool_and every bool_or any_value variance var_samp var_pop stddev"
-              + " stddev_samp stddev_pop bit_and bit_or corr covar_pop covar_samp string_agg");
+              + " stddev_samp stddev_pop bit_and bit_or corr covar_pop covar_samp");
 
   private static final Map<String, AggregateFunction> OF_PAIRS =
       Map.of(
@@ -90,7 +84,7 @@ public final class AggregateFunctionResolver {
   private AggregateFunctionResolver() {}
 
   public static boolean exists(String name) {
-    return NAMES.contains(name) || isOrdered(name);
+    return NAMES.contains(name) || CollectingAggregates.exists(name) || isOrdered(name);
   }
 
   /** Whether it picks from a group's sorted values, which {@link #apply} cannot do. */
@@ -105,8 +99,9 @@ public final class AggregateFunctionResolver {
 
   private static BoundExpression apply(
       String name, List<BoundExpression> arguments, Accumulator into, boolean isDistinct) {
-    if (name.equals(STRING_AGG)) {
-      return BoundExpression.of(joined(new FunctionArguments(name, arguments), into));
+    if (CollectingAggregates.exists(name)) {
+      return BoundExpression.of(
+          CollectingAggregates.apply(new FunctionArguments(name, arguments), into, isDistinct));
     }
     if (OF_PAIRS.containsKey(name)) {
       return BoundExpression.of(
@@ -162,7 +157,7 @@ public final class AggregateFunctionResolver {
   }
 
   private static Expr extreme(BoundExpression term, UnaryOperator<Expr> aggregate) {
-    return term.value().type().equals(CharacterType.BPCHAR)
+    return term.value().type().equals(CharacterType.BPCHAR) || term.is(Kind.ARRAY)
         ? ComparisonKeys.extreme(
             List.of(term.value()), values -> aggregate.apply(values.getFirst()))
         : aggregate.apply(term.value());
@@ -204,51 +199,6 @@ public final class AggregateFunctionResolver {
         .map(sum -> ConditionalFunctionResolver.coalesce(sum, zero))
         .reduce((x, y) -> ArithmeticOperatorResolver.numbers(ScalarFunction.ADD, x, y))
         .orElseThrow();
-  }
-
-  /** An argument for {@code string_agg}, after its value and delimiter, that orders the values. */
-  public static BoundExpression sortKey(BoundExpression value, SortDirection direction) {
-    Expr key =
-        FunctionCall.of(
-            ScalarFunction.SORT_KEY,
-            DataType.BYTEA,
-            ComparisonKeys.sortable(value),
-            direction.descending() ? Literal.TRUE : Literal.FALSE);
-    Value ofNull = Value.Binary.of((byte) (direction.nullsFirst() ? 0 : 2));
-    return BoundExpression.of(
-        ConditionalFunctionResolver.coalesce(key, new Literal(ofNull, DataType.BYTEA)));
-  }
-
-  /**
-   * The arguments of a call, with the order of its input for a {@code string_agg} that has none of
-   * its own.
-   */
-  public static List<BoundExpression> inOrder(
-      String name, List<BoundExpression> arguments, List<SortKey> order) {
-    return name.equals(STRING_AGG) && arguments.size() == 2
-        ? Stream.concat(
-                arguments.stream(),
-                order.stream()
-                    .map(key -> sortKey(BoundExpression.of(key.column()), key.direction())))
-            .toList()
-        : arguments;
-  }
-
-  /** A NULL value is left out, and a NULL delimiter is empty. */
-  private static Expr joined(FunctionArguments a, Accumulator into) {
-    boolean isBinary = a.get(0).is(Kind.BYTEA);
-    List<Expr> parts = new ArrayList<>();
-    parts.add(isBinary ? a.bytea(0) : a.text(0));
-    parts.add(
-        isBinary
-            ? ConditionalFunctionResolver.coalesce(
-                a.bytea(1), new Literal(Value.Binary.of(), DataType.BYTEA))
-            : ConditionalFunctionResolver.coalesce(a.text(1), Literal.text("")));
-    IntStream.range(2, a.size()).mapToObj(a::bytea).forEach(parts::add);
-    return into.add(
-        AggregateFunction.STRING_AGG,
-        Optional.of(new FunctionCall(ScalarFunction.STRING_AGG_ENTRY, parts, DataType.BYTEA)),
-        parts.getFirst().type());
   }
 
   private static Expr ofPairs(FunctionArguments a, Accumulator into) {

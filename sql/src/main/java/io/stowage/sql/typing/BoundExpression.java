@@ -1,7 +1,5 @@
 package io.stowage.sql.typing;
 
-import io.stowage.model.error.SqlState;
-import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
@@ -20,7 +18,7 @@ import java.util.stream.Stream;
 
 /**
  * A SQL expression whose names are resolved. Besides an ordinary typed expression, it may be an
- * untyped constant or an array. Those exist only during binding, and never reach a plan.
+ * untyped constant, which exists only during binding, and never reaches a plan.
  */
 public sealed interface BoundExpression {
 
@@ -59,9 +57,6 @@ public sealed interface BoundExpression {
     }
   }
 
-  /** An array whose length is known while binding, which is of use only to ANY and ALL. */
-  record ArrayElements(List<BoundExpression> elements) implements BoundExpression {}
-
   static BoundExpression of(Expr expr) {
     return new Typed(expr, TypeDetail.NONE);
   }
@@ -77,8 +72,12 @@ public sealed interface BoundExpression {
 
   /** Tells a parameter of a type that its {@link DataType} does not show. */
   default void describeAs(PgBaseType type) {
+    describeAs(type.type());
+  }
+
+  default void describeAs(PgType type) {
     if (this instanceof Untyped untyped) {
-      untyped.onTyped().ifPresent(listener -> listener.accept(type.type()));
+      untyped.onTyped().ifPresent(listener -> listener.accept(type));
     }
   }
 
@@ -111,9 +110,6 @@ public sealed interface BoundExpression {
     return switch (this) {
       case Typed typed -> typed.expr();
       case Untyped untyped -> untyped.as(DataType.TEXT);
-      case ArrayElements _ ->
-          throw new StowageException(
-              SqlState.FEATURE_NOT_SUPPORTED, "an array outside ANY and ALL is not supported");
     };
   }
 
@@ -122,8 +118,6 @@ public sealed interface BoundExpression {
     return switch (this) {
       case Typed(Expr expr, TypeDetail detail) -> new Typed(change.apply(expr), detail);
       case Untyped untyped -> untyped;
-      case ArrayElements array ->
-          new ArrayElements(array.elements().stream().map(element -> element.map(change)).toList());
     };
   }
 
@@ -132,8 +126,6 @@ public sealed interface BoundExpression {
     return switch (this) {
       case Typed typed -> List.of(typed.expr());
       case Untyped _ -> List.of();
-      case ArrayElements array ->
-          array.elements().stream().flatMap(element -> element.parts().stream()).toList();
     };
   }
 
@@ -153,7 +145,6 @@ public sealed interface BoundExpression {
     return switch (this) {
       case Typed typed -> typed.expr().type().toString();
       case Untyped _ -> "unknown";
-      case ArrayElements _ -> "array";
     };
   }
 }

@@ -12,7 +12,6 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Declares the SQL functions on BYTEA. Some extend a function on TEXT of the same name. */
 final class ByteaFunctionSignatures {
@@ -61,26 +60,14 @@ final class ByteaFunctionSignatures {
   /** A chain of {@code ||} is read from the left. It joins bytes until it meets a text. */
   private static BoundExpression join(
       FunctionArguments a, Function<FunctionArguments, BoundExpression> joinTexts) {
-    int count =
-        (int)
-            a.terms().stream()
-                .takeWhile(t -> t instanceof BoundExpression.Untyped || t.is(DataType.Kind.BYTEA))
-                .count();
-    if (count < 2 || !(a.get(0).is(DataType.Kind.BYTEA) || a.get(1).is(DataType.Kind.BYTEA))) {
-      return joinTexts.apply(a);
-    }
-    BoundExpression bytes =
-        BoundExpression.of(
+    return a.joinLeading(
+        DataType.Kind.BYTEA,
+        count ->
             new FunctionCall(
                 ScalarFunction.CONCAT,
                 IntStream.range(0, count).mapToObj(a::bytea).toList(),
-                DataType.BYTEA));
-    return count == a.size()
-        ? bytes
-        : joinTexts.apply(
-            new FunctionArguments(
-                a.function(),
-                Stream.concat(Stream.of(bytes), a.terms().stream().skip(count)).toList()));
+                DataType.BYTEA),
+        joinTexts);
   }
 
   /** The body is used for calls with a BYTEA and without a TEXT. */

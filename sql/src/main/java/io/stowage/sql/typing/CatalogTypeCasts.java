@@ -3,7 +3,6 @@ package io.stowage.sql.typing;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Expr;
-import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.type.DataType;
@@ -94,11 +93,6 @@ public final class CatalogTypeCasts {
   }
 
   private static Expr unless(BoundExpression fails, String message, Expr value) {
-    return FunctionCall.of(
-        ScalarFunction.CASE,
-        value.type(),
-        fails.value(),
-        FunctionCall.of(ScalarFunction.REFUSE, value.type(), Literal.text(message)),
-        value);
+    return ConditionalFunctionResolver.unless(fails.value(), message, value);
   }
 }

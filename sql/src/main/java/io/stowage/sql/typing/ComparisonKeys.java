@@ -4,10 +4,13 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
+import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.type.ArrayType;
 import io.stowage.model.type.CharacterType;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.DataType.Kind;
+import io.stowage.model.type.Value;
 import java.util.List;
 import java.util.function.Function;
 
@@ -25,6 +28,7 @@ public final class ComparisonKeys {
   public static boolean isNeeded(BoundExpression term) {
     return term instanceof BoundExpression.Typed(Expr value, _)
         && (value.type().isJson()
+            || (value.type() instanceof ArrayType(DataType element) && elementNeedsKey(element))
             || (value.type().kind() == Kind.INTERVAL && !isDifference(value))
             || value.type().equals(CharacterType.BPCHAR));
   }
@@ -37,6 +41,7 @@ public final class ComparisonKeys {
     }
     return switch (value.type().kind()) {
       case JSON -> throw jsonIsNotComparable();
+      case ARRAY -> ArrayTyping.map(value, ComparisonKeys::ofElement);
       case JSONB -> key(ScalarFunction.JSON_KEY, DataType.TEXT, value);
       case INTERVAL -> key(ScalarFunction.INTERVAL_KEY, DataType.INTERVAL, value);
       default -> PaddedText.trimmed(value);
@@ -61,6 +66,9 @@ public final class ComparisonKeys {
     if (type.equals(DataType.JSON)) {
       throw jsonIsNotComparable();
     }
+    if (type instanceof ArrayType(DataType element) && elementNeedsKey(element)) {
+      return extremeArray(values, pick);
+    }
     if (type.equals(DataType.JSONB)) {
       return DeclaredTypeCasts.relabeled(JsonFunctionSignatures.extreme(values, pick), type);
     }
@@ -69,8 +77,11 @@ public final class ComparisonKeys {
         : pick.apply(values);
   }
 
-  /** The two sides of a comparison, of which one is an INTERVAL, a json or a jsonb. */
+  /** The two sides of a comparison, of which one is an INTERVAL, a json, a jsonb or an array. */
   static List<Expr> of(FunctionArguments sides, boolean needsOrder) {
+    if (sides.get(0).is(Kind.ARRAY) || sides.get(1).is(Kind.ARRAY)) {
+      return ArrayFunctionSignatures.keysOfBoth(sides);
+    }
     boolean ofIntervals = sides.get(0).is(Kind.INTERVAL) || sides.get(1).is(Kind.INTERVAL);
     Function<Integer, Expr> key =
         side -> {
@@ -87,7 +98,51 @@ public final class ComparisonKeys {
   }
 
   static boolean apply(BoundExpression side) {
-    return side.is(Kind.INTERVAL) || side.is(Kind.JSON) || side.is(Kind.JSONB);
+    return side.is(Kind.INTERVAL)
+        || side.is(Kind.JSON)
+        || side.is(Kind.JSONB)
+        || side.is(Kind.ARRAY);
+  }
+
+  private static boolean elementNeedsKey(DataType element) {
+    return element.isFloatingPoint()
+        || element.kind() == Kind.DECIMAL
+        || isNeeded(BoundExpression.of(Literal.nullOf(element)));
+  }
+
+  /** Within an array, even numbers are compared by their bytes. */
+  private static Expr ofElement(Expr element) {
+    return element.type().isByteString()
+        ? sortable(BoundExpression.of(element))
+        : FunctionCall.of(ScalarFunction.SORT_KEY, DataType.BYTEA, element, Literal.FALSE);
+  }
+
+  /** {@code pick} gets each array with its key as one more element at its start. */
+  private static Expr extremeArray(List<Expr> arrays, Function<List<Expr>, Expr> pick) {
+    List<Expr> marked =
+        arrays.stream()
+            .<Expr>map(
+                array ->
+                    FunctionCall.of(
+                        ScalarFunction.CONCAT,
+                        DataType.BYTEA,
+                        ArrayTyping.singleton(bytesOf(sortable(BoundExpression.of(array)))),
+                        array))
+            .toList();
+    return FunctionCall.of(
+        ScalarFunction.ARRAY_SLICE,
+        arrays.getFirst().type(),
+        pick.apply(marked),
+        Literal.bigint(2),
+        Literal.bigint(Integer.MAX_VALUE));
+  }
+
+  private static Expr bytesOf(Expr array) {
+    return FunctionCall.of(
+        ScalarFunction.CONCAT,
+        DataType.BYTEA,
+        array,
+        new Literal(Value.Binary.of(), DataType.BYTEA));
   }
 
   /** A difference of timestamps has one form, since its time is always less than a day. */

@@ -64,6 +64,16 @@ public final class ConditionalFunctionResolver {
         ScalarFunction.CASE, value.type(), condition, value, Literal.nullOf(value.type()));
   }
 
+  /** The value, or an error about an invalid argument where a condition holds. */
+  static Expr unless(Expr fails, String message, Expr value) {
+    return FunctionCall.of(
+        ScalarFunction.CASE,
+        value.type(),
+        fails,
+        FunctionCall.of(ScalarFunction.REFUSE, value.type(), Literal.text(message)),
+        value);
+  }
+
   private static List<Expr> conditions(FunctionArguments arguments) {
     return arguments.terms().stream().map(TypeCoercion::condition).toList();
   }

@@ -4,6 +4,7 @@ import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.type.ArrayType;
 import io.stowage.model.type.CharacterType;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.NumericType;
@@ -20,7 +21,10 @@ public final class DeclaredTypeCasts {
   private DeclaredTypeCasts() {}
 
   static boolean apply(DataType from, DataType to) {
-    return !from.equals(from.heldAs()) || !to.equals(to.heldAs());
+    return !from.equals(from.heldAs())
+        || !to.equals(to.heldAs())
+        || from instanceof ArrayType
+        || to instanceof ArrayType;
   }
 
   /** As an assignment does it. */
@@ -28,6 +32,9 @@ public final class DeclaredTypeCasts {
     DataType from = value.type();
     if (from.equals(to)) {
       return value;
+    }
+    if (from instanceof ArrayType || to instanceof ArrayType) {
+      return ArrayTyping.convert(value, to);
     }
     if (PaddedText.isPadded(from) && to.equals(CharacterType.BPCHAR)) {
       return relabeled(PaddedText.shown(value), to);
@@ -105,6 +112,8 @@ public final class DeclaredTypeCasts {
               >= (from instanceof RoundedTimeType other
                   ? other.places()
                   : RoundedTimeType.MOST_PLACES);
+      case ArrayType(DataType element) ->
+          from instanceof ArrayType other && keepsEveryValue(other.element(), element);
       default -> true;
     };
   }

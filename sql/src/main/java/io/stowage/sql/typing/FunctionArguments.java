@@ -6,6 +6,7 @@ import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.type.ArrayType;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.DataType.Kind;
 import io.stowage.model.type.NumericType;
@@ -13,8 +14,11 @@ import io.stowage.model.type.SqlTimeZone;
 import io.stowage.model.type.Value;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The arguments of one call, read as the types that its function takes. */
 record FunctionArguments(String function, List<BoundExpression> terms) {
@@ -160,6 +164,19 @@ record FunctionArguments(String function, List<BoundExpression> terms) {
     return fitting(index, DataType.BYTEA, DataType.BYTEA::equals);
   }
 
+  /** An array of any type. A quoted string is a TEXT[]. */
+  Expr array(int index) {
+    return get(index).is(Kind.ARRAY) ? get(index).value() : textArray(index);
+  }
+
+  Expr textArray(int index) {
+    return fitting(index, ArrayType.OF_TEXT, type -> type.heldAs().equals(ArrayType.OF_TEXT));
+  }
+
+  Expr jsonb(int index) {
+    return fitting(index, DataType.JSONB, DataType.JSONB::equals);
+  }
+
   Expr timestamp(int index) {
     return TypeCoercion.to(time(index), DataType.TIMESTAMP);
   }
@@ -195,6 +212,30 @@ record FunctionArguments(String function, List<BoundExpression> terms) {
     return TypeCoercion.numeric(fitting(index, NumericType.PLAIN, TypeCoercion::isNumber));
   }
 
+  /**
+   * Binds a chain of {@code ||} from the left. If it starts with operands of this kind, {@code
+   * ofCount} joins so many, and {@code joinOthers} the rest.
+   */
+  BoundExpression joinLeading(
+      Kind kind,
+      IntFunction<Expr> ofCount,
+      Function<FunctionArguments, BoundExpression> joinOthers) {
+    int count =
+        (int)
+            terms.stream()
+                .takeWhile(t -> t instanceof BoundExpression.Untyped || t.is(kind))
+                .count();
+    if (count < 2 || !hasAny(kind, 0, 1)) {
+      return joinOthers.apply(this);
+    }
+    BoundExpression start = BoundExpression.of(ofCount.apply(count));
+    return count == size()
+        ? start
+        : joinOthers.apply(
+            new FunctionArguments(
+                function, Stream.concat(Stream.of(start), terms.stream().skip(count)).toList()));
+  }
+
   StowageException mismatch() {
     List<String> types = terms.stream().map(BoundExpression::typeName).toList();
     boolean isOperator = size() == 2 && !Character.isLetter(function.charAt(0));
@@ -211,7 +252,7 @@ record FunctionArguments(String function, List<BoundExpression> terms) {
       case BoundExpression.Untyped untyped -> untyped.as(ifUntyped);
       case BoundExpression.Typed(Expr expr, _) when fits.test(expr.type()) ->
           DeclaredTypeCasts.asHeld(expr);
-      case BoundExpression.Typed _, BoundExpression.ArrayElements _ -> throw mismatch();
+      case BoundExpression.Typed _ -> throw mismatch();
     };
   }
 }

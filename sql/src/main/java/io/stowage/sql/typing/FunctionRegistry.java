@@ -53,6 +53,17 @@ final class FunctionRegistry {
     return parameter.isInteger() ? given.integer(position) : given.real(position);
   }
 
+  /** Gives a function another body for the calls in which some argument is of this kind. */
+  void overload(String name, DataType.Kind kind, Function<FunctionArguments, Expr> body) {
+    Function<FunctionArguments, BoundExpression> other = find(name).orElseThrow();
+    byName.put(
+        name,
+        a ->
+            a.terms().stream().anyMatch(term -> term.is(kind))
+                ? BoundExpression.of(body.apply(a))
+                : other.apply(a));
+  }
+
   void alias(String name, String original) {
     byName.put(name, find(original).orElseThrow());
   }

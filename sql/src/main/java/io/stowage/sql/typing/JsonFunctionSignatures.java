@@ -7,7 +7,6 @@ import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.type.DataType;
-import io.stowage.sql.pgtype.PgArrayText;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
@@ -22,7 +21,7 @@ public final class JsonFunctionSignatures {
 
   static void define(FunctionRegistry table) {
     defineExtraction(table, "->", "->>", 2, JsonFunctionSignatures::fieldOrElement);
-    defineExtraction(table, "#>", "#>>", 2, a -> path(a.text(0), arrayElements(a)));
+    defineExtraction(table, "#>", "#>>", 2, JsonFunctionSignatures::alongArray);
     for (String name : List.of("json_extract_path", "jsonb_extract_path")) {
       defineExtraction(
           table,
@@ -90,7 +89,7 @@ public final class JsonFunctionSignatures {
   }
 
   /** A literal becomes a jsonb by being passed to a function of that name. */
-  private static Expr document(FunctionArguments a) {
+  static Expr document(FunctionArguments a) {
     return a.function().startsWith("jsonb") && a.get(0) instanceof BoundExpression.Untyped
         ? call(ScalarFunction.JSON_NORMALIZE, a.text(0))
         : a.text(0);
@@ -105,10 +104,15 @@ public final class JsonFunctionSignatures {
         : part(ScalarFunction.JSON_FIELD, a.text(0), a.text(1));
   }
 
-  private static List<Expr> arrayElements(FunctionArguments a) {
-    return PgArrayText.parse(a.constantText(1, "{a}")).stream()
-        .<Expr>map(step -> step.map(Literal::text).orElse(Literal.nullOf(DataType.TEXT)))
-        .toList();
+  /** A path that is known while binding is taken step by step, so that calls share their steps. */
+  private static Expr alongArray(FunctionArguments a) {
+    return ArrayTyping.candidates(a.get(1))
+        .map(
+            steps ->
+                path(
+                    a.text(0),
+                    steps.stream().map(step -> TypeCoercion.to(step, DataType.TEXT)).toList()))
+        .orElseGet(() -> call(ScalarFunction.JSON_PATH, a.text(0), a.textArray(1)));
   }
 
   private static Expr path(Expr json, List<Expr> steps) {
@@ -133,7 +137,7 @@ public final class JsonFunctionSignatures {
     return call(function, json, selector);
   }
 
-  private static Expr call(ScalarFunction function, Expr... arguments) {
+  static Expr call(ScalarFunction function, Expr... arguments) {
     return FunctionCall.of(function, DataType.TEXT, arguments);
   }
 }

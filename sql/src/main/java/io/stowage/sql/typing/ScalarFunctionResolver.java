@@ -29,8 +29,7 @@ public final class ScalarFunctionResolver {
           "random",
               "a task must give the same rows when it is run again, so use md5 or a multiple of a key",
           "gen_random_uuid",
-              "a task must give the same rows when it is run again, so use md5(key)::uuid",
-          "array_agg", "no aggregate collects its values");
+              "a task must give the same rows when it is run again, so use md5(key)::uuid");
 
   private static final FunctionRegistry TABLE = new FunctionRegistry();
 
@@ -52,6 +51,9 @@ public final class ScalarFunctionResolver {
     TimeZoneFunctionSignatures.define(TABLE);
     ByteaFunctionSignatures.define(TABLE);
     JsonFunctionSignatures.define(TABLE);
+    JsonConstructors.define(TABLE);
+    JsonbOperatorSignatures.define(TABLE);
+    ArrayFunctionSignatures.define(TABLE);
   }
 
   private ScalarFunctionResolver() {}

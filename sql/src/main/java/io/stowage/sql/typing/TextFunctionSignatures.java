@@ -92,15 +92,7 @@ final class TextFunctionSignatures {
   }
 
   private static Expr join(FunctionArguments a) {
-    if (a.terms().stream().limit(2).anyMatch(JsonFunctionSignatures::isJsonb)
-        && a.terms().stream()
-            .limit(2)
-            .allMatch(
-                t -> JsonFunctionSignatures.isJsonb(t) || t instanceof BoundExpression.Untyped)) {
-      throw new StowageException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "|| of jsonb is not supported; to join texts, cast it to TEXT");
-    }
+
     if (a.terms().stream()
         .limit(2)
         .noneMatch(t -> t instanceof BoundExpression.Untyped || t.value().type().isText())) {
@@ -116,7 +108,7 @@ final class TextFunctionSignatures {
    * A value's text as a client would see it. For a BOOLEAN that is t or f, while a cast gives the
    * whole word.
    */
-  private static Expr asText(BoundExpression term) {
+  static Expr asText(BoundExpression term) {
     Expr text = TypeCoercion.to(PaddedText.shown(term), TEXT);
     return term.is(DataType.Kind.BOOLEAN)
         ? FunctionCall.of(ScalarFunction.LEFT, TEXT, text, LiteralTyping.integer(1))

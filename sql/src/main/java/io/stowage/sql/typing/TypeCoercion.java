@@ -7,10 +7,12 @@ import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.table.Field;
+import io.stowage.model.type.ArrayType;
 import io.stowage.model.type.CharacterType;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.DataType.Kind;
 import io.stowage.model.type.NumericType;
+import io.stowage.sql.pgtype.PgType;
 import io.stowage.sql.rewrite.scalar.ExpressionSimplifier;
 import java.util.List;
 import java.util.Optional;
@@ -30,6 +32,9 @@ public final class TypeCoercion {
 
   /** An explicit cast. */
   public static BoundExpression cast(BoundExpression term, DataType type) {
+    if (type instanceof ArrayType) {
+      return ArrayTyping.cast(term, PgType.of(type));
+    }
     if (term instanceof BoundExpression.Typed(Expr expr, _) && !isCastable(expr.type(), type)) {
       throw new StowageException(
           SqlState.CANNOT_COERCE, "cannot cast %s to %s".formatted(expr.type(), type));
@@ -82,7 +87,7 @@ public final class TypeCoercion {
   public static Expr to(BoundExpression term, DataType type) {
     return switch (term) {
       case BoundExpression.Untyped untyped -> untyped.as(type);
-      case BoundExpression.ArrayElements _, BoundExpression.Typed _ -> to(term.value(), type);
+      case BoundExpression.Typed _ -> to(term.value(), type);
     };
   }
 
@@ -116,6 +121,9 @@ public final class TypeCoercion {
 
   /** As in PostgreSQL, what is computed from a NUMERIC(p,s) is a plain NUMERIC. */
   static DataType undeclared(DataType type) {
+    if (type instanceof ArrayType(DataType element)) {
+      return new ArrayType(undeclared(element));
+    }
     return type.kind() == Kind.DECIMAL ? NumericType.PLAIN : type;
   }
 
@@ -126,7 +134,11 @@ public final class TypeCoercion {
   /** Gives an untyped constant the type of the other operand, but never rounds it. */
   public static Expr typedLike(BoundExpression term, DataType neighbour) {
     return term instanceof BoundExpression.Untyped untyped
-        ? untyped.as(neighbour.isJson() ? neighbour : undeclared(neighbour.heldAs()))
+        ? untyped.as(
+            undeclared(
+                neighbour.isJson() || neighbour instanceof ArrayType
+                    ? neighbour.unmodified()
+                    : neighbour.heldAs()))
         : term.value();
   }
 
@@ -136,6 +148,8 @@ public final class TypeCoercion {
     DataType y = b.type();
     if (x.equals(y)) {
       return Optional.of(x);
+    } else if (x instanceof ArrayType(DataType first) && y instanceof ArrayType(DataType second)) {
+      return common(Literal.nullOf(first), Literal.nullOf(second)).map(ArrayType::new);
     } else if (x.kind() == y.kind() && x.kind() != Kind.DECIMAL) {
       // Of CHAR, VARCHAR and TEXT, the first wins.
       return Optional.of(x.unmodified());
@@ -261,6 +275,9 @@ public final class TypeCoercion {
   }
 
   public static boolean isAssignable(DataType from, DataType to) {
+    if (from instanceof ArrayType(DataType given) && to instanceof ArrayType(DataType wanted)) {
+      return isAssignable(given, wanted);
+    }
     return from.equals(to)
         || to.kind() == Kind.TEXT
         || (isNumber(from) && isNumber(to))

@@ -14,7 +14,9 @@ public enum TypeDetail {
   /** A {@code "char"}, whose INTEGER is its code. */
   SINGLE_BYTE,
   /** An {@code oid}, which equals the INTEGER with the same bits. */
-  OID;
+  OID,
+  /** A row of a table or a subquery, as the json of its columns. */
+  RECORD;
 
   static TypeDetail of(Field field) {
     return field.rules().rounded() && field.rules().fewestPlaces().isPresent() ? ROUNDED : NONE;

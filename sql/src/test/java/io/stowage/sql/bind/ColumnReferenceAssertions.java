@@ -20,6 +20,7 @@ import io.stowage.model.plan.Project;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Unnest;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 import java.util.ArrayList;
@@ -60,6 +61,7 @@ final class ColumnReferenceAssertions {
       case Scan _, MaterializedScan _, Values _, GenerateSeries _ -> Stream.empty();
       case Filter filter -> Stream.of(filter.condition());
       case Project project -> project.assignments().stream().map(Project.Assignment::value);
+      case Unnest unnest -> Stream.concat(unnest.kept().stream(), unnest.sources().stream());
       case Expand expand ->
           Stream.concat(expand.kept().stream(), expand.variants().stream().flatMap(List::stream));
       case Join join -> Stream.concat(Stream.of(join.residual()), join.output().stream());

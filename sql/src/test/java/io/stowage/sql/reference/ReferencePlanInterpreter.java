@@ -19,8 +19,11 @@ import io.stowage.model.plan.Project.Assignment;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Unnest;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
+import io.stowage.model.type.ArrayCursor;
+import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -74,6 +77,7 @@ public final class ReferencePlanInterpreter {
             yield input.stream()
                 .map(row -> InterpretedRow.of(plan.columns(), row.evaluate(values)));
           }
+          case Unnest unnest -> input.stream().flatMap(row -> unnest(unnest, row));
           case Expand expand -> input.stream().flatMap(row -> expand(expand, row));
           case Join join -> join(join, plan, input, inputs.getLast());
           case Aggregate aggregate -> aggregate(aggregate, input);
@@ -99,6 +103,39 @@ public final class ReferencePlanInterpreter {
     return LongStream.range(0, series.count())
         .mapToObj(i -> new Value.Whole(series.first() + i * series.step()))
         .map(value -> new InterpretedRow(Map.of(series.column(), value)));
+  }
+
+  private static Stream<InterpretedRow> unnest(Unnest unnest, InterpretedRow row) {
+    List<List<Value>> lists = new ArrayList<>();
+    for (Value source : row.evaluate(unnest.sources())) {
+      DataType type = unnest.elements().get(lists.size()).type();
+      List<Value> elements = new ArrayList<>();
+      if (source instanceof Value.Whole(long count)) {
+        LongStream.range(0, count).mapToObj(Value.Whole::new).forEach(elements::add);
+      } else if (source instanceof Value.Binary) {
+        for (ArrayCursor cursor = ArrayCursor.of(source); cursor.next(); ) {
+          elements.add(cursor.value(type));
+        }
+      }
+      lists.add(elements);
+    }
+    int count = lists.stream().mapToInt(List::size).max().orElseThrow();
+    unnest
+        .ordinal()
+        .ifPresent(
+            _ ->
+                lists.add(
+                    LongStream.rangeClosed(1, count).<Value>mapToObj(Value.Whole::new).toList()));
+    InterpretedRow kept = InterpretedRow.of(unnest.kept(), row.evaluate(unnest.kept()));
+    return IntStream.range(0, Math.max(count, unnest.keepsEmpty() ? 1 : 0))
+        .mapToObj(
+            i ->
+                kept.plus(
+                    InterpretedRow.of(
+                        unnest.defined(),
+                        lists.stream()
+                            .map(list -> i < list.size() ? list.get(i) : Value.NULL)
+                            .toList())));
   }
 
   private static Stream<InterpretedRow> expand(Expand expand, InterpretedRow row) {

@@ -131,7 +131,7 @@ final class RowExpressionInterpreter {
       return ValueTextFormat.parse(to, text);
     }
     return switch (to.kind()) {
-      case TIMESTAMPTZ, REAL, UUID, BYTEA, TIME, INTERVAL, JSON, JSONB ->
+      case TIMESTAMPTZ, REAL, UUID, BYTEA, TIME, INTERVAL, JSON, JSONB, ARRAY ->
           throw new IllegalArgumentException(
               "casts to " + to + " are compared with PostgreSQL instead");
       case TEXT ->

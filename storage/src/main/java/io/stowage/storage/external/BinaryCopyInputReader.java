@@ -15,6 +15,8 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.table.Field;
+import io.stowage.model.type.ArrayType;
+import io.stowage.model.type.ArrayValues;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Interval;
 import io.stowage.model.type.Value;
@@ -100,6 +102,8 @@ public final class BinaryCopyInputReader implements ExternalRowReader {
                 spans,
                 field.type(),
                 row -> Interval.isValid(spans.bytes(), spans.start(row), spans.end(row)));
+        case TextVector arrays when field.type() instanceof ArrayType type ->
+            checkEach(arrays, type, row -> ArrayValues.isValid(type, arrays.value(row, type)));
         case TextVector binary ->
             checkEach(
                 binary,

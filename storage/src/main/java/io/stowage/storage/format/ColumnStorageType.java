@@ -3,6 +3,9 @@ package io.stowage.storage.format;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.Vector;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.type.ArrayType;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.NumericType;
 import io.stowage.model.type.ScaleRange;
@@ -38,6 +41,11 @@ public record ColumnStorageType(DataType sqlType, boolean narrow, int scale) {
 
   /** The form that other programs read. Only that of an INTERVAL is not the full one. */
   public static ColumnStorageType exported(DataType type) {
+    if (type instanceof ArrayType) {
+      throw new StowageException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "an array cannot be written as Parquet; cast the column to TEXT");
+    }
     return type.equals(DataType.INTERVAL) ? new ColumnStorageType(type, true, 0) : full(type);
   }
 

@@ -26,7 +26,7 @@ public enum ParquetPhysicalType {
       case UUID -> UUID;
       case DOUBLE -> DOUBLE;
       case DECIMAL -> type.width() == Long.BYTES ? INT64 : INT128;
-      case TEXT, JSON, JSONB, BYTEA, INTERVAL -> TEXT;
+      case TEXT, JSON, JSONB, BYTEA, INTERVAL, ARRAY -> TEXT;
       case BYTES -> throw new IllegalArgumentException("no table holds BYTES");
     };
   }

@@ -58,7 +58,7 @@ final class ParquetSchemaConverter {
           .setConverted_type(ConvertedType.INTERVAL);
     }
     return switch (type.kind()) {
-      case BOOLEAN, INTEGER, BIGINT, DOUBLE, REAL, BYTEA, BYTES, INTERVAL -> element;
+      case BOOLEAN, INTEGER, BIGINT, DOUBLE, REAL, BYTEA, BYTES, INTERVAL, ARRAY -> element;
       case JSON, JSONB ->
           element
               .setConverted_type(ConvertedType.JSON)

@@ -9,6 +9,7 @@ import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.FileId;
+import io.stowage.model.type.ArrayType;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.NumericType;
 import io.stowage.model.type.Value;
@@ -64,7 +65,8 @@ public record VerifiedFileLayout(
           DataType.Kind.UUID,
           DataType.Kind.BYTEA,
           DataType.Kind.TIME,
-          DataType.Kind.INTERVAL);
+          DataType.Kind.INTERVAL,
+          DataType.Kind.ARRAY);
 
   /**
    * The part of the stamp that all files of a table share. {@link #forFile} completes it for one
@@ -180,17 +182,7 @@ public record VerifiedFileLayout(
 
   void write(ByteSink out) {
     out.putVarint(types.size());
-    for (DataType type : types) {
-      out.putByte(KINDS.indexOf(type.kind()));
-      if (type instanceof NumericType numeric && !numeric.isFixedWidth()) {
-        out.putByte(LONG_PARAMETERS);
-        out.putSignedVarint(type.precision());
-        out.putSignedVarint(type.scale());
-      } else {
-        out.putByte(type.precision());
-        out.putByte(type.scale());
-      }
-    }
+    types.forEach(type -> writeType(type, out));
     for (String text : List.of(file, routing, interval, order)) {
       out.putSized(text.getBytes(StandardCharsets.UTF_8));
     }
@@ -209,8 +201,25 @@ public record VerifiedFileLayout(
     return new VerifiedFileLayout(file, List.of(types), fieldIds, routing, interval, order);
   }
 
+  private static void writeType(DataType type, ByteSink out) {
+    out.putByte(KINDS.indexOf(type.kind()));
+    if (type instanceof ArrayType(DataType element)) {
+      writeType(element, out);
+    } else if (type instanceof NumericType numeric && !numeric.isFixedWidth()) {
+      out.putByte(LONG_PARAMETERS);
+      out.putSignedVarint(type.precision());
+      out.putSignedVarint(type.scale());
+    } else {
+      out.putByte(type.precision());
+      out.putByte(type.scale());
+    }
+  }
+
   private static DataType readType(ByteSource in) {
     DataType.Kind kind = KINDS.get(in.takeByte());
+    if (kind == DataType.Kind.ARRAY) {
+      return new ArrayType(readType(in));
+    }
     int precision = in.takeByte();
     return precision == LONG_PARAMETERS
         ? DataType.of(kind, (int) in.takeSignedVarint(), (int) in.takeSignedVarint())

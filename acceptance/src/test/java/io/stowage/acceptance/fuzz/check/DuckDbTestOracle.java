@@ -139,6 +139,7 @@ public final class DuckDbTestOracle implements AutoCloseable {
       case INTERVAL,
           JSON,
           JSONB,
+          ARRAY,
           SMALLINT,
           INTEGER,
           BIGINT,

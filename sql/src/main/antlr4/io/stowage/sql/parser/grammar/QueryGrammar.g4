@@ -98,9 +98,14 @@ source
   : 'only'? qualifiedName alias?                                           # namedSource
   | lateral='lateral'? subquery alias?                                     # derivedSource
   | 'lateral'? functionName open
-    (sourceArgument (',' sourceArgument)*)? ')' alias?                     # functionSource
+    (sourceArgument (',' sourceArgument)*)? ')'
+      ('with' ordinality='ordinality')? (typedAlias | alias)?              # functionSource
   | '(' fromItem ')' alias?                                                # nestedSource
   ;
+
+typedAlias : ('as' label? | table=name) '(' typedName (',' typedName)* ')' ;
+
+typedName : name type ;
 
 sourceArgument : ((name | 'null') '=>')? expression ;
 
@@ -133,6 +138,7 @@ operand
   : primary                                                                # plainPrimary
   | operand operator='::' type                                             # postfixCast
   | operand bracket='[' expression ']'                                     # subscript
+  | operand bracket='[' lower=expression? ':' upper=expression? ']'        # slice
   | operator=('+' | '-') operand                                           # prefix
   | operand 'collate' qualifiedName                                        # collated
   | operand operator='at' 'time' 'zone' operand                            # atTimeZone
@@ -222,7 +228,7 @@ plainName
   | 'at' | 'by' | 'current' | 'escape' | 'exclude' | 'filter' | 'first' | 'following' | 'grouping' | 'groups'
   | 'last' | 'materialized' | 'next' | 'no' | 'nulls' | 'others' | 'over' | 'partition' | 'pg_catalog'
   | 'preceding' | 'precision' | 'range' | 'recursive' | 'rows' | 'sets' | 'ties' | 'time' | 'unbounded'
-  | 'unknown' | 'varying' | 'within' | 'without' | 'zone' | 'information_schema' | 'operator'
+  | 'unknown' | 'varying' | 'within' | 'without' | 'zone' | 'information_schema' | 'operator' | 'ordinality'
   | 'delete' | 'insert' | 'matched' | 'merge' | 'nothing' | 'set' | 'update'
   ;
 

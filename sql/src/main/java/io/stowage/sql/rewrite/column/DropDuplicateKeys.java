@@ -14,6 +14,7 @@ import io.stowage.model.plan.Project;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Unnest;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 import io.stowage.sql.rewrite.draft.DraftPlan;
@@ -46,6 +47,7 @@ public final class DropDuplicateKeys {
           Filter _,
           Project _,
           Expand _,
+          Unnest _,
           UnionAll _ ->
           node;
     };

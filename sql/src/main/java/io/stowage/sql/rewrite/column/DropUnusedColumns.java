@@ -17,6 +17,7 @@ import io.stowage.model.plan.Project.Assignment;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Unnest;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 import io.stowage.sql.rewrite.draft.DraftPlan;
@@ -66,6 +67,13 @@ public final class DropUnusedColumns {
         Selection kept = new Selection(values.columns(), wanted);
         yield new Values(kept.of(values.columns()), kept.ofEach(values.rows()));
       }
+      case Unnest unnest ->
+          new Unnest(
+              unnest.kept(),
+              unnest.sources(),
+              unnest.elements(),
+              unnest.ordinal().filter(wanted::contains),
+              unnest.keepsEmpty());
       case Expand expand -> {
         Selection kept = new Selection(expand.varied(), wanted);
         yield new Expand(expand.kept(), kept.of(expand.varied()), kept.ofEach(expand.variants()));

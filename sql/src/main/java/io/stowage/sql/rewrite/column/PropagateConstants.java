@@ -17,6 +17,7 @@ import io.stowage.model.plan.Project.Assignment;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Unnest;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 import io.stowage.sql.rewrite.draft.DraftPlan;
@@ -76,6 +77,7 @@ public final class PropagateConstants {
           Values _,
           GenerateSeries _,
           Expand _,
+          Unnest _,
           Aggregate _,
           Window _,
           Limit _,

@@ -20,6 +20,7 @@ import io.stowage.model.plan.Project.Assignment;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Unnest;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 import java.util.ArrayList;
@@ -67,6 +68,13 @@ public final class ColumnRenaming {
       case Filter filter -> new Filter(expr(filter.condition()));
       case Project(List<Assignment> assignments) ->
           new Project(map(assignments, one -> new Assignment(one.column(), expr(one.value()))));
+      case Unnest unnest ->
+          new Unnest(
+              unnest.kept(),
+              columns(unnest.sources()),
+              unnest.elements(),
+              unnest.ordinal(),
+              unnest.keepsEmpty());
       case Expand expand ->
           new Expand(
               expand.kept(),

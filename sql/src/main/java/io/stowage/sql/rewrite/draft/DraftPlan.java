@@ -19,6 +19,7 @@ import io.stowage.model.plan.Project.Assignment;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Unnest;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 import io.stowage.sql.rewrite.scalar.ColumnIdSet;
@@ -141,7 +142,7 @@ public record DraftPlan(LogicalOperator operator, List<DraftPlan> inputs, Column
 
   private static List<DraftPlan> passedOn(LogicalOperator operator, List<DraftPlan> inputs) {
     return switch (operator) {
-      case Filter _, Project _, Expand _, Window _, Limit _ -> inputs;
+      case Filter _, Project _, Expand _, Unnest _, Window _, Limit _ -> inputs;
       case Join join -> join.kind().isFilter() ? inputs.subList(0, 1) : inputs;
       case Scan _,
           MaterializedScan _,

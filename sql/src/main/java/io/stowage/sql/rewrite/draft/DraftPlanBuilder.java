@@ -24,6 +24,7 @@ import io.stowage.model.plan.Project.Assignment;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Unnest;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 import java.util.HashMap;
@@ -64,6 +65,7 @@ public final class DraftPlanBuilder {
     return switch (plan.operator()) {
       case MaterializedScan scan when isInlined(scan.outputId()) -> inline(scan);
       case Project project -> extend(inputs.getFirst(), project.assignments().stream());
+      case Unnest unnest -> DraftPlan.of(unnest.keeping(List.of()), inputs);
       case Expand expand ->
           DraftPlan.of(new Expand(List.of(), expand.varied(), expand.variants()), inputs);
       case Join join when join.kind() == JoinKind.RIGHT ->

@@ -15,6 +15,7 @@ import io.stowage.model.plan.Project.Assignment;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Unnest;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 import io.stowage.sql.rewrite.scalar.ColumnIdSet;
@@ -46,6 +47,7 @@ public final class DraftToLogicalPlan {
         yield new LogicalPlan(
             new Project(Stream.concat(kept, project.assignments().stream()).toList()), inputs);
       }
+      case Unnest unnest -> new LogicalPlan(unnest.keeping(passed(inputs, wanted)), inputs);
       case Expand expand ->
           new LogicalPlan(
               new Expand(passed(inputs, wanted), expand.varied(), expand.variants()), inputs);

@@ -15,6 +15,7 @@ import io.stowage.model.plan.Project;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Unnest;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 import java.util.ArrayList;
@@ -31,6 +32,7 @@ public final class OperatorExpressions {
       case Scan _, MaterializedScan _, Values _, GenerateSeries _ -> {}
       case Filter filter -> reads.add(filter.condition());
       case Project project -> project.assignments().forEach(one -> reads.add(one.value()));
+      case Unnest unnest -> reads.addAll(unnest.sources());
       case Expand expand -> expand.variants().forEach(reads::addAll);
       case Join join -> {
         join.keys().forEach(key -> Collections.addAll(reads, key.left(), key.right()));

@@ -14,6 +14,7 @@ import io.stowage.model.plan.Project;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Unnest;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 import io.stowage.sql.rewrite.draft.DraftPlan;
@@ -70,6 +71,7 @@ public final class InferTransitivePredicates {
           GenerateSeries _,
           Project _,
           Expand _,
+          Unnest _,
           Aggregate _,
           Window _,
           Limit _,

@@ -17,6 +17,7 @@ import io.stowage.model.plan.Project.Assignment;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Unnest;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 import io.stowage.sql.rewrite.draft.DraftPlan;
@@ -31,7 +32,8 @@ public final class PropagateEmptyInputs {
     return switch (node.operator()) {
       case Scan _, MaterializedScan _, Values _, ResultSink _, LogicalWrite _ -> node;
       case GenerateSeries series -> emptiedIf(series.count() == 0, node);
-      case Filter _, Project _, Expand _, Window _ -> emptiedIf(node.input().isEmpty(), node);
+      case Filter _, Project _, Expand _, Unnest _, Window _ ->
+          emptiedIf(node.input().isEmpty(), node);
       case Limit limit -> emptiedIf(limit.count() == 0 || node.input().isEmpty(), node);
       case Aggregate aggregate ->
           emptiedIf(!aggregate.keys().isEmpty() && node.input().isEmpty(), node);

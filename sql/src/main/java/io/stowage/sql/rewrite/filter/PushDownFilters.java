@@ -20,6 +20,7 @@ import io.stowage.model.plan.Project;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Unnest;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 import io.stowage.sql.rewrite.draft.ColumnRenaming;
@@ -60,6 +61,11 @@ public final class PushDownFilters {
       case Project project -> throughProject(pending, project, node);
       case Aggregate aggregate -> through(pending, node, onKeys(aggregate.keys()));
       case Window window -> through(pending, node, onKeys(window.keys()));
+      case Unnest _ ->
+          through(
+              pending,
+              node,
+              conjunct -> Optional.of(conjunct).filter(node.input().visible()::covers));
       case Expand expand -> throughExpand(pending, expand, node);
       case UnionAll union -> intoUnion(pending, union, node);
       case Join join -> intoJoin(pending, join, node);

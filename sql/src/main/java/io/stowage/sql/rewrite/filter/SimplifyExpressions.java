@@ -13,6 +13,7 @@ import io.stowage.model.plan.Project.Assignment;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Unnest;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 import io.stowage.sql.rewrite.draft.DraftPlan;
@@ -51,6 +52,7 @@ public final class SimplifyExpressions {
           Values _,
           GenerateSeries _,
           Expand _,
+          Unnest _,
           Aggregate _,
           Window _,
           Limit _,

@@ -16,6 +16,7 @@ import io.stowage.model.plan.Project;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Unnest;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 import io.stowage.sql.rewrite.draft.ColumnRenaming;
@@ -52,7 +53,7 @@ public final class SimplifyOuterJoins {
         yield passing(
             required.stream().flatMap(one -> definitions.inline(one).stream()).toList(), node);
       }
-      case Expand _ -> passing(required, node);
+      case Expand _, Unnest _ -> passing(required, node);
       case Aggregate aggregate -> passing(onKeys(aggregate.keys(), required), node);
       case Window window -> passing(onKeys(window.keys(), required), node);
       case UnionAll union ->

@@ -17,6 +17,7 @@ import io.stowage.model.plan.Project;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Unnest;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 import io.stowage.sql.rewrite.draft.DraftPlan;
@@ -64,6 +65,7 @@ public final class PushDownSemiJoins {
           GenerateSeries _,
           Project _,
           Expand _,
+          Unnest _,
           Join _,
           Aggregate _,
           Window _,

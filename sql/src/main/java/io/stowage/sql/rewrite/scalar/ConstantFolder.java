@@ -78,7 +78,18 @@ public final class ConstantFolder {
           case DECIMAL -> rounded.precision() <= type.precision();
           case DATE -> isOrdinaryDay(rounded.doubleValue());
           case TIMESTAMP, TIMESTAMPTZ -> isOrdinaryDay(rounded.doubleValue() / MICROS_PER_DAY);
-          case BOOLEAN, DOUBLE, REAL, TEXT, UUID, BYTEA, BYTES, TIME, INTERVAL, JSON, JSONB ->
+          case BOOLEAN,
+              DOUBLE,
+              REAL,
+              TEXT,
+              UUID,
+              BYTEA,
+              BYTES,
+              TIME,
+              INTERVAL,
+              JSON,
+              JSONB,
+              ARRAY ->
               false;
         };
     boolean decimal = type.kind() == DataType.Kind.DECIMAL;

@@ -92,6 +92,11 @@ public final class ExpressionSimplifier {
       case IS_NOT_NULL -> isNull(first) ? Literal.FALSE : fold(call);
       case CAST -> first.type().equals(call.type()) ? first : fold(call);
       case CASE -> choice(arguments, call.type());
+      case LAMBDA_ARGUMENT -> call;
+      case ARRAY_MAP, ARRAY_ANY ->
+          first instanceof Literal && arguments.stream().skip(2).allMatch(Literal.class::isInstance)
+              ? ConstantFolder.fold(call).map(Expr.class::cast).orElse(call)
+              : call;
       case COALESCE -> coalesce(arguments, call.type());
       case JSON_KEY, JSON_FIELD, JSON_ELEMENT, JSONB_ELEMENT, JSON_PATH_STEP ->
           ofJson(unchecked(call));

@@ -1,4 +1,4 @@
-package io.stowage.model.access;
+package io.stowage.model.limit;
 
 import java.util.Locale;
 import java.util.OptionalLong;

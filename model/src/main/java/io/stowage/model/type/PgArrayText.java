@@ -1,10 +1,11 @@
-package io.stowage.sql.pgtype;
+package io.stowage.model.type;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
@@ -23,7 +24,13 @@ public final class PgArrayText {
   }
 
   public static List<Optional<String>> parse(String text) {
-    return new PgArrayText(text).array();
+    List<Optional<String>> elements = new ArrayList<>();
+    forEach(text, elements::add);
+    return elements;
+  }
+
+  static void forEach(String text, Consumer<Optional<String>> action) {
+    new PgArrayText(text).array(action);
   }
 
   public static String format(List<Optional<String>> elements) {
@@ -32,7 +39,7 @@ public final class PgArrayText {
         .collect(Collectors.joining(",", "{", "}"));
   }
 
-  private static String quoteIfNeeded(String element) {
+  static String quoteIfNeeded(String element) {
     boolean plain =
         !element.isEmpty()
             && !element.equalsIgnoreCase("null")
@@ -40,24 +47,21 @@ public final class PgArrayText {
     return plain ? element : '"' + element.replace("\\", "\\\\").replace("\"", "\\\"") + '"';
   }
 
-  private List<Optional<String>> array() {
-    List<Optional<String>> elements = new ArrayList<>();
+  private void array(Consumer<Optional<String>> action) {
     require(accept('{'));
     if (!accept('}')) {
       do {
-        elements.add(element());
+        action.accept(element());
       } while (accept(','));
       require(accept('}'));
     }
     skipSpace();
     require(next == text.length());
-    return elements;
   }
 
   private Optional<String> element() {
     if (accept('{')) {
-      throw new StowageException(
-          SqlState.FEATURE_NOT_SUPPORTED, "an array of several dimensions is not supported");
+      throw ArrayType.severalDimensions();
     }
     return accept('"') ? Optional.of(quoted()) : unquoted();
   }

@@ -90,6 +90,7 @@ class ScriptsAgreeWithPostgresTest {
     "stored-intervals.sql, false",
     "stored-texts.sql, false",
     "times.sql, false",
+    "warehouse-queries.sql, false",
     "patterns.sql, false",
     "subquery-order.sql, false",
     "column-types.sql, false",

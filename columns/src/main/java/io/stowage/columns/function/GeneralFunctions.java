@@ -60,8 +60,15 @@ final class GeneralFunctions {
             .kernel(
                 _ ->
                     in -> {
-                      throw new StowageException(SqlState.INVALID_PARAMETER_VALUE, in.string(0, 0));
+                      throw new StowageException(
+                          in.count() > 1
+                              ? SqlState.ofCode(in.string(1, 0))
+                              : SqlState.INVALID_PARAMETER_VALUE,
+                          in.string(0, 0));
                     }),
+        define(ScalarFunction.TRY, NEGLIGIBLE).kernel(TolerantKernel::new),
+        define(ScalarFunction.RANDOM, NONE).kernel(_ -> new RandomKernels()::doubles),
+        define(ScalarFunction.RANDOM_UUID, NONE).kernel(_ -> new RandomKernels()::uuids),
         define(ScalarFunction.ORDER_BUCKET, NONE).kernel(_ -> OrderBuckets::of),
         define(ScalarFunction.KEY_HASH, NEGLIGIBLE));
   }

@@ -8,6 +8,7 @@ import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.TextVectorBuilder;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.type.ArrayCursor;
+import java.util.Arrays;
 
 /** The argument vectors that are passed to a kernel. They have one or more rows, and no NULLs. */
 public final class KernelArguments {
@@ -28,6 +29,13 @@ public final class KernelArguments {
   /** A builder for the result of a function that can make text much longer than its arguments. */
   TextVectorBuilder newText() {
     return new TextVectorBuilder(rows(), 8L * rows(), textRoom);
+  }
+
+  /** Some rows of the first arguments. */
+  KernelArguments slice(int arguments, int from, int to) {
+    Vector[] parts = new Vector[arguments];
+    Arrays.setAll(parts, argument -> vectors[argument].slice(from, to));
+    return new KernelArguments(parts, textRoom);
   }
 
   int count() {

@@ -1,14 +1,24 @@
 package io.stowage.columns.function;
 
 import io.stowage.columns.text.LikePattern;
+import io.stowage.columns.text.NumberFormatter;
 import io.stowage.columns.text.RegexMatcher;
 import io.stowage.columns.text.Utf8Slice;
+import io.stowage.columns.time.IntervalFormatter;
 import io.stowage.columns.time.TimestampFormatter;
 import io.stowage.columns.time.TimestampParser;
+import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.TextEntryBuffer;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.TextVectorBuilder;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Interval;
+import io.stowage.model.type.SqlTimeZone;
+import io.stowage.model.type.Value;
+import java.math.BigDecimal;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -72,13 +82,56 @@ final class PatternMatchKernels {
     CompiledPatternCache<TimestampFormatter> patterns =
         new CompiledPatternCache<>(1, (text, _) -> new TimestampFormatter(text));
     return TextKernels.returningText(
-        (in, row) -> Utf8Slice.of(patterns.at(in, row).format(in.longs(0)[row])));
+        (in, row) ->
+            Utf8Slice.of(
+                patterns
+                    .at(in, row)
+                    .format(in.longs(0)[row], in.count() > 2 ? in.longs(2)[row] : 0)));
+  }
+
+  static ScalarKernel formatNumber(DataType type) {
+    CompiledPatternCache<NumberFormatter> patterns =
+        new CompiledPatternCache<>(1, (text, _) -> new NumberFormatter(text));
+    int precision = type.equals(DataType.REAL) ? 6 : 15;
+    return TextKernels.returningText(
+        (in, row) -> {
+          Value number = in.vector(0).value(row, type);
+          return Utf8Slice.of(
+              number instanceof Value.Exact(BigDecimal exact)
+                  ? patterns.at(in, row).format(exact)
+                  : patterns.at(in, row).format(((Value.Real) number).value(), precision));
+        });
+  }
+
+  static ScalarKernel formatInterval() {
+    CompiledPatternCache<IntervalFormatter> patterns =
+        new CompiledPatternCache<>(1, (text, _) -> new IntervalFormatter(text));
+    return TextKernels.returningText(
+        (in, row) ->
+            Utf8Slice.of(
+                patterns
+                    .at(in, row)
+                    .format(Interval.of(in.vector(0).value(row, DataType.INTERVAL)))));
   }
 
   static ScalarKernel parseTimestamp() {
     CompiledPatternCache<TimestampParser> patterns =
-        new CompiledPatternCache<>(1, (text, _) -> TimestampParser.of(text).orElseThrow());
-    return TextKernels.returningLong((in, row) -> patterns.at(in, row).parse(in.string(0, row)));
+        new CompiledPatternCache<>(1, (text, _) -> new TimestampParser(text));
+    return in -> {
+      Optional<SqlTimeZone> zone =
+          in.count() > 2 ? Optional.of(SqlTimeZone.named(in.string(2, 0))) : Optional.empty();
+      TimestampParser parser = patterns.at(in, 0);
+      return LongVector.generate(
+          in.rows(),
+          row -> {
+            long local = parser.parse(in.string(0, row));
+            if (zone.isEmpty()) {
+              return local;
+            }
+            OptionalLong offset = parser.offset();
+            return offset.isPresent() ? local - offset.getAsLong() : zone.get().fromLocal(local);
+          });
+    };
   }
 
   /**

@@ -13,8 +13,10 @@ import static io.stowage.model.type.DataType.BOOLEAN;
 import static io.stowage.model.type.DataType.INTEGER;
 import static io.stowage.model.type.DataType.TEXT;
 
+import io.stowage.columns.text.SimilarPattern;
 import io.stowage.columns.text.SubstringFunctions;
 import io.stowage.columns.text.TextTransformFunctions;
+import io.stowage.columns.text.Utf8Slice;
 import io.stowage.model.expr.ScalarFunction;
 import java.util.List;
 
@@ -137,6 +139,18 @@ final class TextFunctions {
             .inSql(Signature.taking(TEXT).returning(TEXT))
             .kernel(_ -> in -> TextTransformFunctions.md5(in.texts(0))),
         define(ScalarFunction.LIKE, CallRisks::ofLike).kernel(_ -> PatternMatchKernels.like()),
+        define(ScalarFunction.SIMILAR_TO_ESCAPE, RuntimeErrorRisk.ERROR)
+            .inSql(Signature.taking(TEXT, TEXT).returning(TEXT).lastDefaultsTo("\\"))
+            .kernel(
+                _ ->
+                    TextKernels.returningText(
+                        (in, row) ->
+                            Utf8Slice.of(
+                                SimilarPattern.toRegex(in.string(0, row), in.string(1, row))))),
+        define(ScalarFunction.FORMAT_NUMBER, CallRisks::ofPattern)
+            .kernel(call -> PatternMatchKernels.formatNumber(call.argument(0).type())),
+        define(ScalarFunction.FORMAT_INTERVAL, CallRisks::ofPattern)
+            .kernel(_ -> PatternMatchKernels.formatInterval()),
         define(ScalarFunction.REGEXP_LIKE, CallRisks::ofPattern)
             .kernel(_ -> PatternMatchKernels.regexLike()),
         define(ScalarFunction.REGEXP_REPLACE, CallRisks::ofPattern)

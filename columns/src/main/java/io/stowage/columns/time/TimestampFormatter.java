@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,7 @@ public final class TimestampFormatter {
       Pattern.compile(
 """
 (?<prefix>FM|fm|TM|tm)?+
-(?: (?: (?<zone>TZ|tz|OF|of) | (?<name>Month|Mon|Day|Dy|%s|%s) | (?<number>%s|%s) ) (?: (?<ordinal>TH|th) | SP )?
+(?: (?: (?<zone>TZ[HM]?|tz[hm]?|OF|of) | (?<name>Month|Mon|Day|Dy|%s|%s) | (?<number>%s|%s) ) (?: (?<ordinal>TH|th) | SP )?
   | "(?<quoted> (?: \\\\. | [^"] )*+ )"?
   | (?: \\\\ (?=") )? (?<other>.)
   | \\z )
@@ -40,7 +41,7 @@ public final class TimestampFormatter {
                   NAMES, NAMES.toLowerCase(Locale.ROOT), NUMBERS, NUMBERS.toLowerCase(Locale.ROOT)),
           Pattern.COMMENTS | Pattern.DOTALL);
 
-  private static final List<String> ROMAN_MONTHS =
+  static final List<String> ROMAN_MONTHS =
       List.of("I", "II", "III", "IV", "V", "VI", "VII", "VIII", "IX", "X", "XI", "XII");
 
   /** Full names are padded to the longest: "September" and "Wednesday". */
@@ -50,37 +51,80 @@ public final class TimestampFormatter {
 
   private final List<ObjLongConsumer<StringBuilder>> parts = new ArrayList<>();
 
-  public TimestampFormatter(String pattern) {
+  /** The seconds by which the zone of the value that is being written is ahead of UTC. */
+  private long offset;
+
+  /** Each match has one of the groups of {@link #TOKEN}, or is the empty end. */
+  static Matcher tokensOf(String pattern) {
     if (pattern.length() > LONGEST_PATTERN) {
       throw new StowageException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a pattern of to_char may have %d characters at most; use a shorter one"
               .formatted(LONGEST_PATTERN));
     }
-    Matcher token = TOKEN.matcher(pattern);
+    return TOKEN.matcher(pattern);
+  }
+
+  static String literalOf(Matcher token) {
+    return token.group("quoted") == null
+        ? Objects.requireNonNullElse(token.group("other"), "")
+        : token.group("quoted").replaceAll("(?s)\\\\(.)", "$1");
+  }
+
+  /** The pattern with TZ replaced by the abbreviation of a zone, which is asked for only then. */
+  public static String withZoneName(String pattern, Supplier<String> name) {
+    return tokensOf(pattern)
+        .replaceAll(
+            token ->
+                Matcher.quoteReplacement(
+                    "TZ".equalsIgnoreCase(token.group("zone"))
+                        ? '"' + inCaseOf(token.group("zone"), name.get()) + '"'
+                        : token.group()));
+  }
+
+  /** Whether a pattern has TZH, TZM or OF. */
+  public static boolean hasOffset(String pattern) {
+    return tokensOf(pattern).results().anyMatch(token -> token.group("zone") != null);
+  }
+
+  /** The pattern has no TZ. */
+  public TimestampFormatter(String pattern) {
+    Matcher token = tokensOf(pattern);
     while (token.find()) {
       String prefix =
           Objects.requireNonNullElse(token.group("prefix"), "").toUpperCase(Locale.ROOT);
       if (token.group("zone") != null) {
-        throw new StowageException(
-            SqlState.FEATURE_NOT_SUPPORTED,
-            "to_char has no TZ, TZH, TZM or OF; use EXTRACT(TIMEZONE ...), and put other text in double quotes");
+        String keyword = token.group("zone").toUpperCase(Locale.ROOT);
+        parts.add((text, _) -> appendOffset(text, keyword));
       } else if (token.group("name") != null) {
         LongFunction<String> name = name(token.group("name"), prefix);
         parts.add((text, time) -> text.append(name.apply(time)));
       } else if (token.group("number") != null) {
         parts.add(number(token.group("number"), !prefix.equals("FM"), token.group("ordinal")));
       } else {
-        String literal =
-            token.group("quoted") == null
-                ? Objects.requireNonNullElse(token.group("other"), "")
-                : token.group("quoted").replaceAll("(?s)\\\\(.)", "$1");
+        String literal = literalOf(token);
         parts.add((text, _) -> text.append(literal));
       }
     }
   }
 
+  private void appendOffset(StringBuilder text, String keyword) {
+    long hours = Math.abs(offset) / 3600;
+    long minutes = Math.abs(offset) / 60 % 60;
+    if (!keyword.equals("TZM")) {
+      text.append(offset < 0 ? '-' : '+').append(hours / 10).append(hours % 10);
+    }
+    if (keyword.equals("TZM") || (keyword.equals("OF") && minutes != 0)) {
+      text.append(keyword.equals("OF") ? ":" : "").append(minutes / 10).append(minutes % 10);
+    }
+  }
+
   public String format(long timestamp) {
+    return format(timestamp, 0);
+  }
+
+  public String format(long timestamp, long offsetSeconds) {
+    offset = offsetSeconds;
     StringBuilder text = new StringBuilder(32);
     for (ObjLongConsumer<StringBuilder> part : parts) {
       part.accept(text, timestamp);
@@ -209,7 +253,8 @@ public final class TimestampFormatter {
     };
   }
 
-  private static String ordinalSuffix(long value) {
+  /** ST, ND, RD or TH, for a number that is not negative. */
+  public static String ordinalSuffix(long value) {
     int last = value / 10 % 10 == 1 ? 0 : (int) (value % 10);
     return switch (last) {
       case 1 -> "ST";

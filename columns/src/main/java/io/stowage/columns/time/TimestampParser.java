@@ -1,142 +1,295 @@
 package io.stowage.columns.time;
 
+import io.stowage.columns.time.ParsedTimeFields.Part;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import java.time.DayOfWeek;
+import java.time.Month;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * Reads TIMESTAMPs by a pattern of TO_TIMESTAMP or TO_DATE. With {@code DD.MM.YYYY HH24:MI} it
- * reads {@code 1/2/2024}: any punctuation serves for the pattern's, a field needs all its digits
- * only if another follows it directly, and the text may end after any field once it has given the
- * year.
+ * Reads TIMESTAMPs by a pattern of TO_TIMESTAMP or TO_DATE, as leniently as PostgreSQL. With {@code
+ * DD.MM.YYYY HH24:MI} it reads {@code 1/2/2024}: any punctuation serves for the pattern's, a field
+ * needs all its digits only if another follows it directly, and the text may end after any field.
  */
 public final class TimestampParser {
-  /** The fields that a pattern may have, in the order in which a timestamp is written. */
-  public static final List<String> FIELDS = List.of("YYYY", "MM", "DD", "HH24", "MI", "SS");
+  private static final List<String> MONTHS = Stream.of(Month.values()).map(Month::name).toList();
+  private static final List<String> DAYS =
+      IntStream.range(0, 7).mapToObj(day -> DayOfWeek.SUNDAY.plus(day).name()).toList();
+  private static final List<String> ROMAN_MONTHS = TimestampFormatter.ROMAN_MONTHS.reversed();
+  private static final List<String> HALVES = List.of("AM", "PM", "A.M.", "P.M.");
+  private static final List<String> ERAS = List.of("AD", "BC", "A.D.", "B.C.");
+  private static final int WHOLE = Integer.MAX_VALUE;
 
-  private static final int YEAR = 0;
-  private static final int MONTH = 1;
-  private static final int DAY = 2;
-  private static final int HOUR = 3;
-  private static final int MINUTE = 4;
-  private static final int SECOND = 5;
-  private static final int MOST_SEPARATORS = 9;
+  /**
+   * A keyword in upper case, or else one character of the pattern.
+   *
+   * @param isFree whether a number may have any count of digits, whatever follows it
+   */
+  private record Step(
+      String text,
+      Kind kind,
+      boolean isFree,
+      boolean hasSuffix,
+      boolean isIso,
+      boolean isGregorian) {}
 
-  private static final Pattern FIELD =
-      Pattern.compile(
-          "\\G(%s|%s)([-/.:, ]*)"
-              .formatted(
-                  String.join("|", FIELDS), String.join("|", FIELDS).toLowerCase(Locale.ROOT)));
-
-  /** A field, and how many separators follow it. */
-  private record Part(int field, int fewestDigits, int separators) {}
+  private enum Kind {
+    NUMBER,
+    NAME,
+    SEPARATOR,
+    TEXT
+  }
 
   private final String pattern;
-  private final Part[] parts;
+  private final Step[] steps;
+  private final ParsedTimeFields fields = new ParsedTimeFields();
 
-  private TimestampParser(String pattern, List<Part> parts) {
+  // The text that is being read.
+  private String text = "";
+  private int at;
+  private int step;
+  private boolean isExact;
+  private int zoneSign;
+  private int places;
+
+  /** How many more characters have been skipped since the last field than the pattern had. */
+  private int skipped;
+
+  public TimestampParser(String pattern) {
     this.pattern = pattern;
-    this.parts = parts.toArray(Part[]::new);
+    List<Step> all = new ArrayList<>();
+    for (Matcher token = TimestampFormatter.tokensOf(pattern); token.find(); ) {
+      Optional<String> keyword =
+          Stream.of("number", "name", "zone").map(token::group).filter(Objects::nonNull).findAny();
+      if (keyword.isPresent()) {
+        all.add(keyword(keyword.get().toUpperCase(Locale.ROOT), token));
+      } else {
+        for (char character : TimestampFormatter.literalOf(token).toCharArray()) {
+          Kind kind =
+              token.group("quoted") == null && isSeparator(character) ? Kind.SEPARATOR : Kind.TEXT;
+          all.add(new Step(String.valueOf(character), kind, false, false, false, false));
+        }
+      }
+    }
+    steps = all.toArray(Step[]::new);
   }
 
-  /** Empty unless the pattern has only punctuation and fields, each at most once, with the year. */
-  public static Optional<TimestampParser> of(String pattern) {
-    List<Part> parts = new ArrayList<>();
-    Set<Integer> seen = new HashSet<>();
-    int end = 0;
-    for (Matcher found = FIELD.matcher(pattern); found.find(); end = found.end()) {
-      int field = FIELDS.indexOf(found.group(1).toUpperCase(Locale.ROOT));
-      if (!seen.add(field)) {
-        return Optional.empty();
-      }
-      int separators = Math.min(found.group(2).length(), MOST_SEPARATORS);
-      boolean touchesNext = separators == 0 && found.end() < pattern.length();
-      parts.add(new Part(field, field == YEAR ? 4 : touchesNext ? 2 : 1, separators));
-    }
-    return end == pattern.length() && seen.contains(YEAR)
-        ? Optional.of(new TimestampParser(pattern, parts))
-        : Optional.empty();
-  }
-
-  public long parse(String text) {
-    int[] values = {-1, 1, 1, 0, 0, 0};
-    int at = afterSpaces(text, 0);
-    for (int i = 0; i < parts.length; i++) {
-      Part part = parts[i];
-      int start = at;
-      int value = 0;
-      while (at - start < Math.max(2, part.fewestDigits()) && isDigit(text, at)) {
-        value = 10 * value + text.charAt(at++) - '0';
-      }
-      if (at - start < part.fewestDigits()
-          || ((part.separators() > 0 || i == parts.length - 1) && isDigit(text, at))) {
-        throw misfit(text);
-      }
-      values[part.field()] = value;
-      if (values[YEAR] >= 0 && afterSpaces(text, at) == text.length()) {
-        break;
-      }
-      at = part.separators() == 0 ? at : afterSeparators(text, at, part.separators());
-    }
-    if (values[HOUR] > 23 || values[SECOND] > 59) {
-      throw misfit(text);
-    }
-    return timestampOf(values, text);
-  }
-
-  private static long timestampOf(int[] values, String text) {
-    if (values[YEAR] < 1
-        || values[MONTH] < 1
-        || values[MONTH] > 12
-        || values[DAY] < 1
-        || values[MINUTE] > 59
-        || (values[DAY] > 28
-            && values[DAY] > GregorianDateMath.monthLength(values[YEAR], values[MONTH]))) {
+  private static Step keyword(String word, Matcher token) {
+    if (word.equals("TZ") || word.equals("OF")) {
       throw new StowageException(
-          SqlState.DATETIME_FIELD_OVERFLOW,
-          "date/time field value out of range: \"%.200s\"".formatted(text));
+          SqlState.FEATURE_NOT_SUPPORTED,
+          word + " is only for to_char; read an offset with TZH:TZM");
     }
-    return DateTimeArithmetic.toTimestamp(
-            GregorianDateMath.day(values[YEAR], values[MONTH], values[DAY]))
-        + TimeUnit.SECONDS.toMicros(3600L * values[HOUR] + 60L * values[MINUTE] + values[SECOND]);
+    return new Step(
+        word,
+        token.group("number") != null || word.equals("TZM") ? Kind.NUMBER : Kind.NAME,
+        "FM".equalsIgnoreCase(token.group("prefix")),
+        token.group("ordinal") != null,
+        word.startsWith("I"),
+        word.matches("Y.*|MM|MON.*|RM|DDD?|WW?|D"));
   }
 
-  private static boolean isDigit(String text, int at) {
-    return at < text.length() && text.charAt(at) >= '0' && text.charAt(at) <= '9';
+  /** The time as it is written, whatever offset follows it. */
+  public long parse(String written) {
+    text = written;
+    at = 0;
+    skipped = 0;
+    zoneSign = 0;
+    places = 6;
+    isExact = false;
+    fields.clear(written);
+    for (step = 0; step < steps.length && at < text.length(); step++) {
+      take(steps[step]);
+    }
+    long unit = Math.powExact(10, 6 - places);
+    return places == 6
+        ? fields.timestamp()
+        : Math.floorDiv(fields.timestamp() + unit / 2, unit) * unit;
   }
 
-  private static int afterSpaces(String text, int from) {
-    int at = from;
-    while (at < text.length() && text.charAt(at) == ' ') {
+  /** The offset of the text that was parsed last, in microseconds ahead of UTC, if it had one. */
+  public OptionalLong offset() {
+    long minutes =
+        60L * fields.within(fields.get(Part.ZONE_HOUR), 0, 15)
+            + fields.within(fields.get(Part.ZONE_MINUTE), 0, 59);
+    return zoneSign == 0
+        ? OptionalLong.empty()
+        : OptionalLong.of(TimeUnit.MINUTES.toMicros(zoneSign * minutes));
+  }
+
+  private void take(Step next) {
+    boolean isField = next.kind() == Kind.NUMBER || next.kind() == Kind.NAME;
+    isExact |= next.kind() == Kind.NAME && next.text().equals("FX");
+    if (!isExact && (isField || step == 0)) {
+      skipped += skipSpaces();
+    }
+    if (isField) {
+      fields.isIso |= next.isIso();
+      fields.isGregorian |= next.isGregorian();
+      readField(next.text());
+      at = Math.min(text.length(), at + (next.hasSuffix() ? 2 : 0));
+      skipped = isExact ? skipped : skipSpaces();
+    } else if (isExact || (next.kind() == Kind.SEPARATOR ? isSeparator(peek()) : skipped <= 0)) {
+      at++;
+    } else {
+      skipped--;
+    }
+  }
+
+  private void readField(String keyword) {
+    switch (keyword) {
+      case "YYYY", "IYYY" -> fields.set(Part.YEAR, number(4));
+      case "YYY", "YY", "Y", "IYY", "IY", "I" -> shortYear(keyword.length());
+      case "Y,YYY" -> {
+        int thousands = digits(text.length());
+        at++;
+        fields.set(Part.YEAR, 1000 * fields.within(thousands, 0, 1000) + digits(at + 3));
+      }
+      case "CC" -> fields.set(Part.CENTURY, number(2));
+      case "MM" -> fields.set(Part.MONTH, number(2));
+      case "MONTH" -> fields.set(Part.MONTH, 1 + name(MONTHS, WHOLE));
+      case "MON" -> fields.set(Part.MONTH, 1 + name(MONTHS, 3));
+      case "RM" -> fields.set(Part.MONTH, 12 - name(ROMAN_MONTHS, WHOLE));
+      case "DD" -> fields.set(Part.DAY, number(2));
+      case "DDD", "IDDD" -> fields.set(Part.DAY_OF_YEAR, number(3));
+      case "DAY" -> fields.set(Part.WEEKDAY, 1 + name(DAYS, WHOLE));
+      case "DY" -> fields.set(Part.WEEKDAY, 1 + name(DAYS, 3));
+      case "D" -> fields.set(Part.WEEKDAY, number(1));
+      case "ID" -> fields.set(Part.WEEKDAY, Math.min(number(1), 7) % 7 + 1);
+      case "WW", "IW" -> fields.set(Part.WEEK, number(2));
+      case "W" -> fields.set(Part.WEEK_OF_MONTH, number(1));
+      case "Q" -> fields.set(Part.QUARTER, number(1));
+      case "J" -> fields.set(Part.JULIAN_DAY, number(1));
+      case "HH24" -> fields.set(Part.HOUR, number(2));
+      case "HH", "HH12" -> ofTwelveHours(Part.HOUR, number(2));
+      case "AM", "PM", "A.M.", "P.M." -> ofTwelveHours(Part.PM, name(HALVES, WHOLE) % 2);
+      case "AD", "BC", "A.D.", "B.C." -> fields.set(Part.BC, name(ERAS, WHOLE) % 2);
+      case "MI" -> fields.set(Part.MINUTE, number(2));
+      case "SS" -> fields.set(Part.SECOND, number(2));
+      case "SSSS", "SSSSS" -> fields.set(Part.SECOND_OF_DAY, number(keyword.length()));
+      case "MS" -> fields.set(Part.MILLISECOND, fraction(3, 3));
+      case "US" -> fields.set(Part.MICROSECOND, fraction(6, 6));
+      case "FF1", "FF2", "FF3", "FF4", "FF5", "FF6" -> {
+        places = keyword.charAt(2) - '0';
+        fields.set(Part.MICROSECOND, fraction(places, 6));
+      }
+      case "TZH" -> zoneHours();
+      case "TZM" -> {
+        zoneSign = zoneSign == 0 ? 1 : zoneSign;
+        fields.set(Part.ZONE_MINUTE, number(2));
+      }
+      default -> {}
+    }
+  }
+
+  private void ofTwelveHours(Part part, int value) {
+    fields.hasTwelveHours = true;
+    fields.set(part, value);
+  }
+
+  /** The year is the one nearest to 2020 that ends in these digits. */
+  private void shortYear(int width) {
+    int start = at;
+    int year = number(width);
+    int added = year < 70 ? 2000 : year < 100 ? 1900 : year < 520 ? 2000 : 1000;
+    fields.set(Part.YEAR, at - start < 4 ? year + added : year);
+    fields.hasShortYear = width <= 2;
+  }
+
+  /** A minus sign may have been taken for a separator. */
+  private void zoneHours() {
+    boolean isSigned = peek() == '+' || peek() == '-' || peek() == ' ';
+    at += isSigned ? 1 : 0;
+    zoneSign = (isSigned || skipped > 0) && text.charAt(at - 1) == '-' ? -1 : 1;
+    fields.set(Part.ZONE_HOUR, number(2));
+  }
+
+  private int fraction(int width, int scale) {
+    int start = at;
+    int value = number(width);
+    return value * Math.powExact(10, Math.max(0, scale - (at - start)));
+  }
+
+  private int number(int width) {
+    skipSpaces();
+    Step own = steps[step];
+    boolean touchesNext =
+        step + 1 < steps.length
+            && (steps[step + 1].kind() == Kind.NUMBER || isDigit(steps[step + 1].text().charAt(0)));
+    if (own.isFree() || own.hasSuffix() || !touchesNext) {
+      return digits(text.length());
+    }
+    int end = at + width;
+    int value = digits(end);
+    if (at < end) {
+      throw misfit();
+    }
+    return value;
+  }
+
+  private int digits(int end) {
+    int sign = peek() == '-' ? -1 : 1;
+    at += peek() == '-' || peek() == '+' ? 1 : 0;
+    int start = at;
+    long value = 0;
+    while (at < end && isDigit(peek())) {
+      value = fields.within(10 * value + text.charAt(at++) - '0', 0, Integer.MAX_VALUE);
+    }
+    if (at == start) {
+      throw misfit();
+    }
+    return sign * (int) value;
+  }
+
+  /** The position of the name whose first letters come next. */
+  private int name(List<String> names, int letters) {
+    for (int i = 0; i < names.size(); i++) {
+      int length = Math.min(letters, names.get(i).length());
+      if ((peek() & ~' ') == names.get(i).charAt(0)
+          && text.regionMatches(true, at, names.get(i), 0, length)) {
+        at += length;
+        return i;
+      }
+    }
+    throw misfit();
+  }
+
+  private int skipSpaces() {
+    int start = at;
+    while (isSpace(peek())) {
       at++;
     }
-    return at;
+    return at - start;
   }
 
-  private static int afterSeparators(String text, int from, int most) {
-    int at = afterSpaces(text, from);
-    for (int end = Math.min(text.length(), at + most);
-        at < end && isPunctuation(text.charAt(at)); ) {
-      at++;
-    }
-    return afterSpaces(text, at);
+  private char peek() {
+    return at < text.length() ? text.charAt(at) : '\0';
   }
 
-  private static boolean isPunctuation(char character) {
-    return character > ' ' && character <= '~' && !Character.isLetterOrDigit(character);
+  private static boolean isDigit(char character) {
+    return character >= '0' && character <= '9';
   }
 
-  private StowageException misfit(String text) {
-    return new StowageException(
-        SqlState.INVALID_DATETIME_FORMAT,
-        "\"%.200s\" does not fit the pattern %s".formatted(text, pattern));
+  private static boolean isSpace(char character) {
+    return character == ' ' || (character >= '\t' && character <= '\r');
+  }
+
+  private static boolean isSeparator(char character) {
+    return isSpace(character)
+        || (character > ' ' && character <= '~' && !Character.isLetterOrDigit(character));
+  }
+
+  private StowageException misfit() {
+    return fields.invalid("does not fit the pattern " + pattern);
   }
 }

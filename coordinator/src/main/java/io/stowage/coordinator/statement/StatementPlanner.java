@@ -31,6 +31,7 @@ import io.stowage.model.table.TableVersionAssumption;
 import io.stowage.optimizer.CheckedPlan;
 import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.optimizer.PlannerMode;
+import io.stowage.sql.analyzer.RandomValuePlanner;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.List;
 import java.util.Optional;
@@ -78,7 +79,8 @@ public final class StatementPlanner {
   /** Plans a request. A COPY FROM also brings its input. */
   public PlannedStatement plan(
       StatementRequest request, Optional<CopyInputSpool> input, JobIdentity job) {
-    PlannedStatement planned = planStatement(request, input, job);
+    PlannedStatement planned =
+        RandomValuePlanner.inJob(job.token(), () -> planStatement(request, input, job));
     boolean readsTables = !planned.readWriteSet().assumptions().isEmpty();
     return hasListed && readsTables ? planned.provisional() : planned;
   }

@@ -18,6 +18,7 @@ public abstract sealed class AggregateAccumulator
         NumericMinMaxAccumulator,
         TextMinMaxAccumulator,
         ExactDoubleAccumulator,
+        DistinctSketchAccumulator,
         StringAggAccumulator {
   public static AggregateAccumulator of(AggregateCall call) {
     DataType type = call.output().type();
@@ -35,6 +36,7 @@ public abstract sealed class AggregateAccumulator
       case MAX, BOOL_OR -> extremum(type, true);
       case BIT_AND -> BitwiseAccumulator.and(type);
       case BIT_OR -> BitwiseAccumulator.or(type);
+      case APPROX_COUNT_DISTINCT -> new DistinctSketchAccumulator();
       case VAR_POP -> new VarianceAccumulator(0);
       case VAR_SAMP -> new VarianceAccumulator(1);
 

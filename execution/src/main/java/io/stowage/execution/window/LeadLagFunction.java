@@ -15,6 +15,7 @@ final class LeadLagFunction implements WindowFunction {
   private final long offset;
   private final List<Column> columns;
   private final WindowColumnCursor argument;
+  private final NonNullRowFinder nonNull;
   private long firstRowNeeded;
 
   LeadLagFunction(WindowCall.LeadOrLag call, WindowRowBuffer pages, List<Column> columns) {
@@ -24,20 +25,13 @@ final class LeadLagFunction implements WindowFunction {
         Math.clamp(
             call.offset(), -WindowGroupBoundaries.ALL_THE_WAY, WindowGroupBoundaries.ALL_THE_WAY);
     this.columns = columns;
+    this.nonNull = new NonNullRowFinder(pages, position);
     this.argument = new WindowColumnCursor(pages, batch -> batch.column(position));
   }
 
   @Override
   public Values evaluate(CurrentWindowPage page) {
-    long[] starts = page.partitions().starts();
-    long[] ends = page.partitions().ends(Math.max(offset, 0));
-    long[] rows = page.arena().longs(page.rows());
-    long first = page.start() + offset;
-    for (int i = 0; i < page.rows(); i++) {
-      long row = first + i;
-      rows[i] = row | (((row - starts[i]) | (ends[i] - 1 - row)) >> 63);
-    }
-    firstRowNeeded = Math.max(page.end() + offset, starts[page.rows() - 1]);
+    long[] rows = call.ignoresNulls() ? rowsWithValues(page) : rows(page);
     return (from, to) -> {
       Vector shifted = argument.gather(rows, from, to, call.output().type(), page.arena());
       return call.fallback() instanceof Literal literal && literal.value() instanceof Value.Null
@@ -48,6 +42,31 @@ final class LeadLagFunction implements WindowFunction {
               from,
               ColumnPositions.vector(call.fallback(), columns, page.batch().slice(from, to)));
     };
+  }
+
+  private long[] rows(CurrentWindowPage page) {
+    long[] starts = page.partitions().starts();
+    long[] ends = page.partitions().ends(Math.max(offset, 0));
+    long[] rows = page.arena().longs(page.rows());
+    long first = page.start() + offset;
+    for (int i = 0; i < page.rows(); i++) {
+      long row = first + i;
+      rows[i] = row | (((row - starts[i]) | (ends[i] - 1 - row)) >> 63);
+    }
+    firstRowNeeded = Math.max(page.end() + offset, starts[page.rows() - 1]);
+    return rows;
+  }
+
+  private long[] rowsWithValues(CurrentWindowPage page) {
+    long[] starts = page.partitions().starts();
+    long[] ends = page.partitions().ends(offset > 0 ? WindowGroupBoundaries.ALL_THE_WAY : 0);
+    long[] rows = page.arena().longs(page.rows());
+    int ahead = offset > 0 ? 1 : 0;
+    for (int i = 0; i < page.rows(); i++) {
+      rows[i] = nonNull.find(page.start() + i + ahead, offset - ahead, starts[i], ends[i]);
+    }
+    firstRowNeeded = nonNull.firstRowNeeded();
+    return rows;
   }
 
   @Override

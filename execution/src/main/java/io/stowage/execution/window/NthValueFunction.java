@@ -11,6 +11,7 @@ final class NthValueFunction implements WindowFunction {
   private final WindowCall.NthValue call;
   private final WindowFrameBounds frames;
   private final WindowColumnCursor argument;
+  private final NonNullRowFinder nonNull;
   private long firstRowNeeded;
 
   NthValueFunction(
@@ -21,6 +22,7 @@ final class NthValueFunction implements WindowFunction {
     int position = ColumnPositions.position(call.argument(), columns);
     this.call = call;
     this.frames = frames;
+    this.nonNull = new NonNullRowFinder(pages, position);
     this.argument = new WindowColumnCursor(pages, batch -> batch.column(position));
   }
 
@@ -33,7 +35,14 @@ final class NthValueFunction implements WindowFunction {
     long[] rows = new long[page.rows()];
     for (int i = 0; i < rows.length; i++) {
       long row = position < 0 ? to[i] - 1 : from[i] + position - 1;
-      rows[i] = to[i] - from[i] >= Math.abs(position) ? row : -1;
+      if (call.ignoresNulls()) {
+        rows[i] =
+            position < 0
+                ? nonNull.find(to[i], -1, from[i], to[i])
+                : nonNull.find(from[i], position - 1, from[i], to[i]);
+      } else {
+        rows[i] = to[i] - from[i] >= Math.abs(position) ? row : -1;
+      }
     }
 
     long last = rows[rows.length - 1];
@@ -45,6 +54,7 @@ final class NthValueFunction implements WindowFunction {
 
   @Override
   public long firstRowNeeded() {
-    return Math.min(firstRowNeeded, frames.firstRowNeeded());
+    return Math.min(
+        call.ignoresNulls() ? nonNull.firstRowNeeded() : firstRowNeeded, frames.firstRowNeeded());
   }
 }

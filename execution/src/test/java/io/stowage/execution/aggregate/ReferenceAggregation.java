@@ -74,6 +74,8 @@ final class ReferenceAggregation {
       case SUM -> values.isEmpty() ? Value.NULL : sum(call.output().type(), values);
       case BIT_AND -> bitwise(values, (a, b) -> a & b);
       case BIT_OR -> bitwise(values, (a, b) -> a | b);
+      case APPROX_COUNT_DISTINCT ->
+          throw new IllegalArgumentException("an estimate has no reference");
       case VAR_POP -> variance(values, values.size());
       case VAR_SAMP -> variance(values, values.size() - 1);
       case COVAR_POP, COVAR_SAMP, CORR, STRING_AGG ->

@@ -34,15 +34,22 @@ record RandomWindowCalls(Random random, List<Column> columns, List<SortKey> orde
       }
       case 1 ->
           new WindowCall.Ntile(TestRowSet.column(id, DataType.BIGINT), 1 + Math.abs(distance()));
-      case 2 ->
-          new WindowCall.LeadOrLag(
-              like,
-              argument,
-              distance(),
-              random.nextBoolean() ? argument : Literal.nullOf(argument.type()));
+      case 2 -> {
+        long distance = distance();
+        yield new WindowCall.LeadOrLag(
+            like,
+            argument,
+            distance,
+            random.nextBoolean() ? argument : Literal.nullOf(argument.type()),
+            distance != 0 && random.nextInt(3) == 0);
+      }
       case 3 ->
           new WindowCall.NthValue(
-              like, argument, TestRowSet.pick(random, List.of(-1L, 1L, 3L, 800L)), frame());
+              like,
+              argument,
+              TestRowSet.pick(random, List.of(-1L, 1L, 3L, 800L)),
+              frame(),
+              random.nextInt(3) == 0);
       default -> new WindowCall.FramedAggregate(aggregate(id, argument), frame());
     };
   }

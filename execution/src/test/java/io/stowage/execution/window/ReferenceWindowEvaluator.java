@@ -23,13 +23,24 @@ record ReferenceWindowEvaluator(TestRowSet partition, List<SortKey> order) {
       case WindowCall.Ranking ranking -> rank(ranking.kind(), row);
       case WindowCall.Ntile tile -> tile(tile.tiles(), row);
       case WindowCall.LeadOrLag shift -> {
-        long other = row + shift.offset();
-        yield other >= 0 && other < size()
-            ? at((int) other, shift.argument())
-            : at(row, shift.fallback());
+        int step = shift.offset() < 0 ? -1 : 1;
+        yield IntStream.iterate(row, other -> other >= 0 && other < size(), other -> other + step)
+            .filter(
+                other ->
+                    other == row
+                        || !shift.ignoresNulls()
+                        || !at(other, shift.argument()).equals(Value.NULL))
+            .skip(Math.abs(shift.offset()))
+            .mapToObj(other -> at(other, shift.argument()))
+            .findFirst()
+            .orElseGet(() -> at(row, shift.fallback()));
       }
       case WindowCall.NthValue nth -> {
-        int[] frame = frame(nth.frame(), row).toArray();
+        int[] frame =
+            frame(nth.frame(), row)
+                .filter(
+                    other -> !nth.ignoresNulls() || !at(other, nth.argument()).equals(Value.NULL))
+                .toArray();
         long index = nth.position() < 0 ? frame.length - 1 : nth.position() - 1;
         yield index >= 0 && index < frame.length
             ? at(frame[(int) index], nth.argument())
@@ -125,7 +136,7 @@ record ReferenceWindowEvaluator(TestRowSet partition, List<SortKey> order) {
           values.stream().reduce((a, b) -> new Value.Whole(whole(a) & whole(b))).orElse(Value.NULL);
       case BIT_OR ->
           values.stream().reduce((a, b) -> new Value.Whole(whole(a) | whole(b))).orElse(Value.NULL);
-      case VAR_POP, VAR_SAMP, COVAR_POP, COVAR_SAMP, CORR, STRING_AGG ->
+      case VAR_POP, VAR_SAMP, APPROX_COUNT_DISTINCT, COVAR_POP, COVAR_SAMP, CORR, STRING_AGG ->
           throw new IllegalArgumentException("no reference for " + call);
     };
   }

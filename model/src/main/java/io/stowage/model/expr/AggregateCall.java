@@ -20,6 +20,7 @@ public record AggregateCall(
   public DataType stateType() {
     return switch (function) {
       case COUNT, MIN, MAX, BOOL_AND, BOOL_OR, BIT_AND, BIT_OR -> output.type();
+      case APPROX_COUNT_DISTINCT -> DataType.BYTES;
       case SUM -> output.type().equals(DataType.DOUBLE) ? DataType.BYTES : output.type();
       case VAR_POP, VAR_SAMP, COVAR_POP, COVAR_SAMP, CORR, STRING_AGG -> DataType.BYTES;
     };

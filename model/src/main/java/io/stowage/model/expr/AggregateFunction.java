@@ -17,6 +17,11 @@ public enum AggregateFunction {
   BIT_AND,
   /** Of integers. The result has the argument's type. */
   BIT_OR,
+  /**
+   * Estimates how many different {@linkplain ScalarFunction#KEY_HASH hashes} there are. It is NULL
+   * for none.
+   */
+  APPROX_COUNT_DISTINCT,
   /** Of DOUBLEs. */
   VAR_POP,
   /** Of DOUBLEs. */
@@ -34,7 +39,7 @@ public enum AggregateFunction {
   /** Whether the result stays the same if some of the input rows are repeated. */
   public boolean ignoresDuplicates() {
     return switch (this) {
-      case MIN, MAX, BOOL_AND, BOOL_OR, BIT_AND, BIT_OR -> true;
+      case MIN, MAX, BOOL_AND, BOOL_OR, BIT_AND, BIT_OR, APPROX_COUNT_DISTINCT -> true;
       case COUNT, SUM, VAR_POP, VAR_SAMP, COVAR_POP, COVAR_SAMP, CORR, STRING_AGG -> false;
     };
   }

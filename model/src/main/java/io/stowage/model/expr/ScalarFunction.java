@@ -167,10 +167,21 @@ public enum ScalarFunction {
   DATE_TRUNC,
   /** Year, month and day. */
   MAKE_DATE,
-  /** A TIMESTAMP and a literal pattern. */
+  /**
+   * A TIMESTAMP, a literal pattern, and optionally the seconds by which its zone is ahead of UTC.
+   */
   TO_CHAR,
-  /** A TEXT and a literal pattern: the TIMESTAMP that it spells. */
+  /**
+   * A TEXT and a literal pattern: the TIMESTAMP that it spells. With the name of a zone, for texts
+   * that have no offset, it gives a TIMESTAMPTZ.
+   */
   PARSE_TIMESTAMP,
+  /** A NUMERIC, a DOUBLE or a REAL, and a pattern of {@code to_char}. */
+  FORMAT_NUMBER,
+  /** An INTERVAL and a literal pattern of {@code to_char}. */
+  FORMAT_INTERVAL,
+  /** A pattern of SIMILAR TO and its escape character: the regular expression that it means. */
+  SIMILAR_TO_ESCAPE,
   /** Two TIMESTAMPs: the INTERVAL by which the first is later, in months, days and time. */
   AGE,
   /** A TIMESTAMP and an INTERVAL. */
@@ -326,9 +337,17 @@ public enum ScalarFunction {
   ONLY_ROW,
   /**
    * A message, with which it fails as an invalid argument. It stands in a CASE that checks the
-   * arguments of another function.
+   * arguments of another function, or a constraint. A second argument gives another SQLSTATE.
    */
   REFUSE,
+  /** The arguments of a function, and its name as a literal: its result, or NULL for bad data. */
+  TRY,
+  /**
+   * A literal key of 16 bytes, and BIGINTs or strings that identify a row: a DOUBLE from 0 below 1.
+   */
+  RANDOM,
+  /** As {@link #RANDOM}, for a UUID of version 4. */
+  RANDOM_UUID,
   /** The position of its arguments in the hash space, as a BIGINT. */
   KEY_HASH,
 
@@ -358,6 +377,7 @@ public enum ScalarFunction {
   /** Whether a strict function may give NULL although no argument is NULL. */
   public boolean mayFindNothing() {
     return this == SCALE
+        || this == TRY
         || this == REGEXP_SUBSTR
         || this == ARRAY_ELEMENT
         || EnumSet.range(JSON_FIELD, JSON_TEXT).contains(this);

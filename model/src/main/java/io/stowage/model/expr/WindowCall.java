@@ -22,12 +22,22 @@ public sealed interface WindowCall {
   record Ntile(Column output, long tiles) implements WindowCall {}
 
   /** LEAD, or with a negative offset LAG. */
-  record LeadOrLag(Column output, Column argument, long offset, ColumnOrLiteral fallback)
-      implements WindowCall {}
+  record LeadOrLag(
+      Column output, Column argument, long offset, ColumnOrLiteral fallback, boolean ignoresNulls)
+      implements WindowCall {
+    public LeadOrLag(Column output, Column argument, long offset, ColumnOrLiteral fallback) {
+      this(output, argument, offset, fallback, false);
+    }
+  }
 
   /** FIRST_VALUE or NTH_VALUE for a position from 1 up; LAST_VALUE for -1. */
-  record NthValue(Column output, Column argument, long position, WindowFrame frame)
-      implements WindowCall {}
+  record NthValue(
+      Column output, Column argument, long position, WindowFrame frame, boolean ignoresNulls)
+      implements WindowCall {
+    public NthValue(Column output, Column argument, long position, WindowFrame frame) {
+      this(output, argument, position, frame, false);
+    }
+  }
 
   /** An aggregate over a frame. */
   record FramedAggregate(AggregateCall aggregate, WindowFrame frame) implements WindowCall {

@@ -2,7 +2,7 @@ package io.stowage.model.layout;
 
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
-import io.stowage.model.table.TableConstraint;
+import io.stowage.model.expr.SqlPlaceholders;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import java.util.List;
@@ -53,7 +53,7 @@ public record Subpartitioning(
 
   /** The expression as SQL, given the name of the field at each position. */
   public String sql(IntFunction<String> nameOfField) {
-    return TableConstraint.withNames(text, number -> nameOfField.apply(fields.get(number - 1)));
+    return SqlPlaceholders.replace(text, number -> nameOfField.apply(fields.get(number - 1)));
   }
 
   /** The same expression, where its fields are at other positions. */

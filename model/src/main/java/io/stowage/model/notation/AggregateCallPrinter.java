@@ -10,6 +10,8 @@ import java.util.List;
 
 /** Prints aggregate and window calls as {@code output := function(arguments)}. */
 final class AggregateCallPrinter {
+  private static final String IGNORE_NULLS = " IGNORE NULLS";
+
   private final ExpressionPrinter exprs;
 
   AggregateCallPrinter(ExpressionPrinter exprs) {
@@ -32,13 +34,24 @@ final class AggregateCallPrinter {
               Column output,
               Column argument,
               long offset,
-              ColumnOrLiteral fallback) -> {
+              ColumnOrLiteral fallback,
+              boolean ignoresNulls) -> {
         Literal distance = Literal.bigint(Math.abs(offset));
         String arguments = exprs.list(List.of(argument, distance, fallback));
-        yield assigned(output, offset < 0 ? "lag" : "lead", arguments);
+        yield assigned(
+            output, offset < 0 ? "lag" : "lead", arguments + (ignoresNulls ? IGNORE_NULLS : ""));
       }
-      case WindowCall.NthValue(Column output, Column argument, long position, WindowFrame frame) ->
-          assigned(output, "nth_value", exprs.of(argument) + ", " + position) + frame(frame);
+      case WindowCall.NthValue(
+              Column output,
+              Column argument,
+              long position,
+              WindowFrame frame,
+              boolean ignoresNulls) ->
+          assigned(
+                  output,
+                  "nth_value",
+                  exprs.of(argument) + ", " + position + (ignoresNulls ? IGNORE_NULLS : ""))
+              + frame(frame);
       case WindowCall.FramedAggregate(AggregateCall aggregate, WindowFrame frame) ->
           aggregate(aggregate) + frame(frame);
     };

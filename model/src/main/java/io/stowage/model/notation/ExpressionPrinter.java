@@ -59,6 +59,11 @@ final class ExpressionPrinter {
     return switch (expr) {
       case Column column -> names.of(column);
       case Literal literal -> literal(literal);
+      // Whoever saw the key could compute the values.
+      case FunctionCall call
+          when call.function() == ScalarFunction.RANDOM
+              || call.function() == ScalarFunction.RANDOM_UUID ->
+          "%s(%s)".formatted(lowerCase(call.function()), list(call.columns().toList()));
       case FunctionCall call -> call(call);
     };
   }

@@ -23,23 +23,25 @@ public record DistinctSketch(ImmutableBytes ranks) {
     return new DistinctSketch(ImmutableBytes.copyOf(greatest));
   }
 
-  /** Ertl's estimator, which needs no separate rule for small counts. */
   public long estimate() {
+    return estimate(ranks.toArray());
+  }
+
+  /** Ertl's estimator, for any number of buckets. It needs no separate rule for small counts. */
+  public static long estimate(byte[] ranks) {
+    double buckets = ranks.length;
     double sum = 0;
-    int empty = BUCKETS;
-    for (byte rank : ranks.toArray()) {
+    int empty = ranks.length;
+    for (byte rank : ranks) {
       if (rank > 0) {
         sum += 1.0 / (1L << rank);
         empty--;
       }
     }
-    return empty == BUCKETS
+    return empty == ranks.length
         ? 0
         : Math.round(
-            BUCKETS
-                * BUCKETS
-                / (2 * Math.log(2))
-                / (sum + BUCKETS * sigma((double) empty / BUCKETS)));
+            buckets * buckets / (2 * Math.log(2)) / (sum + buckets * sigma(empty / buckets)));
   }
 
   /** The series x + x^2 + 2x^4 + 4x^8 + ..., for an x below one. */

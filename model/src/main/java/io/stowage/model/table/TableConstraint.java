@@ -1,11 +1,10 @@
 package io.stowage.model.table;
 
+import io.stowage.model.expr.SqlPlaceholders;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * A key or a CHECK of one version of a table. Its expressions are SQL in which {@code $n} stands
@@ -33,8 +32,6 @@ public record TableConstraint(
     boolean nullsEqual,
     String timeZone,
     String references) {
-  private static final Pattern QUOTED_OR_PLACEHOLDER =
-      Pattern.compile("'[^']*'|\"[^\"]*\"|\\$(\\d+)");
 
   /** A foreign key is only recorded. Nothing enforces it or relies on it. */
   public enum Kind {
@@ -74,19 +71,7 @@ public record TableConstraint(
 
   /** One of its expressions as SQL, given the name of the field at each position. */
   public String sql(String expression, IntFunction<String> nameOfField) {
-    return withNames(expression, number -> nameOfField.apply(fields.get(number - 1)));
-  }
-
-  /** The SQL with each {@code $n} replaced, unless that is within quotes. */
-  public static String withNames(String sql, IntFunction<String> ofNumber) {
-    return QUOTED_OR_PLACEHOLDER
-        .matcher(sql)
-        .replaceAll(
-            match ->
-                Matcher.quoteReplacement(
-                    match.group(1) == null
-                        ? match.group()
-                        : ofNumber.apply(Integer.parseInt(match.group(1)))));
+    return SqlPlaceholders.replace(expression, number -> nameOfField.apply(fields.get(number - 1)));
   }
 
   public TableConstraint named(String other) {

@@ -112,12 +112,20 @@ final class ExpressionDecoder {
       case SHIFT -> {
         var shift = message.getShift();
         yield new WindowCall.LeadOrLag(
-            output, column(shift.getArgument()), shift.getOffset(), operand(shift.getFallback()));
+            output,
+            column(shift.getArgument()),
+            shift.getOffset(),
+            operand(shift.getFallback()),
+            shift.getIgnoresNulls());
       }
       case NTH -> {
         var nth = message.getNth();
         yield new WindowCall.NthValue(
-            output, column(nth.getArgument()), nth.getPosition(), frame(nth.getFrame()));
+            output,
+            column(nth.getArgument()),
+            nth.getPosition(),
+            frame(nth.getFrame()),
+            nth.getIgnoresNulls());
       }
       case FRAMED ->
           new WindowCall.FramedAggregate(

@@ -120,12 +120,14 @@ final class ExpressionEncoder {
               .getShiftBuilder()
               .setArgument(column(shift.argument()))
               .setOffset(shift.offset())
+              .setIgnoresNulls(shift.ignoresNulls())
               .setFallback(expr(shift.fallback()));
       case WindowCall.NthValue nth ->
           message
               .getNthBuilder()
               .setArgument(column(nth.argument()))
               .setPosition(nth.position())
+              .setIgnoresNulls(nth.ignoresNulls())
               .setFrame(frame(nth.frame()));
       case WindowCall.FramedAggregate framed ->
           message

@@ -34,7 +34,9 @@ public final class AnalyzedQuery {
   private AnalyzedQuery(StatementBindingContext context, BoundQuery query) {
     this.context = context;
     this.query = query;
-    this.plan = new LogicalPlanBuilder(context.ids, context.decorrelator.decorrelate(query.plan()));
+    this.plan =
+        new LogicalPlanBuilder(
+            context.ids, context.decorrelator.decorrelate(context.random.resolve(query.plan())));
   }
 
   /** {@code targets} are the fields that an INSERT fills, and otherwise empty. */
@@ -133,7 +135,7 @@ public final class AnalyzedQuery {
   }
 
   public LogicalQuery rootedIn(LogicalOperator root) {
-    LogicalQuery whole = context.shared.query(plan.add(root).build());
+    LogicalQuery whole = context.shared.query(context.random.resolve(plan.add(root).build()));
     if (!context.absentColumns.isEmpty()) {
       requireNoAbsentColumn(PlanNormalizer.withoutUnusedColumns(whole));
     }

@@ -15,6 +15,7 @@ import io.stowage.sql.typing.LiteralTyping;
 import io.stowage.sql.typing.PaddedText;
 import io.stowage.sql.typing.RowFunctionResolver;
 import io.stowage.sql.typing.ScalarFunctionResolver;
+import io.stowage.sql.typing.TolerantCasts;
 import io.stowage.sql.typing.TypeCoercion;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,6 +85,7 @@ record ExpressionBinder(StatementBindingContext context, NameScope scope) {
       case ExpressionSyntax.FunctionCall call -> new FunctionCallBinder(this, call).bind();
       case ExpressionSyntax.Cast cast -> TypeCoercion.cast(bind(cast.operand()), cast.type());
       case ExpressionSyntax.PgCast cast -> cast(cast);
+      case ExpressionSyntax.TryCast cast -> TolerantCasts.cast(bind(cast.operand()), cast.type());
       case ExpressionSyntax.ArrayOfList array ->
           BoundExpression.of(ArrayTyping.construct(bind(array.elements())));
       case ExpressionSyntax.AnyOfArray any -> new PredicateBinder(this).anyOfArray(any);
@@ -102,7 +104,7 @@ record ExpressionBinder(StatementBindingContext context, NameScope scope) {
       case ExpressionSyntax.Exists exists -> new PredicateBinder(this).exists(exists);
       case ExpressionSyntax.NestedQuery query ->
           new PredicateBinder(this).onlyRow(query, 1).getFirst();
-      case ExpressionSyntax.Row _, ExpressionSyntax.FieldSelection _ ->
+      case ExpressionSyntax.Row _, ExpressionSyntax.WholeRow _, ExpressionSyntax.FieldSelection _ ->
           throw token.unsupported("a row as a value");
       case ExpressionSyntax.Default _ ->
           throw token.error(

@@ -67,6 +67,7 @@ record FromClauseBinder(StatementBindingContext context, NameScope outer) {
   BoundFrom source(BoundQuery query, Optional<SqlToken> name) {
     Set<Column> taken = new HashSet<>();
     List<Assignment> copies = new ArrayList<>();
+    name.flatMap(own -> context.wholeRows.mark(own, context.ids)).ifPresent(copies::add);
     List<BoundExpression> values = new ArrayList<>();
     for (BoundExpression field : query.fields()) {
       String fieldName = query.names().get(values.size());

@@ -14,6 +14,7 @@ import io.stowage.sql.syntax.WindowSpecification;
 import io.stowage.sql.typing.AggregateFunctionResolver;
 import io.stowage.sql.typing.BoundExpression;
 import io.stowage.sql.typing.CollectingAggregates;
+import io.stowage.sql.typing.ConditionalFunctionResolver;
 import io.stowage.sql.typing.DeclaredTypeCasts;
 import io.stowage.sql.typing.JsonConstructors;
 import io.stowage.sql.typing.RowFunctionResolver;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -36,9 +38,14 @@ record FunctionCallBinder(ExpressionBinder expressions, ExpressionSyntax.Functio
       SqlToken.words(
           "to_json to_jsonb row_to_json json_agg jsonb_agg json_object_agg jsonb_object_agg"
               + " json_build_object jsonb_build_object json_build_array jsonb_build_array");
+  private static final Set<String> PICK_A_ROW =
+      SqlToken.words("lag lead first_value last_value nth_value");
 
   BoundExpression bind() {
     String name = call.name();
+    if (call.ignoresNulls() && !PICK_A_ROW.contains(name)) {
+      throw error(SqlState.SYNTAX_ERROR, name + " takes no IGNORE NULLS");
+    }
     if (!call.orderBy().isEmpty() && (!name.endsWith("_agg") || call.over().isPresent())) {
       throw call.token().unsupported("ORDER BY in this aggregate");
     }
@@ -75,7 +82,8 @@ record FunctionCallBinder(ExpressionBinder expressions, ExpressionSyntax.Functio
     if (!ScalarFunctionResolver.exists(name)
         && sessionValue.isEmpty()
         && !returnsRows
-        && !name.equals(GROUPING)) {
+        && !name.equals(GROUPING)
+        && !RandomValuePlanner.isRandom(name)) {
       throw ScalarFunctionResolver.missing(call.token());
     }
     if (call.distinct()) {
@@ -86,6 +94,9 @@ record FunctionCallBinder(ExpressionBinder expressions, ExpressionSyntax.Functio
         || call.filter().isPresent()
         || call.withinGroup().isPresent()) {
       throw error(SqlState.UNDEFINED_FUNCTION, "there is no aggregate " + name);
+    }
+    if (RandomValuePlanner.isRandom(name) && call.arguments().isEmpty()) {
+      return expressions.context().random.call(call.token(), expressions.scope());
     }
     if (name.equals(GROUPING)) {
       return grouping();
@@ -227,7 +238,30 @@ record FunctionCallBinder(ExpressionBinder expressions, ExpressionSyntax.Functio
                                   "case", filter, value, BoundExpression.Untyped.NULL))
                       .toList();
     }
-    return windows.call(call.name(), arguments, window, within);
+    return windows.call(call.name(), arguments, window, call.ignoresNulls(), within);
+  }
+
+  /** Counting is all that can be done with a row. It counts even if all its fields are NULL. */
+  private Optional<Expr> countedRow(ExpressionBinder binder, ExpressionSyntax written) {
+    Function<List<BoundExpression>, Expr> value =
+        fields ->
+            call.distinct() && !fields.isEmpty()
+                ? AggregateFunctionResolver.rowKey(fields)
+                : Literal.TRUE;
+    if (written instanceof ExpressionSyntax.Row row) {
+      return Optional.of(value.apply(binder.bind(row.fields())));
+    }
+    return binder
+        .scope()
+        .wholeRow(written)
+        .map(
+            source ->
+                ConditionalFunctionResolver.when(
+                    binder.context().wholeRows.markerOf(source.name()),
+                    value.apply(
+                        source.columns().stream()
+                            .map(FromClauseNamespace.VisibleColumn::value)
+                            .toList())));
   }
 
   /** The json of an argument that is a row, or names a table of FROM. */
@@ -241,6 +275,7 @@ record FunctionCallBinder(ExpressionBinder expressions, ExpressionSyntax.Functio
                   binder.bind(row.fields())));
       case ExpressionSyntax.ColumnName name when name.parts().size() == 1 ->
           binder.scope().rowAsJson(name.token());
+      case ExpressionSyntax.WholeRow row -> binder.scope().rowAsJson(row.table().getLast());
       default -> Optional.empty();
     };
   }
@@ -250,6 +285,12 @@ record FunctionCallBinder(ExpressionBinder expressions, ExpressionSyntax.Functio
       return call.arguments().stream()
           .map(argument -> wholeRow(argument, binder).orElseGet(() -> binder.bind(argument)))
           .toList();
+    }
+    if (call.name().equals("count") && call.arguments().size() == 1) {
+      Optional<Expr> row = countedRow(binder, call.arguments().getFirst());
+      if (row.isPresent()) {
+        return List.of(BoundExpression.of(row.get()));
+      }
     }
     return binder.context().constants.inlinedFor(call.name(), binder.bind(call.arguments()));
   }

@@ -118,7 +118,7 @@ record GroupByBinder(ExpressionBinder expressions, SelectList list, LogicalPlanB
             .collect(Collectors.toSet()));
   }
 
-  private static Stream<String> functionsIn(ExpressionSyntax written) {
+  static Stream<String> functionsIn(ExpressionSyntax written) {
     return switch (written) {
       case ExpressionSyntax.Cast cast -> functionsIn(cast.operand());
       case ExpressionSyntax.Operation operation ->

@@ -5,6 +5,7 @@ import io.stowage.model.table.SqlIdentifiers;
 import io.stowage.sql.analyzer.FromClauseNamespace.Schema;
 import io.stowage.sql.lexer.CanonicalTableName;
 import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.syntax.ExpressionSyntax;
 import io.stowage.sql.syntax.SelectItem;
 import io.stowage.sql.typing.BoundExpression;
 import io.stowage.sql.typing.JsonConstructors;
@@ -134,6 +135,18 @@ record NameScope(
         .map(
             other -> "; there is %s, which needs its quotes".formatted(SqlIdentifiers.quote(other)))
         .orElse("");
+  }
+
+  /** The source that {@code t.*} names, or {@code t} if no column has that name. */
+  Optional<FromClauseNamespace.Source> wholeRow(ExpressionSyntax written) {
+    if (written instanceof ExpressionSyntax.WholeRow(List<SqlToken> table)) {
+      return owner(table, written.token()).names.source(table.getLast().value());
+    }
+    boolean isFreeName =
+        written instanceof ExpressionSyntax.ColumnName(List<SqlToken> parts)
+            && parts.size() == 1
+            && outwards().allMatch(scope -> scope.names.column(written.token()).isEmpty());
+    return isFreeName ? names.source(written.token().value()) : Optional.empty();
   }
 
   /** What {@code *} or {@code t.*} stands for. */

@@ -29,6 +29,7 @@ public final class OutputColumnNames {
       case ExpressionSyntax.FunctionCall call -> Optional.of(call.name());
       case ExpressionSyntax.Exists _ -> Optional.of("exists");
       case ExpressionSyntax.Cast cast -> given(cast.operand());
+      case ExpressionSyntax.TryCast cast -> given(cast.operand());
       case ExpressionSyntax.PgCast cast -> given(cast.operand());
       case ExpressionSyntax.Subscript subscript -> given(subscript.array());
       case ExpressionSyntax.Operation slice when slice.function().equals("[:]") ->

@@ -174,10 +174,19 @@ record PredicateBinder(ExpressionBinder expressions) {
     NameScope scope = expressions.scope();
     List<?> key =
         List.of(use, written.tokens().stream().map(t -> Map.entry(t.kind(), t.value())).toList());
-    List<BoundExpression> terms = scope.subqueries().get(key);
+    List<BoundExpression> terms =
+        scope.subqueries().getOrDefault(key, scope.subqueries().get(List.of(use, written.token())));
     if (terms == null) {
+      int randomCalls = expressions.context().random.calls();
       terms = values.apply(new QueryBinder(expressions.context()).bind(written.query(), scope));
-      scope.subqueries().put(key, terms);
+      // Two subqueries with random values differ, although their texts do not.
+      scope
+          .subqueries()
+          .put(
+              expressions.context().random.calls() == randomCalls
+                  ? key
+                  : List.of(use, written.token()),
+              terms);
     }
     return terms;
   }

@@ -32,9 +32,18 @@ record QueryBinder(StatementBindingContext context) {
 
   /** If the query is a plain VALUES, each cell is converted to the field that gets it. */
   BoundQuery bind(QueryExpression query, NameScope outer, List<Field> targets) {
+    BoundQuery bound = bindClauses(query, outer, targets);
+    return bound.withPlan(context.random.resolve(bound.plan()));
+  }
+
+  private BoundQuery bindClauses(QueryExpression query, NameScope outer, List<Field> targets) {
     NameScope scope = with(query.with(), outer);
     if (query.body() instanceof QueryBody.Select select) {
-      return new SelectBinder(context, select, scope).bind(query);
+      int marked = context.wholeRows.count();
+      BoundQuery bound = new SelectBinder(context, select, scope).bind(query);
+      return context.wholeRows.count() == marked
+          ? bound
+          : new SelectBinder(context, select, scope).bind(query);
     }
     if (query.orderBy().isEmpty() && query.limit().isEmpty() && query.offset().isEmpty()) {
       return query.body() instanceof QueryBody.ValuesList values

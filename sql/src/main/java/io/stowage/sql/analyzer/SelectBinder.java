@@ -142,6 +142,8 @@ final class SelectBinder {
         query.orderBy().stream().map(OrderByItem::key).map(key).toList();
     readings.reorder(beforeHaving - (beforeOutputs - beforeKeys), beforeHaving);
     List<BoundExpression> distinctOn = select.distinctOn().stream().map(key).toList();
+    Optional<BoundExpression> qualify =
+        select.qualify().map(keys::condition).map(BoundExpression::of);
     if (!distinctOn.isEmpty() && !sortKeys.isEmpty()) {
       // PostgreSQL would make its rows only after it has kept the first row of each key.
       rowFunctions.requireAbsentOrAmong(Stream.concat(distinctOn.stream(), sortKeys.stream()));
@@ -153,6 +155,7 @@ final class SelectBinder {
     UnaryOperator<BoundExpression> regrouped = group(having);
     List<SortKey> kept = aggregation.isUsed() ? List.of() : inputOrder;
     windows.compute(plan, regrouped, kept);
+    qualify.map(regrouped).ifPresent(condition -> plan.filter(condition.value().conjuncts()));
     List<SortKey> ofElements = rowFunctions.plan(regrouped);
     List<BoundExpression> fields = project(outputs.stream().map(regrouped).toList());
     boolean inherits = query.orderBy().isEmpty() && !select.distinct();

@@ -99,7 +99,21 @@ final class SelectList {
     }
     return key instanceof ExpressionSyntax.ColumnName(List<SqlToken> parts) && parts.size() == 1
         ? named(token, item)
+        : repeatedRandomItem(key);
+  }
+
+  /** As in PostgreSQL, {@code SELECT random() ... ORDER BY random()} sorts by the values shown. */
+  private Optional<Integer> repeatedRandomItem(ExpressionSyntax key) {
+    // A tree prints its tokens without their positions.
+    return callsRandom(key)
+        ? written.keySet().stream()
+            .filter(index -> String.valueOf(written.get(index)).equalsIgnoreCase(key.toString()))
+            .min(Integer::compare)
         : Optional.empty();
+  }
+
+  private static boolean callsRandom(ExpressionSyntax key) {
+    return GroupByBinder.functionsIn(key).anyMatch(RandomValuePlanner::isRandom);
   }
 
   /** The index of the first item with a name. Any others must have the same value. */

@@ -35,6 +35,9 @@ final class StatementBindingContext {
   final SharedSubplanRegistry shared = new SharedSubplanRegistry(subqueries);
   final SubqueryDecorrelator decorrelator = new SubqueryDecorrelator(subqueries, shared);
 
+  final RandomValuePlanner random = new RandomValuePlanner(this);
+  final WholeRowReferences wholeRows = new WholeRowReferences();
+
   private final NameResolution resolution;
 
   StatementBindingContext(BindingEnvironment environment, NameResolution resolution) {

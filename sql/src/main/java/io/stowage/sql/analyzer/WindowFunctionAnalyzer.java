@@ -80,7 +80,8 @@ final class WindowFunctionAnalyzer {
     }
   }
 
-  private record PendingCall(String function, List<BoundExpression> arguments, WindowFrame frame) {}
+  private record PendingCall(
+      String function, List<BoundExpression> arguments, WindowFrame frame, boolean ignoresNulls) {}
 
   WindowFunctionAnalyzer(List<QueryBody.NamedWindow> definitions, ColumnIdAllocator ids) {
     this.definitions = definitions;
@@ -104,6 +105,7 @@ final class WindowFunctionAnalyzer {
       String function,
       List<BoundExpression> given,
       WindowSpecification written,
+      boolean ignoresNulls,
       ExpressionBinder binder) {
     WindowSpecification window = resolveNamedWindow(written, definitions);
     UntypedReadings readings = binder.context().environment.readings();
@@ -136,7 +138,7 @@ final class WindowFunctionAnalyzer {
     return pending
         .computeIfAbsent(partitioning, _ -> new LinkedHashMap<>())
         .computeIfAbsent(
-            new PendingCall(function, arguments, frame),
+            new PendingCall(function, arguments, frame, ignoresNulls),
             _ ->
                 trial
                     .call(function, arguments, frame)
@@ -165,7 +167,8 @@ final class WindowFunctionAnalyzer {
                         .call(
                             call.function(),
                             CollectingAggregates.inOrder(call.function(), arguments, inputOrder),
-                            call.frame())
+                            call.frame(),
+                            call.ignoresNulls())
                         .parts()
                         .iterator();
                 placeholders

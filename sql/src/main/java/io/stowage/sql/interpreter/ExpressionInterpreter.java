@@ -137,6 +137,8 @@ record ExpressionInterpreter(
       case ExpressionSyntax.FieldSelection field -> arrays().field(compile(field.row()), token);
       case ExpressionSyntax.Row _ -> throw token.unsupported("a row as a value");
       case ExpressionSyntax.Default _ -> throw token.syntaxError();
+      case ExpressionSyntax.TryCast _, ExpressionSyntax.WholeRow _ ->
+          throw token.unsupported("this in a query of the catalogs");
     };
   }
 

@@ -47,6 +47,9 @@ final class SelectInterpreter {
     select.items().forEach(this::addOutput);
     List<InterpretedExpression> sortKeys = orderBy.stream().map(item -> key(item.key())).toList();
     List<InterpretedExpression> distinctOn = select.distinctOn().stream().map(this::key).toList();
+    if (select.qualify().isPresent()) {
+      throw select.token().unsupported("QUALIFY in a query of the catalogs");
+    }
     List<InterpretedExpression> having = select.having().stream().map(ofOutput::condition).toList();
     boolean isGrouped =
         select.groupBy().isPresent() || deferred.hasAggregates() || !having.isEmpty();

@@ -36,6 +36,13 @@ final class AntlrTokenAdapter {
   private static final Set<String> BEFORE_NAME =
       SqlToken.words("as from join only using on and or not like ilike");
 
+  private static final Set<String> BEFORE_OPERAND =
+      SqlToken.words(
+          "select distinct all by where having case when then else between with set update into using qualify window over");
+  private static final Set<String> AFTER_NAME =
+      SqlToken.words(
+          "as from where group having window order limit offset fetch union intersect except join inner left right full cross natural asof on using set when then else end and or is isnull notnull in like ilike similar between asc desc nulls qualify returning");
+
   private final List<SqlToken> tokens;
 
   /** The last token only marks the end. */
@@ -48,12 +55,51 @@ final class AntlrTokenAdapter {
     List<CommonToken> typed = new ArrayList<>(tokens.size());
     for (SqlToken token : tokens.subList(0, tokens.size() - 1)) {
       boolean aroundQuery = aroundQueries.get(typed.size());
-      int type =
-          token.is("asof") && !startsJoin(typed.size()) ? QueryGrammarParser.NAME : type(token);
+      int type = isOnlyName(typed.size()) ? QueryGrammarParser.NAME : type(token);
       typed.add(new CommonToken(aroundQuery ? QueryGrammarParser.QUERY_PARENTHESIS : type, ""));
     }
     typed.add(new CommonToken(QueryGrammarParser.EOF, ""));
     return new CommonTokenStream(new ListTokenSource(typed));
+  }
+
+  /** Whether a word that PostgreSQL does not reserve stands where it cannot be our keyword. */
+  private boolean isOnlyName(int position) {
+    SqlToken word = tokens.get(position);
+    SqlToken next = tokens.get(position + 1);
+    return word.kind() == SqlToken.Kind.WORD
+        && switch (word.value()) {
+          case "asof" -> !startsJoin(position);
+          case "qualify" -> !startsQualify(position);
+          case "try_cast" -> !next.is("(");
+          case "ignore", "respect" ->
+              !(next.is("nulls")
+                  && position + 2 < tokens.size()
+                  && tokens.get(position + 2).isOneOf(Set.of("over", ")")));
+          default -> false;
+        };
+  }
+
+  /**
+   * QUALIFY is a keyword only between a complete source or operand, and the start of a condition.
+   */
+  private boolean startsQualify(int position) {
+    SqlToken before = tokens.get(Math.max(0, position - 1));
+    SqlToken next = tokens.get(position + 1);
+    boolean followsEnd =
+        before.kind() == SqlToken.Kind.SYMBOL
+            ? before.isOneOf(CLOSERS)
+            : !before.isOneOf(BEFORE_NAME) && !before.isOneOf(BEFORE_OPERAND);
+    if (!followsEnd || position + 2 == tokens.size()) {
+      return false;
+    }
+    if (next.is("(")) {
+      // After an alias, there would be nothing but the names of its columns.
+      return tokens.stream()
+          .skip(position + 2L)
+          .takeWhile(token -> !token.is(")"))
+          .anyMatch(token -> !token.isName() && !token.is(","));
+    }
+    return next.kind() != SqlToken.Kind.SYMBOL && !next.isOneOf(AFTER_NAME);
   }
 
   /** ASOF is not reserved. It is a keyword only between a complete source and the word JOIN. */

@@ -52,7 +52,6 @@ import io.stowage.sql.parser.grammar.QueryGrammarParser.QueryContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.RowContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.ScalarSubqueryContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.SessionValueContext;
-import io.stowage.sql.parser.grammar.QueryGrammarParser.SimilarContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.SliceContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.SortItemContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.SubqueryContext;
@@ -77,8 +76,8 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
@@ -93,6 +92,8 @@ record ExpressionAstBuilder(
 
   private static final Map<String, String> OPPOSITES =
       Map.of("=", "<>", "<>", "=", "<", ">=", ">=", "<", ">", "<=", "<=", ">");
+
+  private static final Set<String> MATCHES = SqlToken.words("~~ ~~* ~ ~* !~~ !~~* !~ !~*");
 
   ExpressionSyntax of(ExpressionContext expression) {
     return expression instanceof PlainOperandContext plain
@@ -194,8 +195,7 @@ record ExpressionAstBuilder(
                 .toList();
         yield negatedIf(like.not != null, new Operation(operator, operator.value(), operands));
       }
-      case SimilarContext similar ->
-          throw tokens.at(similar.operator).unsupported("SIMILAR TO", "use LIKE or ~");
+
       case TestContext test -> test(test);
       default -> throw tokens.first(expression).syntaxError();
     };
@@ -217,16 +217,26 @@ record ExpressionAstBuilder(
 
   /** {@code x < ALL (...)} is {@code NOT x >= ANY (...)}, also where there are NULLs. */
   private ExpressionSyntax quantified(QuantifiedContext test) {
-    SqlToken written = tokens.first(test.comparator());
+    SqlToken written =
+        test.operator == null ? tokens.first(test.comparator()) : tokens.at(test.operator);
+    String symbol = written.is("like") ? "~~" : written.is("ilike") ? "~~*" : written.value();
+    if (test.operator != null
+        && (!MATCHES.contains(symbol) || (test.not != null && !written.isName()))) {
+      throw written.unsupported("this operator before ANY or ALL", "use EXISTS");
+    }
     boolean all = tokens.at(test.all).is("all");
-    String operator =
-        all ? Objects.requireNonNull(OPPOSITES.get(written.value())) : written.value();
+    String operator = all == (test.not == null) ? opposite(symbol) : symbol;
     if (test.array == null) {
       return negatedIf(all, any(written, operator, test.expression(0), test.subquery(), null));
     }
     return negatedIf(
         all,
         new ExpressionSyntax.AnyOfArray(written, operator, of(test.expression(0)), of(test.array)));
+  }
+
+  private static String opposite(String operator) {
+    return OPPOSITES.getOrDefault(
+        operator, operator.startsWith("!") ? operator.substring(1) : "!" + operator);
   }
 
   private ExpressionSyntax any(
@@ -361,6 +371,8 @@ record ExpressionAstBuilder(
               all(choice.when),
               all(choice.then),
               optional(choice.otherwise));
+      case CastContext cast when first.is("try_cast") ->
+          new ExpressionSyntax.TryCast(first, of(cast.expression()), type(cast.type()));
       case CastContext cast -> cast(first, of(cast.expression()), cast.type());
       case TypedStringContext typed -> {
         SqlToken string = tokens.last(typed);
@@ -416,13 +428,16 @@ record ExpressionAstBuilder(
                         Optional.of(w), List.of(), List.of(), Optional.empty()));
     return new FunctionCall(
         name,
-        list(call.expressions()),
+        call.qualifiedName() == null
+            ? list(call.expressions())
+            : List.of(new ExpressionSyntax.WholeRow(parts(call.qualifiedName()))),
         call.star != null,
         call.quantifier() != null && tokens.first(call.quantifier()).is("distinct"),
         orderBy(call.sorted),
         Optional.ofNullable(call.sortItem()).map(this::sortItem),
         optional(call.filter),
-        Optional.ofNullable(call.window()).map(this::window).or(() -> named));
+        Optional.ofNullable(call.window()).map(this::window).or(() -> named),
+        call.nullTreatment().stream().anyMatch(choice -> tokens.first(choice).is("ignore")));
   }
 
   private ExpressionSyntax substring(SubstringContext call) {

@@ -176,6 +176,9 @@ final class QueryAstBuilder {
   }
 
   private QueryBody select(SelectContext select) {
+    if (select.qualify().size() > 1) {
+      throw tokens.first(select.qualify(1)).syntaxError();
+    }
     return new QueryBody.Select(
         tokens.first(select),
         select.distinct != null && select.on == null,
@@ -190,7 +193,8 @@ final class QueryAstBuilder {
         expressions.optional(select.having),
         select.namedWindow().stream()
             .map(w -> new QueryBody.NamedWindow(tokens.first(w), expressions.window(w.window())))
-            .toList());
+            .toList(),
+        select.qualify().stream().findAny().map(clause -> expressions.of(clause.expression())));
   }
 
   private SelectItem item(SelectItemContext item) {

@@ -1,12 +1,12 @@
 package io.stowage.sql.planbuilder;
 
-import io.stowage.model.error.SqlState;
-import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.AggregateCall;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Expand;
 import io.stowage.model.plan.LogicalPlan;
@@ -15,8 +15,10 @@ import io.stowage.model.plan.Values;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.sql.typing.AggregateFunctionResolver.Accumulator;
+import io.stowage.sql.typing.BoundExpression;
 import io.stowage.sql.typing.ConditionalFunctionResolver;
 import io.stowage.sql.typing.LiteralTyping;
+import io.stowage.sql.typing.ScalarFunctionResolver;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -45,6 +47,7 @@ public final class GroupByPlanner {
   /** The columns that differ from one grouping set to the next, with their value in each. */
   private final Map<Column, Function<Integer, ColumnOrLiteral>> varied = new LinkedHashMap<>();
 
+  private Expr setNumber = LiteralTyping.integer(0);
   private final List<AggregateCall> plain = new ArrayList<>();
   private final List<AggregateCall> distinct = new ArrayList<>();
 
@@ -61,7 +64,9 @@ public final class GroupByPlanner {
       outputKeys.add(outputKey(i));
     }
     if (sets.size() > 1) {
-      varied.put(input.ids().fresh("grouping_set", DataType.INTEGER), LiteralTyping::integer);
+      Column number = input.ids().fresh("grouping_set", DataType.INTEGER);
+      varied.put(number, LiteralTyping::integer);
+      setNumber = number;
     }
   }
 
@@ -113,14 +118,19 @@ public final class GroupByPlanner {
     return input;
   }
 
-  /** The keys of the only grouping set. Fails if there are several sets. */
-  List<Column> onlySet() {
-    if (sets.size() > 1) {
-      throw new StowageException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "a percentile or mode cannot be computed for grouping sets; unite separate queries");
+  /** An aggregate that has to be planned for each grouping set by itself, given that set's keys. */
+  BoundExpression forEachSet(Function<List<Column>, BoundExpression> aggregate) {
+    List<BoundExpression> choices = new ArrayList<>();
+    for (int set = 0; set < sets.size(); set++) {
+      if (set < sets.size() - 1) {
+        choices.add(
+            BoundExpression.of(
+                FunctionCall.predicate(
+                    ScalarFunction.EQUAL, setNumber, LiteralTyping.integer(set))));
+      }
+      choices.add(aggregate.apply(sets.get(set).stream().mapToObj(keys::get).toList()));
     }
-    return keys;
+    return choices.size() == 1 ? choices.getFirst() : ScalarFunctionResolver.apply("case", choices);
   }
 
   /** Adds the grouping to the builder that it was given. */

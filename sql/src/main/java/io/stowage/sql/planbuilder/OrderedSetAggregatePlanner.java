@@ -38,7 +38,12 @@ public final class OrderedSetAggregatePlanner {
   private final SortKey order;
   private final BoundExpression value;
 
-  private OrderedSetAggregatePlanner(GroupByPlanner grouping, Expr value, boolean descending) {
+  /** The keys of one grouping set. */
+  private final List<Column> set;
+
+  private OrderedSetAggregatePlanner(
+      GroupByPlanner grouping, List<Column> set, Expr value, boolean descending) {
+    this.set = set;
     this.grouping = grouping;
     this.input = grouping.input();
     this.order = new SortKey(input.column(value), new SortDirection(descending, false));
@@ -58,6 +63,15 @@ public final class OrderedSetAggregatePlanner {
       List<BoundExpression> arguments,
       Optional<Expr> filter,
       GroupByPlanner grouping) {
+    return grouping.forEachSet(set -> apply(name, arguments, filter, grouping, set));
+  }
+
+  private static BoundExpression apply(
+      String name,
+      List<BoundExpression> arguments,
+      Optional<Expr> filter,
+      GroupByPlanner grouping,
+      List<Column> set) {
     int position = name.startsWith("percentile") ? 1 : 0;
     if (arguments.size() <= position
         || arguments.size() > position + 2
@@ -75,6 +89,7 @@ public final class OrderedSetAggregatePlanner {
         value ->
             new OrderedSetAggregatePlanner(
                 grouping,
+                set,
                 filter.map(f -> ConditionalFunctionResolver.when(f, value)).orElse(value),
                 descending);
     BoundExpression sorted = arguments.get(position);
@@ -116,7 +131,7 @@ public final class OrderedSetAggregatePlanner {
   }
 
   private Expr discrete(BoundExpression fraction) {
-    BoundExpression position = call("ceil", call("*", fraction, count(grouping.onlySet())));
+    BoundExpression position = call("ceil", call("*", fraction, count(set)));
     return at(
             number(List.of(order)), call("case", call("=", position, whole(0)), whole(1), position))
         .value();
@@ -152,7 +167,7 @@ public final class OrderedSetAggregatePlanner {
    * second.
    */
   private List<Expr> neighbours(BoundExpression fraction) {
-    BoundExpression position = call("*", fraction, call("-", count(grouping.onlySet()), whole(1)));
+    BoundExpression position = call("*", fraction, call("-", count(set), whole(1)));
     BoundExpression index = call("-", number(List.of(order)), whole(1));
     return List.of(
         at(index, call("floor", position)).value(),
@@ -162,8 +177,7 @@ public final class OrderedSetAggregatePlanner {
 
   private Expr mode(Optional<Expr> key) {
     Column peers = key.map(input::column).orElse(order.column());
-    BoundExpression repeats =
-        count(Stream.concat(grouping.onlySet().stream(), Stream.of(peers)).toList());
+    BoundExpression repeats = count(Stream.concat(set.stream(), Stream.of(peers)).toList());
     SortKey mostFirst = new SortKey(input.column(repeats.value()), SortDirection.DESC);
     return at(number(List.of(mostFirst, order)), whole(1)).value();
   }
@@ -176,7 +190,7 @@ public final class OrderedSetAggregatePlanner {
   }
 
   private BoundExpression number(List<SortKey> by) {
-    return window(grouping.onlySet(), by, "row_number", List.of());
+    return window(set, by, "row_number", List.of());
   }
 
   private BoundExpression count(List<Column> keys) {

@@ -56,6 +56,12 @@ public final class WindowPlanner {
 
   /** The functions that have no frame ignore it. */
   public BoundExpression call(String function, List<BoundExpression> arguments, WindowFrame frame) {
+    return call(function, arguments, frame, false);
+  }
+
+  /** With {@code ignoresNulls}, a function that picks a row's value passes over the NULLs. */
+  public BoundExpression call(
+      String function, List<BoundExpression> arguments, WindowFrame frame, boolean ignoresNulls) {
     return switch (function) {
       case "row_number", "rank", "dense_rank" -> ranking(function, arguments, DataType.BIGINT);
       case "percent_rank", "cume_dist" -> ranking(function, arguments, DataType.DOUBLE);
@@ -66,8 +72,9 @@ public final class WindowPlanner {
                 output(function, DataType.INTEGER),
                 positive(function, arguments.getFirst(), SqlState.INVALID_ARGUMENT_FOR_NTILE)));
       }
-      case "lag", "lead" -> shift(function, arguments);
-      case "first_value", "last_value", "nth_value" -> nth(function, arguments, frame);
+      case "lag", "lead" -> shift(function, arguments, ignoresNulls);
+      case "first_value", "last_value", "nth_value" ->
+          nth(function, arguments, frame, ignoresNulls);
       default ->
           AggregateFunctionResolver.apply(
               function, arguments, (f, argument, type) -> framed(f, argument, type, frame));
@@ -140,7 +147,8 @@ public final class WindowPlanner {
             output(function, type), Ranking.Kind.valueOf(function.toUpperCase(Locale.ROOT))));
   }
 
-  private BoundExpression shift(String function, List<BoundExpression> arguments) {
+  private BoundExpression shift(
+      String function, List<BoundExpression> arguments, boolean ignoresNulls) {
     requireArguments(function, arguments, 1, 3);
     OptionalLong distance =
         arguments.size() > 1
@@ -161,12 +169,17 @@ public final class WindowPlanner {
                   : input.column(values.getLast());
           long offset = function.equals("lag") ? -distance.getAsLong() : distance.getAsLong();
           return add(new WindowCall.LeadOrLag(
-                  output(function, type), input.column(values.getFirst()), offset, fallback))
+                  output(function, type),
+                  input.column(values.getFirst()),
+                  offset,
+                  fallback,
+                  ignoresNulls && offset != 0))
               .value();
         });
   }
 
-  private BoundExpression nth(String function, List<BoundExpression> arguments, WindowFrame frame) {
+  private BoundExpression nth(
+      String function, List<BoundExpression> arguments, WindowFrame frame, boolean ignoresNulls) {
     int count = function.equals("nth_value") ? 2 : 1;
     requireArguments(function, arguments, count, count);
     long position =
@@ -179,7 +192,11 @@ public final class WindowPlanner {
         .map(
             value ->
                 add(new WindowCall.NthValue(
-                        output(function, value.type()), input.column(value), position, frame))
+                        output(function, value.type()),
+                        input.column(value),
+                        position,
+                        frame,
+                        ignoresNulls))
                     .value());
   }
 

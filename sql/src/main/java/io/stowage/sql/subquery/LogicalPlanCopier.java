@@ -131,9 +131,11 @@ public final class LogicalPlanCopier {
       case WindowCall.Ranking ranking -> new WindowCall.Ranking(output, ranking.kind());
       case WindowCall.Ntile tile -> new WindowCall.Ntile(output, tile.tiles());
       case WindowCall.LeadOrLag shift ->
-          new WindowCall.LeadOrLag(output, shift.argument(), shift.offset(), shift.fallback());
+          new WindowCall.LeadOrLag(
+              output, shift.argument(), shift.offset(), shift.fallback(), shift.ignoresNulls());
       case WindowCall.NthValue nth ->
-          new WindowCall.NthValue(output, nth.argument(), nth.position(), nth.frame());
+          new WindowCall.NthValue(
+              output, nth.argument(), nth.position(), nth.frame(), nth.ignoresNulls());
       case WindowCall.FramedAggregate framed ->
           new WindowCall.FramedAggregate(redefined(framed.aggregate()), framed.frame());
     };

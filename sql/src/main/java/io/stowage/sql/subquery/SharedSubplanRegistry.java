@@ -20,6 +20,7 @@ import io.stowage.model.plan.Unnest;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -57,6 +58,16 @@ public final class SharedSubplanRegistry {
     }
     sealed.add(plans.size());
     return register(plan);
+  }
+
+  /** The subplan that a scan reads. */
+  public Optional<LogicalPlan> find(MaterializedScan scan) {
+    return Optional.ofNullable(plans.get(scan.outputId()));
+  }
+
+  /** Replaces that subplan by one with the same rows, which has more columns after its own. */
+  public void widen(MaterializedScan scan, LogicalPlan wider) {
+    plans.put(scan.outputId(), wider);
   }
 
   private boolean hidesNoRows(LogicalPlan plan) {

@@ -43,7 +43,8 @@ public sealed interface ExpressionSyntax {
       List<OrderByItem> orderBy,
       Optional<OrderByItem> withinGroup,
       Optional<ExpressionSyntax> filter,
-      Optional<WindowSpecification> over)
+      Optional<WindowSpecification> over,
+      boolean ignoresNulls)
       implements ExpressionSyntax {
     public static FunctionCall scalar(SqlToken name, List<ExpressionSyntax> arguments) {
       return new FunctionCall(
@@ -54,7 +55,8 @@ public sealed interface ExpressionSyntax {
           List.of(),
           Optional.empty(),
           Optional.empty(),
-          Optional.empty());
+          Optional.empty(),
+          false);
     }
 
     public String name() {
@@ -65,6 +67,18 @@ public sealed interface ExpressionSyntax {
   /** A cast to a type that a column can have. */
   record Cast(SqlToken token, ExpressionSyntax operand, DataType type)
       implements ExpressionSyntax {}
+
+  /** TRY_CAST, which gives NULL for a value that CAST would refuse. */
+  record TryCast(SqlToken token, ExpressionSyntax operand, DataType type)
+      implements ExpressionSyntax {}
+
+  /** {@code t.*} as the argument of a function. */
+  record WholeRow(List<SqlToken> table) implements ExpressionSyntax {
+    @Override
+    public SqlToken token() {
+      return table.getFirst();
+    }
+  }
 
   /** A cast to an array, or to a type that only PostgreSQL's catalogs have. */
   record PgCast(SqlToken token, ExpressionSyntax operand, PgType type)

@@ -24,7 +24,8 @@ public sealed interface QueryBody
       Optional<ExpressionSyntax> where,
       Optional<GroupByClause> groupBy,
       Optional<ExpressionSyntax> having,
-      List<NamedWindow> windows)
+      List<NamedWindow> windows,
+      Optional<ExpressionSyntax> qualify)
       implements QueryBody {
     /** {@code SELECT *}, with no clause but FROM. */
     public static Select all(SqlToken at, Optional<FromClauseItem> from) {
@@ -37,7 +38,8 @@ public sealed interface QueryBody
           Optional.empty(),
           Optional.empty(),
           Optional.empty(),
-          List.of());
+          List.of(),
+          Optional.empty());
     }
   }
 

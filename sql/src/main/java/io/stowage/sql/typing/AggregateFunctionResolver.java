@@ -9,6 +9,7 @@ import io.stowage.model.type.CharacterType;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.DataType.Kind;
 import io.stowage.model.type.NumericType;
+import io.stowage.model.type.SortDirection;
 import io.stowage.sql.lexer.SqlToken;
 import java.math.BigDecimal;
 import java.util.List;
@@ -28,6 +29,7 @@ public final class AggregateFunctionResolver {
   private static final Set<String> NAMES =
       SqlToken.words(
           "count sum avg min max bool_and every bool_or any_value variance var_samp var_pop stddev"
+              + " approx_count_distinct"
               + " stddev_samp stddev_pop bit_and bit_or corr covar_pop covar_samp");
 
   private static final Map<String, AggregateFunction> OF_PAIRS =
@@ -122,6 +124,7 @@ public final class AggregateFunctionResolver {
     Expr result =
         switch (name) {
           case "count" -> into.count(Optional.of(a.get(0).value()));
+          case "approx_count_distinct" -> estimatedCount(a.get(0), into);
           case "sum" -> into.sum(a.number(0));
           case "avg" -> average(a.areExact() ? a.number(0) : a.real(0), into);
           case "min", "any_value" -> extreme(a.get(0), into::min);
@@ -148,6 +151,28 @@ public final class AggregateFunctionResolver {
     return name.equals("count") && a.size() == 1
         ? BoundExpression.of(into.count(Optional.of(ComparisonKeys.groupable(a.get(0)))))
         : apply(name, arguments, into, true);
+  }
+
+  private static Expr estimatedCount(BoundExpression value, Accumulator into) {
+    Expr hash =
+        ConditionalFunctionResolver.when(
+            ConditionalFunctionResolver.isNotNull(value.value()),
+            FunctionCall.of(
+                ScalarFunction.KEY_HASH, DataType.BIGINT, ComparisonKeys.groupable(value)));
+    return ConditionalFunctionResolver.coalesce(
+        into.add(AggregateFunction.APPROX_COUNT_DISTINCT, Optional.of(hash), DataType.BIGINT),
+        Literal.bigint(0));
+  }
+
+  /** A BYTEA that is never NULL, and is equal for rows that GROUP BY would put together. */
+  public static Expr rowKey(List<BoundExpression> fields) {
+    List<Expr> keys =
+        fields.stream()
+            .map(field -> CollectingAggregates.sortKey(field, SortDirection.ASC).value())
+            .toList();
+    return keys.size() == 1
+        ? keys.getFirst()
+        : new FunctionCall(ScalarFunction.CONCAT, keys, DataType.BYTEA);
   }
 
   private static boolean isTotalOfIntervals(FunctionArguments a) {

@@ -4,6 +4,7 @@ import static io.stowage.sql.typing.BoundExpression.text;
 import static io.stowage.sql.typing.BoundExpression.whole;
 import static io.stowage.sql.typing.ScalarFunctionResolver.call;
 
+import io.stowage.columns.time.TimestampFormatter;
 import io.stowage.columns.time.TimestampParser;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -13,6 +14,7 @@ import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Interval;
+import io.stowage.model.type.SqlTimeZone;
 import io.stowage.model.type.Value;
 import java.util.List;
 
@@ -88,11 +90,14 @@ final class DateTimeConstructorSignatures {
 
   private static Expr fromText(FunctionArguments a) {
     String pattern = a.constantText(1, "YYYY");
-    if (TimestampParser.of(pattern).isEmpty()) {
-      throw new StowageException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "%s takes a pattern of punctuation and %s, each at most once, with the year"
-              .formatted(a.function(), String.join(", ", TimestampParser.FIELDS)));
+    var _ = new TimestampParser(pattern);
+    if (a.function().equals("to_timestamp") && TimestampFormatter.hasOffset(pattern)) {
+      return FunctionCall.of(
+          ScalarFunction.PARSE_TIMESTAMP,
+          DataType.TIMESTAMPTZ,
+          a.text(0),
+          Literal.text(pattern),
+          Literal.text(SqlTimeZone.current().unambiguousName()));
     }
     return FunctionCall.of(
         ScalarFunction.PARSE_TIMESTAMP,

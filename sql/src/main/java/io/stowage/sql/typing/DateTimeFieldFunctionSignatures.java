@@ -2,6 +2,8 @@ package io.stowage.sql.typing;
 
 import static io.stowage.model.type.DataType.TIMESTAMP;
 
+import io.stowage.columns.text.NumberFormatter;
+import io.stowage.columns.time.IntervalFormatter;
 import io.stowage.columns.time.TimestampFormatter;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -11,6 +13,7 @@ import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Interval;
+import io.stowage.model.type.SqlTimeZone;
 import io.stowage.model.type.Value;
 import io.stowage.sql.lexer.SqlToken;
 import java.util.List;
@@ -51,10 +54,53 @@ final class DateTimeFieldFunctionSignatures {
     table.expr("to_char", 2, 2, DateTimeFieldFunctionSignatures::toChar);
   }
 
+  /** The JDK does not have the abbreviations that PostgreSQL takes from the time zone database. */
+  private static String zoneAbbreviation() {
+    if (!SqlTimeZone.current().name().matches("(?i)(Etc/)?UTC")) {
+      throw new StowageException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "to_char has TZ only in the zone UTC; use OF, and put other text in double quotes");
+    }
+    return "UTC";
+  }
+
   /** The pattern is checked now, so that it cannot fail for a row. */
   private static Expr toChar(FunctionArguments a) {
-    String pattern = a.constantText(1, "YYYY");
+    if (a.get(0) instanceof BoundExpression.Typed(Expr value, _)
+        && TypeCoercion.isNumber(value.type())) {
+      if (a.text(1) instanceof Literal(Value.Text(String known), _)) {
+        var _ = new NumberFormatter(known);
+      }
+      return FunctionCall.of(
+          ScalarFunction.FORMAT_NUMBER,
+          DataType.TEXT,
+          a.hasFloatingPoint() ? value : a.numeric(0),
+          a.text(1));
+    }
+    String written = a.constantText(1, "YYYY");
+    if (a.get(0).is(DataType.Kind.INTERVAL)) {
+      var _ = new IntervalFormatter(written);
+      return FunctionCall.of(
+          ScalarFunction.FORMAT_INTERVAL,
+          DataType.TEXT,
+          a.interval(0),
+          written.isEmpty() ? Literal.nullOf(DataType.TEXT) : Literal.text(written));
+    }
+    boolean hasZone = !a.get(0).is(DataType.Kind.TIMESTAMP);
+    String pattern =
+        TimestampFormatter.withZoneName(written, () -> hasZone ? zoneAbbreviation() : "");
     var _ = new TimestampFormatter(pattern);
+    if (hasZone && TimestampFormatter.hasOffset(pattern)) {
+      BoundExpression instant = BoundExpression.of(a.momentsPreferringZone(0).getFirst());
+      return FunctionCall.of(
+          ScalarFunction.TO_CHAR,
+          DataType.TEXT,
+          TypeCoercion.to(instant, TIMESTAMP),
+          Literal.text(pattern),
+          TypeCoercion.to(
+              ScalarFunctionResolver.call("extract", BoundExpression.text("timezone"), instant),
+              DataType.BIGINT));
+    }
     if (a.get(0).is(DataType.Kind.TIME) && pattern.matches(PATTERN_OF_TIME)) {
       Expr moment =
           FunctionCall.of(

@@ -26,11 +26,10 @@ public final class ScalarFunctionResolver {
 
   private static final Map<String, String> LEFT_OUT =
       Map.of(
-          "random",
-              "a task must give the same rows when it is run again, so use md5 or a multiple of a key",
-          "gen_random_uuid",
-              "a task must give the same rows when it is run again, so use md5(key)::uuid");
-
+          "nextval",
+          "there are no sequences, so use row_number() or gen_random_uuid()",
+          "setseed",
+          "for values that every run repeats, use md5 of a key");
   private static final FunctionRegistry TABLE = new FunctionRegistry();
 
   static {

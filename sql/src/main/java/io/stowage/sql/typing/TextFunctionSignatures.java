@@ -68,6 +68,7 @@ final class TextFunctionSignatures {
     table.expr("like", 2, 3, a -> like(a, text -> text));
     table.expr("ilike", 2, 3, TextFunctionSignatures::likeInAnyCase);
     table.expr("regexp_like", 2, 3, a -> matches(a, ""));
+    table.term("similar", 2, 3, a -> ScalarFunctionResolver.call("~", a.get(0), similarAsRegex(a)));
     table.alias("~~", "like");
     table.alias("~~*", "ilike");
     table.term(
@@ -89,6 +90,10 @@ final class TextFunctionSignatures {
     table.expr("!~", 2, 2, a -> ConditionalFunctionResolver.not(matches(a, "")));
     table.expr("!~*", 2, 2, a -> ConditionalFunctionResolver.not(matches(a, "i")));
     table.expr("regexp_substr", 2, 2, a -> firstMatch(a, 0));
+  }
+
+  private static BoundExpression similarAsRegex(FunctionArguments a) {
+    return ScalarFunctionResolver.apply("similar_to_escape", a.terms().subList(1, a.size()));
   }
 
   private static Expr join(FunctionArguments a) {
@@ -147,15 +152,18 @@ final class TextFunctionSignatures {
                 .allMatch(t -> t instanceof BoundExpression.Untyped u && u.text().isPresent());
     if (a.size() == 3) {
       if (isPattern) {
-        throw new StowageException(
-            SqlState.FEATURE_NOT_SUPPORTED,
-            "substring with a SIMILAR TO pattern is not supported; for a position and a length, write numbers or use substr");
+        return groupOrMatch(
+            new FunctionArguments(a.function(), List.of(a.get(0), similarAsRegex(a))));
       }
       return FunctionCall.of(ScalarFunction.SUBSTRING, TEXT, a.text(0), a.integer(1), a.integer(2));
     }
     return isPattern
-        ? firstMatch(a, new RegexMatcher(a.constantText(1, ""), "").hasGroups() ? 1 : 0)
+        ? groupOrMatch(a)
         : FunctionCall.of(ScalarFunction.SUBSTRING, TEXT, a.text(0), a.integer(1));
+  }
+
+  private static Expr groupOrMatch(FunctionArguments a) {
+    return firstMatch(a, new RegexMatcher(a.constantText(1, ""), "").hasGroups() ? 1 : 0);
   }
 
   private static Expr format(FunctionArguments a) {

@@ -25,6 +25,8 @@ final class ReferenceAggregateFunctions {
       case MAX, BOOL_OR -> values.stream().max(Value::compare).orElse(Value.NULL);
       case BIT_AND -> bitwise(values, (a, b) -> a & b);
       case BIT_OR -> bitwise(values, (a, b) -> a | b);
+      case APPROX_COUNT_DISTINCT ->
+          values.isEmpty() ? Value.NULL : new Value.Whole(values.stream().distinct().count());
       case VAR_POP -> variance(values, values.size());
       case VAR_SAMP -> variance(values, values.size() - 1);
 

@@ -48,13 +48,23 @@ final class ReferenceWindowFunctions {
       case WindowCall.Ranking ranking -> rank(ranking.kind(), at);
       case WindowCall.Ntile tile -> new Value.Whole(tile(tile.tiles(), at));
       case WindowCall.LeadOrLag shift -> {
-        long from = at + shift.offset();
-        yield from >= 0 && from < rows.size()
-            ? rows.get((int) from).get(shift.argument())
-            : RowExpressionInterpreter.evaluate(shift.fallback(), rows.get(at));
+        int step = shift.offset() < 0 ? -1 : 1;
+        yield IntStream.iterate(at, from -> from >= 0 && from < rows.size(), from -> from + step)
+            .filter(
+                from ->
+                    from == at
+                        || !shift.ignoresNulls()
+                        || !rows.get(from).get(shift.argument()).equals(Value.NULL))
+            .skip(Math.abs(shift.offset()))
+            .mapToObj(from -> rows.get(from).get(shift.argument()))
+            .findFirst()
+            .orElseGet(() -> RowExpressionInterpreter.evaluate(shift.fallback(), rows.get(at)));
       }
       case WindowCall.NthValue nth -> {
-        List<InterpretedRow> frame = frame(nth.frame(), at);
+        List<InterpretedRow> frame =
+            frame(nth.frame(), at).stream()
+                .filter(row -> !nth.ignoresNulls() || !row.get(nth.argument()).equals(Value.NULL))
+                .toList();
         long index = nth.position() < 0 ? frame.size() - 1 : nth.position() - 1;
         yield index >= 0 && index < frame.size()
             ? frame.get((int) index).get(nth.argument())

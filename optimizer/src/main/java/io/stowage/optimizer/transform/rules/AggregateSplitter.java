@@ -43,6 +43,7 @@ final class AggregateSplitter {
     return switch (call.function()) {
       case COUNT, MIN, MAX, BOOL_AND, BOOL_OR, BIT_AND, BIT_OR -> true;
       case VAR_POP, VAR_SAMP, COVAR_POP, COVAR_SAMP, CORR, STRING_AGG -> false;
+      case APPROX_COUNT_DISTINCT -> false;
       case SUM ->
           call.output().type().isInteger() || call.output().type().equals(NumericType.PLAIN);
     };

@@ -45,13 +45,15 @@ queryBody
     ('where' where=expression)?
     groupBy?
     ('having' having=expression)?
-    ('window' namedWindow (',' namedWindow)*)?                             # select
+    qualify? ('window' namedWindow (',' namedWindow)* qualify?)?           # select
   | 'values' row (',' row)*                                                # values
   | 'table' 'only'? qualifiedName                                          # wholeTable
   | subquery                                                               # nestedQuery
   | queryBody operator='intersect' quantifier? queryBody                   # setOperation
   | queryBody operator=('union' | 'except') quantifier? queryBody          # setOperation
   ;
+
+qualify : 'qualify' expression ;
 
 subquery : QUERY_PARENTHESIS query ')' ;
 
@@ -120,7 +122,9 @@ expression
     operand 'and' operand                                                  # between
   | expression not='not'? operator='in' (subquery | '(' expressions ')')   # in
   | expression not='not'? operator=('like' | 'ilike') operand ('escape' operand)?  # like
-  | expression not='not'? operator='similar' 'to' operand                  # similar
+  | expression not='not'? operator='similar' 'to' operand ('escape' operand)?  # like
+  | expression not='not'? operator=('like' | 'ilike' | OPERATOR | '~')
+    all=('any' | 'some' | 'all') (subquery | '(' array=expression ')')     # quantified
   | expression comparator all=('any' | 'some' | 'all')
     (subquery | '(' array=expression ')')                                  # quantified
   | expression comparator expression                                       # comparison
@@ -159,13 +163,14 @@ primary
   | ('current_date' | 'current_timestamp' | 'localtime' | 'localtimestamp' | 'current_schema' | 'current_user'
     | 'session_user' | 'current_role' | 'current_catalog') ('(' NUMBER? ')')?  # sessionValue
   | functionName '(' name '=>' expression (',' name '=>' expression)* ')'  # namedCall
-  | functionName open (star='*' | quantifier? expressions sorted=orderBy?)? ')'
+  | functionName open (star='*' | quantifier? (qualifiedName '.' '*' | expressions) sorted=orderBy?)?
+    nullTreatment? ')' nullTreatment?
     ('within' 'group' '(' 'order' 'by' sortItem ')')?
     ('filter' '(' 'where' filter=expression ')')?
     ('over' (name | window))?                                              # call
   | 'case' subject=expression? ('when' when+=expression 'then' then+=expression)+
     ('else' otherwise=expression)? 'end'                                   # case
-  | 'cast' '(' expression 'as' type ')'                                    # cast
+  | ('cast' | 'try_cast') '(' expression 'as' type ')'                     # cast
   | 'extract' '(' label 'from' expression ')'                              # extract
   | 'position' '(' operand 'in' operand ')'                                # position
   | 'substring' open expressions ('from' from=expression)? ('for' count=expression)? ')'  # substring
@@ -179,6 +184,8 @@ primary
   | 'row' row                                                              # explicitRow
   | '(' expressions ')' ('.' field=label)?                                 # parenthesized
   ;
+
+nullTreatment : ('ignore' | 'respect') 'nulls' ;
 
 row : open expressions ')' ;
 

@@ -123,10 +123,18 @@ public final class ColumnRenaming {
       case WindowCall.Ranking _, WindowCall.Ntile _ -> call;
       case WindowCall.LeadOrLag shift ->
           new WindowCall.LeadOrLag(
-              shift.output(), column(shift.argument()), shift.offset(), operand(shift.fallback()));
+              shift.output(),
+              column(shift.argument()),
+              shift.offset(),
+              operand(shift.fallback()),
+              shift.ignoresNulls());
       case WindowCall.NthValue nth ->
           new WindowCall.NthValue(
-              nth.output(), column(nth.argument()), nth.position(), nth.frame());
+              nth.output(),
+              column(nth.argument()),
+              nth.position(),
+              nth.frame(),
+              nth.ignoresNulls());
       case WindowCall.FramedAggregate framed ->
           new WindowCall.FramedAggregate(call(framed.aggregate()), framed.frame());
     };

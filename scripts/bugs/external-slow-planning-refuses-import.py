@@ -30,8 +30,7 @@ def reproduce():
         for folder in 'plain', 'imported', 'taken':
             fill(folder)
         slow_down()
-        refusal = first.outcome("SELECT count(*) FROM read_parquet('s3://b/plain')")
-        expect('control: a query is refused', str(refusal).startswith('54000'), refusal)
+        expect_equal('a query is answered', first.outcome("SELECT count(*) FROM read_parquet('s3://b/plain')"), [(FILES,)])
         done = c.stowage('import', 'imported', 's3://b/imported', check=False)
         expect('the import succeeds', first.outcome('SELECT count(*) FROM imported') == [(FILES,)], done)
 

@@ -16,7 +16,8 @@ import java.util.stream.Stream;
 
 /** The folder of a COPY, with its files and its markers. */
 record CopyFolder(ObjectStore store, String url) {
-  private static final int LONGEST_MARKER = 1024;
+  /** A claim names its files, and this holds 400,000 names. */
+  private static final int LONGEST_MARKER = 16 << 20;
 
   /** A marker's first lines are the id of its files and the job that wrote them. */
   record Marker(StoredObject file, List<String> lines) {

@@ -12,6 +12,7 @@ import io.stowage.model.type.ScaleRange;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.storage.external.ExternalFileWriter;
 import io.stowage.storage.external.FolderMarkers;
+import io.stowage.storage.objectstore.ConcurrentFileActions;
 import io.stowage.storage.objectstore.ObjectStore;
 import java.util.ArrayList;
 import java.util.List;

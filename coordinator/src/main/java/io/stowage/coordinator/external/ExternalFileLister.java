@@ -7,12 +7,15 @@ import io.stowage.model.external.Location;
 import io.stowage.model.external.StoredObject;
 import io.stowage.model.limit.ListingLimit;
 import io.stowage.storage.external.FolderMarkers;
+import io.stowage.storage.objectstore.ConcurrentFileActions;
 import io.stowage.storage.objectstore.ObjectStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -28,7 +31,13 @@ import java.util.stream.Stream;
  */
 final class ExternalFileLister {
 
+  private static final String ADVICE =
+      "read it a part at a time, with a subfolder or a glob whose start is fixed";
   private static final int MOST_WILDCARDS = 8;
+
+  /** More take longer, with a request each, than the largest folder does as a whole. */
+  private static final int MOST_FOLDERS_LISTED_APART = 800;
+
   private static final Pattern GLOB_TOKEN =
       Pattern.compile("\\*\\*/|\\*+|\\?|\\[!?[\\w-]+]|\\{[^{}/*?]*,[^{}/*?]*}");
 
@@ -39,13 +48,18 @@ final class ExternalFileLister {
   private final String url;
   private final SortedMap<String, StoredObject> found = new TreeMap<>();
 
+  /** If there are any, only these folders of the URL are listed. */
+  private final NavigableSet<String> within;
+
   private final ListingLimit limit;
   private long seen;
 
   /** Empty if the URL is that of one file. */
   private Optional<PinnedFiles.Scope> scope = Optional.empty();
 
-  private ExternalFileLister(ObjectStore store, String url, ListingLimit limit) {
+  private ExternalFileLister(
+      ObjectStore store, String url, List<String> within, ListingLimit limit) {
+    this.within = new TreeSet<>(within);
     this.url = url;
     this.limit = limit;
     this.store = store;
@@ -61,23 +75,14 @@ final class ExternalFileLister {
       Location location, List<String> urls, PinnedFiles pinned, LongSupplier nanos) {
     ObjectStore store = ObjectStore.of(location);
     int globFrom = location.url().length();
-    ListingLimit limit =
-        new ListingLimit(
-            nanos, "read it a part at a time, with a subfolder or a glob whose start is fixed");
+    ListingLimit limit = new ListingLimit(nanos, ADVICE);
     List<String> unlisted = urls.stream().distinct().filter(url -> !pinned.has(url)).toList();
     List<Listed> listed =
         FolderMarkers.listWhole(
             () -> listOnce(store, unlisted, globFrom, limit),
             each -> each.file().url(),
-            folders ->
-                ConcurrentFileActions.forEach(folders, folder -> requireComplete(store, folder)));
-    ConcurrentFileActions.forEach(
-        urls.stream().flatMap(url -> logsAbove(url, globFrom)).distinct().toList(),
-        log -> {
-          if (store.isFolder(log)) {
-            throw refusalFor(log);
-          }
-        });
+            folders -> requireComplete(store, folders));
+    requireNoLogAbove(store, urls, globFrom);
     listed.stream()
         .map(Listed::by)
         .distinct()
@@ -90,10 +95,45 @@ final class ExternalFileLister {
     return files;
   }
 
-  private static void requireComplete(ObjectStore store, String folder) {
-    if (store.find(folder + "/" + FolderMarkers.INCOMPLETE).isPresent()) {
-      throw FolderMarkers.refusal(folder, FolderMarkers.INCOMPLETE);
-    }
+  /**
+   * The files in some subfolders of a URL, which may be none. They are pinned as by {@link #list}.
+   */
+  static List<StoredObject> listWithin(
+      Location location, String url, List<String> folders, PinnedFiles pinned, LongSupplier nanos) {
+    ObjectStore store = ObjectStore.of(location);
+    ListingLimit limit = new ListingLimit(nanos, ADVICE);
+    List<ExternalFileLister> tries = new ArrayList<>();
+    List<StoredObject> files =
+        FolderMarkers.listWhole(
+            () -> {
+              tries.add(new ExternalFileLister(store, url, folders, limit));
+              tries.getLast().list(url.length());
+              return List.copyOf(tries.getLast().found.values());
+            },
+            StoredObject::url,
+            written -> requireComplete(store, written));
+    requireNoLogAbove(store, List.of(url), location.url().length());
+    return pinned.agree(url, tries.getLast().scope, files);
+  }
+
+  private static void requireNoLogAbove(ObjectStore store, List<String> urls, int globFrom) {
+    ConcurrentFileActions.forEach(
+        urls.stream().flatMap(url -> logsAbove(url, globFrom)).distinct().toList(),
+        log -> {
+          if (store.isFolder(log)) {
+            throw refusalFor(log);
+          }
+        });
+  }
+
+  private static void requireComplete(ObjectStore store, List<String> folders) {
+    ConcurrentFileActions.forEach(
+        folders,
+        folder -> {
+          if (store.find(folder + "/" + FolderMarkers.INCOMPLETE).isPresent()) {
+            throw FolderMarkers.refusal(folder, FolderMarkers.INCOMPLETE);
+          }
+        });
   }
 
   /**
@@ -116,7 +156,7 @@ final class ExternalFileLister {
       ObjectStore store, List<String> urls, int globFrom, ListingLimit limit) {
     List<Listed> files = new ArrayList<>();
     for (String url : urls) {
-      ExternalFileLister lister = new ExternalFileLister(store, url, limit);
+      ExternalFileLister lister = new ExternalFileLister(store, url, List.of(), limit);
       lister.list(globFrom);
       if (lister.found.isEmpty()) {
         throw PinnedFiles.noFiles(url);
@@ -142,7 +182,9 @@ final class ExternalFileLister {
     List<StoredObject> hidden = new ArrayList<>();
     List<String> unfollowed = new ArrayList<>();
     store.list(
-        prefix,
+        within.isEmpty() || within.size() > MOST_FOLDERS_LISTED_APART
+            ? List.of(prefix)
+            : List.copyOf(within),
         file -> {
           limit.check(url, ++seen, found.size());
           String path = file.url().substring(folder.length());
@@ -170,12 +212,15 @@ final class ExternalFileLister {
     hidden.stream().map(StoredObject::url).distinct().forEach(this::requireNoFilesBeside);
   }
 
-  private static boolean isHidden(String path) {
+  static boolean isHidden(String path) {
     return Stream.of(path.split("/", -1)).anyMatch(ExternalUrls::isHidden);
   }
 
-  private static boolean matches(Pattern names, String path, StoredObject file) {
-    return names.matcher(path).matches() && (file.size() > 0 || countsIfEmpty(path));
+  private boolean matches(Pattern names, String path, StoredObject file) {
+    String nearest = within.floor(file.url());
+    return (within.isEmpty() || (nearest != null && file.url().startsWith(nearest)))
+        && names.matcher(path).matches()
+        && (file.size() > 0 || countsIfEmpty(path));
   }
 
   /** An empty Parquet file is damaged, and an empty file of a COPY is its whole output. */

@@ -15,20 +15,19 @@ import io.stowage.model.external.ValueConvention;
 import io.stowage.model.limit.ListingLimit;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.type.DataType;
-import io.stowage.model.type.NumericType;
 import io.stowage.storage.external.CsvColumnTally;
 import io.stowage.storage.external.ExternalFileSummary;
 import io.stowage.storage.external.ExternalFileSummary.FoundColumn;
+import io.stowage.storage.external.FileTypeUnion;
 import io.stowage.storage.objectstore.ObjectStore;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -44,15 +43,20 @@ import java.util.stream.IntStream;
  * weight DOUBLE}. Tuesday's may as well spell it {@code ID}.
  *
  * <p>Every file is looked at, since a column that only a few have would otherwise be lost without a
- * word. Where the user has declared all columns, a sample is enough if it has them all.
+ * word. Where the user has declared all columns, a sample is enough if it has them all. If there
+ * are too many files, a sample stands for them, and the workers hold each file that they read to
+ * it.
  */
 final class ExternalSchemaInference {
   private static final int SAMPLED_FILES = 32;
   private static final int FILES_AT_ONCE = 32;
   private static final Duration PLANNING_TIME = Duration.ofSeconds(3);
 
-  /** After this time, the pace so far shows whether all files can be opened in time. */
-  private static final Duration TIME_TO_JUDGE = Duration.ofSeconds(2);
+  /** So long is a declared name looked for among too many files. */
+  private static final Duration TIME_TO_SEARCH = Duration.ofSeconds(2);
+
+  /** So many files show the store's pace, and so many more then stand for all the others. */
+  private static final int FILES_TO_JUDGE = 128;
 
   /**
    * If so few are slow to open, that is the fault of the store or the machine, and not the query's.
@@ -60,8 +64,8 @@ final class ExternalSchemaInference {
   private static final int ALWAYS_OPENED_FILES = 900;
 
   /**
-   * An idle machine opens about so many in time. Up to here only a slow store has a query refused,
-   * and never a coordinator that is busy or was paused.
+   * An idle machine opens about so many in time. Up to here only a slow store has its files
+   * sampled, and never a coordinator that is busy or was paused.
    */
   private static final int FILES_OF_AN_IDLE_MACHINE = 20_000;
 
@@ -135,6 +139,7 @@ final class ExternalSchemaInference {
               CsvColumnTally.evidenceIn(
                   columns.values().stream().map(InferredColumn::tally).toList()));
 
+  private final BitSet seen = new BitSet();
   private boolean sawNames;
   private int files;
   private long rows;
@@ -157,42 +162,59 @@ final class ExternalSchemaInference {
     boolean sampled = all.stream().mapToLong(StoredObject::size).sum() > SAMPLE_BYTES;
     long someText = declared ? 0 : sampled ? SAMPLE_BYTES / least : SAMPLE_BYTES;
     long sampleBytes = !isText ? 0 : readsAllText ? Long.MAX_VALUE : someText;
-    SequencedSet<Integer> positions = new LinkedHashSet<>();
-    IntStream.range(0, least).forEach(i -> positions.add((int) ((long) i * all.size() / least)));
-    read(List.copyOf(positions), sampleBytes, () -> false);
+    boolean mustBeQuick = !declared && !nanos.equals(ListingLimit.UNTIMED);
+    read(spread(least), sampleBytes, () -> mustBeQuick && areTooMany());
+    if (!declared) {
+      read(
+          IntStream.concat(
+              spread(Math.min(FILES_TO_JUDGE, all.size())), IntStream.of(all.size() - 1)),
+          sampleBytes,
+          () -> false);
+    }
     if (!foundDeclaredColumns.getAsBoolean()) {
       // A column that only some files have is most often a new one.
-      List<Integer> others =
-          IntStream.range(0, all.size()).filter(i -> !positions.contains(i)).boxed().toList();
-      read(others.reversed(), sampleBytes, foundDeclaredColumns);
+      long start = nanos.getAsLong();
+      read(
+          IntStream.range(0, all.size()).map(i -> all.size() - 1 - i),
+          sampleBytes,
+          () -> {
+            requireInTime(Duration.ofNanos(nanos.getAsLong() - start));
+            return foundDeclaredColumns.getAsBoolean();
+          });
     }
   }
 
-  private void read(List<Integer> positions, long sampleBytes, BooleanSupplier isEnough) {
+  private IntStream spread(int count) {
+    return IntStream.range(0, count).map(i -> (int) ((long) i * all.size() / count));
+  }
+
+  private void read(IntStream positions, long sampleBytes, BooleanSupplier isEnough) {
     ObjectStore store = ObjectStore.of(location);
-    long start = nanos.getAsLong();
     var _ =
-        positions.stream()
-            .map(
-                position ->
-                    new CacheKey(location, all.get(position), options.format(), sampleBytes))
+        positions
+            .distinct()
+            .filter(position -> !seen.get(position))
+            .boxed()
             .gather(
                 Gatherers.mapConcurrent(
-                    FILES_AT_ONCE, key -> Map.entry(key.file(), summary(store, key))))
+                    FILES_AT_ONCE,
+                    position ->
+                        Map.entry(
+                            position,
+                            summary(
+                                store,
+                                new CacheKey(
+                                    location, all.get(position), options.format(), sampleBytes)))))
             .anyMatch(
                 each -> {
-                  requireInTime(Duration.ofNanos(nanos.getAsLong() - start), positions.size());
-                  add(each.getKey(), each.getValue());
+                  seen.set(each.getKey());
+                  add(all.get(each.getKey()), each.getValue());
                   return isEnough.getAsBoolean();
                 });
   }
 
-  private void requireInTime(Duration spent, int wanted) {
-    if (wanted > ALWAYS_OPENED_FILES
-        && files > SAMPLED_FILES
-        && spent.compareTo(TIME_TO_JUDGE) > 0
-        && spent.multipliedBy(wanted).dividedBy(files).compareTo(PLANNING_TIME) > 0
-        && (wanted > FILES_OF_AN_IDLE_MACHINE || isStoreTooSlowFor(wanted))) {
+  private void requireInTime(Duration spent) {
+    if (spent.compareTo(TIME_TO_SEARCH) > 0 && areTooMany()) {
       throw new StowageException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "looking for columns in the %,d files from %s on would take more than %d s; %s, or name fewer files with a glob or a subfolder%s"
@@ -208,10 +230,19 @@ final class ExternalSchemaInference {
   }
 
   /** Load only ever adds to the time of a request, so the quickest shows the store's own pace. */
-  private boolean isStoreTooSlowFor(int wanted) {
-    double rounds = (double) (wanted - cachedFiles.get()) / FILES_AT_ONCE;
+  private boolean areTooMany() {
     long quickest = quickestNanos.get();
-    return quickest != Long.MAX_VALUE && rounds * quickest > PLANNING_TIME.toNanos();
+    return files >= FILES_TO_JUDGE
+        && (all.size() > FILES_OF_AN_IDLE_MACHINE
+            || (files - cachedFiles.get() >= FILES_TO_JUDGE
+                && areTooManyToOpen(all.size(), quickest)));
+  }
+
+  /** Whether planning has no time to open so many files, if a request takes so long. */
+  static boolean areTooManyToOpen(long files, long requestNanos) {
+    return files > FILES_OF_AN_IDLE_MACHINE
+        || (files > ALWAYS_OPENED_FILES
+            && (double) files / FILES_AT_ONCE * requestNanos > PLANNING_TIME.toNanos());
   }
 
   private ExternalFileSummary summary(ObjectStore store, CacheKey key) {
@@ -261,7 +292,7 @@ final class ExternalSchemaInference {
 
   private static void widen(InferredColumn column, DataType own, StoredObject file) {
     DataType before = column.type.orElse(own);
-    Optional<DataType> both = widened(before, own).or(() -> widened(own, before));
+    Optional<DataType> both = FileTypeUnion.of(before, own);
     column.type = both.or(() -> Optional.of(before));
     if (both.isEmpty() && column.conflict.isEmpty()) {
       column.conflict =
@@ -269,35 +300,6 @@ final class ExternalSchemaInference {
               "column \"%s\" is %s in %s, and %s in the files before it"
                   .formatted(column.name, own, file.url(), before));
     }
-  }
-
-  /** A type that holds all values of both exactly, if it is of the second one's kind. */
-  private static Optional<DataType> widened(DataType from, DataType to) {
-    if (to.kind() == DataType.Kind.DECIMAL && (from.isInteger() || from.kind() == to.kind())) {
-      int scale = Math.max(from.scale(), to.scale());
-      int precision = scale + Math.max(wholeDigits(from), wholeDigits(to));
-      boolean isPlain =
-          precision > DataType.MAX_PRECISION
-              || from.equals(NumericType.PLAIN)
-              || to.equals(NumericType.PLAIN);
-      return Optional.of(isPlain ? NumericType.PLAIN : DataType.decimal(precision, scale));
-    }
-    boolean fits =
-        from.equals(to)
-            || (from.isInteger()
-                && (to.isInteger() || to.equals(DataType.DOUBLE))
-                && from.width() < to.width())
-            || (from.equals(DataType.REAL) && to.equals(DataType.DOUBLE))
-            || ((from.equals(DataType.BYTEA) || from.isJson()) && to.equals(DataType.TEXT))
-            || (from.equals(DataType.DATE) && to.equals(DataType.TIMESTAMP))
-            || (from.isDateOrTime() && to.equals(DataType.TIMESTAMPTZ));
-    return fits ? Optional.of(to) : Optional.empty();
-  }
-
-  private static int wholeDigits(DataType type) {
-    return type.isInteger()
-        ? Long.toString(Long.MAX_VALUE >> (Long.SIZE - Byte.SIZE * type.width())).length()
-        : type.precision() - type.scale();
   }
 
   /** By the name with which each first appears, and in that order. */

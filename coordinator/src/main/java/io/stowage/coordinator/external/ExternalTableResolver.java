@@ -23,6 +23,7 @@ import io.stowage.model.table.Table;
 import io.stowage.model.table.TableStatistics;
 import io.stowage.sql.lexer.IcebergTableReference;
 import io.stowage.sql.statement.SqlStatement;
+import io.stowage.storage.objectstore.ObjectStore;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -170,7 +171,7 @@ public final class ExternalTableResolver {
 
   private ExternalTable open(ExternalTableName call) {
     LongSupplier nanos =
-        ExternalReadOptions.allowsSlowPlanning(call) || !limitsTime
+        ExternalReadOptions.allowsSlowPlanning(call) || !limitsTime || !trustsClaims
             ? ListingLimit.UNTIMED
             : System::nanoTime;
     if (call.function().equals(ExternalTableName.READ_ICEBERG)) {
@@ -198,12 +199,53 @@ public final class ExternalTableResolver {
         listings.computeIfAbsent(location.option(Location.ENDPOINT), _ -> new PinnedFiles());
     return CancellableIo.call(
         () ->
-            ListedFilesTable.open(
-                call,
-                () -> ExternalFileLister.list(location, urls, files, nanos),
-                location,
-                List.of(location.url()),
-                trustsClaims ? CsvTrust.SAMPLE_AND_CUTS : CsvTrust.SAMPLE,
-                nanos));
+            pruned(call, location, urls, files, nanos)
+                .orElseGet(
+                    () ->
+                        ListedFilesTable.open(
+                            call,
+                            () -> ExternalFileLister.list(location, urls, files, nanos),
+                            location,
+                            List.of(location.url()),
+                            trustsClaims ? CsvTrust.SAMPLE_AND_CUTS : CsvTrust.SAMPLE,
+                            nanos)));
+  }
+
+  private static Optional<ExternalTable> pruned(
+      ExternalTableName call,
+      Location location,
+      List<String> urls,
+      PinnedFiles pinned,
+      LongSupplier nanos) {
+    if (urls.size() > 1
+        || nanos.equals(ListingLimit.UNTIMED)
+        || !ExternalReadOptions.of(call).hivePartitioning()) {
+      return Optional.empty();
+    }
+    String url = urls.getFirst();
+    ObjectStore store = ObjectStore.of(location);
+    try {
+      return store
+          .browser()
+          .filter(_ -> !ExternalUrls.nameOf(url).matches(".*[.](parquet|csv|gz|zst)|.*[*?].*"))
+          .flatMap(browser -> PartitionFolderSurvey.of(browser, url, nanos))
+          .filter(_ -> store.findFile(url).isEmpty())
+          .map(
+              survey ->
+                  new PrunedFolderTable(
+                      call,
+                      location,
+                      survey,
+                      folders ->
+                          ExternalFileLister.listWithin(location, url, folders, pinned, nanos),
+                      nanos));
+    } catch (StowageException e) {
+      // Another file may have a declared column, and one file can be read without the right to
+      // list.
+      if (e.state() != SqlState.UNDEFINED_COLUMN && e.state() != SqlState.INSUFFICIENT_PRIVILEGE) {
+        throw e;
+      }
+      return Optional.empty();
+    }
   }
 }

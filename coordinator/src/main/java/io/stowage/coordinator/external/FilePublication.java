@@ -5,6 +5,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.external.StoredObject;
 import io.stowage.model.external.WrittenObject;
+import io.stowage.storage.objectstore.ConcurrentFileActions;
 import io.stowage.storage.objectstore.ObjectStore;
 import java.util.Optional;
 

@@ -6,13 +6,16 @@ import static io.stowage.storage.external.FolderMarkers.SUCCESS;
 import io.stowage.catalog.job.Publication;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.external.ExternalUrls;
 import io.stowage.model.external.WrittenObject;
 import io.stowage.storage.external.FolderMarkers;
+import io.stowage.storage.objectstore.ConcurrentFileActions;
 import io.stowage.storage.objectstore.ObjectStore;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The files of a folder cannot appear in one step, so it goes through these states:
@@ -84,8 +87,11 @@ final class FolderPublication implements StartedPublication {
             job,
             before.name(),
             success.map(CopyFolder.Marker::id).orElse(""),
-            Integer.toString(publication.files()));
-    Optional<Runnable> deleteSuccess = success.map(old -> store.prepareDeletion(old.file()));
+            Integer.toString(publication.files()),
+            files.stream()
+                .map(file -> ExternalUrls.nameOf(file.url()))
+                .collect(Collectors.joining(" ")));
+    Optional<Runnable> deleteSuccess = success.map(this::prepareDeletion);
     requireOwner.run();
     try {
       publishClaim(claim, incomplete);
@@ -107,7 +113,7 @@ final class FolderPublication implements StartedPublication {
   private void publishClaim(String claim, Optional<CopyFolder.Marker> earlier) {
     if (earlier.isPresent()) {
       // No job that the catalog knows of is publishing here.
-      store.discardPending(folder.partPrefix(earlier.get().id()));
+      discardFiles(earlier.get().id(), earlier);
       store.publish(folder.urlOf(INCOMPLETE), claim);
     } else if (!store.publishIfAbsent(folder.urlOf(INCOMPLETE), claim)) {
       throw folder.inUse();
@@ -136,8 +142,9 @@ final class FolderPublication implements StartedPublication {
 
   @Override
   public Outcome settle() {
-    store.discardPending(folder.partPrefix(publication.id()));
+    // No file is published before the claim that names it, and after this no claim can appear.
     store.discardPending(folder.urlOf(INCOMPLETE));
+    discardFiles(publication.id(), folder.marker(INCOMPLETE).filter(this::isOwn));
     store.discardPending(folder.urlOf(SUCCESS));
     return finishOrUndo(publication.appeared());
   }
@@ -203,9 +210,38 @@ final class FolderPublication implements StartedPublication {
 
   /** Prepares to delete {@code _INCOMPLETE}, and confirms that with all else that is prepared. */
   private Runnable confirmedRelease(Optional<CopyFolder.Marker> claim) {
-    Runnable release = claim.map(marker -> store.prepareDeletion(marker.file())).orElse(() -> {});
+    Runnable release = claim.map(this::prepareDeletion).orElse(() -> {});
     requireOwner.run();
     return release;
+  }
+
+  /** A deletion that has expired on its way is prepared and confirmed once more. */
+  private Runnable prepareDeletion(CopyFolder.Marker marker) {
+    Runnable first = store.prepareDeletion(marker.file());
+    return () -> {
+      try {
+        first.run();
+      } catch (StowageException e) {
+        if (e.state() != SqlState.SERIALIZATION_FAILURE) {
+          throw e;
+        }
+        Runnable second = store.prepareDeletion(marker.file());
+        requireOwner.run();
+        second.run();
+      }
+    };
+  }
+
+  private void discardFiles(String id, Optional<CopyFolder.Marker> claim) {
+    String prefix = folder.partPrefix(id);
+    store.discardPending(
+        prefix,
+        claim.stream()
+            .flatMap(marker -> Stream.of(marker.line(5).split(" ", -1)))
+            .filter(FolderMarkers::isPartOfCopy)
+            .map(folder::urlOf)
+            .filter(url -> url.startsWith(prefix))
+            .toList());
   }
 
   private boolean isOwn(CopyFolder.Marker marker) {

@@ -7,6 +7,7 @@ import io.stowage.iceberg.IcebergTableName;
 import io.stowage.iceberg.TableRegistration;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.external.Location;
+import io.stowage.storage.objectstore.ConcurrentFileActions;
 import io.stowage.storage.objectstore.ObjectStore;
 import java.time.Duration;
 import java.util.ArrayList;

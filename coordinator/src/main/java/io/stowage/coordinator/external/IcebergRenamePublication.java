@@ -9,6 +9,7 @@ import io.stowage.iceberg.ProvisionalTable;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.external.Location;
+import io.stowage.storage.objectstore.ConcurrentFileActions;
 import io.stowage.storage.objectstore.ObjectReader;
 import io.stowage.storage.objectstore.ObjectStore;
 import java.util.Optional;

@@ -11,6 +11,7 @@ import io.stowage.model.external.ExternalSource;
 import io.stowage.model.external.Location;
 import io.stowage.model.external.WrittenObject;
 import io.stowage.model.type.ScaleRange;
+import io.stowage.storage.objectstore.ConcurrentFileActions;
 import io.stowage.storage.objectstore.ObjectStore;
 import java.util.List;
 import java.util.Map;

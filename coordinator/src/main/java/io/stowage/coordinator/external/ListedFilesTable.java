@@ -61,6 +61,9 @@ final class ListedFilesTable implements ExternalTable {
   private final List<String> notes = new ArrayList<>();
   private final List<ExternalFile> files;
   private final Table table;
+  private final List<String> paths;
+  private final boolean sawAllFiles;
+  private final boolean maySplit;
 
   private ListedFilesTable(
       ExternalTableName call,
@@ -68,37 +71,27 @@ final class ListedFilesTable implements ExternalTable {
       Location location,
       List<String> starts,
       List<StoredObject> objects,
+      List<String> unlisted,
       CsvTrust trust,
       LongSupplier nanos) {
     this.options = options;
     this.location = location;
     this.starts = starts;
     this.schema = new ExternalSchemaInference(location, objects, options, nanos);
+    this.paths =
+        Stream.concat(objects.stream().map(StoredObject::url), unlisted.stream())
+            .map(this::pathOf)
+            .toList();
     this.folders =
         options.hivePartitioning()
-            ? Optional.of(HivePartitionColumns.ofPaths(objects.stream().map(this::pathOf).toList()))
+            ? Optional.of(HivePartitionColumns.ofPaths(paths))
             : Optional.empty();
     schema.readUntil(() -> unknownName().isEmpty(), trust == CsvTrust.NOTHING);
-    boolean sawAllFiles = schema.filesSeen() == objects.size();
+    this.sawAllFiles = schema.filesSeen() == paths.size();
     chooseColumns(call);
-    boolean maySplit = trust == CsvTrust.SAMPLE_AND_CUTS || options.csv().isEmpty();
-    this.files =
-        objects.stream()
-            .map(
-                object ->
-                    new ExternalFile(
-                        object,
-                        schema.rowsIn(object.size()),
-                        constantsOf(object),
-                        maySplit && schema.isSplittable(object, sawAllFiles)))
-            .toList();
-    long bytes = objects.stream().mapToLong(StoredObject::size).sum();
-    this.table =
-        Table.external(
-            call.toString(),
-            fields,
-            ExternalTable.unclaimedLayout(bytes),
-            estimate(schema.rowsIn(bytes)));
+    this.maySplit = trust == CsvTrust.SAMPLE_AND_CUTS || options.csv().isEmpty();
+    this.files = filesOf(objects);
+    this.table = tableOf(call.toString(), files);
   }
 
   /**
@@ -114,7 +107,56 @@ final class ListedFilesTable implements ExternalTable {
       CsvTrust trust,
       LongSupplier nanos) {
     ExternalReadOptions options = ExternalReadOptions.of(call);
-    return new ListedFilesTable(call, options, location, starts, listing.get(), trust, nanos);
+    return new ListedFilesTable(
+        call, options, location, starts, listing.get(), List.of(), trust, nanos);
+  }
+
+  /** The table of a few files that stand for others, whose URLs are like {@code unlisted}. */
+  static ListedFilesTable ofSample(
+      ExternalTableName call,
+      Location location,
+      List<StoredObject> sample,
+      List<String> unlisted,
+      LongSupplier nanos) {
+    return new ListedFilesTable(
+        call,
+        ExternalReadOptions.of(call),
+        location,
+        List.of(location.url()),
+        sample,
+        unlisted,
+        CsvTrust.SAMPLE_AND_CUTS,
+        nanos);
+  }
+
+  /** Throws unless the folders of more files add the same columns, with the same types. */
+  void requireSameFolders(List<StoredObject> objects) {
+    List<String> more =
+        Stream.concat(paths.stream(), objects.stream().map(object -> pathOf(object.url())))
+            .toList();
+    if (!HivePartitionColumns.ofPaths(more).fields().equals(folderFields())) {
+      throw new StowageException(
+          SqlState.FALSE_FILE_CLAIM,
+          "some folders name values of other types than the sampled ones");
+    }
+  }
+
+  List<ExternalFile> filesOf(List<StoredObject> objects) {
+    return objects.stream()
+        .map(
+            object ->
+                new ExternalFile(
+                    object,
+                    schema.rowsIn(object.size()),
+                    constantsOf(object),
+                    maySplit && schema.isSplittable(object, sawAllFiles)))
+        .toList();
+  }
+
+  Table tableOf(String name, List<ExternalFile> all) {
+    long bytes = all.stream().mapToLong(file -> file.object().size()).sum();
+    return Table.external(
+        name, fields, ExternalTable.unclaimedLayout(bytes), estimate(all, schema.rowsIn(bytes)));
   }
 
   /** The name of each column that the table may have, and its name in the files or folders. */
@@ -178,7 +220,7 @@ final class ListedFilesTable implements ExternalTable {
 
   private void addColumn(String name, String stored) {
     Optional<DataType> inFiles = inferred(stored).flatMap(schema::typeOf);
-    boolean isInferred = options.csv().isPresent() && !options.types().containsKey(name);
+    boolean isInferred = !options.types().containsKey(name);
     Optional<DataType> declared = Optional.ofNullable(options.types().get(name));
     Optional<DataType> inFolders =
         folderFields().stream().filter(it -> it.name().equals(stored)).map(Field::type).findFirst();
@@ -190,7 +232,10 @@ final class ListedFilesTable implements ExternalTable {
             .or(() -> inFiles)
             .or(() -> inFolders)
             .orElse(DataType.TEXT);
-    boolean guessed = isInferred && inFolders.isEmpty() && needsChecks(stored, inFiles);
+    boolean guessed =
+        isInferred
+            && inFolders.isEmpty()
+            && (options.csv().isPresent() ? needsChecks(stored, inFiles) : !sawAllFiles);
     inferred(stored).ifPresent(column -> noteReading(name, stored, column, type));
     fields.add(new Field(name, type));
     columns.add(
@@ -205,11 +250,12 @@ final class ListedFilesTable implements ExternalTable {
 
   /** Any value suits a column that is known to be text, and all that were seen may be plain. */
   private boolean needsChecks(String stored, Optional<DataType> inFiles) {
+    boolean sawAllRows = sawAllFiles && schema.sawAllRows();
     if (inFiles.isEmpty()) {
-      return !schema.sawAllRows();
+      return !sawAllRows;
     }
     return !inFiles.get().equals(DataType.TEXT)
-        && !(schema.sawAllRows() && inferred(stored).orElseThrow().tally().isPlain());
+        && !(sawAllRows && inferred(stored).orElseThrow().tally().isPlain());
   }
 
   private void noteReading(String name, String stored, InferredColumn column, DataType type) {
@@ -234,14 +280,22 @@ final class ListedFilesTable implements ExternalTable {
 
   @Override
   public List<String> notes() {
+    List<String> sampling =
+        sawAllFiles || options.declaresAllColumns()
+            ? List.of()
+            : List.of(
+                "The columns are those of %d sampled files; slow_planning => true opens all."
+                    .formatted(schema.filesSeen()));
     if (options.csv().isEmpty()) {
-      return List.of();
+      return sampling;
     }
     String types =
         fields.stream()
             .map(field -> SqlIdentifiers.quote(field.name()) + " " + field.type())
             .collect(Collectors.joining(", ", "The columns are ", "."));
-    return Stream.of(schema.notes(), List.of(types), notes).flatMap(List::stream).toList();
+    return Stream.of(sampling, schema.notes(), List.of(types), notes)
+        .flatMap(List::stream)
+        .toList();
   }
 
   private Optional<InferredColumn> inferred(String stored) {
@@ -253,22 +307,20 @@ final class ListedFilesTable implements ExternalTable {
   }
 
   /** The folders above a start, such as those of the location's own URL, name no columns. */
-  private String pathOf(StoredObject object) {
-    return object
-        .url()
-        .substring(
-            starts.stream()
-                .filter(start -> ExternalUrls.isUnder(object.url(), start))
-                .mapToInt(String::length)
-                .max()
-                .orElse(0));
+  private String pathOf(String url) {
+    return url.substring(
+        starts.stream()
+            .filter(start -> ExternalUrls.isUnder(url, start))
+            .mapToInt(String::length)
+            .max()
+            .orElse(0));
   }
 
   private Map<Integer, Value> constantsOf(StoredObject object) {
     if (folderFields().isEmpty()) {
       return Map.of();
     }
-    Map<String, Optional<String>> texts = HivePartitionColumns.textsOf(pathOf(object));
+    Map<String, Optional<String>> texts = HivePartitionColumns.textsOf(pathOf(object.url()));
     Map<Integer, Value> constants = new HashMap<>();
     for (int c = 0; c < columns.size(); c++) {
       ExternalColumn column = columns.get(c);
@@ -291,7 +343,7 @@ final class ListedFilesTable implements ExternalTable {
         : ValueTextFormat.parse(column.type(), text);
   }
 
-  private TableStatistics estimate(long rows) {
+  private TableStatistics estimate(List<ExternalFile> files, long rows) {
     List<FieldStatistics> statistics = new ArrayList<>();
     for (ExternalColumn column : columns) {
       int field = statistics.size();
@@ -316,15 +368,24 @@ final class ListedFilesTable implements ExternalTable {
 
   @Override
   public boolean makesClaims() {
+    return (!sawAllFiles && !options.declaresAllColumns()) || cutsText(files);
+  }
+
+  boolean cutsText(List<ExternalFile> read) {
     return options.csv().isPresent()
-        && files.stream()
+        && read.stream()
             .anyMatch(file -> file.splittable() && file.object().size() > SMALLEST_PIECE);
   }
 
   @Override
   public ExternalSource source() {
     return new ExternalSource(
-        location, options.format(), columns, List.copyOf(schema.columns().keySet()), conventions);
+        location,
+        options.format(),
+        columns,
+        List.copyOf(schema.columns().keySet()),
+        conventions,
+        !sawAllFiles && options.columns().isEmpty());
   }
 
   @Override
@@ -333,7 +394,7 @@ final class ListedFilesTable implements ExternalTable {
     return ConstantColumnPruner.prune(files, scan);
   }
 
-  private void requireReadable(int field) {
+  void requireReadable(int field) {
     String name = fields.get(field).name();
     String quoted = SqlIdentifiers.quote(name).replace("'", "''");
     Optional<InferredColumn> column = inferred(columns.get(field).name());

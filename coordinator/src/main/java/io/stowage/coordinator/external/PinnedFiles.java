@@ -48,6 +48,16 @@ final class PinnedFiles {
 
   /** Pins what a listing has found. The URL of a single file has no scope. */
   void add(String url, Optional<Scope> scope, Collection<StoredObject> found) {
+    listings.put(url, pin(url, scope, found, false));
+  }
+
+  /** Pins what a listing of a part of a URL has found, and returns the files that hold for it. */
+  List<StoredObject> agree(String url, Optional<Scope> scope, Collection<StoredObject> found) {
+    return pin(url, scope, found, true);
+  }
+
+  private List<StoredObject> pin(
+      String url, Optional<Scope> scope, Collection<StoredObject> found, boolean mayBeEmpty) {
     String prefix = scope.map(Scope::prefix).orElse(url);
     List<Scope> overlapping =
         scopes.stream()
@@ -68,7 +78,7 @@ final class PinnedFiles {
                         .filter(own::covers))
             .orElseGet(() -> Stream.ofNullable(files.get(url)))
             .toList();
-    if (agreed.isEmpty()) {
+    if (agreed.isEmpty() && !mayBeEmpty) {
       throw noFiles(url);
     }
     // The files of a COPY must all come from one listing, or they may be half of it.
@@ -81,8 +91,8 @@ final class PinnedFiles {
           "a COPY changed %s while it was listed; wait until the COPYs there have finished"
               .formatted(url));
     }
-    listings.put(url, agreed);
     scope.ifPresent(scopes::add);
+    return agreed;
   }
 
   private static List<String> partsIn(Collection<StoredObject> listing) {

@@ -1,7 +1,6 @@
 package io.stowage.coordinator.external;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.model.external.ExternalTableName;
 import io.stowage.model.external.Location;
@@ -33,10 +32,10 @@ class ExternalSchemaInferenceTest {
   }
 
   @Test
-  void aStoreThatIsSlowForEveryFileDoes() {
+  void aStoreThatIsSlowForEveryFileIsSampled() throws IOException {
     AtomicLong nanos = new AtomicLong();
-    assertThatThrownBy(() -> filesSeenWith(() -> nanos.addAndGet(Duration.ofMillis(200).toNanos())))
-        .hasMessageContaining("more than 3 s");
+    assertThat(filesSeenWith(() -> nanos.addAndGet(Duration.ofMillis(200).toNanos())))
+        .isBetween(128, 257);
   }
 
   private int filesSeenWith(LongSupplier nanos) throws IOException {

@@ -10,6 +10,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.external.Location;
 import io.stowage.model.external.WrittenObject;
 import io.stowage.storage.objectstore.ObjectStore;
+import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
@@ -45,6 +47,7 @@ class FolderPublicationTest {
 
   @Parameter boolean inS3;
   private S3TestServer server;
+  private Optional<MinioTestServer> minio = Optional.empty();
   private Location location;
   private ObjectStore store;
   private CopyFolder folder;
@@ -57,16 +60,26 @@ class FolderPublicationTest {
   void openStore(@TempDir Path root) throws Exception {
     server = new S3TestServer(root.resolve("s3"));
     location =
-        inS3
-            ? server.location("bucket")
-            : new Location("lake", "file://" + root.toRealPath(), Map.of());
+        inS3 ? bucketIn(root) : new Location("lake", "file://" + root.toRealPath(), Map.of());
     store = ObjectStore.of(location);
     useNewFolder();
+  }
+
+  /**
+   * With {@code -Dminio} it is one of MinIO, where waiting for deletions to expire takes minutes.
+   */
+  private Location bucketIn(Path root) throws IOException {
+    if (!Boolean.getBoolean("minio")) {
+      return server.location("bucket");
+    }
+    minio = Optional.of(new MinioTestServer(root.resolve("minio")));
+    return minio.get().location("bucket");
   }
 
   @AfterEach
   void stopServer() {
     server.close();
+    minio.ifPresent(MinioTestServer::close);
   }
 
   @Test

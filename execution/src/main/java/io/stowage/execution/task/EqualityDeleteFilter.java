@@ -21,12 +21,15 @@ import io.stowage.model.plan.Join;
 import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.JoinSide;
 import io.stowage.model.plan.Scan;
+import io.stowage.storage.objectstore.ObjectReader;
+import io.stowage.storage.objectstore.ObjectStore;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -58,6 +61,7 @@ final class EqualityDeleteFilter {
       Scan scan,
       ExternalSource source,
       ExternalSplit split,
+      Supplier<ObjectReader> opener,
       PreparedPredicates predicates) {
     Map<List<ExternalColumn>, List<StoredObject>> filesByKeys = new LinkedHashMap<>();
     for (IcebergDeleteFile file : split.file().deletes()) {
@@ -66,22 +70,23 @@ final class EqualityDeleteFilter {
       }
     }
     return filesByKeys.isEmpty()
-        ? new ExternalScanOperator(context, scan, source, split, predicates)
+        ? new ExternalScanOperator(context, scan, source, split, opener, predicates)
         : ProjectOperator.keeping(
             scan.columns(),
             new EqualityDeleteFilter(context, scan, source)
-                .without(filesByKeys, split, predicates));
+                .without(filesByKeys, split, opener, predicates));
   }
 
   private BatchOperator without(
       Map<List<ExternalColumn>, List<StoredObject>> filesByKeys,
       ExternalSplit split,
+      Supplier<ObjectReader> opener,
       PreparedPredicates predicates) {
     Map<List<ExternalColumn>, List<Column>> dataKeys = new HashMap<>();
     filesByKeys
         .keySet()
         .forEach(keys -> dataKeys.put(keys, keys.stream().map(this::alsoRead).toList()));
-    BatchOperator rows = read(stored, columns, fields, split, predicates);
+    BatchOperator rows = read(stored, columns, fields, split, opener, predicates);
     for (var group : filesByKeys.entrySet()) {
       BatchOperator deleted = keysIn(group.getValue(), group.getKey());
       List<Column> own = Objects.requireNonNull(dataKeys.get(group.getKey()));
@@ -117,7 +122,15 @@ final class EqualityDeleteFilter {
     return new ConcatOperator(
         output,
         files.stream()
-            .map(file -> read(keys, output, all, ExternalSplit.whole(ExternalFile.of(file)), none))
+            .map(
+                file ->
+                    read(
+                        keys,
+                        output,
+                        all,
+                        ExternalSplit.whole(ExternalFile.of(file)),
+                        () -> ObjectStore.of(location).open(file),
+                        none))
             .toList());
   }
 
@@ -126,12 +139,14 @@ final class EqualityDeleteFilter {
       List<Column> output,
       List<Integer> positions,
       ExternalSplit split,
+      Supplier<ObjectReader> opener,
       PreparedPredicates predicates) {
     return new ExternalScanOperator(
         context,
         new Scan(split.file().object().url(), output, positions, Literal.TRUE),
         new ExternalSource(location, ExternalFileFormat.PARQUET, available),
         split,
+        opener,
         predicates);
   }
 

@@ -17,6 +17,7 @@ import io.stowage.model.property.Distribution;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.Task;
 import io.stowage.model.stage.TaskInput;
+import io.stowage.storage.external.SplitPrefetcher;
 import io.stowage.storage.read.PushdownPredicate;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -48,10 +49,7 @@ final class ExternalScanFactory {
       TaskInput.External input,
       List<PushdownPredicate> runtimeFilters) {
     if (!reliesOnClaims(node)) {
-      PreparedPredicates predicates = PreparedPredicates.of(scan, runtimeFilters);
-      return input.splits().stream()
-          .map(split -> EqualityDeleteFilter.scan(context, scan, input.source(), split, predicates))
-          .toList();
+      return scans(context, scan, input, runtimeFilters);
     }
     // A run-time filter knows only this task's keys, and so would hide the rows that have strayed.
     PreparedPredicates afterwards =
@@ -63,6 +61,28 @@ final class ExternalScanFactory {
                 new FilterOperator(
                     afterwards::apply,
                     ownRows(node, scan, input.splits().get(i).file(), files.get(i))))
+        .toList();
+  }
+
+  private static List<BatchOperator> scans(
+      TaskContext context,
+      Scan scan,
+      TaskInput.External input,
+      List<PushdownPredicate> runtimeFilters) {
+    PreparedPredicates predicates = PreparedPredicates.of(scan, runtimeFilters);
+    SplitPrefetcher files =
+        new SplitPrefetcher(input.source(), input.splits(), !scan.fields().isEmpty());
+    context.own(files::close);
+    return IntStream.range(0, input.splits().size())
+        .mapToObj(
+            i ->
+                EqualityDeleteFilter.scan(
+                    context,
+                    scan,
+                    input.source(),
+                    input.splits().get(i),
+                    () -> files.open(i),
+                    predicates))
         .toList();
   }
 
@@ -87,14 +107,12 @@ final class ExternalScanFactory {
     return verifiers.computeIfAbsent(
         node.number(),
         _ -> {
-          PreparedPredicates predicates = PreparedPredicates.of(scan, List.of());
+          List<BatchOperator> scans = scans(context, scan, input, List.of());
           List<FileClaimVerifier> files = new ArrayList<>();
           for (ExternalSplit split : input.splits()) {
             ExternalFile file = split.file();
             FileClaimVerifier verifier =
-                new FileClaimVerifier(
-                    EqualityDeleteFilter.scan(context, scan, input.source(), split, predicates),
-                    file.object().url());
+                new FileClaimVerifier(scans.get(files.size()), file.object().url());
             if (node.plan().distribution() instanceof Distribution.Partitioned spread) {
               verifier.expectIn(
                   spread.scheme().routing(), file.intervalIn(spread), keyOf(file, scan));

@@ -10,9 +10,11 @@ import io.stowage.model.external.ExternalSplit;
 import io.stowage.model.plan.Scan;
 import io.stowage.storage.external.ExternalSplitReader;
 import io.stowage.storage.format.MinMaxStatistics;
+import io.stowage.storage.objectstore.ObjectReader;
 import io.stowage.storage.read.PushdownPredicate;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,7 @@ final class ExternalScanOperator implements BatchOperator {
   private final ExternalSplit split;
   private final PreparedPredicates predicates;
   private final Scan scan;
+  private final Supplier<ObjectReader> file;
   private final MemoryReservation memory;
   private @Nullable ExternalSplitReader open;
   private boolean closed;
@@ -61,7 +64,9 @@ final class ExternalScanOperator implements BatchOperator {
       Scan scan,
       ExternalSource source,
       ExternalSplit split,
+      Supplier<ObjectReader> file,
       PreparedPredicates predicates) {
+    this.file = file;
     this.context = context;
     this.scan = scan;
     this.source = source;
@@ -80,7 +85,7 @@ final class ExternalScanOperator implements BatchOperator {
     while (!closed) {
       context.checkCancelled();
       if (open == null) {
-        open = ExternalSplitReader.open(source, split, scan.fields(), predicates::mayPass);
+        open = ExternalSplitReader.open(source, split, scan.fields(), predicates::mayPass, file);
         context.own(this);
       }
       Batch batch = open.next();

@@ -1,5 +1,7 @@
 package io.stowage.model.external;
 
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import java.util.List;
 import java.util.Map;
 
@@ -10,13 +12,16 @@ import java.util.Map;
  * @param storedNames all the columns that planning has found in the files, whether or not the table
  *     has them. Without any, names are matched exactly.
  * @param conventions for CSV, by the stored name of a column of numbers or dates
+ * @param sampled whether only some files have decided the columns. Any other that has one more has
+ *     the job planned again, with all files.
  */
 public record ExternalSource(
     Location location,
     ExternalFileFormat format,
     List<ExternalColumn> columns,
     List<String> storedNames,
-    Map<String, ValueConvention> conventions) {
+    Map<String, ValueConvention> conventions,
+    boolean sampled) {
   public ExternalSource {
     columns = List.copyOf(columns);
     storedNames = List.copyOf(storedNames);
@@ -25,13 +30,19 @@ public record ExternalSource(
 
   public ExternalSource(
       Location location, ExternalFileFormat format, List<ExternalColumn> columns) {
-    this(location, format, columns, List.of(), Map.of());
+    this(location, format, columns, List.of(), Map.of(), false);
   }
 
   /** The names of one file's columns, as {@link #columns} spells them. */
   public List<String> respell(String url, List<String> names) {
-    return names.equals(storedNames)
-        ? names
-        : new FileColumnNames(storedNames).respellFile(url, names);
+    if (names.equals(storedNames)) {
+      return names;
+    }
+    List<String> respelled = new FileColumnNames(storedNames).respellFile(url, names);
+    if (sampled && !storedNames.containsAll(respelled)) {
+      throw new StowageException(
+          SqlState.FALSE_FILE_CLAIM, url + " has a column that the sampled files lack");
+    }
+    return respelled;
   }
 }

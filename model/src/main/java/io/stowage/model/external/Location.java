@@ -19,6 +19,10 @@ public record Location(String name, String url, Map<String, String> options) {
   public static final String SECRET_ACCESS_KEY = "secret_access_key";
   public static final String SESSION_TOKEN = "session_token";
   public static final String PATH_STYLE = "path_style";
+  public static final String INSTANCE_ROLE = "instance_role";
+  public static final String ROLE_ARN = "role_arn";
+  public static final String EXTERNAL_ID = "external_id";
+  public static final String STS_ENDPOINT = "sts_endpoint";
 
   /** The kind of the Iceberg catalog whose tables are in this folder, if there is one. */
   public static final String CATALOG = "catalog";
@@ -42,6 +46,10 @@ public record Location(String name, String url, Map<String, String> options) {
           SECRET_ACCESS_KEY,
           SESSION_TOKEN,
           PATH_STYLE,
+          INSTANCE_ROLE,
+          ROLE_ARN,
+          EXTERNAL_ID,
+          STS_ENDPOINT,
           CATALOG,
           CATALOG_URI,
           CATALOG_NAME,

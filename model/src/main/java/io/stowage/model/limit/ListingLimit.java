@@ -25,7 +25,7 @@ public final class ListingLimit {
    * An idle machine lists about so many in time. Up to here only a slow store has a query refused,
    * and never a coordinator that is busy or was paused.
    */
-  private static final int FILES_OF_AN_IDLE_MACHINE = 100_000;
+  private static final int FILES_OF_AN_IDLE_MACHINE = 140_000;
 
   /** As many as S3 lists in one answer. */
   private static final int PAGE = 1000;

@@ -1,5 +1,6 @@
 package io.stowage.protocol.wire;
 
+
 import static io.stowage.protocol.wire.ValueMessageCodec.each;
 import static io.stowage.protocol.wire.ValueMessageCodec.missing;
 
@@ -85,6 +86,7 @@ final class ExternalMessageCodec {
     var message =
         ExternalProto.ExternalSource.newBuilder()
             .addAllColumns(each(source.columns(), ExternalMessageCodec::encode))
+            .setSampled(source.sampled())
             .addAllStoredNames(source.storedNames());
     source.conventions().forEach((name, it) -> message.putConventions(name, it.name()));
     message
@@ -130,7 +132,8 @@ final class ExternalMessageCodec {
         },
         each(message.getColumnsList(), ExternalMessageCodec::decode),
         message.getStoredNamesList(),
-        conventions);
+        conventions,
+        message.getSampled());
   }
 
   private static ExternalProto.ExternalColumn encode(ExternalColumn column) {

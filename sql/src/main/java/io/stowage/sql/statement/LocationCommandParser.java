@@ -111,8 +111,9 @@ final class LocationCommandParser {
             : tokens.take(SqlToken.Kind.STRING, "a string");
     String form =
         switch (name) {
-          case Location.ENDPOINT -> "https?://[\\w.-]+(:\\d{1,5})?(/[\\w./-]*)?";
-          case Location.PATH_STYLE -> "true|false";
+          case Location.ENDPOINT, Location.STS_ENDPOINT ->
+              "https?://[\\w.-]+(:\\d{1,5})?(/[\\w./-]*)?";
+          case Location.PATH_STYLE, Location.INSTANCE_ROLE -> "true|false";
           case Location.CATALOG -> "rest|jdbc";
           case Location.CATALOG_URI -> "(https?://|jdbc:).+";
           case Location.REGION -> "[a-z0-9-]+";

@@ -17,6 +17,7 @@ import java.io.SequenceInputStream;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -44,8 +45,19 @@ final class CsvObjectText {
   CsvObjectText(ObjectReader object, CsvReadOptions options) {
     this.object = object;
     this.options = options;
-    this.start = object.read(0, (int) Math.min(size(), HEAD_BYTES + BYTE_ORDER_MARK.length()));
+    this.start = object.read(0, headLength(size()));
     this.magic = latin(Arrays.copyOf(start, Math.min(start.length, ZSTD_MAGIC.length())));
+  }
+
+  /** How much of a file's start is read first. */
+  static int headLength(long size) {
+    return (int) Math.min(size, HEAD_BYTES + BYTE_ORDER_MARK.length());
+  }
+
+  /** Says that all the {@link #rows} of a range will be read. */
+  void expect(long from, long to) {
+    object.expect(
+        List.of(List.of(new ObjectReader.ByteRange(from == 0 ? start.length : from, to))));
   }
 
   String url() {

@@ -53,8 +53,10 @@ final class CsvSplitReader implements FileColumnReader {
     }
     CsvLayout layout = text.layout();
     List<String> names = source.respell(text.url(), layout.names());
-    this.lines =
-        text.rows(text.lineStartFrom(split.offset()), text.lineStartFrom(split.end()), layout);
+    long from = text.lineStartFrom(split.offset());
+    long to = text.lineStartFrom(split.end());
+    text.expect(from, to);
+    this.lines = text.rows(from, to, layout);
     for (ExternalColumn column : wanted) {
       int position = names.indexOf(column.name());
       types.add(position < 0 ? Optional.empty() : Optional.of(column.type()));

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,6 +73,21 @@ public final class ExternalSplitReader implements AutoCloseable {
       ExternalSplit split,
       List<Integer> fields,
       Predicate<IntFunction<MinMaxStatistics>> mayMatch) {
+    return open(
+        source,
+        split,
+        fields,
+        mayMatch,
+        () -> ObjectStore.of(source.location()).open(split.file().object()));
+  }
+
+  /** As the other, for a file that {@code opener} may have begun to fetch. */
+  public static ExternalSplitReader open(
+      ExternalSource source,
+      ExternalSplit split,
+      List<Integer> fields,
+      Predicate<IntFunction<MinMaxStatistics>> mayMatch,
+      Supplier<ObjectReader> opener) {
     List<ExternalColumn> columns = fields.stream().map(source.columns()::get).toList();
     List<Optional<Value>> constants =
         fields.stream()
@@ -81,7 +97,7 @@ public final class ExternalSplitReader implements AutoCloseable {
         Optional.of(split.file().deletes())
             .filter(files -> !files.isEmpty())
             .map(files -> DeletedPositions.of(source.location(), files));
-    ObjectReader object = ObjectStore.of(source.location()).open(split.file().object());
+    ObjectReader object = opener.get();
     try {
       FileColumnReader file =
           switch (source.format()) {
@@ -138,6 +154,11 @@ public final class ExternalSplitReader implements AutoCloseable {
   private Vector converted(int c, DataType storedType, Batch stored) {
     ExternalColumn column = columns.get(c);
     try {
+      if (column.guessed() && !FileTypeUnion.holds(column.type(), storedType)) {
+        throw new StowageException(
+            SqlState.FALSE_FILE_CLAIM,
+            "it is %s, unlike in the files that were sampled".formatted(storedType));
+      }
       Vector typed =
           storedType.heldAs().equals(column.type().heldAs())
               ? stored.column(0)

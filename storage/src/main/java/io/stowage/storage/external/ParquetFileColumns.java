@@ -13,6 +13,7 @@ import dev.hardwood.schema.FileSchema;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.external.StoredObject;
+import io.stowage.storage.disk.ByteRange;
 import io.stowage.storage.objectstore.ObjectReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -74,13 +75,18 @@ final class ParquetFileColumns implements AutoCloseable {
     this.url = stored.object().url();
     long size = stored.object().size();
     try {
-      int length = (int) Math.min(size, readsRows && size <= REQUEST_BYTES ? size : TAIL_BYTES);
+      int length = tailLength(size, readsRows);
       this.object = new WithFetchedTail(stored, stored.read(size - length, length));
       this.reader = parseFooter(new ObjectInputFile(object));
       requireConsistent(reader.getFileMetaData(), reader.getFileSchema());
     } catch (IOException | RuntimeException | StackOverflowError e) {
       throw failure(e);
     }
+  }
+
+  /** How much of a file's end is read first. */
+  static int tailLength(long size, boolean readsRows) {
+    return (int) Math.min(size, readsRows && size <= REQUEST_BYTES ? size : TAIL_BYTES);
   }
 
   private static ParquetFileReader parseFooter(InputFile file) throws IOException {
@@ -206,6 +212,13 @@ final class ParquetFileColumns implements AutoCloseable {
     @Override
     public StoredObject object() {
       return stored.object();
+    }
+
+    @Override
+    public void expect(List<List<ByteRange>> groups) {
+      if (tail.length < object().size()) {
+        stored.expect(groups);
+      }
     }
 
     @Override

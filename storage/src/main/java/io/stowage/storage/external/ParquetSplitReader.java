@@ -86,10 +86,22 @@ final class ParquetSplitReader implements FileColumnReader {
         }
         firstRow += group.numRows();
       }
+      this.object.expect(groups.stream().map(it -> wantedBytesOf(it.group())).toList());
     } catch (RuntimeException e) {
       file.close();
       throw file.failure(e);
     }
+  }
+
+  private List<ObjectReader.ByteRange> wantedBytesOf(RowGroup group) {
+    return present.stream()
+        .map(it -> group.columns().get(it.column().leaf().columnIndex()))
+        .map(
+            chunk ->
+                new ObjectReader.ByteRange(
+                    chunk.chunkStartOffset(),
+                    chunk.chunkStartOffset() + chunk.metaData().totalCompressedSize()))
+        .toList();
   }
 
   private Optional<StoredColumn> find(

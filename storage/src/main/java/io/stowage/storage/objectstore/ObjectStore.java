@@ -6,6 +6,7 @@ import io.stowage.model.external.ExternalUrls;
 import io.stowage.model.external.Location;
 import io.stowage.model.external.StoredObject;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -46,9 +47,20 @@ public interface ObjectStore {
    */
   void list(String prefix, Consumer<StoredObject> found);
 
+  /** As the others, for several prefixes of which none starts with another. */
+  default void list(
+      List<String> prefixes, Consumer<StoredObject> found, Consumer<String> unfollowed) {
+    prefixes.forEach(prefix -> list(prefix, found, unfollowed));
+  }
+
   /** As the other, but also tells the URL of each symbolic link that the listing does not enter. */
   default void list(String prefix, Consumer<StoredObject> found, Consumer<String> unfollowed) {
     list(prefix, found);
+  }
+
+  /** Present if listing is so slow here that it pays to choose among folders first. */
+  default Optional<FolderBrowser> browser() {
+    return Optional.empty();
   }
 
   ObjectReader open(StoredObject object);
@@ -112,9 +124,15 @@ public interface ObjectStore {
    */
   void discardPending(String prefix);
 
+  /** As the other. Some stores can be relied on to find only files whose whole URLs are known. */
+  default void discardPending(String prefix, List<String> known) {
+    discardPending(prefix);
+  }
+
   /**
    * Prepares to delete one version of a file, for a process that may be paused for any time before
-   * it does. The deletion can harm no file that is published after {@link #discardPending}.
+   * it does. The deletion can harm no file that is published after {@link #discardPending} of its
+   * URL. If it fails with 40001, it has expired without any effect.
    */
   Runnable prepareDeletion(StoredObject version);
 

@@ -40,4 +40,10 @@ final class ObjectStoreErrors {
       throw outside(url, location);
     }
   }
+
+  static StowageException interrupted(InterruptedException cause) {
+    Thread.currentThread().interrupt();
+    return new StowageException(
+        SqlState.QUERY_CANCELED, "a request to a store was interrupted", cause);
+  }
 }

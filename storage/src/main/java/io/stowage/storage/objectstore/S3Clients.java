@@ -6,10 +6,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
-import software.amazon.awssdk.auth.credentials.AwsCredentials;
-import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
-import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.core.SdkSystemSetting;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
@@ -21,7 +18,7 @@ import software.amazon.awssdk.services.s3.S3ClientBuilder;
 public final class S3Clients {
   private static final int MOST_KEPT = 64;
   private static final Duration CONNECT_TIME = Duration.ofSeconds(5);
-  private static final Duration LONGEST_SILENCE = Duration.ofSeconds(60);
+  static final Duration LONGEST_SILENCE = Duration.ofSeconds(60);
 
   /** Connections belong to the JVM and not to a client, so one that is dropped needs no closing. */
   private static final Map<Location, S3Client> KEPT = new ConcurrentHashMap<>();
@@ -36,16 +33,13 @@ public final class S3Clients {
     return KEPT.computeIfAbsent(location, S3Clients::create);
   }
 
-  /** Without keys, the SDK looks for credentials in the node's environment and instance role. */
   private static S3Client create(Location location) {
     Optional<String> endpoint = location.option(Location.ENDPOINT);
+    Region region = regionOf(location);
     S3ClientBuilder builder =
         S3Client.builder()
-            .httpClientBuilder(
-                UrlConnectionHttpClient.builder()
-                    .connectionTimeout(CONNECT_TIME)
-                    .socketTimeout(LONGEST_SILENCE))
-            .region(Region.of(location.option(Location.REGION).orElse("us-east-1")))
+            .httpClientBuilder(http())
+            .region(region)
             // Path style reaches stores that have no host name for each bucket; there is no gain to
             // measure. It is off without an endpoint because Amazon prefers host names. Turn it on
             // there for a bucket whose name fits no certificate. journal/external-output.md
@@ -63,21 +57,22 @@ public final class S3Clients {
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED);
     endpoint.map(URI::create).ifPresent(builder::endpointOverride);
-    credentials(location)
-        .map(StaticCredentialsProvider::create)
-        .ifPresent(builder::credentialsProvider);
-    return builder.build();
+    return builder.credentialsProvider(S3Credentials.of(location, region)).build();
   }
 
-  private static Optional<AwsCredentials> credentials(Location location) {
-    String secret = location.option(Location.SECRET_ACCESS_KEY).orElse("");
-    return location
-        .option(Location.ACCESS_KEY_ID)
-        .map(
-            id ->
-                location
-                    .option(Location.SESSION_TOKEN)
-                    .<AwsCredentials>map(token -> AwsSessionCredentials.create(id, secret, token))
-                    .orElseGet(() -> AwsBasicCredentials.create(id, secret)));
+  static UrlConnectionHttpClient.Builder http() {
+    return UrlConnectionHttpClient.builder()
+        .connectionTimeout(CONNECT_TIME)
+        .socketTimeout(LONGEST_SILENCE);
+  }
+
+  private static Region regionOf(Location location) {
+    return Region.of(
+        location
+            .option(Location.REGION)
+            .or(SdkSystemSetting.AWS_REGION::getStringValue)
+            .or(() -> Optional.ofNullable(System.getenv("AWS_DEFAULT_REGION")))
+            .filter(name -> !name.isBlank())
+            .orElse("us-east-1"));
   }
 }

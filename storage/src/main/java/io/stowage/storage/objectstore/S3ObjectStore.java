@@ -1,46 +1,38 @@
 package io.stowage.storage.objectstore;
 
-import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.model.external.ExternalUrls;
 import io.stowage.model.external.Location;
 import io.stowage.model.external.StoredObject;
 import java.io.ByteArrayOutputStream;
-import java.io.UncheckedIOException;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.core.ResponseBytes;
-import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadRequest;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
-import software.amazon.awssdk.services.s3.model.MultipartUpload;
 import software.amazon.awssdk.services.s3.model.S3Exception;
-import software.amazon.awssdk.services.s3.model.S3Object;
 
 /**
  * A location in an S3-compatible store. A file's version is its ETag. A pending file is a multipart
  * upload that has all its parts, and publishing completes that upload, so no bytes are copied.
  */
 final class S3ObjectStore implements ObjectStore {
-  private static final int FORBIDDEN = 403;
-  private static final int NOT_FOUND = 404;
+  private static final int NOT_FOUND = S3Bucket.NOT_FOUND;
   private static final int CONFLICT = 409;
   private static final int PRECONDITION_FAILED = 412;
-  private static final int RANGE_NOT_SATISFIABLE = 416;
+
   private static final int INTERNAL_ERROR = 500;
   private static final int NOT_IMPLEMENTED = 501;
 
@@ -52,19 +44,16 @@ final class S3ObjectStore implements ObjectStore {
    */
   private static final int MARK = 3;
 
-  private static final String WRONG_TAG = '"' + "0".repeat(32) + '"';
-
-  /** The locations whose stores have passed {@link #requireSafeDeletion}. */
-  private static final Set<Location> HONOUR_CONDITIONS = ConcurrentHashMap.newKeySet();
-
-  private final Location location;
+  private final S3Bucket bucket;
   private final S3Client client;
-  private final String bucket;
+  private final S3Listing listing;
+  private final S3FencedDeletion deletions;
 
   private S3ObjectStore(Location location) {
-    this.location = location;
-    this.client = S3Clients.of(location);
-    this.bucket = ExternalUrls.withoutScheme(location.url()).split("/", 2)[0];
+    this.bucket = S3Bucket.of(location);
+    this.client = bucket.client();
+    this.listing = new S3Listing(bucket);
+    this.deletions = new S3FencedDeletion(bucket, this);
   }
 
   static ObjectStore of(Location location) {
@@ -73,7 +62,7 @@ final class S3ObjectStore implements ObjectStore {
 
   @Override
   public Optional<StoredObject> find(String url) {
-    return request(
+    return bucket.read(
         "read",
         url,
         key -> {
@@ -81,8 +70,9 @@ final class S3ObjectStore implements ObjectStore {
             if (key.isEmpty()) {
               return Optional.empty();
             }
-            HeadObjectResponse head = client.headObject(it -> it.bucket(bucket).key(key));
-            return Optional.of(new StoredObject(url, head.contentLength(), bare(head.eTag())));
+            HeadObjectResponse head = client.headObject(it -> it.bucket(bucket.name()).key(key));
+            return Optional.of(
+                new StoredObject(url, head.contentLength(), S3Bucket.bare(head.eTag())));
           } catch (S3Exception e) {
             if (e.statusCode() != NOT_FOUND) {
               throw e;
@@ -94,79 +84,79 @@ final class S3ObjectStore implements ObjectStore {
 
   @Override
   public void list(String prefix, Consumer<StoredObject> found) {
-    request(
-        "list",
-        prefix,
-        key -> {
-          for (S3Object each :
-              client.listObjectsV2Paginator(it -> it.bucket(bucket).prefix(key)).contents()) {
-            if (!each.key().endsWith("/")) {
-              found.accept(new StoredObject(urlOf(each.key()), each.size(), bare(each.eTag())));
-            }
-          }
-          return key;
-        });
+    listing.list(List.of(prefix), found);
+  }
+
+  @Override
+  public void list(
+      List<String> prefixes, Consumer<StoredObject> found, Consumer<String> unfollowed) {
+    listing.list(prefixes, found);
+  }
+
+  @Override
+  public Optional<FolderBrowser> browser() {
+    return Optional.of(listing);
   }
 
   @Override
   public boolean isFolder(String url) {
-    return request(
-        "list",
-        url,
-        key ->
-            !client
-                .listObjectsV2(it -> it.bucket(bucket).prefix(key + "/").maxKeys(1))
-                .contents()
-                .isEmpty());
+    return listing.hasAny(url + "/");
   }
 
   @Override
   public ObjectReader open(StoredObject object) {
-    return new ObjectReader() {
-      @Override
-      public StoredObject object() {
-        return object;
-      }
-
-      @Override
-      public byte[] read(long offset, int length) {
-        return length == 0
-            ? new byte[0]
-            : request("read", object.url(), key -> readRange(object, key, offset, length));
-      }
-
-      @Override
-      public void close() {}
-    };
+    return new ReadAheadObjectReader(
+        object,
+        (offset, length) ->
+            bucket.read("read", object.url(), key -> readRange(object, key, offset, length)));
   }
 
   /** The reply is compared with the version, since not every store honours If-Match. */
   private byte[] readRange(StoredObject object, String key, long offset, int length) {
     String range = "bytes=%d-%d".formatted(offset, offset + length - 1);
-    ResponseBytes<GetObjectResponse> reply =
-        client.getObjectAsBytes(it -> it.bucket(bucket).key(key).range(range));
-    String served = reply.response().contentRange();
-    byte[] bytes = reply.asByteArrayUnsafe();
-    if (bytes.length != length
-        || (served != null && !served.endsWith("/" + object.size()))
-        || !(object.version().isEmpty()
-            || object.version().equals(bare(reply.response().eTag())))) {
+    byte[] bytes = new byte[length];
+    boolean isSame =
+        client.getObject(
+            it -> it.bucket(bucket.name()).key(key).range(range),
+            (reply, body) -> isPartOf(object, reply, length) && fill(bytes, body));
+    if (!isSame) {
       throw ObjectStoreErrors.changed(object.url());
     }
     return bytes;
+  }
+
+  private static boolean isPartOf(StoredObject object, GetObjectResponse reply, int length) {
+    return (reply.contentLength() == null || reply.contentLength() == length)
+        && (reply.contentRange() == null || reply.contentRange().endsWith("/" + object.size()))
+        && (object.version().isEmpty() || object.version().equals(S3Bucket.bare(reply.eTag())));
+  }
+
+  /** Returns whether the body has no more than these bytes. */
+  private static boolean fill(byte[] bytes, InputStream body) {
+    try {
+      new DataInputStream(body).readFully(bytes);
+      return body.read() < 0;
+    } catch (IOException e) {
+      throw RetryableException.create("the answer broke off: " + e, e);
+    }
   }
 
   @Override
   public PendingObject create(String url) {
     return new Upload(
         url,
-        request("write", url, key -> client.createMultipartUpload(it -> it.bucket(bucket).key(key)))
+        bucket
+            .request(
+                "write",
+                url,
+                key -> client.createMultipartUpload(it -> it.bucket(bucket.name()).key(key)))
             .uploadId());
   }
 
   @Override
   public void publish(String url, String token) {
-    request("write", url, key -> client.completeMultipartUpload(completion(key, token).build()));
+    bucket.request(
+        "write", url, key -> client.completeMultipartUpload(completion(key, token).build()));
   }
 
   @Override
@@ -185,13 +175,13 @@ final class S3ObjectStore implements ObjectStore {
 
   @Override
   public boolean isMarked(String url, String witness) {
-    return request(
+    return bucket.request(
         "list",
         url,
         key -> {
           try {
             return client
-                .listParts(it -> it.bucket(bucket).key(key).uploadId(idOf(witness)))
+                .listParts(it -> it.bucket(bucket.name()).key(key).uploadId(idOf(witness)))
                 .parts()
                 .stream()
                 .anyMatch(part -> part.partNumber() == MARK);
@@ -212,12 +202,12 @@ final class S3ObjectStore implements ObjectStore {
 
   @Override
   public void discardWitness(String url, String witness) {
-    abort(url, idOf(witness));
+    bucket.abort(url, idOf(witness));
   }
 
   @Override
   public boolean publishUnlessGone(String url, String token, String witness) {
-    return request(
+    return bucket.request(
         "write",
         url,
         key -> {
@@ -236,7 +226,7 @@ final class S3ObjectStore implements ObjectStore {
 
   @Override
   public boolean publishIfAbsent(String url, String token) {
-    return succeeds(
+    return bucket.succeeds(
         "write",
         url,
         key -> client.completeMultipartUpload(completion(key, token).ifNoneMatch("*").build()),
@@ -252,7 +242,7 @@ final class S3ObjectStore implements ObjectStore {
                 part -> CompletedPart.builder().partNumber(part).eTag(lines.get(part)).build())
             .toList();
     return CompleteMultipartUploadRequest.builder()
-        .bucket(bucket)
+        .bucket(bucket.name())
         .key(key)
         .uploadId(lines.getFirst())
         .multipartUpload(upload -> upload.parts(parts));
@@ -262,7 +252,8 @@ final class S3ObjectStore implements ObjectStore {
   @Override
   public boolean isPending(String url, String token) {
     try {
-      return uploadsFrom(url).stream().anyMatch(upload -> upload.uploadId().equals(idOf(token)));
+      return bucket.uploadsOf(url).stream()
+          .anyMatch(upload -> upload.uploadId().equals(idOf(token)));
     } catch (StowageException _) {
       return addEmptyPart(url, token, (int) token.lines().count());
     }
@@ -270,12 +261,12 @@ final class S3ObjectStore implements ObjectStore {
 
   /** Returns false if there is no such upload. */
   private boolean addEmptyPart(String url, String token, int number) {
-    return succeeds(
+    return bucket.succeeds(
         "write",
         url,
         key ->
             client.uploadPart(
-                it -> it.bucket(bucket).key(key).uploadId(idOf(token)).partNumber(number),
+                it -> it.bucket(bucket.name()).key(key).uploadId(idOf(token)).partNumber(number),
                 RequestBody.empty()),
         Set.of(NOT_FOUND));
   }
@@ -286,34 +277,19 @@ final class S3ObjectStore implements ObjectStore {
 
   @Override
   public void discard(String url, String token) {
-    abort(url, idOf(token));
+    bucket.abort(url, idOf(token));
   }
 
   @Override
   public void discardPending(String prefix) {
-    uploadsFrom(prefix).forEach(upload -> abort(urlOf(upload.key()), upload.uploadId()));
+    bucket.uploadsFrom(prefix).forEach(bucket::abort);
+    deletions.outlastPrepared(prefix);
   }
 
-  private List<MultipartUpload> uploadsFrom(String prefix) {
-    return request(
-        "list",
-        prefix,
-        key ->
-            client
-                .listMultipartUploadsPaginator(it -> it.bucket(bucket).prefix(key))
-                .uploads()
-                .stream()
-                .filter(it -> it.key().startsWith(key) && it.key().indexOf('/', key.length()) < 0)
-                .toList());
-  }
-
-  private void abort(String url, String uploadId) {
-    var _ =
-        succeeds(
-            "discard",
-            url,
-            key -> client.abortMultipartUpload(it -> it.bucket(bucket).key(key).uploadId(uploadId)),
-            Set.of(NOT_FOUND));
+  @Override
+  public void discardPending(String prefix, List<String> known) {
+    discardPending(prefix);
+    ConcurrentFileActions.forEach(known, url -> bucket.uploadsOf(url).forEach(bucket::abort));
   }
 
   /** If so, the first request may have succeeded. */
@@ -323,115 +299,18 @@ final class S3ObjectStore implements ObjectStore {
 
   @Override
   public Runnable prepareDeletion(StoredObject version) {
-    String tag = version.version().isEmpty() ? null : '"' + version.version() + '"';
-    return () -> deleteIfTagged(version.url(), tag, Set.of(PRECONDITION_FAILED, NOT_FOUND));
+    return deletions.prepare(version);
   }
 
-  /** Only trying shows it, since a store that does not know a header may ignore it. */
   @Override
   public void requireSafeDeletion(String folder) {
-    if (HONOUR_CONDITIONS.contains(location)) {
-      return;
-    }
-    String url = folder + "/.probe-" + UUID.randomUUID();
-    request(
-        "write",
-        url,
-        key -> client.putObject(it -> it.bucket(bucket).key(key), RequestBody.fromString("probe")));
-    boolean honours;
-    try {
-      deleteIfTagged(url, WRONG_TAG, Set.of(PRECONDITION_FAILED, NOT_IMPLEMENTED));
-      Optional<StoredObject> spared = find(url);
-      spared.ifPresent(
-          file ->
-              deleteIfTagged(
-                  url, '"' + file.version() + '"', Set.of(PRECONDITION_FAILED, NOT_IMPLEMENTED)));
-      honours = spared.isPresent() && find(url).isEmpty();
-    } finally {
-      delete(url);
-    }
-    if (!honours) {
-      throw new StowageException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "the store of %s does not honour If-Match on a deletion, without which the folder %s cannot be published safely; name a single file, or write an Iceberg table"
-              .formatted(location, folder));
-    }
-    HONOUR_CONDITIONS.add(location);
-  }
-
-  private void deleteIfTagged(String url, @Nullable String tag, Set<Integer> harmless) {
-    var _ =
-        succeeds(
-            "delete",
-            url,
-            key -> client.deleteObject(it -> it.bucket(bucket).key(key).ifMatch(tag)),
-            harmless);
-  }
-
-  /** Makes a request, and returns false if the store answers with one of some statuses. */
-  private boolean succeeds(
-      String verb, String url, Consumer<String> request, Set<Integer> harmless) {
-    return request(
-        verb,
-        url,
-        key -> {
-          try {
-            request.accept(key);
-            return true;
-          } catch (S3Exception e) {
-            if (!harmless.contains(e.statusCode())) {
-              throw e;
-            }
-            return false;
-          }
-        });
+    deletions.requireFence(folder);
   }
 
   @Override
   public void delete(String url) {
-    request("delete", url, key -> client.deleteObject(it -> it.bucket(bucket).key(key)));
-  }
-
-  /** Makes a request with the key of a URL. The SDK has already retried whatever fails here. */
-  private <T> T request(String verb, String url, Function<String, T> request) {
-    ObjectStoreErrors.requireUnder(location, url);
-    String path = ExternalUrls.withoutScheme(url);
-    try {
-      return request.apply(path.substring(Math.min(path.length(), bucket.length() + 1)));
-    } catch (S3Exception e) {
-      throw refusal(verb, url, e);
-    } catch (SdkException | UncheckedIOException e) {
-      throw new StowageException(
-          Thread.currentThread().isInterrupted() ? SqlState.QUERY_CANCELED : SqlState.IO_ERROR,
-          "could not %s %s: the store of %s cannot be reached: %s"
-              .formatted(verb, url, location, e.getMessage()));
-    }
-  }
-
-  /** The store's own message is left out, because it may quote the request's credentials. */
-  private StowageException refusal(String verb, String url, S3Exception e) {
-    String code = e.awsErrorDetails() == null ? null : e.awsErrorDetails().errorCode();
-    String answer =
-        "could not %s %s: the store answered %d%s"
-            .formatted(verb, url, e.statusCode(), code == null ? "" : " " + code);
-    return switch (e.statusCode()) {
-      case NOT_FOUND ->
-          new StowageException(SqlState.UNDEFINED_FILE, answer + "; it does not exist");
-      case RANGE_NOT_SATISFIABLE -> ObjectStoreErrors.changed(url);
-      case FORBIDDEN ->
-          new StowageException(
-              SqlState.INSUFFICIENT_PRIVILEGE, answer + "; check the credentials of " + location);
-      default -> new StowageException(SqlState.IO_ERROR, answer);
-    };
-  }
-
-  private String urlOf(String key) {
-    return "s3://" + bucket + "/" + key;
-  }
-
-  /** Stores differ in whether they quote an ETag, and some list files without one. */
-  private static String bare(@Nullable String tag) {
-    return tag == null ? "" : tag.replace("\"", "");
+    bucket.request(
+        "delete", url, key -> client.deleteObject(it -> it.bucket(bucket.name()).key(key)));
   }
 
   private final class Upload implements PendingObject {
@@ -462,12 +341,14 @@ final class S3ObjectStore implements ObjectStore {
       RequestBody body = RequestBody.fromBytes(part.toByteArray());
       int number = parts.size() + 1;
       parts.add(
-          request(
+          bucket
+              .request(
                   "write",
                   url,
                   key ->
                       client.uploadPart(
-                          it -> it.bucket(bucket).key(key).uploadId(id).partNumber(number), body))
+                          it -> it.bucket(bucket.name()).key(key).uploadId(id).partNumber(number),
+                          body))
               .eTag());
       part.reset();
     }
@@ -484,7 +365,7 @@ final class S3ObjectStore implements ObjectStore {
     @Override
     public void close() {
       if (!finished) {
-        abort(url, id);
+        bucket.abort(url, id);
       }
     }
   }

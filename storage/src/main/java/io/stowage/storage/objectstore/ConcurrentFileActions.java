@@ -1,13 +1,18 @@
-package io.stowage.coordinator.external;
+package io.stowage.storage.objectstore;
 
 import io.stowage.model.error.StowageException;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 
-/** Publishes and deletes many external files at once. */
-final class ConcurrentFileActions {
+/** Lists, publishes and deletes many external files at once. */
+public final class ConcurrentFileActions {
   private static final System.Logger LOGGER =
       System.getLogger(ConcurrentFileActions.class.getName());
   private static final int FILES_AT_ONCE = 32;
@@ -15,7 +20,7 @@ final class ConcurrentFileActions {
   private ConcurrentFileActions() {}
 
   /** What cannot be freed now is invisible, and only takes space. */
-  static void cleanUp(Runnable freeing) {
+  public static void cleanUp(Runnable freeing) {
     try {
       freeing.run();
     } catch (StowageException e) {
@@ -24,7 +29,7 @@ final class ConcurrentFileActions {
   }
 
   /** Acts on several items at once, and throws the first failure only when all have ended. */
-  static <T> void forEach(List<T> items, Consumer<T> action) {
+  public static <T> void forEach(List<T> items, Consumer<T> action) {
     List<RuntimeException> failures =
         items.stream()
             .gather(
@@ -43,6 +48,26 @@ final class ConcurrentFileActions {
       return Optional.empty();
     } catch (RuntimeException e) {
       return Optional.of(e);
+    }
+  }
+
+  /** Waits for I/O on another thread, until it ends or the job is cancelled. */
+  public static <T> T await(Future<T> work) {
+    try {
+      while (true) {
+        try {
+          return work.get(100, TimeUnit.MILLISECONDS);
+        } catch (TimeoutException _) {
+          RowSizeAndCancellationGuard.checkCancelled();
+        }
+      }
+    } catch (InterruptedException e) {
+      throw ObjectStoreErrors.interrupted(e);
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof Error error) {
+        throw error;
+      }
+      throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
     }
   }
 }

@@ -41,7 +41,10 @@ public record NodeJvmCommandLine(Path java, Path build) {
     command.add(java.toString());
     command.add("@" + build.resolve("jvm.options"));
     command.add(RELEASE_OPTION + build.getFileName());
-    command.addAll(cacheFlags(node));
+    // A cache fits only one width of pointers, so the training's second worker has the wide ones.
+boolean widePointers = budget.needsWidePointers() || (isTraining() && node.name().equals(NodeRole.WORKER + "-1"));
+if (widePointers) { command.add("-XX:-UseCompressedOops"); }
+command.addAll(cacheFlags(node, widePointers));
     command.addAll(new JvmTuningFlags(node.role(), node.cores(), budget).flags());
     String extra = System.getenv().getOrDefault("STOWAGE_JAVA_OPTIONS", "");
     Pattern.compile("\\S+").matcher(extra).results().forEach(flag -> command.add(flag.group()));
@@ -55,12 +58,9 @@ public record NodeJvmCommandLine(Path java, Path build) {
    * methods. The first node of the role writes it during the training run. The JVM ignores a cache
    * that does not match.
    */
-  private List<String> cacheFlags(NodeLaunchSpec node) {
-    Path cache = build.resolve(node.role() + ".aot");
-    // On, stowage.training writes the cache, with which a worker's first 40 jobs took 16.9 CPU
-    // seconds against 22.5. It is off because nodes should read the cache that was built. Only
-    // scripts/assemble should turn it on. See journal/warm-up.md.
-    if (Boolean.getBoolean("stowage.training") && node.name().equals(node.role() + "-0")) {
+  private List<String> cacheFlags(NodeLaunchSpec node, boolean widePointers) {
+    Path cache = build.resolve(node.role() + (widePointers ? "-large.aot" : ".aot"));
+    if (isTraining() && (widePointers || node.name().equals(node.role() + "-0"))) {
       // The training is short. Lower thresholds let it find all the methods that a night makes hot.
       String thresholds =
           "-XX:CompileThresholdScaling=" + (node.role() == NodeRole.WORKER ? 0.2 : 1);
@@ -92,4 +92,10 @@ public record NodeJvmCommandLine(Path java, Path build) {
   private List<String> jars(String module) throws IOException {
     return Files.readAllLines(build.resolve(module + ".jars"));
   }
+
+private static boolean isTraining() {
+    // On, stowage.training writes the cache, with which a worker's first 40 jobs took 16.9 CPU
+    // seconds against 22.5. It is off because nodes should read the cache that was built. Only
+    // scripts/assemble should turn it on. See journal/warm-up.md.
+return Boolean.getBoolean("stowage.training"); }
 }

@@ -32,7 +32,10 @@ public record NodeMemoryBudget(MemorySize process) {
     return process.megabytes() < SMALL_PROCESS_LIMIT.megabytes();
   }
 
-  MemorySize heap() {
+  /** Compressed pointers reach just under 32 GB. */
+boolean needsWidePointers() { return heap().megabytes() > 32_000; }
+
+MemorySize heap() {
     return new MemorySize((process.megabytes() - FIXED_MEGABYTES) * 7 / 8);
   }
 

@@ -95,6 +95,7 @@ The entries also use these terms:
 - [Disks](disks.md). Each disk reads ahead into the page cache in large requests, and a worker gives up one of several that fails.
 - [Third replicas](third-copies.md). A job is published at two replicas, and the third waits for spare network capacity for up to an hour.
 - [Import and export](transfers.md). Rows travel as bytes or column blocks that workers parse and format, so the coordinator touches no values.
+- [Real object stores](object-stores.md). Expiring signatures fence MinIO, folders are pruned before they are listed, and scans read ahead.
 - [Reading CSV as people save it](csv-intake.md). Each file's layout follows from its start, inference only counts, and a doubt is an error that names its option.
 - [Publishing outside only goes forward](publishing-goes-forward.md). A single file is retried or left in doubt, and written again only on proof; no Iceberg table is created by a request that could arrive late.
 - [The Parquet that leaves the cluster](portable-parquet.md). It has a writer of its own, with only the encodings that old readers know.

@@ -24,10 +24,10 @@ Now inference only counts. A column that is nearly all numbers gets their type, 
 | `1,234`, `04/03/2026` | The column decides, over all files | Deciding for each file would refuse 12 of a month's 31 daily files. A later value that contradicts the column is an error, since earlier ones may have been misread. |
 | `"12,5"` between commas | Needs `decimal` | A list of two ids looks the same. |
 | `,,,` | Kept on COPY's signs, and otherwise an error | Skipping all loses a row of NULLs that our own COPY wrote. Skipping them at a file's end, or with Windows line ends, was built first, and lost those of Python's `csv` module. Keeping all miscounts every sheet with empty rows. |
-| ` Leeds ` | Kept, and `import` says so | COPY writes such text without quotes. |
+| ` Leeds ` | Kept, and `import` says so | COPY and Python write such text without quotes, and RFC 4180 counts the spaces. Refusing it would refuse their files. |
 | A header `Kg` | Stays `"Kg"`; the error for `kg` names it | Folding would break every query that quotes it today. |
 | `12 kg` | An error | Dropping units would add pounds to kilograms. |
-| 46085 for a date | A BIGINT | Postcodes and ids have the same range. |
+| 46085 for a date | An error if its column is named like a date, and converted once it is given a type | Postcodes and ids have the same range, so the numbers alone show nothing. |
 | `land,2019,2020` | Needs `header` | `Leeds,12,15` looks the same. |
 
 A wrong guess on the way: digits with a leading zero were tested first, as codes, which made `04.03.2026` TEXT. A tie between delimiters was also won by counting `f` as a value.
@@ -35,6 +35,10 @@ A wrong guess on the way: digits with a leading zero were tested first, as codes
 ## One reader for `import`
 The client used to read a file twice, once to infer and once to send its bytes, which the workers parsed again. It now infers from the same 16 MB as the cluster, parses
 ranges on four threads and sends blocks. If a later row defies the sample, it cancels the COPY and starts again with all rows seen, so the types are still those that suit every row.
+
+## Bad lines
+A scan has one output, and a second one for bad lines would have to pass through tasks, retries and publication. Instead the same function gives either the good lines or the bad ones, and a transaction
+holds both loads. That reads the file twice, but only for those who ask. Both readings parse every column, or the lines would depend on the query. A bad value has its row removed and its batch parsed again, so clean lines pay nothing.
 
 ## Cost
 Processor seconds of the client and all nodes, for clean files of eight columns. Three workers ran on a machine under a load of about 30, and cbe1aa43 and the new build took turns.

@@ -318,6 +318,31 @@ final class CommandOutcomesTest {
     assertThat(cluster.column("SELECT note || k FROM rates")).containsExactly("new1", "old1");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anImportSetsBadLinesAsideOrChangesNothing(boolean byWorkers) throws Exception {
+    Path parcels = Files.createDirectories(folder.toRealPath().resolve("parcels"));
+    Files.writeString(parcels.resolve("a.csv"), "id,kg\n1,1.5\n2,heavy\n3,2.5\n4,1.0\n");
+    Files.writeString(parcels.resolve("b.csv"), "id,kg\n5,1.5\n6,2.5\n7,1.0\n8\n9,2.0\n");
+    if (byWorkers) {
+      cluster.execute("CREATE LOCATION parcels '%s'".formatted(parcels));
+    }
+
+    assertThat(cluster.stowage("import", "parcels", parcels, "--max-bad-lines", 1).failed())
+        .contains("2 bad lines", "--max-bad-lines 1");
+    assertThat(cluster.column("SELECT name FROM system.tables WHERE name LIKE 'parcels%'"))
+        .isEmpty();
+
+    assertThat(cluster.stowage("import", "parcels", parcels, "--max-bad-lines", 2).succeeded())
+        .contains("Set 2 bad lines aside", "Imported 7 rows");
+    cluster
+        .stowage("import", "--append", "parcels", parcels.resolve("b.csv"), "--max-bad-lines", 1)
+        .succeeded();
+    assertThat(cluster.column("SELECT text FROM parcels_bad_lines"))
+        .containsExactly("2,heavy", "8", "8");
+    assertThat(cluster.column("SELECT sum(kg) FROM parcels")).containsExactly("19");
+  }
+
   @Test
   void anImportWithoutAHeaderMatchesAFoldersColumnByName() throws Exception {
     Path parcels = folder.resolve("parcels");

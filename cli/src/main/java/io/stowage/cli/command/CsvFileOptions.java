@@ -75,6 +75,12 @@ final class CsvFileOptions {
   @Option(names = "--skip-footer", paramLabel = "N", description = "Lines to leave out at the end.")
   @Nullable Integer skipFooter;
 
+  @Option(
+      names = "--max-bad-lines",
+      paramLabel = "N",
+      description = "Sets so many lines that cannot be read aside in a table. Default: 0.")
+  @Nullable Integer maxBadLines;
+
   Map<String, String> given() {
     Map<String, String> given = new HashMap<>();
     put(given, "header", header);
@@ -90,6 +96,7 @@ final class CsvFileOptions {
     put(given, "skip", skip);
     put(given, "skip_after_header", skipAfterHeader);
     put(given, "skip_footer", skipFooter);
+    put(given, "max_bad_lines", maxBadLines);
     return given;
   }
 

@@ -63,6 +63,12 @@ public final class ImportTableCommand extends CliSubcommand {
       description = "As in SQL: 'PARTITIONED BY HASH (id) SORTED BY (id)'.")
   String layout = "";
 
+  @Option(
+      names = "--bad-lines-table",
+      paramLabel = "TABLE",
+      description = "Where --max-bad-lines adds them. Default: TABLE_bad_lines.")
+  String badLinesTable = "";
+
   @Mixin CsvFileOptions csv;
 
   @Mixin ProgressOption progressOption;
@@ -79,11 +85,15 @@ public final class ImportTableCommand extends CliSubcommand {
       columnOptions.values().removeIf(String::isEmpty);
       Consumer<String> say = line -> out().println(CsvFileOptions.asFlags(line));
       var load = new ExternalFilesImport(connection, files, columnOptions, csv.given(), say);
+      String aside =
+          badLinesTable.isEmpty()
+              ? quoted.replaceFirst("\"?$", "_bad_lines$0")
+              : SqlQuoting.table(badLinesTable);
       long rows =
           new JobProgressBar(coordinators, progressOption.line(spec))
               .follow(
                   text -> text.contains(quoted),
-                  () -> append ? load.append(quoted) : load.create(quoted, layout));
+                  () -> append ? load.append(quoted, aside) : load.create(quoted, layout, aside));
       out().printf("Imported %d rows into %s.%n", rows, table);
       return OK;
     } catch (StowageException e) {

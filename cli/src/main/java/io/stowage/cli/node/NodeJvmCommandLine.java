@@ -42,9 +42,12 @@ public record NodeJvmCommandLine(Path java, Path build) {
     command.add("@" + build.resolve("jvm.options"));
     command.add(RELEASE_OPTION + build.getFileName());
     // A cache fits only one width of pointers, so the training's second worker has the wide ones.
-boolean widePointers = budget.needsWidePointers() || (isTraining() && node.name().equals(NodeRole.WORKER + "-1"));
-if (widePointers) { command.add("-XX:-UseCompressedOops"); }
-command.addAll(cacheFlags(node, widePointers));
+    boolean widePointers =
+        budget.needsWidePointers() || (isTraining() && node.name().equals(NodeRole.WORKER + "-1"));
+    if (widePointers) {
+      command.add("-XX:-UseCompressedOops");
+    }
+    command.addAll(cacheFlags(node, widePointers));
     command.addAll(new JvmTuningFlags(node.role(), node.cores(), budget).flags());
     String extra = System.getenv().getOrDefault("STOWAGE_JAVA_OPTIONS", "");
     Pattern.compile("\\S+").matcher(extra).results().forEach(flag -> command.add(flag.group()));
@@ -93,9 +96,10 @@ command.addAll(cacheFlags(node, widePointers));
     return Files.readAllLines(build.resolve(module + ".jars"));
   }
 
-private static boolean isTraining() {
+  private static boolean isTraining() {
     // On, stowage.training writes the cache, with which a worker's first 40 jobs took 16.9 CPU
     // seconds against 22.5. It is off because nodes should read the cache that was built. Only
     // scripts/assemble should turn it on. See journal/warm-up.md.
-return Boolean.getBoolean("stowage.training"); }
+    return Boolean.getBoolean("stowage.training");
+  }
 }

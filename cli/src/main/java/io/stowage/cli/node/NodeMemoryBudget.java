@@ -33,9 +33,11 @@ public record NodeMemoryBudget(MemorySize process) {
   }
 
   /** Compressed pointers reach just under 32 GB. */
-boolean needsWidePointers() { return heap().megabytes() > 32_000; }
+  boolean needsWidePointers() {
+    return heap().megabytes() > 32_000;
+  }
 
-MemorySize heap() {
+  MemorySize heap() {
     return new MemorySize((process.megabytes() - FIXED_MEGABYTES) * 7 / 8);
   }
 

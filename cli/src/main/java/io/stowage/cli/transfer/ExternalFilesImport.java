@@ -6,9 +6,11 @@ import io.stowage.coordinator.external.LocalFileSet;
 import io.stowage.model.access.Privilege;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.external.CsvReadOptions;
 import io.stowage.model.external.ExternalTableName;
 import io.stowage.model.external.FileColumnNames;
 import io.stowage.model.table.Field;
+import io.stowage.storage.external.CsvBadLines;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -78,11 +80,57 @@ public final class ExternalFilesImport {
   }
 
   /** Makes a table, and returns its number of rows. */
-  public long create(String table, String layout) throws SQLException {
+  public long create(String table, String layout, String badLines) throws SQLException {
     ExternalTableName call = callHoweverSlow();
-    return local.isEmpty()
-        ? loadOnWorkers(call, "CREATE TABLE %s %s AS".formatted(table, layout))
-        : loadHere(call, importer -> importer.create(connection, table, layout));
+    return loadSettingAside(
+        call,
+        "CREATE TABLE %s %s AS".formatted(table, layout),
+        importer -> importer.create(connection, table, layout),
+        badLines);
+  }
+
+  /** The bad lines are read last, so that none is missed of a file that arrives meanwhile. */
+  private long loadSettingAside(
+      ExternalTableName call, String write, LocalLoad here, String badLines) throws SQLException {
+    int most = new CsvReadOptions(call.options()).maxBadLines();
+    if (most == 0) {
+      return load(call, write, here);
+    }
+    try (java.sql.Statement statement = connection.createStatement()) {
+      statement.execute("BEGIN");
+      statement.execute(
+          "CREATE TABLE IF NOT EXISTS %s (%s)"
+              .formatted(badLines, TableImporter.declared(CsvBadLines.FIELDS)));
+      long rows = load(call, write, here);
+      Map<String, String> options = new TreeMap<>(call.options());
+      options.put("bad_lines", "true");
+      String into = withColumns(badLines, CsvBadLines.FIELDS);
+      long bad =
+          load(
+              new ExternalTableName(call.function(), urls, options),
+              "INSERT INTO " + into,
+              importer -> importer.append(connection, into));
+      if (bad > most) {
+        statement.execute("ROLLBACK");
+        throw new StowageException(
+            SqlState.BAD_COPY_FILE_FORMAT,
+            "the files have %d bad lines, which is more than max_bad_lines => %d allows"
+                .formatted(bad, most));
+      }
+      statement.execute("COMMIT");
+      progress.accept("Set %d bad lines aside in %s.".formatted(bad, badLines));
+      return rows;
+    }
+  }
+
+  private long load(ExternalTableName call, String write, LocalLoad here) throws SQLException {
+    return local.isEmpty() ? loadOnWorkers(call, write) : loadHere(call, here);
+  }
+
+  private static String withColumns(String table, List<Field> fields) {
+    return fields.stream()
+        .map(field -> SqlQuoting.name(field.name()))
+        .collect(Collectors.joining(", ", table + " (", ")"));
   }
 
   private long loadOnWorkers(ExternalTableName call, String write) throws SQLException {
@@ -110,6 +158,14 @@ public final class ExternalFilesImport {
    * not, the load starts again with the types that suit all rows.
    */
   private long loadHere(ExternalTableName call, LocalLoad load) throws SQLException {
+    // A line that only defies the sample is not bad.
+    var csv = new CsvReadOptions(call.options());
+    if (csv.maxBadLines() > 0) {
+      return loadHere(
+          local.orElseThrow().openThoroughly(call),
+          load,
+          csv.returnsBadLines() ? _ -> {} : progress);
+    }
     try {
       return loadHere(local.orElseThrow().openQuickly(call), load, progress);
     } catch (StowageException e) {
@@ -134,11 +190,8 @@ public final class ExternalFilesImport {
    * Adds the rows to a table, in its types. Columns are matched by name, or by position if the
    * files have no header. Those that the files lack get their defaults.
    */
-  public long append(String table) throws SQLException {
-    return append(callHoweverSlow(), table);
-  }
-
-  private long append(ExternalTableName call, String table) throws SQLException {
+  public long append(String table, String badLines) throws SQLException {
+    ExternalTableName call = callHoweverSlow();
     List<String> found = fieldsOf(call).stream().map(Field::name).toList();
     List<Field> target = TableExporter.fieldsOf(connection, "SELECT * FROM " + table);
     List<String> names = target.stream().map(Field::name).toList();
@@ -175,13 +228,9 @@ public final class ExternalFilesImport {
         .forEach(
             c -> options.merge("unrounded", SqlQuoting.name(found.get(c)), (a, b) -> a + ", " + b));
     ExternalTableName typed = new ExternalTableName(call.function(), urls, options);
-    String into =
-        filled.stream()
-            .map(field -> SqlQuoting.name(field.name()))
-            .collect(Collectors.joining(", ", table + " (", ")"));
-    return local.isEmpty()
-        ? loadOnWorkers(typed, "INSERT INTO " + into)
-        : loadHere(typed, importer -> importer.append(connection, into));
+    String into = withColumns(table, filled);
+    return loadSettingAside(
+        typed, "INSERT INTO " + into, importer -> importer.append(connection, into), badLines);
   }
 
   /** Those that are a NUMERIC without a scale, whose values must not be rounded on their way. */

@@ -217,9 +217,11 @@ public final class ExternalTableResolver {
       List<String> urls,
       PinnedFiles pinned,
       LongSupplier nanos) {
+    ExternalReadOptions options = ExternalReadOptions.of(call);
     if (urls.size() > 1
+        || options.csv().filter(csv -> csv.maxBadLines() > 0 || csv.returnsBadLines()).isPresent()
         || nanos.equals(ListingLimit.UNTIMED)
-        || !ExternalReadOptions.of(call).hivePartitioning()) {
+        || !options.hivePartitioning()) {
       return Optional.empty();
     }
     String url = urls.getFirst();

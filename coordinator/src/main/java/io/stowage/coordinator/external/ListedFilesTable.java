@@ -3,6 +3,7 @@ package io.stowage.coordinator.external;
 import io.stowage.coordinator.external.ExternalSchemaInference.InferredColumn;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.external.CsvReadOptions;
 import io.stowage.model.external.ExternalColumn;
 import io.stowage.model.external.ExternalFile;
 import io.stowage.model.external.ExternalSource;
@@ -107,8 +108,12 @@ final class ListedFilesTable implements ExternalTable {
       CsvTrust trust,
       LongSupplier nanos) {
     ExternalReadOptions options = ExternalReadOptions.of(call);
-    return new ListedFilesTable(
-        call, options, location, starts, listing.get(), List.of(), trust, nanos);
+    List<StoredObject> objects = listing.get();
+    ExternalTable rows =
+        new ListedFilesTable(call, options, location, starts, objects, List.of(), trust, nanos);
+    return options.csv().filter(CsvReadOptions::returnsBadLines).isPresent()
+        ? BadLinesTable.of(rows, objects)
+        : rows;
   }
 
   /** The table of a few files that stand for others, whose URLs are like {@code unlisted}. */
@@ -404,6 +409,19 @@ final class ListedFilesTable implements ExternalTable {
           SqlState.FEATURE_NOT_SUPPORTED,
           "%s, by selecting only other columns, with exclude => '%s', or with import --exclude"
               .formatted(problem.get(), quoted));
+    }
+    Optional<String> day = column.flatMap(it -> it.tally().dayNumber(name));
+    if (day.isPresent() && !options.types().containsKey(name)) {
+      throw new StowageException(
+          SqlState.INVALID_DATETIME_FORMAT,
+          "%s, column %s: numbers such as %s may be a spreadsheet's dates; convert them with types => '%s DATE', or keep them with types => '%s %s'"
+              .formatted(
+                  files.getFirst().object().url(),
+                  name,
+                  day.get(),
+                  quoted,
+                  quoted,
+                  fields.get(field).type()));
     }
     Optional<String> conflict = column.flatMap(InferredColumn::conflict);
     if (conflict.isPresent() && !options.types().containsKey(name)) {

@@ -33,7 +33,9 @@ public record CsvReadOptions(Map<String, String> given) implements ExternalFileF
           "empty_rows",
           "skip",
           "skip_after_header",
-          "skip_footer");
+          "skip_footer",
+          "max_bad_lines",
+          "bad_lines");
 
   public CsvReadOptions {
     given = Map.copyOf(given);
@@ -42,7 +44,8 @@ public record CsvReadOptions(Map<String, String> given) implements ExternalFileF
   /** Throws if an option has a value that it cannot have. */
   public CsvReadOptions checked() {
     var _ = List.of(header(), escape(), encoding(), decimal(), dateOrder(), trim(), emptyRows());
-    var _ = List.of(skip(), skipAfterHeader(), skipFooter(), quote());
+    var _ =
+        List.of(skip(), skipAfterHeader(), skipFooter(), quote(), maxBadLines(), returnsBadLines());
     if (delimiter().isPresent() && delimiter().equals(quote())) {
       throw invalid("delimiter", "another character than the quote");
     }
@@ -118,6 +121,16 @@ public record CsvReadOptions(Map<String, String> given) implements ExternalFileF
 
   public Optional<Integer> skipFooter() {
     return lines("skip_footer");
+  }
+
+  /** How many lines of each file may be left out because they cannot be read. */
+  public int maxBadLines() {
+    return lines("max_bad_lines").orElse(returnsBadLines() ? Integer.MAX_VALUE : 0);
+  }
+
+  /** Whether the lines that cannot be read are wanted in place of the others. */
+  public boolean returnsBadLines() {
+    return truth("bad_lines").orElse(false);
   }
 
   private Optional<String> text(String option) {

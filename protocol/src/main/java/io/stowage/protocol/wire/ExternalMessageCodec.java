@@ -1,6 +1,5 @@
 package io.stowage.protocol.wire;
 
-
 import static io.stowage.protocol.wire.ValueMessageCodec.each;
 import static io.stowage.protocol.wire.ValueMessageCodec.missing;
 

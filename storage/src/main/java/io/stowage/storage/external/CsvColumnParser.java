@@ -226,6 +226,13 @@ final class CsvColumnParser {
   }
 
   private String respell(String text) {
+    Optional<String> day =
+        type.isDateOrTime() && !column.guessed()
+            ? SpreadsheetDayNumbers.momentOf(text)
+            : Optional.empty();
+    if (day.isPresent()) {
+      return day.get();
+    }
     CsvSpelling spelling = CsvSpelling.of(text);
     Kind kind = spelling.kind();
     boolean isOwnSort =

@@ -49,6 +49,8 @@ public final class CsvColumnTally {
   private final Set<Character> delimiters = new HashSet<>();
 
   private boolean isPlain = true;
+  private boolean mayBeDays = true;
+  private Optional<String> firstDay = Optional.empty();
   private Optional<String> firstText = Optional.empty();
   private Optional<String> firstSpaced = Optional.empty();
 
@@ -62,6 +64,7 @@ public final class CsvColumnTally {
       if (cells.isNull(cell)) {
         continue;
       }
+      glanceAt(cells, cell, width);
       Kind kind =
           words >= WORDS_OF_A_TEXT
               ? Kind.WORD
@@ -83,6 +86,29 @@ public final class CsvColumnTally {
     }
   }
 
+  private void glanceAt(UnparsedCells cells, int cell, int width) {
+    byte[] bytes = cells.bytes();
+    int from = cells.start(cell);
+    int to = cells.end(cell);
+    if (from == to) {
+      return;
+    }
+    if (firstSpaced.isEmpty() && (bytes[from] == ' ' || bytes[to - 1] == ' ')) {
+      firstSpaced = Optional.of("%.40s".formatted(cells.string(cell)));
+    }
+    mayBeDays = mayBeDays && SpreadsheetDayNumbers.isLikelyDay(bytes, from, to);
+    if (mayBeDays && firstDay.isEmpty()) {
+      firstDay =
+          Optional.of("%.40s in line %d".formatted(cells.string(cell), cells.line(cell / width)));
+    }
+  }
+
+  /** If both its name and all its numbers suggest a spreadsheet's days, the first with its line. */
+  public Optional<String> dayNumber(String columnName) {
+    return firstDay.filter(
+        _ -> mayBeDays && isNumbers() && SpreadsheetDayNumbers.suggestsDates(columnName));
+  }
+
   private Kind add(String text, char delimiter) {
     CsvSpelling spelling = CsvSpelling.of(text);
     Kind kind = spelling.kind();
@@ -96,11 +122,6 @@ public final class CsvColumnTally {
           .evidence()
           .filter(it -> it != DECIMAL_COMMA || delimiter != ',')
           .ifPresent(evidence::add);
-    }
-    if (firstSpaced.isEmpty()
-        && kind == Kind.WORD
-        && (text.startsWith(" ") || text.endsWith(" "))) {
-      firstSpaced = Optional.of("%.40s".formatted(text));
     }
     if (firstText.isEmpty()
         && (kind == Kind.WORD || kind == Kind.CODE || kind == Kind.GROUPED_DIGITS)) {
@@ -124,6 +145,8 @@ public final class CsvColumnTally {
     delimiters.addAll(other.delimiters);
     doubtsPoint |= other.doubtsPoint;
     isPlain &= other.isPlain;
+    mayBeDays &= other.mayBeDays;
+    firstDay = firstDay.or(() -> other.firstDay);
     firstText = firstText.or(() -> other.firstText);
     firstSpaced = firstSpaced.or(() -> other.firstSpaced);
   }

@@ -24,6 +24,7 @@ final class CsvFileTokenizer implements LineTokenizer {
   private final boolean joinsReturns;
   private boolean quoted;
   private boolean rowHasQuotes;
+  private boolean isMisquoted;
 
   /**
    * Creates a tokenizer.
@@ -46,6 +47,7 @@ final class CsvFileTokenizer implements LineTokenizer {
   @Override
   public boolean split(UnparsedCells cells) throws IOException {
     rowHasQuotes = false;
+    isMisquoted = false;
     for (boolean more = true; more; ) {
       more = readCell(cells.sink());
       if (!more && !quoted && cells.openRowIsEndMark()) {
@@ -54,6 +56,11 @@ final class CsvFileTokenizer implements LineTokenizer {
       cells.endCell(!quoted && cells.openCellIs(nullText));
     }
     return true;
+  }
+
+  /** Whether the last row could not be split because of its quotes. */
+  boolean isMisquoted() {
+    return isMisquoted;
   }
 
   boolean rowHasQuotes() {
@@ -118,6 +125,7 @@ final class CsvFileTokenizer implements LineTokenizer {
   }
 
   private StowageException misquoted(String problem) {
+    isMisquoted = true;
     return new StowageException(
         SqlState.BAD_COPY_FILE_FORMAT,
         problem

@@ -76,6 +76,8 @@ final class CsvObjectText {
   boolean isSplittable() {
     Charset encoding = options.encoding();
     return !isCompressed()
+        // Bad lines are counted, and named by their numbers.
+        && options.maxBadLines() == 0
         && (encoding.equals(StandardCharsets.UTF_8)
             || (encoding.canEncode()
                 && encoding.newEncoder().maxBytesPerChar() == 1
@@ -146,6 +148,13 @@ final class CsvObjectText {
       text = new FooterSkippingInputStream(text, footer, layout.syntax().delimiter(), from == 0);
     }
     return new CsvRowReader(url(), text, layout, options, from == 0, endsFile);
+  }
+
+  /** The bytes that {@link #rows} reads of the whole file. */
+  InputStream bytesOfRows(CsvLayout layout) throws IOException {
+    InputStream text = textOf(0, size());
+    text.skipNBytes(layout.rowsOffset());
+    return text;
   }
 
   /** The first position from {@code offset} on at which a line starts, or else the file's end. */

@@ -8,6 +8,7 @@ import io.stowage.storage.external.CsvLayout.EmptyRows;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -42,6 +43,17 @@ final class CsvRowReader implements AutoCloseable {
   /** The last batch may be too short to show that its last row has totals. */
   private UnparsedCells beforePrevious = previous;
 
+  private final CsvBadLines badLines;
+
+  /** Those of the last rows, if any may be set aside. */
+  private final List<CsvBadLines.RowPlace> places = new ArrayList<>();
+
+  private @Nullable StowageException blamed;
+  private int blamedRow;
+
+  /** Whether the current row has been read to its end. */
+  private boolean isSplit;
+
   private long batches;
   private boolean ended;
   private boolean hasSeenBreakInRow;
@@ -56,6 +68,7 @@ final class CsvRowReader implements AutoCloseable {
       boolean endsFile) {
     this.url = url;
     this.input = input;
+    this.badLines = new CsvBadLines(url, options.maxBadLines());
     this.layout = layout;
     this.options = options;
     this.columns = layout.names().size();
@@ -79,20 +92,26 @@ final class CsvRowReader implements AutoCloseable {
     return layout;
   }
 
-  /** The next rows, each with a cell for each name; or null at the end. */
+  /**
+   * The next rows, each with a cell for each name; or null at the end. There may be none while many
+   * {@link #badLines} wait to be taken.
+   */
   @Nullable UnparsedCells next() {
     if (ended) {
       return null;
     }
     UnparsedCells cells = previous.successor();
-    while (!ended && !cells.isFull()) {
-      ended = !split(cells);
-      if (!ended && isRow(cells)) {
-        cells.endRow(line());
-        hasSeenBreakInRow |= bytes.line() > bytes.rowLine() + 1;
-      } else {
-        cells.dropOpenRow();
+    places.clear();
+    while (!ended && !cells.isFull() && !badLines.isFull()) {
+      try {
+        ended = !split(cells);
+        if (!ended && isRow(cells)) {
+          endRow(cells);
+        }
+      } catch (StowageException e) {
+        setAsideOpenRow(e);
       }
+      cells.dropOpenRow();
     }
     if (cells.rows() > 0) {
       beforePrevious = previous;
@@ -102,15 +121,59 @@ final class CsvRowReader implements AutoCloseable {
     if (ended) {
       requireCleanEnd();
     }
-    return cells.rows() > 0 ? cells : null;
+    return cells.rows() > 0 || !ended ? cells : null;
+  }
+
+  private void endRow(UnparsedCells cells) {
+    cells.endRow(line());
+    hasSeenBreakInRow |= bytes.line() > bytes.rowLine() + 1;
+    if (badLines.areAllowed()) {
+      places.add(placeOfRow());
+    }
+  }
+
+  private CsvBadLines.RowPlace placeOfRow() {
+    return new CsvBadLines.RowPlace(line(), bytes.rowOffset(), bytes.offset());
+  }
+
+  /** If a wrong quote has swallowed a line break, nobody can tell where the next row starts. */
+  private void setAsideOpenRow(StowageException error) {
+    if (!badLines.areAllowed()
+        || error.state() != SqlState.BAD_COPY_FILE_FORMAT
+        || !(isSplit || (tokenizer.isMisquoted() && bytes.line() == bytes.rowLine()))) {
+      throw error;
+    }
+    try {
+      while (!isSplit) {
+        isSplit = bytes.endsRow(bytes.take());
+      }
+    } catch (IOException e) {
+      throw DiskErrors.of("read " + url, e);
+    }
+    badLines.add(placeOfRow(), error);
+  }
+
+  /** The same rows, but for the one that an error of {@link #withLocation} is about. */
+  UnparsedCells setAside(UnparsedCells cells, StowageException error) {
+    if (!badLines.areAllowed() || !error.equals(blamed)) {
+      throw error;
+    }
+    badLines.add(places.remove(blamedRow), error);
+    return cells.withoutRow(blamedRow, columns);
+  }
+
+  CsvBadLines badLines() {
+    return badLines;
   }
 
   private boolean split(UnparsedCells cells) {
     try {
+      isSplit = false;
       if (!bytes.startRow()) {
         return false;
       }
-      if (tokenizer.split(cells)) {
+      isSplit = tokenizer.split(cells);
+      if (isSplit) {
         return true;
       }
       if (!endsFile || bytes.peek() != LineCountingInput.END) {
@@ -240,7 +303,9 @@ final class CsvRowReader implements AutoCloseable {
   }
 
   StowageException withLocation(UnparsedCells cells, int cell, StowageException cause) {
-    return CsvErrors.at(url, cells.line(cell / columns), layout.names().get(cell % columns), cause);
+    blamedRow = cell / columns;
+    blamed = CsvErrors.at(url, cells.line(blamedRow), layout.names().get(cell % columns), cause);
+    return blamed;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.stowage.storage.external;
 
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.Vector;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.external.CsvReadOptions;
@@ -8,11 +9,13 @@ import io.stowage.model.external.ExternalColumn;
 import io.stowage.model.external.ExternalSource;
 import io.stowage.model.external.ExternalSplit;
 import io.stowage.model.external.ValueConvention;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.type.DataType;
 import io.stowage.storage.objectstore.ObjectReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +38,7 @@ final class CsvSplitReader implements FileColumnReader {
   private static final long RETAINED_BYTES = 8 << 20;
 
   private final boolean whole;
+  private final int width;
   private final List<Optional<DataType>> types = new ArrayList<>();
   private final List<CsvColumnParser> parsers = new ArrayList<>();
   private final CsvRowReader lines;
@@ -57,15 +61,21 @@ final class CsvSplitReader implements FileColumnReader {
     long to = text.lineStartFrom(split.end());
     text.expect(from, to);
     this.lines = text.rows(from, to, layout);
-    for (ExternalColumn column : wanted) {
+    wanted.forEach(
+        column -> types.add(Optional.of(column.type()).filter(_ -> names.contains(column.name()))));
+    // Which lines are bad must not depend on the columns that a query reads.
+    Stream<ExternalColumn> others =
+        source.columns().stream()
+            .filter(column -> options.maxBadLines() > 0 && !wanted.contains(column));
+    for (ExternalColumn column : Stream.concat(wanted.stream(), others).toList()) {
       int position = names.indexOf(column.name());
-      types.add(position < 0 ? Optional.empty() : Optional.of(column.type()));
       if (position >= 0) {
         ValueConvention convention =
             source.conventions().getOrDefault(column.name(), ValueConvention.UNDECIDED);
         parsers.add(new CsvColumnParser(column, convention, options, lines, position));
       }
     }
+    this.width = (int) types.stream().filter(Optional::isPresent).count();
   }
 
   @Override
@@ -75,11 +85,38 @@ final class CsvSplitReader implements FileColumnReader {
 
   @Override
   public @Nullable Batch next() {
+    Batch batch;
+    do {
+      batch = nextGoodRows();
+      var _ = lines.badLines().take();
+    } while (batch != null && batch.rows() == 0);
+    return batch;
+  }
+
+  CsvRowReader lines() {
+    return lines;
+  }
+
+  private Batch parse(UnparsedCells all) {
+    for (UnparsedCells cells = all; ; ) {
+      try {
+        List<Vector> vectors = new ArrayList<>();
+        for (CsvColumnParser parser : parsers) {
+          vectors.add(parser.parse(cells));
+        }
+        return Batch.of(cells.rows(), vectors.subList(0, width));
+      } catch (StowageException e) {
+        cells = lines.setAside(cells, e);
+        RowSizeAndCancellationGuard.checkCancelled();
+      }
+    }
+  }
+
+  /** What is left of the next lines, which may be nothing; or null at the end. */
+  @Nullable Batch nextGoodRows() {
     try {
       UnparsedCells cells = lines.next();
-      return cells == null
-          ? null
-          : Batch.of(cells.rows(), parsers.stream().map(parser -> parser.parse(cells)).toList());
+      return cells == null ? null : parse(cells);
     } catch (StowageException e) {
       boolean isAboutText = e.state().code().matches("22...|54000");
       throw whole || !isAboutText

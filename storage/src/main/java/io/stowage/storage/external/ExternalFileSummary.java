@@ -107,12 +107,13 @@ public record ExternalFileSummary(
     long rows = 0;
     try (CsvRowReader lines = text.rows(0, text.size(), layout)) {
       for (UnparsedCells cells = lines.next(); cells != null; cells = lines.next()) {
-        boolean isAscii = cells.isAscii();
+        var _ = lines.badLines().take();
+        boolean needsCheck = !cells.isAscii() && !lines.badLines().areAllowed();
         for (int c = 0; c < width; c++) {
           int bytes = 0;
           for (int cell = c; cell < cells.rows() * width; cell += width) {
             bytes += cells.end(cell) - cells.start(cell);
-            if (!isAscii) {
+            if (needsCheck) {
               lines.check(cells, cell);
             }
           }

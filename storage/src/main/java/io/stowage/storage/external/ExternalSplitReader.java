@@ -88,7 +88,15 @@ public final class ExternalSplitReader implements AutoCloseable {
       List<Integer> fields,
       Predicate<IntFunction<MinMaxStatistics>> mayMatch,
       Supplier<ObjectReader> opener) {
-    List<ExternalColumn> columns = fields.stream().map(source.columns()::get).toList();
+    boolean ofBadLines =
+        source.format() instanceof CsvReadOptions options && options.returnsBadLines();
+    List<ExternalColumn> all =
+        ofBadLines
+            ? CsvBadLines.FIELDS.stream()
+                .map(field -> new ExternalColumn(field.name(), field.type()))
+                .toList()
+            : source.columns();
+    List<ExternalColumn> columns = fields.stream().map(all::get).toList();
     List<Optional<Value>> constants =
         fields.stream()
             .map(field -> Optional.ofNullable(split.file().constants().get(field)))
@@ -103,6 +111,8 @@ public final class ExternalSplitReader implements AutoCloseable {
           switch (source.format()) {
             case ExternalFileFormat.Parquet _ ->
                 new ParquetSplitReader(object, split, source, columns, mayMatch);
+            case CsvReadOptions csv when ofBadLines ->
+                new CsvBadLineReader(object, split, source, csv, fields);
             case CsvReadOptions csv -> new CsvSplitReader(object, split, source, csv, columns);
             case ExternalFileFormat.Csv _ ->
                 throw new IllegalArgumentException("a format for writing");

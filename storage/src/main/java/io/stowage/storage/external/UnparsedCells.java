@@ -114,6 +114,21 @@ final class UnparsedCells {
     rowStart = count;
   }
 
+  /** A copy without one of its rows, which have {@code width} cells each. */
+  UnparsedCells withoutRow(int dropped, int width) {
+    UnparsedCells rest = successor();
+    for (int row = 0; row < rows; row++) {
+      if (row != dropped) {
+        for (int cell = row * width; cell < (row + 1) * width; cell++) {
+          rest.bytes.put(bytes(), start(cell), end(cell) - start(cell));
+          rest.endCell(nulls[cell]);
+        }
+        rest.endRow(lines[row]);
+      }
+    }
+    return rest;
+  }
+
   boolean isFull() {
     return rows == Batch.TARGET_ROWS || bytes.size() >= FULL_BYTES || count >= FULL_CELLS;
   }

@@ -1,5 +1,7 @@
 package io.stowage.columns.hash;
 
+import io.stowage.columns.vector.NullMasks;
+import io.stowage.columns.vector.TextChunks;
 import io.stowage.columns.vector.ArrayGathers;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.DoubleVector;
@@ -19,7 +21,10 @@ import java.util.List;
  * itself.
  */
 public final class RowHashes {
-  private RowHashes() {}
+  /** Longer texts would leave the cache before their next chunks are read. */
+private static final int LONGEST_BY_CHUNKS = 128;
+
+private RowHashes() {}
 
   /** The hash of each row, with every column as a key. */
   public static long[] of(Batch keys) {
@@ -29,12 +34,13 @@ public final class RowHashes {
   }
 
   /** The hash of each row under a routing's key types. */
-  public static long[] of(Batch keys, List<DataType> keyTypes) {
-    long[] hashes = new long[keys.rows()];
-    Arrays.fill(hashes, KeyHash.SEED);
+  public static long[] of(Batch keys, List<DataType> keyTypes) { return of(keys, keyTypes, VectorArena.HEAP); }
+
+/** Likewise, at the start of an array of {@code into}. */
+public static long[] of(Batch keys, List<DataType> keyTypes, VectorArena into) { long[] hashes = into.longs(keys.rows()); Arrays.fill(hashes, 0, keys.rows(), KeyHash.SEED);
     VectorArena arena = VectorArena.reusing();
     for (int c = 0; c < keys.width(); c++) {
-      combine(keys.column(c), words(keys.column(c).drawingFrom(arena), keyTypes.get(c)), hashes);
+      combine(keys.column(c), words(keys.column(c).drawingFrom(arena), keyTypes.get(c)), hashes, arena);
       arena.recycle();
     }
     return hashes;
@@ -45,23 +51,28 @@ public final class RowHashes {
     Arrays.fill(hashes, 0, keys.rows(), KeyHash.SEED);
     VectorArena arena = VectorArena.reusing();
     for (int c = 0; c < keys.width(); c++) {
-      combine(keys.column(c), words(keys.column(c).drawingFrom(arena)), hashes);
+      combine(keys.column(c), words(keys.column(c).drawingFrom(arena)), hashes, arena);
       arena.recycle();
     }
   }
 
-  private static void combine(Vector key, long[] words, long[] hashes) {
+  private static void combine(Vector key, long[] words, long[] hashes, VectorArena scratch) {
     int size = key.size();
-    boolean[] nulls = key.nulls();
-    if (nulls == null) {
-      for (int i = 0; i < size; i++) {
-        hashes[i] = KeyHash.combine(hashes[i], words[i]);
-      }
-    } else {
-      for (int i = 0; i < size; i++) {
-        hashes[i] = KeyHash.combine(hashes[i], nulls[i] ? KeyHash.NULL_WORD : words[i]);
-      }
+    boolean[] nulls = NullMasks.ifAny(key.nulls(), size);
+    combine(nulls == null ? words : withNulls(words, nulls, size, scratch.longs(size)), size, hashes);
+  }
+
+  private static void combine(long[] words, int size, long[] hashes) {
+    for (int i = 0; i < size; i++) {
+      hashes[i] = KeyHash.combine(hashes[i], words[i]);
     }
+  }
+
+  private static long[] withNulls(long[] words, boolean[] nulls, int size, long[] into) {
+    for (int i = 0; i < size; i++) {
+      into[i] = words[i] ^ ((words[i] ^ KeyHash.NULL_WORD) & -(nulls[i] ? 1 : 0));
+    }
+    return into;
   }
 
   /**
@@ -109,10 +120,38 @@ public final class RowHashes {
       return ArrayGathers.gather(ofEntry, codes, size, text.arena());
     }
     long[] words = text.arena().longs(size);
+    TextChunks chunks = TextChunks.of(text, text.arena());
+    if (chunks.areEquallyLong() && chunks.longest() <= LONGEST_BY_CHUNKS) {
+      hashByChunks(chunks, words, text.arena().longs(size));
+      return words;
+    }
     byte[] bytes = text.bytes();
+    int[] starts = chunks.starts();
+    int[] lengths = chunks.lengths();
     for (int i = 0; i < size; i++) {
-      words[i] = KeyHash.word(bytes, text.start(i), text.end(i));
+      words[i] = KeyHash.word(bytes, starts[i], starts[i] + lengths[i]);
     }
     return words;
+  }
+
+  /** {@link KeyHash#word(byte[], int, int)} for texts of one length, with vector instructions. */
+  private static void hashByChunks(TextChunks text, long[] words, long[] chunk) {
+    int rows = text.rows();
+    int length = text.longest();
+    Arrays.fill(words, 0, rows, length);
+    for (int skipped = 0; skipped <= length; skipped += Long.BYTES) {
+      text.read(skipped, chunk);
+      if (length - skipped < Long.BYTES) {
+        reverse(chunk, rows, length - skipped);
+      }
+      combine(chunk, rows, words);
+    }
+  }
+
+  private static void reverse(long[] chunks, int rows, int bytes) {
+    int unused = Long.SIZE - Byte.SIZE * bytes;
+    for (int i = 0; i < rows; i++) {
+      chunks[i] = Long.reverseBytes(chunks[i]) >>> unused;
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.stowage.columns.route;
 
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.columns.hash.IcebergBucketPoints;
 import io.stowage.columns.hash.RowHashes;
 import io.stowage.columns.vector.Batch;
@@ -38,23 +39,22 @@ final class HashPartitionRouter implements PartitionRouter {
   }
 
   @Override
-  public int[] partitions(Batch keys) {
+  public int[] partitions(Batch keys, VectorArena arena) {
     long[] hashes =
         switch (routing.function()) {
-          case HashFunction.Native _ -> RowHashes.of(keys, routing.keyTypes());
+          case HashFunction.Native _ -> RowHashes.of(keys, routing.keyTypes(), arena);
           case IcebergBucketHash buckets ->
               IcebergBucketPoints.of(buckets, routing.keyTypes().getFirst(), keys.column(0));
         };
-    return bounds == null ? evenly(hashes, partitions) : bounds.countUpTo(hashes);
+    int[] result = arena.ints(keys.rows());
+return bounds == null ? evenly(hashes, keys.rows(), partitions, result) : bounds.countUpTo(hashes, keys.rows(), result);
   }
 
   /**
    * Scales each hash to the number of partitions. Even bounds are rounded down, so the partition of
    * the u-th hash is (u * partitions + partitions - 1) / 2^64.
    */
-  static int[] evenly(long[] hashes, int partitions) {
-    int[] result = new int[hashes.length];
-    for (int i = 0; i < result.length; i++) {
+  static int[] evenly(long[] hashes, int rows, int partitions, int[] result) { for (int i = 0; i < rows; i++) {
       long unsigned = hashes[i] ^ Long.MIN_VALUE;
       long low = (unsigned & 0xFFFFFFFFL) * partitions + (partitions - 1);
       result[i] = (int) (((unsigned >>> 32) * partitions + (low >>> 32)) >>> 32);

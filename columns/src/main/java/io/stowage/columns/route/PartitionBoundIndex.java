@@ -1,5 +1,7 @@
 package io.stowage.columns.route;
 
+import java.util.Arrays;
+
 /**
  * Finds a value's position among ascending partition bounds, which may repeat. The range from the
  * first bound to the last is divided into equal buckets, and a table gives the bounds in each. A
@@ -10,6 +12,10 @@ public final class PartitionBoundIndex {
   private static final int SPARE_BITS = 5;
 
   private static final int MAX_BITS = 15;
+
+/** Vector instructions compare with so many bounds in less time than one lookup takes. */
+private static final int FEW_BOUNDS = 15;
+
 
   private final long[] boundaries;
   private final long origin;
@@ -40,8 +46,22 @@ public final class PartitionBoundIndex {
 
   /** For each value, how many boundaries are at or below it. */
   public int[] countUpTo(long[] values) {
-    int[] counts = new int[values.length];
-    for (int i = 0; i < counts.length; i++) {
+    return countUpTo(values, values.length, new int[values.length]); }
+
+/** Likewise for the first {@code rows} values. Returns {@code counts}. */
+public int[] countUpTo(long[] values, int rows, int[] counts) {
+ if (boundaries.length > FEW_BOUNDS) { return lookUp(values, rows, counts); }
+ Arrays.fill(counts, 0, rows, boundaries.length);
+ for (long boundary : boundaries) { subtractIfLess(values, rows, boundary, counts); }
+ return counts;
+}
+
+private static void subtractIfLess(long[] values, int rows, long boundary, int[] counts) {
+  for (int i = 0; i < rows; i++) { counts[i] -= isLess(values[i], boundary); }
+}
+
+private int[] lookUp(long[] values, int rows, int[] counts) {
+ for (int i = 0; i < rows; i++) {
       long value = values[i];
       int bucket = bucket(value);
       int low = before[bucket];
@@ -69,7 +89,7 @@ public final class PartitionBoundIndex {
    * Returns one or zero without a branch, which the processor could not predict when there are few
    * partitions.
    */
-  private static int isLess(long a, long b) {
+  static int isLess(long a, long b) {
     long difference = a - b;
     return (int) ((difference ^ ((a ^ b) & (difference ^ a))) >>> 63);
   }

@@ -1,5 +1,6 @@
 package io.stowage.columns.route;
 
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.columns.vector.Batch;
 import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.Scheme;
@@ -14,7 +15,7 @@ public interface PartitionRouter {
       throw new IllegalArgumentException("the bounds of " + scheme + " have not been chosen yet");
     }
     if (scheme.partitions() == 1) {
-      return keys -> new int[keys.rows()];
+      return (keys, _) -> new int[keys.rows()];
     }
     return switch (scheme.routing()) {
       case Routing.Hash hash -> new HashPartitionRouter(hash, scheme);
@@ -23,5 +24,8 @@ public interface PartitionRouter {
   }
 
   /** The partition of each row. The batch's columns are the routing's keys, in order. */
-  int[] partitions(Batch keys);
+  default int[] partitions(Batch keys) { return partitions(keys, VectorArena.HEAP); }
+
+/** Likewise, at the start of an array of the arena. */
+int[] partitions(Batch keys, VectorArena arena);
 }

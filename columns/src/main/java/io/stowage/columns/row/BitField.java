@@ -10,7 +10,13 @@ public record BitField(int word, int shift, int bits) {
     return bits == Long.SIZE ? -1 : (1L << bits) - 1;
   }
 
-  /** Sets this field of one bit in the rows that are flagged. */
+  /** Sets this field to numbers that fit it. */
+void pack(long[] numbers, int rows, long[][] words) {
+  long[] into = words[word];
+  for (int i = 0; i < rows; i++) { into[i] |= numbers[i] << shift; }
+}
+
+/** Sets this field of one bit in the rows that are flagged. */
   void packFlags(boolean @Nullable [] flags, int rows, long[][] words) {
     if (bits > 0 && flags != null) {
       long[] into = words[word];
@@ -20,35 +26,30 @@ public record BitField(int word, int shift, int bits) {
     }
   }
 
-  void unpackFlags(RowRange rows, boolean[] into, int at) {
-    long[] words = rows.words();
+  /** This and the next two read {@code words[word][row]}, and write at the same rows. */
+void unpackFlags(long[][] words, int from, int to, boolean[] into) {
+    long[] packed = words[word];
     long bit = 1L << shift;
-    int width = rows.width();
-    int end = at + rows.count();
-    for (int i = at, from = rows.offset() + word; i < end; i++, from += width) {
-      into[i] = (words[from] & bit) != 0;
+    for (int i = from; i < to; i++) {
+      into[i] = (packed[i] & bit) != 0;
     }
   }
 
   /** Writes {@code base + step * field} for each row. The field must have under 32 bits. */
-  void unpack(RowRange rows, int base, int step, int[] into, int at) {
-    long[] words = rows.words();
+  void unpack(long[][] words, int from, int to, int base, int step, int[] into) {
+    long[] packed = words[word];
     int mask = (int) mask();
-    int width = rows.width();
-    int end = at + rows.count();
-    for (int i = at, from = rows.offset() + word; i < end; i++, from += width) {
-      into[i] = base + step * ((int) (words[from] >>> shift) & mask);
+    for (int i = from; i < to; i++) {
+      into[i] = base + step * ((int) (packed[i] >>> shift) & mask);
     }
   }
 
   /** Writes {@code base + step * field} for each row. */
-  void unpack(RowRange rows, long base, long step, long[] into, int at) {
-    long[] words = rows.words();
+  void unpack(long[][] words, int from, int to, long base, long step, long[] into) {
+    long[] packed = words[word];
     long mask = mask();
-    int width = rows.width();
-    int end = at + rows.count();
-    for (int i = at, from = rows.offset() + word; i < end; i++, from += width) {
-      into[i] = base + step * ((words[from] >>> shift) & mask);
+    for (int i = from; i < to; i++) {
+      into[i] = base + step * ((packed[i] >>> shift) & mask);
     }
   }
 
@@ -57,9 +58,20 @@ public record BitField(int word, int shift, int bits) {
   }
 
   long sum(RowRange rows) {
+    long[] words = rows.words();
+    long mask = mask();
+    int width = rows.width();
+    int first = rows.offset() + word;
+    int count = bits == 0 ? 0 : rows.count();
     long sum = 0;
-    for (int row = 0; bits > 0 && row < rows.count(); row++) {
-      sum += get(rows, row);
+    if (width == 1) {
+      for (int i = 0; i < count; i++) {
+        sum += (words[first + i] >>> shift) & mask;
+      }
+    } else {
+      for (int i = 0; i < count; i++) {
+        sum += (words[first + i * width] >>> shift) & mask;
+      }
     }
     return sum;
   }

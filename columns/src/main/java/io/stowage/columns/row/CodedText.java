@@ -1,5 +1,7 @@
 package io.stowage.columns.row;
 
+import io.stowage.columns.vector.ArrayGathers;
+import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.TextEntryBuffer;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
@@ -18,7 +20,7 @@ record CodedText(PackedWholes codes, TextEntryBuffer dictionary) implements Pack
   /** Each slice of the page that is sent carries the whole dictionary, so it must stay small. */
   private static final int MOST_BYTES = 4096;
 
-  private static final int FEWEST_ROWS_PER_ENTRY = 64;
+  private static final int FEWEST_ROWS_PER_ENTRY = 32;
 
   static Optional<PackedColumn> plan(
       List<TextVector> parts, @Nullable CodedText former, BitFieldAllocator fields) {
@@ -40,7 +42,7 @@ record CodedText(PackedWholes codes, TextEntryBuffer dictionary) implements Pack
     }
     ValueGrid grid = new ValueGrid();
     grid.include(0, merger.entries() - 1L, 1);
-    return Optional.of(new CodedText(PackedWholes.plan(grid, parts, fields), merger.dictionary()));
+    return Optional.of(new CodedText(PackedWholes.plan(grid, PackedWholes.needsFlag(parts, former == null ? null : former.codes), fields), merger.dictionary()));
   }
 
   private static boolean isSmall(TextEntryBuffer entries, int mostEntries) {
@@ -49,22 +51,25 @@ record CodedText(PackedWholes codes, TextEntryBuffer dictionary) implements Pack
   }
 
   @Override
-  public void pack(Vector part, long[][] words) {
+  public boolean pack(Vector part, long[][] words, VectorArena scratch) {
     TextVector text = (TextVector) part;
-    int rows = part.size();
-    int[] own = Objects.requireNonNull(text.codes());
+    int[] own = text.codes();
+    if (own == null || !isSmall(text.entries(), MOST_ENTRIES)) {
+      return false;
+    }
     TextDictionaryMerger merger = new TextDictionaryMerger();
     merger.add(dictionary);
     int[] recoded = merger.add(text.entries());
-    long[] into = words[codes.codes().word()];
-    int shift = codes.codes().shift();
-    for (int i = 0; i < rows; i++) {
-      into[i] |= (long) recoded[own[i]] << shift;
+    int[] ofRow = isIdentity(recoded) ? own : ArrayGathers.gather(recoded, own, text.size(), scratch);
+    return codes.pack(LongVector.coded(ofRow, 0, 1, merger.entries(), text.nulls(), text.size(), scratch), words, scratch);
+  }
+
+  private static boolean isIdentity(int[] recoded) {
+    int moved = 0;
+    for (int code = 0; code < recoded.length; code++) {
+      moved |= recoded[code] ^ code;
     }
-    if (part.nulls() != null && codes.nulls().bits() > 0) {
-      codes.nulls().packFlags(part.nulls(), rows, words);
-      codes.clearWhereNull(codes.codes(), rows, words);
-    }
+    return moved == 0;
   }
 
   @Override
@@ -100,10 +105,10 @@ record CodedText(PackedWholes codes, TextEntryBuffer dictionary) implements Pack
       ColumnParts<CodedText> parts, TextDictionaryMerger merger, VectorArena arena) {
     int[] codes = arena.ints(parts.rows());
     parts.forEach(
-        (part, rows, at) -> {
+        (part, from, to) -> {
           int[] recoded = merger.add(part.dictionary);
-          part.codes.codes().unpack(rows, 0, 1, codes, at);
-          for (int i = at; i < at + rows.count(); i++) {
+          part.codes.codes().unpack(parts.words(), from, to, 0, 1, codes);
+          for (int i = isIdentity(recoded) ? to : from; i < to; i++) {
             codes[i] = recoded[codes[i]];
           }
         });

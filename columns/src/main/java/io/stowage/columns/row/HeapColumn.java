@@ -1,5 +1,7 @@
 package io.stowage.columns.row;
 
+import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.NullMasks;
 import io.stowage.columns.vector.TextVector;
@@ -13,7 +15,12 @@ import java.util.List;
  * them in the same order, so a row needs no pointer, and a bucket's bytes are contiguous.
  */
 record HeapColumn(Vector values) implements PackedColumn {
-  static HeapColumn of(List<Vector> parts, int[] places) {
+  /** Stands for such a column in a layout, until the places of its rows are known. */
+static final HeapColumn UNFILLED = new HeapColumn(LongVector.of());
+
+/** {@code places} says where each row of the parts lies in the page. */
+static HeapColumn of(List<Vector> parts, int[] places) {
+if (parts.getFirst() instanceof TextVector) { return ofText(parts.stream().map(TextVector.class::cast).toList(), places); }
     Vector all = Vector.concat(parts);
     int[] order = new int[all.size()];
     for (int row = 0; row < order.length; row++) {
@@ -22,7 +29,7 @@ record HeapColumn(Vector values) implements PackedColumn {
     return new HeapColumn(all.gather(order, order.length).compact());
   }
 
-  static HeapColumn ofText(List<TextVector> parts, int[] places) {
+  private static HeapColumn ofText(List<TextVector> parts, int[] places) {
     int size = parts.stream().mapToInt(Vector::size).sum();
     int[] offsets = new int[size + 1];
     boolean[] nulls = new boolean[size];
@@ -49,7 +56,7 @@ record HeapColumn(Vector values) implements PackedColumn {
   }
 
   @Override
-  public void pack(Vector part, long[][] words) {}
+  public boolean pack(Vector part, long[][] words, VectorArena scratch) { return true; }
 
   static boolean isAmong(PackedColumn[] columns) {
     for (PackedColumn column : columns) {
@@ -74,11 +81,5 @@ record HeapColumn(Vector values) implements PackedColumn {
   @Override
   public long weight(RowRange rows, DataType type) {
     return slice(rows).weight(type);
-  }
-
-  static Vector unpack(ColumnParts<HeapColumn> parts) {
-    List<Vector> slices = new ArrayList<>();
-    parts.forEach((part, rows, _) -> slices.add(part.slice(rows)));
-    return Vector.concat(slices);
   }
 }

@@ -1,5 +1,7 @@
 package io.stowage.columns.row;
 
+import java.util.function.Supplier;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.LongVector;
@@ -19,29 +21,29 @@ sealed interface PackedColumn
    * Chooses the form for a column of a page, and takes its fields.
    *
    * @param former the column's layout in the previous page, which is kept if it serves
-   * @param places where each row of the parts will lie in the page
+   * @return {@link HeapColumn#UNFILLED} if the values must lie beside the rows
    */
   static PackedColumn plan(
-      List<Vector> parts, @Nullable PackedColumn former, int[] places, BitFieldAllocator fields) {
+      List<Vector> parts, @Nullable PackedColumn former, BitFieldAllocator fields) {
     return switch (parts.getFirst()) {
       case LongVector _ ->
           PackedWholes.plan(
               as(LongVector.class, parts),
               former instanceof PackedWholes same ? same : null,
               fields);
-      case DoubleVector _ -> PackedDoubles.plan(parts, fields);
+      case DoubleVector _ -> PackedDoubles.plan(parts, former instanceof PackedDoubles same ? same.bits() : null, fields);
       case Int128Vector _ -> throw new IllegalArgumentException("unscaled values are no column");
       case NumericVector _ ->
           PackedNumerics.plan(
                   as(NumericVector.class, parts),
                   former instanceof PackedNumerics same ? same.low() : null,
                   fields)
-              .orElseGet(() -> HeapColumn.of(parts, places));
+              .orElse(HeapColumn.UNFILLED);
       case TextVector _ -> {
         List<TextVector> texts = as(TextVector.class, parts);
         yield CodedText.plan(texts, former instanceof CodedText same ? same : null, fields)
-            .or(() -> InlineText.plan(texts, fields))
-            .orElseGet(() -> HeapColumn.ofText(texts, places));
+            .or(() -> InlineText.plan(texts, former instanceof InlineText same ? same.lengths() : null, fields))
+            .orElse(HeapColumn.UNFILLED);
       }
     };
   }
@@ -50,8 +52,23 @@ sealed interface PackedColumn
     return parts.stream().map(form::cast).toList();
   }
 
-  /** Adds one of the parts that were planned for to {@code words[word][row]}. */
-  void pack(Vector part, long[][] words);
+  /**
+   * Adds a vector to {@code words[word][row]}. Returns false if some value does not fit, which
+   * leaves the words meaningless. The parts that were planned for always fit.
+   */
+  boolean pack(Vector part, long[][] words, VectorArena scratch);
+
+  /** One vector of parts that have the same form. A heap column must have only its part's rows. */
+  static Vector unpack(ColumnParts<PackedColumn> parts, Supplier<TextDictionaryMerger> dictionary, VectorArena arena) {
+    return switch (parts.columns().getFirst()) {
+      case PackedWholes _ -> PackedWholes.unpack(parts.as(PackedWholes.class), arena);
+      case PackedDoubles _ -> PackedDoubles.unpack(parts.as(PackedDoubles.class), arena);
+      case PackedNumerics _ -> PackedNumerics.unpack(parts.as(PackedNumerics.class), arena);
+      case CodedText _ -> CodedText.unpack(parts.as(CodedText.class), dictionary.get(), arena);
+      case InlineText _ -> InlineText.unpack(parts.as(InlineText.class));
+      case HeapColumn _ -> Vector.concat(parts.map(part -> ((HeapColumn) part).values()).columns());
+    };
+  }
 
   /** The {@link Vector#weight} of these rows. */
   long weight(RowRange rows, DataType type);

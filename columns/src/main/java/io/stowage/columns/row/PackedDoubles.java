@@ -1,5 +1,6 @@
 package io.stowage.columns.row;
 
+import org.jspecify.annotations.Nullable;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.VectorArena;
@@ -8,19 +9,16 @@ import java.util.List;
 
 /** DOUBLEs, each as the whole number that has its bits. */
 record PackedDoubles(PackedWholes bits) implements PackedColumn {
-  static PackedDoubles plan(List<Vector> parts, BitFieldAllocator fields) {
+  static PackedDoubles plan(List<Vector> parts, @Nullable PackedWholes former, BitFieldAllocator fields) {
     ValueGrid grid = new ValueGrid();
-    if (!parts.stream().allMatch(Vector::isAllNull)) {
+    if ((former != null && !former.isAllNull()) || !parts.stream().allMatch(Vector::isAllNull)) {
       grid.include(Long.MIN_VALUE, Long.MAX_VALUE, 1);
     }
-    return new PackedDoubles(PackedWholes.plan(grid, parts, fields));
+    return new PackedDoubles(PackedWholes.plan(grid, PackedWholes.needsFlag(parts, former), fields));
   }
 
   @Override
-  public void pack(Vector part, long[][] words) {
-    if (bits.isAllNull()) {
-      return;
-    }
+  public boolean pack(Vector part, long[][] words, VectorArena scratch) { if (bits.isAllNull()) { return part.isAllNull(); }
     int rows = part.size();
     double[] values = ((DoubleVector) part).values();
     long[] into = words[bits.codes().word()];
@@ -29,8 +27,8 @@ record PackedDoubles(PackedWholes bits) implements PackedColumn {
     }
     if (bits.nulls().bits() > 0) {
       bits.nulls().packFlags(part.nulls(), rows, words);
-      bits.clearWhereNull(bits.codes(), rows, words);
-    }
+      bits.clearWhereNull(bits.codes(), rows, words); }
+return bits.holdsNullsOf(part);
   }
 
   @Override
@@ -41,10 +39,11 @@ record PackedDoubles(PackedWholes bits) implements PackedColumn {
   static DoubleVector unpack(ColumnParts<PackedDoubles> parts, VectorArena arena) {
     double[] values = arena.doubles(parts.rows());
     parts.forEach(
-        (part, rows, at) -> {
-          BitField field = part.bits.codes();
-          for (int row = 0; row < rows.count(); row++) {
-            values[at + row] = Double.longBitsToDouble(field.get(rows, row));
+        (part, from, to) -> {
+          long[] packed = parts.words()[part.bits.codes().word()];
+          long mask = part.bits.codes().mask();
+          for (int row = from; row < to; row++) {
+            values[row] = Double.longBitsToDouble(packed[row] & mask);
           }
         });
     boolean[] nulls = PackedWholes.unpackNulls(parts.map(PackedDoubles::bits), arena);

@@ -34,17 +34,14 @@ record PackedNumerics(PackedWholes low, PackedWholes excess, PackedWholes scales
       if (part.high() != null) {
         excess.include(excessOf(part));
       }
-      ScaleRange range = part.scaleRange();
-      if (range.fewest() <= range.most()) {
-        scales.include(range.fewest(), range.most(), 1);
-      }
+      includeScales(part, scales);
     }
     return Optional.of(
         new PackedNumerics(
             PackedWholes.plan(
                 parts.stream().map(PackedNumerics::lowOf).toList(), formerLow, fields),
-            PackedWholes.plan(excess, List.of(), fields),
-            PackedWholes.plan(scales.fillGaps(), List.of(), fields)));
+            PackedWholes.plan(excess, false, fields),
+            PackedWholes.plan(scales.fillGaps(), false, fields)));
   }
 
   private static LongVector lowOf(NumericVector numbers) {
@@ -60,17 +57,25 @@ record PackedNumerics(PackedWholes low, PackedWholes excess, PackedWholes scales
   }
 
   @Override
-  public void pack(Vector part, long[][] words) {
+  public boolean pack(Vector part, long[][] words, VectorArena scratch) {
     NumericVector numbers = (NumericVector) part;
-    low.pack(lowOf(numbers), words);
-    if (excess.maxCode() != 0) {
-      excess.pack(excessOf(numbers), words);
+    if (numbers.mayHaveExceptions() || !low.pack(lowOf(numbers), words, scratch)) {
+      return false;
     }
-    if (scales.maxCode() > 0) {
-      scales.pack(
-          LongVector.generate(
-              part.size(), row -> part.isNull(row) ? scales.base() : numbers.scale(row)),
-          words);
+    if ((excess.maxCode() != 0 || numbers.high() != null) && !excess.pack(excessOf(numbers), words, scratch)) {
+      return false;
+    }
+    ValueGrid own = new ValueGrid();
+    includeScales(numbers, own);
+    return scales.holds(own)
+        && (scales.maxCode() == 0
+            || scales.pack(LongVector.generate(part.size(), row -> part.isNull(row) ? scales.base() : numbers.scale(row)), words, scratch));
+  }
+
+  private static void includeScales(NumericVector numbers, ValueGrid grid) {
+    ScaleRange range = numbers.scaleRange();
+    if (range.fewest() <= range.most()) {
+      grid.include(range.fewest(), range.most(), 1);
     }
   }
 
@@ -78,9 +83,12 @@ record PackedNumerics(PackedWholes low, PackedWholes excess, PackedWholes scales
   public long weight(RowRange rows, DataType type) {
     boolean oneWord =
         excess.maxCode() == 0 && scales.base() + scales.maxCode() <= UnscaledRegister.LONG_DIGITS;
-    return oneWord
-        ? low.weight(rows, type)
-        : unpack(ColumnParts.of(this, rows), VectorArena.HEAP).weight(type);
+    if (oneWord) {
+      return low.weight(rows, type);
+    }
+    long[][] words = new long[rows.width()][rows.count()];
+    rows.transpose(0, rows.count(), words, 0);
+    return unpack(ColumnParts.of(this, words, rows.count()), VectorArena.HEAP).weight(type);
   }
 
   static NumericVector unpack(ColumnParts<PackedNumerics> parts, VectorArena arena) {
@@ -98,12 +106,11 @@ record PackedNumerics(PackedWholes low, PackedWholes excess, PackedWholes scales
       return NumericVector.of(unscaled, scales.isEmpty() ? 0 : (int) scales.min());
     }
     byte[] ofRow = new byte[parts.rows()];
-    parts.forEach(
-        (part, rows, at) -> {
-          for (int row = 0; row < rows.count(); row++) {
-            ofRow[at + row] = (byte) (part.scales.base() + part.scales.codes().get(rows, row));
-          }
-        });
+    int[] wider = arena.ints(ofRow.length);
+    parts.forEach((part, from, to) -> part.scales.codes().unpack(parts.words(), from, to, (int) part.scales.base(), 1, wider));
+    for (int row = 0; row < ofRow.length; row++) {
+      ofRow[row] = (byte) wider[row];
+    }
     return NumericVector.of(unscaled, ofRow);
   }
 

@@ -25,25 +25,39 @@ record PackedWholes(BitField nulls, BitField codes, long base, long step, long m
       List<LongVector> parts, @Nullable PackedWholes former, BitFieldAllocator fields) {
     ValueGrid grid = new ValueGrid();
     parts.forEach(grid::includeLoosely);
-    if (former != null && !former.isAllNull() && !grid.isEmpty()) {
-      grid.grow(former.base, former.base + former.step * former.maxCode, former.step);
-    }
-    return plan(grid, parts, fields);
+    if (former != null && !former.isAllNull()) {grid.grow(former.base, former.max(), former.step);}
+return plan(grid, needsFlag(parts, former), fields);
   }
 
-  /** For numbers on this grid, which are NULL where the parts are. */
-  static PackedWholes plan(ValueGrid grid, List<? extends Vector> parts, BitFieldAllocator fields) {
+  /** For numbers on this grid. */
+  static PackedWholes plan(ValueGrid grid, boolean nullable, BitFieldAllocator fields) {
     if (grid.isEmpty()) {
       return ALL_NULL;
     }
     BitField codes = fields.allocate(grid.bits());
     return new PackedWholes(
-        nullFlag(parts, fields), codes, grid.min(), grid.step(), grid.maxCode());
+        fields.allocate(nullable ? 1 : 0), codes, grid.min(), grid.step(), grid.maxCode());
   }
 
-  static BitField nullFlag(List<? extends Vector> parts, BitFieldAllocator fields) {
-    boolean any = parts.stream().anyMatch(p -> NullMasks.ifAny(p.nulls(), p.size()) != null);
-    return fields.allocate(any ? 1 : 0);
+  /** Whether a part has a NULL, or else the rows before them had one. */
+static boolean needsFlag(List<? extends Vector> parts, @Nullable PackedWholes former) { return (former != null && former.nulls.bits() > 0) ||  parts.stream().anyMatch(part -> NullMasks.ifAny(part.nulls(), part.size()) != null);
+  }
+
+  private long max() {
+    return base + step * maxCode;
+  }
+
+  /** Whether it has a code for each number of a grid, which this changes. */
+  boolean holds(ValueGrid grid) {
+    if (grid.isEmpty() || isAllNull()) {
+      return grid.isEmpty();
+    }
+    grid.include(base, max(), step);
+    return grid.min() == base && grid.max() == max() && grid.maxCode() == maxCode;
+  }
+
+  boolean holdsNullsOf(Vector part) {
+    return isAllNull() || nulls.bits() > 0 || NullMasks.ifAny(part.nulls(), part.size()) == null;
   }
 
   boolean isAllNull() {
@@ -51,18 +65,26 @@ record PackedWholes(BitField nulls, BitField codes, long base, long step, long m
   }
 
   @Override
-  public void pack(Vector part, long[][] words) {
+  public boolean pack(Vector part, long[][] words, VectorArena scratch) {
+    ValueGrid grid = new ValueGrid();
+    grid.includeLoosely((LongVector) part);
+return pack((LongVector) part, grid, words); }
+
+/** Likewise, given a grid of the part's values, which this changes. */
+boolean pack(LongVector part, ValueGrid grid, long[][] words) {
+    if (!holdsNullsOf(part) || !holds(grid)) {
+      return false;
+    }
     int rows = part.size();
-    boolean[] flags = part.nulls();
+    boolean[] flags = NullMasks.ifAny(part.nulls(), rows);
     nulls.packFlags(flags, rows, words);
-    if (codes.bits() == 0 || part.isAllNull()) {
-      return;
+    if (codes.bits() > 0 && !grid.isEmpty()) {
+      ValueGrid.packCodes(part, base, step, codes.mask(), codes.shift(), words[codes.word()]);
+      if (flags != null) {
+        clearWhereNull(codes, rows, words);
+      }
     }
-    long[] into = words[codes.word()];
-    ValueGrid.packCodes((LongVector) part, base, step, codes.mask(), codes.shift(), into);
-    if (flags != null && nulls.bits() > 0) {
-      clearWhereNull(codes, rows, words);
-    }
+    return true;
   }
 
   /** Zeroes a field in the rows whose NULL flag has been packed. */
@@ -101,16 +123,13 @@ record PackedWholes(BitField nulls, BitField codes, long base, long step, long m
     if (grid.bits() >= Integer.SIZE) {
       long[] values = arena.longs(size);
       parts.forEach(
-          (part, rows, at) ->
-              part.codes.unpack(
-                  rows, part.isAllNull() ? grid.min() : part.base, part.step, values, at));
+          (part, from, to) -> part.codes.unpack(parts.words(), from, to, part.isAllNull() ? grid.min() : part.base, part.step, values));
       return LongVector.bounded(values, grid.min(), grid.max(), nulls, size, arena);
     }
     int[] codes = arena.ints(size);
     parts.forEach(
-        (part, rows, at) -> {
-          int first = part.isAllNull() ? 0 : (int) grid.stepsIn(part.base - grid.min());
-          part.codes.unpack(rows, first, (int) grid.stepsIn(part.step), codes, at);
+        (part, from, to) -> { int first = part.isAllNull() ? 0 : (int) grid.stepsIn(part.base - grid.min());
+          part.codes.unpack(parts.words(), from, to, first, (int) grid.stepsIn(part.step), codes);
         });
     return LongVector.coded(
         codes, grid.min(), grid.step(), (int) grid.maxCode(), nulls, size, arena);
@@ -126,11 +145,10 @@ record PackedWholes(BitField nulls, BitField codes, long base, long step, long m
     }
     boolean[] flags = arena.flags(parts.rows());
     parts.forEach(
-        (part, rows, at) -> {
-          if (part.nulls.bits() > 0) {
-            part.nulls.unpackFlags(rows, flags, at);
+        (part, from, to) -> { if (part.nulls.bits() > 0) {
+            part.nulls.unpackFlags(parts.words(), from, to, flags);
           } else {
-            Arrays.fill(flags, at, at + rows.count(), part.isAllNull());
+            Arrays.fill(flags, from, to, part.isAllNull());
           }
         });
     return flags;

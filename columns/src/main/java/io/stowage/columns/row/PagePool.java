@@ -1,5 +1,6 @@
 package io.stowage.columns.row;
 
+import java.lang.ref.SoftReference;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -20,17 +21,24 @@ public final class PagePool {
   /** There are 2^3 sizes for each doubling, so that at most an eighth of an array is wasted. */
   private static final int SIZE_BITS = 3;
 
-  private static final long MOST_IDLE_BYTES = Runtime.getRuntime().maxMemory() / 32;
+  private static final long MOST_IDLE_BYTES = Runtime.getRuntime().maxMemory() / 6;
   private static final boolean POISONS = PagePool.class.desiredAssertionStatus();
 
   private static final AtomicLong IDLE_BYTES = new AtomicLong();
-  private static final List<ConcurrentLinkedDeque<long[]>> IDLE =
-      Stream.generate(ConcurrentLinkedDeque<long[]>::new)
+  private static final List<ConcurrentLinkedDeque<IdleArray>> IDLE =
+      Stream.generate(ConcurrentLinkedDeque<IdleArray>::new)
           .limit(sizeClass(MOST_WORDS) + 1L)
           .toList();
   private static final AtomicInteger NEXT_EVICTED = new AtomicInteger();
 
-  private PagePool() {}
+  /** Idle arrays are in nobody's reservation, so the collector may take them. */
+private static final class IdleArray extends SoftReference<long[]> {
+  final int length;
+
+  IdleArray(long[] array) { super(array); length = array.length; }
+}
+
+private PagePool() {}
 
   /** An array of at least this length, with arbitrary contents. */
   public static long[] take(int words) {
@@ -52,19 +60,17 @@ public final class PagePool {
       Arrays.fill(array, 0x5A5A5A5A5A5A5A5AL);
     }
     IDLE_BYTES.addAndGet((long) Long.BYTES * length);
-    IDLE.get(sizeClass(length)).addFirst(array);
+    IDLE.get(sizeClass(length)).addFirst(new IdleArray(array));
     // All sizes take turns to give way, so that those which are no longer asked for disappear.
     for (int tries = 0; IDLE_BYTES.get() > MOST_IDLE_BYTES && tries < IDLE.size(); tries++) {
       removed(IDLE.get(Math.floorMod(NEXT_EVICTED.getAndIncrement(), IDLE.size())).pollLast());
     }
   }
 
-  private static long @Nullable [] removed(long @Nullable [] array) {
-    if (array != null) {
-      IDLE_BYTES.addAndGet(-(long) Long.BYTES * array.length);
-    }
-    return array;
-  }
+  private static long @Nullable [] removed(@Nullable IdleArray idle) {
+ if (idle == null) { return null; }
+ IDLE_BYTES.addAndGet(-(long) Long.BYTES * idle.length);
+ return idle.get(); }
 
   private static int roundedUp(int words) {
     int unit = Integer.highestOneBit(words) >> SIZE_BITS;

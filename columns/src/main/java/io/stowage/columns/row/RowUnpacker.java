@@ -1,5 +1,6 @@
 package io.stowage.columns.row;
 
+import java.util.Objects;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.VectorArena;
@@ -20,7 +21,14 @@ public final class RowUnpacker {
   private final List<DataType> types;
   private final @Nullable TextDictionaryMerger[] dictionaries;
   private final List<RowRange> ranges = new ArrayList<>();
-  private long[] joined = new long[0];
+  
+/** For each range, the first of its rows that were added, and their end. */
+private int[] bounds = new int[16];
+
+/** Keeps the compiler from removing the loads of {@link RowRange#touch}. */
+@SuppressWarnings("unused") private long touched;
+
+
   private int rows;
   private long bytes;
 
@@ -32,7 +40,11 @@ public final class RowUnpacker {
   /** Adds rows to the next batch. The page must stay open until that has been taken. */
   public void add(RowPage page, int from, int to) {
     if (from != to) {
-      ranges.add(page.range().slice(from, to));
+      int at = 2 * ranges.size();
+      bounds = at < bounds.length ? bounds : Arrays.copyOf(bounds, 2 * at);
+      bounds[at] = Objects.checkFromToIndex(from, to, page.rows());
+      bounds[at + 1] = to;
+      ranges.add(page.range());
       rows += to - from;
     }
   }
@@ -43,11 +55,11 @@ public final class RowUnpacker {
    */
   public int fill(RowPage page, int from, int to) {
     int end = Math.min(to, from + Math.max(1, Batch.TARGET_ROWS - rows));
-    RowRange all = page.range();
-    while (end - from > 1 && bytes + all.expandedBytes(from, end) > 2 * Batch.TARGET_BYTES) {
+    
+    while (end - from > 1 && bytes + page.expandedBytes(from, end) > 2 * Batch.TARGET_BYTES) {
       end = (from + end) >>> 1;
     }
-    bytes += all.expandedBytes(from, end);
+    bytes += page.expandedBytes(from, end);
     add(page, from, end);
     return end;
   }
@@ -67,9 +79,11 @@ public final class RowUnpacker {
     if (rows == 0) {
       return Batch.allNull(types, 0);
     }
-    joinEqualLayouts();
+    VectorArena scratch = VectorArena.reusing();
+    ColumnParts<PackedColumn[]> layouts = transpose(scratch);
     Vector[] vectors = new Vector[types.size()];
-    Arrays.setAll(vectors, c -> column(c, arena));
+    Arrays.setAll(vectors, c -> column(c, partsOf(c, layouts), arena));
+    scratch.recycle();
     Batch batch = Batch.of(rows, vectors);
     ranges.clear();
     bytes = 0;
@@ -84,71 +98,50 @@ public final class RowUnpacker {
   }
 
   /**
-   * Copies neighbouring ranges of one layout together. A bucket has only a few rows in each page,
-   * and their cache misses and set-up are then paid once, instead of once for each column.
+   * Copies the rows together, word by word, and joins neighbouring ranges of one layout. A bucket
+   * has only a few rows in each page, so all are touched first, and their cache misses overlap.
    */
-  private void joinEqualLayouts() {
-    int kept = 0;
-    int used = 0;
-    for (int from = 0, to = 0; from < ranges.size(); from = to) {
-      RowRange first = ranges.get(from);
-      int count = 0;
-      for (; to < ranges.size() && ranges.get(to).sharesLayoutWith(first); to++) {
-        count += ranges.get(to).count();
-      }
-      if (to - from == 1 || HeapColumn.isAmong(first.columns())) {
-        for (int range = from; range < to; range++) {
-          ranges.set(kept++, ranges.get(range));
-        }
-        continue;
-      }
-      int width = first.width();
-      int firstRow = Math.ceilDiv(used, width);
-      if ((firstRow + count) * width > joined.length) {
-        // Earlier ranges keep the old array.
-        joined = new long[Math.max(firstRow + count, rows) * width];
-      }
-      used = firstRow * width;
-      for (int range = from; range < to; range++) {
-        RowRange part = ranges.get(range);
-        System.arraycopy(part.words(), part.offset(), joined, used, part.count() * width);
-        used += part.count() * width;
-      }
-      ranges.set(kept++, new RowRange(joined, width, first.columns(), firstRow, count));
+  private ColumnParts<PackedColumn[]> transpose(VectorArena scratch) {
+    int width = 0;
+    for (int r = 0; r < ranges.size(); r++) {
+      width = Math.max(width, ranges.get(r).width());
+      touched += ranges.get(r).touch(bounds[2 * r], bounds[2 * r + 1]);
     }
-    ranges.subList(kept, ranges.size()).clear();
+    long[][] words = new long[width][];
+    Arrays.setAll(words, _ -> scratch.longs(rows));
+    List<PackedColumn[]> layouts = new ArrayList<>();
+    int[] starts = new int[ranges.size() + 1];
+    for (int r = 0, at = 0; r < ranges.size(); r++) {
+      RowRange range = ranges.get(r);
+      int from = bounds[2 * r];
+      int to = bounds[2 * r + 1];
+      range.transpose(from, to, words, at);
+      at += to - from;
+      if (r == 0 || !range.hasLayout(layouts.getLast())) {
+        layouts.add(range.columnsOf(from, to));
+      }
+      starts[layouts.size()] = at;
+    }
+    return new ColumnParts<>(layouts, words, starts);
   }
 
-  /** Unpacks each stretch of ranges in which the column has one form. Usually there is one. */
-  private Vector column(int position, VectorArena arena) {
+  private static ColumnParts<PackedColumn> partsOf(int position, ColumnParts<PackedColumn[]> layouts) {
+ List<PackedColumn> parts = new ArrayList<>(layouts.columns().size());
+ for (PackedColumn[] layout : layouts.columns()) { parts.add(layout[position]); }
+ return new ColumnParts<>(parts, layouts.words(), layouts.starts());
+}
+
+/** Unpacks each stretch of ranges in which the column has one form. Usually there is one. */
+  private Vector column(int position, ColumnParts<PackedColumn> parts, VectorArena arena) {
+    List<PackedColumn> columns = parts.columns();
     List<Vector> stretches = new ArrayList<>(1);
-    for (int from = 0, to = 0; from < ranges.size(); from = to) {
-      List<PackedColumn> alike = new ArrayList<>();
-      Class<?> form = ranges.get(from).columns()[position].getClass();
-      int count = 0;
-      for (; to < ranges.size() && form.isInstance(ranges.get(to).columns()[position]); to++) {
-        alike.add(ranges.get(to).columns()[position]);
-        count += ranges.get(to).count();
+    for (int from = 0, to = 0; from < columns.size(); from = to) {
+      while (to < columns.size() && columns.get(to).getClass() == columns.get(from).getClass()) {
+        to++;
       }
-      stretches.add(
-          stretch(
-              position,
-              new ColumnParts<>(alike, ranges.subList(from, to), count),
-              count == rows ? arena : VectorArena.HEAP));
+      stretches.add(PackedColumn.unpack(parts.slice(from, to), () -> dictionary(position), to - from == columns.size() ? arena : VectorArena.HEAP));
     }
     return Vector.concat(stretches);
-  }
-
-  private Vector stretch(int position, ColumnParts<PackedColumn> parts, VectorArena arena) {
-    return switch (parts.columns().getFirst()) {
-      case PackedWholes _ -> PackedWholes.unpack(parts.map(PackedWholes.class::cast), arena);
-      case PackedDoubles _ -> PackedDoubles.unpack(parts.map(PackedDoubles.class::cast), arena);
-      case PackedNumerics _ -> PackedNumerics.unpack(parts.map(PackedNumerics.class::cast), arena);
-      case CodedText _ ->
-          CodedText.unpack(parts.map(CodedText.class::cast), dictionary(position), arena);
-      case InlineText _ -> InlineText.unpack(parts.map(InlineText.class::cast));
-      case HeapColumn _ -> HeapColumn.unpack(parts.map(HeapColumn.class::cast));
-    };
   }
 
   private TextDictionaryMerger dictionary(int position) {

@@ -11,7 +11,9 @@ import org.jspecify.annotations.Nullable;
 public final class ValueGrid {
   private static final int FEWEST_CODES_TO_GROW = 16;
 
-  private long min = Long.MAX_VALUE;
+  private static final int ADVANCES_TO_SPARE = 64;
+
+private long min = Long.MAX_VALUE;
   private long max = Long.MIN_VALUE;
 
   /** Zero while there is at most one value. */
@@ -43,17 +45,27 @@ public final class ValueGrid {
   }
 
   /**
-   * Includes an earlier grid. Where this one went beyond it, half of the span is added on that
-   * side, so that values which keep rising seldom need a new grid.
+   * Includes an earlier grid. If this one went beyond it, there is then room on both sides, and for
+   * many more such advances, so that even values which keep rising seldom need a new grid.
    */
   void grow(long formerMin, long formerMax, long formerStep) {
     include(formerMin, formerMax, formerStep);
-    boolean staysNarrow = maxCode() >= FEWEST_CODES_TO_GROW && bits() < Integer.SIZE - 2;
-    if (staysNarrow && min > Long.MIN_VALUE / 4 && max < Long.MAX_VALUE / 4) {
-      long room = maxCode() / 2 * step();
-      min -= min < formerMin ? Math.min(room, (min & Long.MAX_VALUE) / step() * step()) : 0;
-      max += max > formerMax ? room : 0;
+    long limit = Long.MAX_VALUE / (4 * ADVANCES_TO_SPARE);
+    if ((min == formerMin && max == formerMax) || (maxCode() >= 0 && maxCode() < FEWEST_CODES_TO_GROW)) {
+      return;
     }
+    if (min < -limit || max > limit) {
+      if (bits() > Long.SIZE - Byte.SIZE) {
+        include(min < 0 ? Long.MIN_VALUE : 0, Long.MAX_VALUE, 1);
+      }
+      return;
+    }
+    // Codes of under 32 bits stay so, since they are unpacked into narrow vectors.
+    long most = bits() < Integer.SIZE ? (Integer.MAX_VALUE - maxCode()) / 2 : Long.MAX_VALUE;
+    long below = Math.min(most, maxCode() / 8 + ADVANCES_TO_SPARE * stepsIn(formerMin - min));
+    long above = Math.min(most, maxCode() / 8 + ADVANCES_TO_SPARE * stepsIn(max - formerMax));
+    min -= step() * (min < 0 ? below : Math.min(below, min / step()));
+    max += step() * above;
   }
 
   private void includeCodes(int[] codes, boolean @Nullable [] nulls, int size, long base, long by) {

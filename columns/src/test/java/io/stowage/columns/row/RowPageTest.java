@@ -35,11 +35,11 @@ class RowPageTest {
         Stream.<List<List<Value>>>generate(ArrayList::new).limit(1L << bits).toList();
     for (int batch = samples.below(5); batch >= 0; batch--) {
       List<List<Value>> rows = samples.rows(types, samples.pick(List.of(0, 1, 2, 33, 500)));
-      long[] hashes = random.longs(rows.size()).toArray();
-      for (int row = 0; row < hashes.length; row++) {
-        expected.get(bits == 0 ? 0 : (int) (hashes[row] >>> -bits)).add(rows.get(row));
+      int[] buckets = random.ints(rows.size(), 0, 1 << bits).toArray();
+      for (int row = 0; row < buckets.length; row++) {
+        expected.get(buckets[row]).add(rows.get(row));
       }
-      packer.add(samples.batch(types, rows), hashes);
+      packer.add(samples.batch(types, rows), buckets);
     }
     packer.flush();
 
@@ -113,8 +113,26 @@ class RowPageTest {
         .hasSizeLessThan(20);
   }
 
-  @Test
-  void narrowColumnsShareOneWord() {
+  @Property(tries = 60)
+void laterBatchesThatDoNotFitTheLayoutKeepTheirValues(@ForAll long seed) {
+  RandomVectors samples = new RandomVectors(seed);
+  List<DataType> types = samples.types(3);
+  RowUnpacker unpacker = new RowUnpacker(types);
+  RowPacker packer = new RowPacker(types, 6, samples.pick(List.of(1 << 19, 1 << 24)), page -> unpacker.add(page, 0, page.rows()));
+  List<List<Value>> expected = new ArrayList<>();
+  for (int number = 0; number < 8; number++) {
+    int[] repeated = new Random(seed).ints(samples.pick(List.of(7, 5000)), 0, 2).toArray();
+    Batch batch = samples.batch(types, samples.rows(types, 2)).select(repeated, repeated.length);
+    for (int times = samples.below(3); times >= 0; times--) {
+      expected.addAll(batch.toRows(types));
+      packer.add(batch);
+    }
+  }
+  packer.flush();
+  assertThat(unpacker.take(VectorArena.HEAP).toRows(types)).isEqualTo(expected);
+}
+
+@Test void narrowColumnsShareOneWord() {
     int rows = 4096;
     int[] codes = IntStream.range(0, rows).map(row -> row * 100).toArray();
     Vector minutes =

@@ -1,6 +1,6 @@
 package io.stowage.execution.hash;
 
-import io.stowage.columns.row.TextChunks;
+import io.stowage.columns.vector.TextChunks;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.TextEntryBuffer;
 import io.stowage.columns.vector.TextVector;
@@ -21,32 +21,28 @@ final class ShortTextLanes {
   private ShortTextLanes() {}
 
   /** Appends the lanes. {@code interner} finds the ids of texts that are too long. */
-  static void encode(
-      TextVector text,
-      Function<TextVector, int[]> interner,
-      List<LongVector> lanes,
-      VectorArena arena) {
+  static void encode(TextVector text, Function<TextVector, int[]> interner, List<LongVector> lanes, VectorArena arena) {
     int rows = text.size();
-    int[] starts = arena.ints(rows);
-    int[] lengths = arena.ints(rows);
+    TextChunks all = TextChunks.of(text, arena);
+    int[] lengths = all.lengths();
     int[] tooLong = arena.ints(rows);
     int longRows = 0;
-    int longest = 0;
-    for (int row = 0; row < rows; row++) {
-      starts[row] = text.start(row);
-      int length = (text.end(row) - starts[row]) & ((text.isNull(row) ? 1 : 0) - 1);
-      int fits = (length - FIRST_ID) >> 31;
-      lengths[row] = length & fits;
-      longest = Math.max(longest, length & fits);
+    for (int row = 0; all.longest() >= FIRST_ID && row < rows; row++) {
       tooLong[longRows] = row;
-      longRows += 1 + fits;
+      longRows += (FIRST_ID - 1 - lengths[row]) >>> 31;
     }
     List<LongVector> chunks = new ArrayList<>(CHUNKS);
     for (int skipped = 0; skipped < CHUNKS * Long.BYTES; skipped += Long.BYTES) {
-      chunks.add(
-          skipped < longest
-              ? chunk(text.bytes(), starts, lengths, rows, skipped, arena)
-              : LongVector.constant(0, rows));
+      if (skipped >= all.longest() || longRows == rows) {
+        chunks.add(LongVector.constant(0, rows));
+        continue;
+      }
+      long[] chunk = arena.longs(rows);
+      all.read(skipped, chunk);
+      for (int i = 0; i < longRows; i++) {
+        chunk[tooLong[i]] = 0;
+      }
+      chunks.add(new LongVector(chunk, null, rows, arena));
     }
     if (longRows > 0) {
       int[] ids = interner.apply(text.gather(tooLong, longRows, arena));
@@ -58,41 +54,28 @@ final class ShortTextLanes {
     lanes.addAll(chunks);
   }
 
-  private static LongVector chunk(
-      byte[] bytes, int[] starts, int[] lengths, int rows, int skipped, VectorArena arena) {
-    long[] chunks = arena.longs(rows);
-    for (int row = 0; row < rows; row++) {
-      chunks[row] = TextChunks.read(bytes, starts[row] + skipped, starts[row] + lengths[row]);
-    }
-    return new LongVector(chunks, null, rows, arena);
-  }
-
   static TextVector decode(LongVector first, List<LongVector> chunks, TextEntryBuffer interned) {
     int rows = first.size();
     int[] ends = interned.offsets();
+    long[] lengths = first.values();
+    boolean[] nulls = first.nulls();
     int[] offsets = new int[rows + 1];
-    for (int row = 0; row < rows; row++) {
-      int length = first.isNull(row) ? 0 : (int) first.get(row);
+    int longest = 0;
+    for (int row = 0, end = 0; row < rows; row++) {
+      int length = nulls != null && nulls[row] ? 0 : (int) lengths[row];
       int id = length - FIRST_ID;
-      offsets[row + 1] = Math.addExact(offsets[row], id < 0 ? length : ends[id + 1] - ends[id]);
+      longest = Math.max(longest, length);
+      end = Math.addExact(end, id < 0 ? length : ends[id + 1] - ends[id]);
+      offsets[row + 1] = end;
     }
-    // Chunks are written whole, and the next row overwrites what was too much.
-    byte[] bytes = new byte[offsets[rows] + FIRST_ID];
-    LongVector low = chunks.get(0);
-    LongVector middle = chunks.get(1);
-    LongVector high = chunks.get(2);
-    for (int row = 0; row < rows; row++) {
-      int start = offsets[row];
-      int length = offsets[row + 1] - start;
-      if (length < FIRST_ID) {
-        TextChunks.write(bytes, start, low.get(row));
-        TextChunks.write(bytes, start + Long.BYTES, middle.get(row));
-        TextChunks.write(bytes, start + 2 * Long.BYTES, high.get(row));
-      } else {
-        System.arraycopy(
-            interned.bytes(), ends[(int) first.get(row) - FIRST_ID], bytes, start, length);
+    long[][] used = chunks.stream().limit(Math.max(1, Math.ceilDiv(longest, Long.BYTES))).map(LongVector::values).toArray(long[][]::new);
+    byte[] bytes = TextChunks.join(used, offsets, rows);
+    for (int row = 0; longest >= FIRST_ID && row < rows; row++) {
+      int length = offsets[row + 1] - offsets[row];
+      if (length >= FIRST_ID) {
+        System.arraycopy(interned.bytes(), ends[(int) lengths[row] - FIRST_ID], bytes, offsets[row], length);
       }
     }
-    return TextVector.flat(bytes, offsets, first.nulls(), rows);
+    return TextVector.flat(bytes, offsets, nulls, rows);
   }
 }

@@ -1,5 +1,6 @@
 package io.stowage.execution.sort;
 
+import java.util.stream.Stream;
 import io.stowage.columns.route.PartitionBoundIndex;
 import io.stowage.columns.row.RowPacker;
 import io.stowage.columns.row.RowPage;
@@ -26,7 +27,7 @@ final class SampledRangeSplitter {
   private static final int SAMPLES_PER_RANGE = 16;
 
   /** A page should give each range this many adjacent rows, if that keeps it within the limit. */
-  private static final int ROWS_PER_RANGE_AND_PAGE = 256;
+  private static final int ROWS_PER_RANGE_AND_PAGE = 192;
 
   private static final long MOST_BYTES_PER_PAGE = 4 * RowPacker.BUFFER_BYTES;
 
@@ -55,14 +56,14 @@ final class SampledRangeSplitter {
         ofPage.getLast().add(batches.removeFirst());
       }
     }
-    RowPage[] pages = new RowPage[ofPage.size()];
+    List<List<RowPage>> pages = Stream.<List<RowPage>>generate(ArrayList::new).limit(ofPage.size()).toList();
     IdleCoreSubtask.forEachPart(
         cores,
-        pages.length,
+        pages.size(),
         number -> {
           RowSizeAndCancellationGuard.checkCancelled();
           RowPacker packer =
-              new RowPacker(types, bits, Long.MAX_VALUE, page -> pages[number] = page);
+              new RowPacker(types, bits, Long.MAX_VALUE, pages.get(number)::add);
           for (int row = firstRows.get(number); !ofPage.get(number).isEmpty(); ) {
             Batch batch = ofPage.get(number).removeFirst();
             packer.add(batch, Arrays.copyOfRange(rangeOfRow, row, row + batch.rows()));
@@ -70,7 +71,7 @@ final class SampledRangeSplitter {
           }
           packer.flush();
         });
-    return List.of(pages);
+    return pages.stream().flatMap(List::stream).toList();
   }
 
   /** A prefix that fills several ranges gets one to itself, which is then split by what follows. */

@@ -37,9 +37,9 @@ final class BucketedInput implements BucketCursor, CloseableResource {
   private static final int FEWEST_MERGED_ROWS = 1 << 13;
 
   /** With many pages they get up to so many, since each slice of a page has a fixed cost. */
-  private static final int MOST_MERGED_ROWS = 1 << 16;
+  private static final int MOST_MERGED_ROWS = 3 << 13;
 
-  private static final int ROWS_PER_SLICE = 512;
+  private static final int ROWS_PER_SLICE = 256;
 
   /** With more senders, visiting their slices would cost more than dividing the rows again. */
   private static final int MOST_SENDERS = 1024;

@@ -1,5 +1,6 @@
 package io.stowage.worker.output;
 
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.columns.route.PartitionRouter;
 import io.stowage.columns.row.RowPacker;
 import io.stowage.columns.row.RowPage;
@@ -16,6 +17,7 @@ public final class BucketingPacker {
   private final Optional<RowBuckets> buckets;
   private final Optional<PartitionRouter> router;
   private final RowPacker packer;
+private final VectorArena scratch = VectorArena.reusing();
 
   /** Without buckets, the pages keep the order of the rows. {@code sink} owns each page. */
   public BucketingPacker(
@@ -36,13 +38,14 @@ public final class BucketingPacker {
       return;
     }
     Batch keys = buckets.get().keysOf(batch);
-    int[] ofRow = router.orElseThrow().partitions(keys);
+    int[] ofRow = router.orElseThrow().partitions(keys, scratch);
     buckets
         .get()
         .route()
         .nullKeyPartition()
         .ifPresent(bucket -> redirectNulls(keys, ofRow, bucket));
     packer.add(batch, ofRow);
+scratch.recycle();
   }
 
   public void flush() {

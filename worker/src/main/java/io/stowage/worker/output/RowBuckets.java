@@ -25,7 +25,7 @@ public record RowBuckets(ShuffleReadSpec.Route route, int perPartition) {
   private static final int ROWS_PER_BUCKET = 8192;
 
   /** Estimates are often too low, and so many buckets cost nothing. */
-  private static final int FEWEST_BUCKETS = 512;
+  private static final int FEWEST_BUCKETS = 128;
 
   private static final int MOST_BUCKETS = 4096;
 

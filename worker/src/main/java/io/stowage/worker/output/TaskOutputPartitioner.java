@@ -65,9 +65,11 @@ final class TaskOutputPartitioner {
     if (!mixed.isEmpty()) {
       PackedRowStore.Writer writer = rerouted.new Writer(checkpoint);
       RowUnpacker unpacker = new RowUnpacker(types);
-      for (OutputBlock block : mixed) {
+      VectorArena arena = VectorArena.reusing();
+for (OutputBlock block : mixed) {
         checkpoint.check();
-        writer.append(block.read(unpacker, VectorArena.HEAP));
+        writer.append(block.read(unpacker, arena));
+arena.recycle();
       }
       writer.finish();
       if (!assign(rerouted, route, ColumnSelection.all(types), result, checkpoint).isEmpty()) {

@@ -49,9 +49,7 @@ final class BatchSortOrder {
 
   /** See {@link RadixRowSorter#prefixes}. */
   long[] prefixes(Deque<Batch> batches) {
-    Batch keyColumns = Batch.concat(batches.stream().map(b -> b.project(positions)).toList());
-    return new RadixRowSorter(keyColumns.drawingFrom(VectorArena.HEAP), order.directions())
-        .prefixes();
+    return RadixRowSorter.prefixes(k -> Vector.concat(batches.stream().map(batch -> batch.column(positions[k])).toList()), order.directions(), batches.stream().mapToInt(Batch::rows).sum());
   }
 
   /** The rows that come strictly before the only row of {@code bound}. */

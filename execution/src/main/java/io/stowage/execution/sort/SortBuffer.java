@@ -16,7 +16,10 @@ final class SortBuffer {
   /** Copying a wider row costs more than the cache miss that it would save. */
   private static final int WIDEST_PACKED_ROW = 512;
 
-  private final List<DataType> types;
+  /** Without idle cores, less is sorted faster where it is. */
+private static final int FEWEST_BYTES_FOR_RANGES = 16 << 20;
+
+private final List<DataType> types;
   private final List<List<Vector>> columns = new ArrayList<>();
   private final long[] columnBytes;
   private final BatchSortOrder ordering;
@@ -62,9 +65,8 @@ final class SortBuffer {
     if (rows == 0) {
       return SortedRowIterator.NONE;
     }
-    // On one core the ranges pay only from twice as many rows.
-    SortedRows sorted =
-        (sortsByRanges() && (cores.count() > 0 || rows >= 2 * RangeSortedRows.FEWEST_ROWS))
+    
+    SortedRows sorted = (sortsByRanges() && (cores.count() > 0 || rowBytes() >= FEWEST_BYTES_FOR_RANGES))
             ? new RangeSortedRows(types, takeBatches(), ordering, cores, arena, 0)
             : ordering.sort(takeWhole(), VectorArena.HEAP);
     Arrays.fill(columnBytes, 0);
@@ -73,8 +75,7 @@ final class SortBuffer {
   }
 
   private boolean sortsByRanges() {
-    return rows >= RangeSortedRows.FEWEST_ROWS
-        && !types.isEmpty()
+    return !types.isEmpty() && (rows >= RangeSortedRows.FEWEST_ROWS || rowBytes() >= FEWEST_BYTES_FOR_RANGES)
         && rowBytes() / rows <= WIDEST_PACKED_ROW;
   }
 

@@ -1,5 +1,9 @@
 package io.stowage.execution.sort;
 
+import java.util.stream.IntStream;
+import java.util.Arrays;
+import io.stowage.columns.vector.NullMasks;
+import org.jspecify.annotations.Nullable;
 import io.stowage.columns.compare.NumericOrder;
 import io.stowage.columns.compare.RowComparator;
 import io.stowage.columns.compare.ValueComparators;
@@ -31,13 +35,16 @@ record SortKeyDigits(Vector vector, SortDirection direction) {
    */
   private static final int TEXT_BYTES = 7;
 
-  private static final int ROWS_PER_RANK = 8;
+  /** By the number of bytes that are left, which bits of a digit hold them. */
+private static final long[] LEADING_BYTES = IntStream.rangeClosed(0, TEXT_BYTES + 1).mapToLong(left -> ~(-1L >>> (Byte.SIZE * Math.min(left, TEXT_BYTES)))).toArray();
+
+private static final int ROWS_PER_RANK = 8;
 
   SortKeyDigits {
     vector = vector instanceof NumericVector numbers ? NumericOrder.sortable(numbers) : vector;
     if (vector instanceof TextVector text && text.entries().count() < text.size() / ROWS_PER_RANK) {
-      vector = ranks(text);
-    }
+      vector = ranks(text); }
+if (vector.nulls() != null) { vector = vector.withNulls(NullMasks.ifAny(vector.nulls(), vector.size())); }
   }
 
   /** Replaces text from a small dictionary by its rank there, which is one short digit. */
@@ -59,7 +66,10 @@ record SortKeyDigits(Vector vector, SortDirection direction) {
         .withNulls(text.nulls());
   }
 
-  /** The first digit that can tell rows apart. */
+  /** The key as codes that order its rows, if it has such and no NULL. */
+int @Nullable [] codes() { return vector instanceof LongVector wholes && vector.nulls() == null ? wholes.codes() : null; }
+
+/** The first digit that can tell rows apart. */
   int firstDepth() {
     return vector.nulls() == null ? 1 : 0;
   }
@@ -153,30 +163,31 @@ record SortKeyDigits(Vector vector, SortDirection direction) {
     }
   }
 
-  private static boolean loadText(
-      TextVector text, int skipped, int[] rows, int from, int to, long[] digits) {
-    byte[] bytes = text.bytes();
-    boolean more = false;
-    for (int i = from; i < to; i++) {
-      int row = rows[i];
-      int left = Math.clamp(text.length(row) - skipped, 0, TEXT_BYTES + 1);
-      long word = left == 0 ? 0 : leading(bytes, text.start(row) + skipped, left);
-      digits[i] = (word | left) ^ Long.MIN_VALUE;
-      more |= left > TEXT_BYTES;
-    }
-    return more;
-  }
+  private static boolean loadText(TextVector text, int skipped, int[] rows, int from, int to, long[] digits) {
+ byte[] bytes = text.bytes().length < Long.BYTES ? Arrays.copyOf(text.bytes(), Long.BYTES) : text.bytes();
+ int last = bytes.length - Long.BYTES;
+ int lengths = 0;
+ locate(text, skipped, rows, from, to, digits);
+ for (int i = from; i < to; i++) {
+   int start = (int) (digits[i] >>> Integer.SIZE);
+   int left = (int) digits[i];
+   int at = Math.min(start, last);
+   long word = (long) WORDS.get(bytes, at) << (Byte.SIZE * (start - at));
+   digits[i] = ((word & LEADING_BYTES[left]) | left) ^ Long.MIN_VALUE;
+   lengths |= left;
+ }
+ return lengths > TEXT_BYTES;
+}
 
-  /** Up to seven of the bytes that are left, at the top of a word. */
-  private static long leading(byte[] bytes, int at, int left) {
-    int count = Math.min(left, TEXT_BYTES);
-    if (at <= bytes.length - Long.BYTES) {
-      return (long) WORDS.get(bytes, at) & ~(-1L >>> (Byte.SIZE * count));
-    }
-    long word = 0;
-    for (int b = 0; b < count; b++) {
-      word |= (bytes[at + b] & 0xFFL) << (Byte.SIZE * (TEXT_BYTES - b));
-    }
-    return word;
-  }
+/** Writes where each text goes on, above its bytes that are left. Its misses overlap in a loop of their own. */
+private static void locate(TextVector text, int skipped, int[] rows, int from, int to, long[] into) {
+ int[] offsets = text.entries().offsets();
+ int[] codes = text.codes();
+ for (int i = from; i < to; i++) {
+   int entry = codes == null ? rows[i] : codes[rows[i]];
+   int end = offsets[entry + 1];
+   int left = Math.max(end - offsets[entry] - skipped, 0);
+   into[i] = (long) (end - left) << Integer.SIZE | Math.min(left, TEXT_BYTES + 1);
+ }
+}
 }

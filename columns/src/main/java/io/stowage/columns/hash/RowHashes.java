@@ -1,13 +1,13 @@
 package io.stowage.columns.hash;
 
-import io.stowage.columns.vector.NullMasks;
-import io.stowage.columns.vector.TextChunks;
 import io.stowage.columns.vector.ArrayGathers;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.NullMasks;
 import io.stowage.columns.vector.NumericVector;
+import io.stowage.columns.vector.TextChunks;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.VectorArena;
@@ -22,9 +22,9 @@ import java.util.List;
  */
 public final class RowHashes {
   /** Longer texts would leave the cache before their next chunks are read. */
-private static final int LONGEST_BY_CHUNKS = 128;
+  private static final int LONGEST_BY_CHUNKS = 128;
 
-private RowHashes() {}
+  private RowHashes() {}
 
   /** The hash of each row, with every column as a key. */
   public static long[] of(Batch keys) {
@@ -34,13 +34,18 @@ private RowHashes() {}
   }
 
   /** The hash of each row under a routing's key types. */
-  public static long[] of(Batch keys, List<DataType> keyTypes) { return of(keys, keyTypes, VectorArena.HEAP); }
+  public static long[] of(Batch keys, List<DataType> keyTypes) {
+    return of(keys, keyTypes, VectorArena.HEAP);
+  }
 
-/** Likewise, at the start of an array of {@code into}. */
-public static long[] of(Batch keys, List<DataType> keyTypes, VectorArena into) { long[] hashes = into.longs(keys.rows()); Arrays.fill(hashes, 0, keys.rows(), KeyHash.SEED);
+  /** Likewise, at the start of an array of {@code into}. */
+  public static long[] of(Batch keys, List<DataType> keyTypes, VectorArena into) {
+    long[] hashes = into.longs(keys.rows());
+    Arrays.fill(hashes, 0, keys.rows(), KeyHash.SEED);
     VectorArena arena = VectorArena.reusing();
     for (int c = 0; c < keys.width(); c++) {
-      combine(keys.column(c), words(keys.column(c).drawingFrom(arena), keyTypes.get(c)), hashes, arena);
+      combine(
+          keys.column(c), words(keys.column(c).drawingFrom(arena), keyTypes.get(c)), hashes, arena);
       arena.recycle();
     }
     return hashes;
@@ -59,7 +64,8 @@ public static long[] of(Batch keys, List<DataType> keyTypes, VectorArena into) {
   private static void combine(Vector key, long[] words, long[] hashes, VectorArena scratch) {
     int size = key.size();
     boolean[] nulls = NullMasks.ifAny(key.nulls(), size);
-    combine(nulls == null ? words : withNulls(words, nulls, size, scratch.longs(size)), size, hashes);
+    combine(
+        nulls == null ? words : withNulls(words, nulls, size, scratch.longs(size)), size, hashes);
   }
 
   private static void combine(long[] words, int size, long[] hashes) {

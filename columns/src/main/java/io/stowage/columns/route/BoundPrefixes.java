@@ -1,20 +1,20 @@
 package io.stowage.columns.route;
 
-import java.math.BigDecimal;
-import java.math.BigInteger;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.IntPredicate;
-import io.stowage.columns.vector.LongVector;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.stowage.columns.vector.NumericVector;
-import java.math.RoundingMode;
-import io.stowage.model.type.SortDirection;
 import io.stowage.columns.compare.SortKeyPrefixes;
-import java.util.function.Supplier;
-import io.stowage.model.type.Value;
+import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.VectorArena;
+import io.stowage.model.type.SortDirection;
+import io.stowage.model.type.Value;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link SortKeyPrefixes} of one key of some range bounds. Safe for many threads. */
 final class BoundPrefixes {
@@ -76,7 +76,9 @@ final class BoundPrefixes {
   private Prefixes prefixesAt(int scale) {
     NumericVector numbers = (NumericVector) bounds;
     return new Prefixes(
-        LongVector.generate(numbers.size(), bound -> numbers.isNull(bound) ? 0 : nearestUnscaled(numbers.number(bound), scale))
+        LongVector.generate(
+                numbers.size(),
+                bound -> numbers.isNull(bound) ? 0 : nearestUnscaled(numbers.number(bound), scale))
             .withNulls(numbers.nulls()));
   }
 
@@ -85,6 +87,8 @@ final class BoundPrefixes {
       return ((Value.Real) number).value() < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
     }
     BigInteger unscaled = exact.setScale(scale, RoundingMode.FLOOR).unscaledValue();
-    return unscaled.bitLength() < Long.SIZE ? unscaled.longValue() : unscaled.signum() < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
+    return unscaled.bitLength() < Long.SIZE
+        ? unscaled.longValue()
+        : unscaled.signum() < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
   }
 }

@@ -1,9 +1,9 @@
 package io.stowage.columns.route;
 
-import io.stowage.columns.vector.VectorArena;
 import io.stowage.columns.hash.IcebergBucketPoints;
 import io.stowage.columns.hash.RowHashes;
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.HashFunction;
@@ -47,14 +47,17 @@ final class HashPartitionRouter implements PartitionRouter {
               IcebergBucketPoints.of(buckets, routing.keyTypes().getFirst(), keys.column(0));
         };
     int[] result = arena.ints(keys.rows());
-return bounds == null ? evenly(hashes, keys.rows(), partitions, result) : bounds.countUpTo(hashes, keys.rows(), result);
+    return bounds == null
+        ? evenly(hashes, keys.rows(), partitions, result)
+        : bounds.countUpTo(hashes, keys.rows(), result);
   }
 
   /**
    * Scales each hash to the number of partitions. Even bounds are rounded down, so the partition of
    * the u-th hash is (u * partitions + partitions - 1) / 2^64.
    */
-  static int[] evenly(long[] hashes, int rows, int partitions, int[] result) { for (int i = 0; i < rows; i++) {
+  static int[] evenly(long[] hashes, int rows, int partitions, int[] result) {
+    for (int i = 0; i < rows; i++) {
       long unsigned = hashes[i] ^ Long.MIN_VALUE;
       long low = (unsigned & 0xFFFFFFFFL) * partitions + (partitions - 1);
       result[i] = (int) (((unsigned >>> 32) * partitions + (low >>> 32)) >>> 32);

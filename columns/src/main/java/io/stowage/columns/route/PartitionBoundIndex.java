@@ -13,9 +13,8 @@ public final class PartitionBoundIndex {
 
   private static final int MAX_BITS = 15;
 
-/** Vector instructions compare with so many bounds in less time than one lookup takes. */
-private static final int FEW_BOUNDS = 15;
-
+  /** Vector instructions compare with so many bounds in less time than one lookup takes. */
+  private static final int FEW_BOUNDS = 15;
 
   private final long[] boundaries;
   private final long origin;
@@ -46,22 +45,29 @@ private static final int FEW_BOUNDS = 15;
 
   /** For each value, how many boundaries are at or below it. */
   public int[] countUpTo(long[] values) {
-    return countUpTo(values, values.length, new int[values.length]); }
+    return countUpTo(values, values.length, new int[values.length]);
+  }
 
-/** Likewise for the first {@code rows} values. Returns {@code counts}. */
-public int[] countUpTo(long[] values, int rows, int[] counts) {
- if (boundaries.length > FEW_BOUNDS) { return lookUp(values, rows, counts); }
- Arrays.fill(counts, 0, rows, boundaries.length);
- for (long boundary : boundaries) { subtractIfLess(values, rows, boundary, counts); }
- return counts;
-}
+  /** Likewise for the first {@code rows} values. Returns {@code counts}. */
+  public int[] countUpTo(long[] values, int rows, int[] counts) {
+    if (boundaries.length > FEW_BOUNDS) {
+      return lookUp(values, rows, counts);
+    }
+    Arrays.fill(counts, 0, rows, boundaries.length);
+    for (long boundary : boundaries) {
+      subtractIfLess(values, rows, boundary, counts);
+    }
+    return counts;
+  }
 
-private static void subtractIfLess(long[] values, int rows, long boundary, int[] counts) {
-  for (int i = 0; i < rows; i++) { counts[i] -= isLess(values[i], boundary); }
-}
+  private static void subtractIfLess(long[] values, int rows, long boundary, int[] counts) {
+    for (int i = 0; i < rows; i++) {
+      counts[i] -= isLess(values[i], boundary);
+    }
+  }
 
-private int[] lookUp(long[] values, int rows, int[] counts) {
- for (int i = 0; i < rows; i++) {
+  private int[] lookUp(long[] values, int rows, int[] counts) {
+    for (int i = 0; i < rows; i++) {
       long value = values[i];
       int bucket = bucket(value);
       int low = before[bucket];

@@ -1,7 +1,7 @@
 package io.stowage.columns.route;
 
-import io.stowage.columns.vector.VectorArena;
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.Scheme;
 
@@ -24,8 +24,10 @@ public interface PartitionRouter {
   }
 
   /** The partition of each row. The batch's columns are the routing's keys, in order. */
-  default int[] partitions(Batch keys) { return partitions(keys, VectorArena.HEAP); }
+  default int[] partitions(Batch keys) {
+    return partitions(keys, VectorArena.HEAP);
+  }
 
-/** Likewise, at the start of an array of the arena. */
-int[] partitions(Batch keys, VectorArena arena);
+  /** Likewise, at the start of an array of the arena. */
+  int[] partitions(Batch keys, VectorArena arena);
 }

@@ -1,27 +1,27 @@
 package io.stowage.columns.route;
 
-import java.util.Arrays;
-import io.stowage.columns.vector.Batch;
-import io.stowage.model.type.DataType;
-import java.util.function.IntPredicate;
-import java.util.List;
-import io.stowage.columns.vector.LongVector;
-import java.util.Objects;
-import io.stowage.model.layout.Routing;
-import io.stowage.model.layout.RoutingPoint;
 import io.stowage.columns.compare.RowComparator;
 import io.stowage.columns.compare.RowOrder;
-import io.stowage.model.type.SortDirection;
-import java.util.stream.Stream;
+import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.TextVector;
-import io.stowage.model.type.Value;
 import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.VectorArena;
+import io.stowage.model.layout.Routing;
+import io.stowage.model.layout.RoutingPoint;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.SortDirection;
+import io.stowage.model.type.Value;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 
 /**
- * Routes each row by the range that its keys are in, one key after the other. A key's prefix decides
- * for most rows. Those that equal some bounds in it go on to the next key, among only those bounds.
- * Whole keys are compared only where equal prefixes do not prove equal values.
+ * Routes each row by the range that its keys are in, one key after the other. A key's prefix
+ * decides for most rows. Those that equal some bounds in it go on to the next key, among only those
+ * bounds. Whole keys are compared only where equal prefixes do not prove equal values.
  */
 final class RangePartitionRouter implements PartitionRouter {
   /** With so many rows for each text of a dictionary, the texts are looked up instead. */
@@ -41,13 +41,17 @@ final class RangePartitionRouter implements PartitionRouter {
     bounds = Batch.ofRows(types, points.stream().map(p -> padded(p, types.size())).toList());
     lengths = points.stream().mapToInt(point -> point.values().size()).toArray();
     prefixes = new BoundPrefixes[types.size()];
-    Arrays.setAll(prefixes, k -> new BoundPrefixes(bounds.column(k), directions.get(k), bound -> lengths[bound] <= k));
+    Arrays.setAll(
+        prefixes,
+        k -> new BoundPrefixes(bounds.column(k), directions.get(k), bound -> lengths[bound] <= k));
   }
 
   @Override
   public int[] partitions(Batch keys, VectorArena arena) {
     Search search = new Search(keys, arena.ints(keys.rows()));
-    if (keys.column(0) instanceof TextVector text && text.entries().count() <= text.size() / ROWS_PER_ENTRY && text.codes() != null) {
+    if (keys.column(0) instanceof TextVector text
+        && text.entries().count() <= text.size() / ROWS_PER_ENTRY
+        && text.codes() != null) {
       search.startByEntry(text);
     } else {
       search.startByPrefix();
@@ -79,7 +83,8 @@ final class RangePartitionRouter implements PartitionRouter {
       this.reached = reached;
       this.tiedRows = scratch.ints(keys.rows());
       this.firstTied = scratch.ints(keys.rows());
-      Arrays.setAll(byKey, c -> RowOrder.between(keys.column(c), bounds.column(c), directions.get(c)));
+      Arrays.setAll(
+          byKey, c -> RowOrder.between(keys.column(c), bounds.column(c), directions.get(c)));
     }
 
     void startByPrefix() {
@@ -103,10 +108,15 @@ final class RangePartitionRouter implements PartitionRouter {
     /** Each entry ties with a range of bounds, which is often empty. */
     void startByEntry(TextVector first) {
       int entries = first.entries().count();
-      RowComparator order = RowOrder.between(new TextVector(first.entries(), null, null, entries), bounds.column(0), directions.getFirst());
+      RowComparator order =
+          RowOrder.between(
+              new TextVector(first.entries(), null, null, entries),
+              bounds.column(0),
+              directions.getFirst());
       int[] below = new int[entries];
       int[] upTo = new int[entries];
-      Arrays.setAll(below, e -> firstNot(0, lengths.length, b -> lengths[b] == 0 || order.compare(e, b) > 0));
+      Arrays.setAll(
+          below, e -> firstNot(0, lengths.length, b -> lengths[b] == 0 || order.compare(e, b) > 0));
       Arrays.setAll(upTo, e -> firstNot(below[e], lengths.length, b -> order.compare(e, b) >= 0));
       int[] codes = Objects.requireNonNull(first.codes());
       boolean[] nulls = first.nulls();
@@ -139,13 +149,16 @@ final class RangePartitionRouter implements PartitionRouter {
         int low = firstNotBelow(ofBounds, prefix, firstTied[i], end);
         reached[row] = low;
         if (ofBounds[Math.min(low, end - 1)] == prefix) {
-          reached[row] = prefix == Long.MAX_VALUE ? end : firstNotBelow(ofBounds, prefix + 1, low, end);
+          reached[row] =
+              prefix == Long.MAX_VALUE ? end : firstNotBelow(ofBounds, prefix + 1, low, end);
           tie(key, row, low, values instanceof LongVector, prefix);
         }
       }
     }
 
-    /** The least and the greatest prefix may also stand for a NULL, or for a bound that has ended. */
+    /**
+     * The least and the greatest prefix may also stand for a NULL, or for a bound that has ended.
+     */
     private void tie(int key, int row, int first, boolean whole, long prefix) {
       if (whole && prefix != Long.MIN_VALUE && prefix != Long.MAX_VALUE) {
         tiedRows[ties] = row;
@@ -194,6 +207,8 @@ final class RangePartitionRouter implements PartitionRouter {
   }
 
   private static List<Value> padded(RoutingPoint point, int width) {
-    return Stream.concat(point.values().stream(), Stream.generate(() -> Value.NULL)).limit(width).toList();
+    return Stream.concat(point.values().stream(), Stream.generate(() -> Value.NULL))
+        .limit(width)
+        .toList();
   }
 }

@@ -11,12 +11,14 @@ public record BitField(int word, int shift, int bits) {
   }
 
   /** Sets this field to numbers that fit it. */
-void pack(long[] numbers, int rows, long[][] words) {
-  long[] into = words[word];
-  for (int i = 0; i < rows; i++) { into[i] |= numbers[i] << shift; }
-}
+  void pack(long[] numbers, int rows, long[][] words) {
+    long[] into = words[word];
+    for (int i = 0; i < rows; i++) {
+      into[i] |= numbers[i] << shift;
+    }
+  }
 
-/** Sets this field of one bit in the rows that are flagged. */
+  /** Sets this field of one bit in the rows that are flagged. */
   void packFlags(boolean @Nullable [] flags, int rows, long[][] words) {
     if (bits > 0 && flags != null) {
       long[] into = words[word];
@@ -27,7 +29,7 @@ void pack(long[] numbers, int rows, long[][] words) {
   }
 
   /** This and the next two read {@code words[word][row]}, and write at the same rows. */
-void unpackFlags(long[][] words, int from, int to, boolean[] into) {
+  void unpackFlags(long[][] words, int from, int to, boolean[] into) {
     long[] packed = words[word];
     long bit = 1L << shift;
     for (int i = from; i < to; i++) {

@@ -9,7 +9,6 @@ import io.stowage.columns.vector.VectorArena;
 import io.stowage.model.type.DataType;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +41,11 @@ record CodedText(PackedWholes codes, TextEntryBuffer dictionary) implements Pack
     }
     ValueGrid grid = new ValueGrid();
     grid.include(0, merger.entries() - 1L, 1);
-    return Optional.of(new CodedText(PackedWholes.plan(grid, PackedWholes.needsFlag(parts, former == null ? null : former.codes), fields), merger.dictionary()));
+    return Optional.of(
+        new CodedText(
+            PackedWholes.plan(
+                grid, PackedWholes.needsFlag(parts, former == null ? null : former.codes), fields),
+            merger.dictionary()));
   }
 
   private static boolean isSmall(TextEntryBuffer entries, int mostEntries) {
@@ -60,8 +63,12 @@ record CodedText(PackedWholes codes, TextEntryBuffer dictionary) implements Pack
     TextDictionaryMerger merger = new TextDictionaryMerger();
     merger.add(dictionary);
     int[] recoded = merger.add(text.entries());
-    int[] ofRow = isIdentity(recoded) ? own : ArrayGathers.gather(recoded, own, text.size(), scratch);
-    return codes.pack(LongVector.coded(ofRow, 0, 1, merger.entries(), text.nulls(), text.size(), scratch), words, scratch);
+    int[] ofRow =
+        isIdentity(recoded) ? own : ArrayGathers.gather(recoded, own, text.size(), scratch);
+    return codes.pack(
+        LongVector.coded(ofRow, 0, 1, merger.entries(), text.nulls(), text.size(), scratch),
+        words,
+        scratch);
   }
 
   private static boolean isIdentity(int[] recoded) {

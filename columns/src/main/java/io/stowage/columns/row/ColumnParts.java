@@ -2,8 +2,8 @@ package io.stowage.columns.row;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.function.Function;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * One column of several ranges of rows, which may come from pages with different layouts.
@@ -32,10 +32,13 @@ record ColumnParts<C>(List<C> columns, long[][] words, int[] starts) {
   }
 
   /** The same parts, all of which must have this form. */
-@SuppressWarnings("unchecked")
-<D extends C> ColumnParts<D> as(Class<D> form) { var _ = form.cast(columns.getFirst()); return (ColumnParts<D>) this; }
+  @SuppressWarnings("unchecked")
+  <D extends C> ColumnParts<D> as(Class<D> form) {
+    var _ = form.cast(columns.getFirst());
+    return (ColumnParts<D>) this;
+  }
 
-<D> ColumnParts<D> map(Function<C, D> component) {
+  <D> ColumnParts<D> map(Function<C, D> component) {
     List<D> mapped = new ArrayList<>(columns.size());
     for (C column : columns) {
       mapped.add(component.apply(column));
@@ -50,7 +53,9 @@ record ColumnParts<C>(List<C> columns, long[][] words, int[] starts) {
     }
     long[][] copied = new long[words.length][];
     Arrays.setAll(copied, word -> Arrays.copyOfRange(words[word], starts[from], starts[to]));
-    return new ColumnParts<>(columns.subList(from, to), copied,
+    return new ColumnParts<>(
+        columns.subList(from, to),
+        copied,
         Arrays.stream(starts, from, to + 1).map(start -> start - starts[from]).toArray());
   }
 }

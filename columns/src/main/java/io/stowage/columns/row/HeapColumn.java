@@ -1,13 +1,12 @@
 package io.stowage.columns.row;
 
-import io.stowage.columns.vector.LongVector;
-import io.stowage.columns.vector.VectorArena;
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.NullMasks;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.model.type.DataType;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -16,11 +15,13 @@ import java.util.List;
  */
 record HeapColumn(Vector values) implements PackedColumn {
   /** Stands for such a column in a layout, until the places of its rows are known. */
-static final HeapColumn UNFILLED = new HeapColumn(LongVector.of());
+  static final HeapColumn UNFILLED = new HeapColumn(LongVector.of());
 
-/** {@code places} says where each row of the parts lies in the page. */
-static HeapColumn of(List<Vector> parts, int[] places) {
-if (parts.getFirst() instanceof TextVector) { return ofText(parts.stream().map(TextVector.class::cast).toList(), places); }
+  /** {@code places} says where each row of the parts lies in the page. */
+  static HeapColumn of(List<Vector> parts, int[] places) {
+    if (parts.getFirst() instanceof TextVector) {
+      return ofText(parts.stream().map(TextVector.class::cast).toList(), places);
+    }
     Vector all = Vector.concat(parts);
     int[] order = new int[all.size()];
     for (int row = 0; row < order.length; row++) {
@@ -56,7 +57,9 @@ if (parts.getFirst() instanceof TextVector) { return ofText(parts.stream().map(T
   }
 
   @Override
-  public boolean pack(Vector part, long[][] words, VectorArena scratch) { return true; }
+  public boolean pack(Vector part, long[][] words, VectorArena scratch) {
+    return true;
+  }
 
   static boolean isAmong(PackedColumn[] columns) {
     for (PackedColumn column : columns) {

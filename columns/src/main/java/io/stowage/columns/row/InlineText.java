@@ -1,22 +1,23 @@
 package io.stowage.columns.row;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import io.stowage.model.type.DataType;
-import java.util.List;
 import io.stowage.columns.vector.LongVector;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import io.stowage.columns.vector.TextChunks;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.VectorArena;
+import io.stowage.model.type.DataType;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Short text that lies in the row: its length, and its bytes in chunks of up to eight. */
 record InlineText(PackedWholes lengths, List<BitField> chunks) implements PackedColumn {
   static final int LONGEST = 4 * Long.BYTES;
 
-  static Optional<PackedColumn> plan(List<TextVector> parts, @Nullable PackedWholes formerLengths, BitFieldAllocator fields) {
+  static Optional<PackedColumn> plan(
+      List<TextVector> parts, @Nullable PackedWholes formerLengths, BitFieldAllocator fields) {
     ValueGrid grid = new ValueGrid();
     if (formerLengths != null && !formerLengths.isAllNull()) {
       grid.include(formerLengths.base(), formerLengths.base() + formerLengths.maxCode(), 1);
@@ -28,20 +29,25 @@ record InlineText(PackedWholes lengths, List<BitField> chunks) implements Packed
       if (text.longest() > LONGEST) {
         return Optional.empty();
       }
-      includeLengths(text, grid); }
-List<BitField> chunks = new ArrayList<>();
+      includeLengths(text, grid);
+    }
+    List<BitField> chunks = new ArrayList<>();
     for (long left = grid.max(); left > 0; left -= Long.BYTES) {
       chunks.add(fields.allocate(Byte.SIZE * (int) Math.min(left, Long.BYTES)));
     }
     boolean nullable = PackedWholes.needsFlag(parts, formerLengths);
-    return Optional.of(new InlineText(PackedWholes.plan(grid.fillGaps(), nullable, fields), chunks));
+    return Optional.of(
+        new InlineText(PackedWholes.plan(grid.fillGaps(), nullable, fields), chunks));
   }
 
   @Override
   public boolean pack(Vector part, long[][] words, VectorArena scratch) {
     int rows = part.size();
     TextChunks text = TextChunks.of((TextVector) part, scratch);
-    if (!lengths.pack(LongVector.coded(text.lengths(), 0, 1, text.longest(), part.nulls(), rows, scratch), includeLengths(text, new ValueGrid()), words)) {
+    if (!lengths.pack(
+        LongVector.coded(text.lengths(), 0, 1, text.longest(), part.nulls(), rows, scratch),
+        includeLengths(text, new ValueGrid()),
+        words)) {
       return false;
     }
     long[] chunk = scratch.longs(rows);
@@ -68,7 +74,11 @@ List<BitField> chunks = new ArrayList<>();
     int size = parts.rows();
     VectorArena scratch = VectorArena.reusing();
     int[] lengths = scratch.ints(size);
-    parts.forEach((part, from, to) -> part.lengths.codes().unpack(parts.words(), from, to, (int) part.lengths.base(), 1, lengths));
+    parts.forEach(
+        (part, from, to) ->
+            part.lengths
+                .codes()
+                .unpack(parts.words(), from, to, (int) part.lengths.base(), 1, lengths));
     boolean[] nulls = PackedWholes.unpackNulls(parts.map(InlineText::lengths), VectorArena.HEAP);
     int count = 1;
     for (InlineText part : parts.columns()) {
@@ -92,10 +102,11 @@ List<BitField> chunks = new ArrayList<>();
   }
 
   private static long[] unpackChunk(ColumnParts<InlineText> parts, int number, long[] into) {
-    parts.forEach((part, from, to) -> {
-      BitField field = number < part.chunks.size() ? part.chunks.get(number) : BitField.NONE;
-      field.unpack(parts.words(), from, to, 0, 1, into);
-    });
+    parts.forEach(
+        (part, from, to) -> {
+          BitField field = number < part.chunks.size() ? part.chunks.get(number) : BitField.NONE;
+          field.unpack(parts.words(), from, to, 0, 1, into);
+        });
     return into;
   }
 }

@@ -1,12 +1,12 @@
 package io.stowage.columns.row;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import io.stowage.columns.vector.Batch;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.VectorArena;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of one batch while they wait for their page. They lie as {@code words[word][row]}, so
@@ -36,7 +36,9 @@ record PackedBatch(long[][] words, int rows) {
   Batch unpack(RowLayout layout) {
     List<Vector> vectors = new ArrayList<>();
     for (PackedColumn column : layout.columns()) {
-      vectors.add(PackedColumn.unpack(ColumnParts.of(column, words, rows), TextDictionaryMerger::new, VectorArena.HEAP));
+      vectors.add(
+          PackedColumn.unpack(
+              ColumnParts.of(column, words, rows), TextDictionaryMerger::new, VectorArena.HEAP));
     }
     return Batch.of(rows, vectors);
   }

@@ -1,15 +1,15 @@
 package io.stowage.columns.row;
 
-import java.util.function.Supplier;
-import io.stowage.columns.vector.VectorArena;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.model.type.DataType;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +31,9 @@ sealed interface PackedColumn
               as(LongVector.class, parts),
               former instanceof PackedWholes same ? same : null,
               fields);
-      case DoubleVector _ -> PackedDoubles.plan(parts, former instanceof PackedDoubles same ? same.bits() : null, fields);
+      case DoubleVector _ ->
+          PackedDoubles.plan(
+              parts, former instanceof PackedDoubles same ? same.bits() : null, fields);
       case Int128Vector _ -> throw new IllegalArgumentException("unscaled values are no column");
       case NumericVector _ ->
           PackedNumerics.plan(
@@ -42,7 +44,10 @@ sealed interface PackedColumn
       case TextVector _ -> {
         List<TextVector> texts = as(TextVector.class, parts);
         yield CodedText.plan(texts, former instanceof CodedText same ? same : null, fields)
-            .or(() -> InlineText.plan(texts, former instanceof InlineText same ? same.lengths() : null, fields))
+            .or(
+                () ->
+                    InlineText.plan(
+                        texts, former instanceof InlineText same ? same.lengths() : null, fields))
             .orElse(HeapColumn.UNFILLED);
       }
     };
@@ -59,7 +64,10 @@ sealed interface PackedColumn
   boolean pack(Vector part, long[][] words, VectorArena scratch);
 
   /** One vector of parts that have the same form. A heap column must have only its part's rows. */
-  static Vector unpack(ColumnParts<PackedColumn> parts, Supplier<TextDictionaryMerger> dictionary, VectorArena arena) {
+  static Vector unpack(
+      ColumnParts<PackedColumn> parts,
+      Supplier<TextDictionaryMerger> dictionary,
+      VectorArena arena) {
     return switch (parts.columns().getFirst()) {
       case PackedWholes _ -> PackedWholes.unpack(parts.as(PackedWholes.class), arena);
       case PackedDoubles _ -> PackedDoubles.unpack(parts.as(PackedDoubles.class), arena);

@@ -1,24 +1,29 @@
 package io.stowage.columns.row;
 
-import org.jspecify.annotations.Nullable;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.VectorArena;
 import io.stowage.model.type.DataType;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** DOUBLEs, each as the whole number that has its bits. */
 record PackedDoubles(PackedWholes bits) implements PackedColumn {
-  static PackedDoubles plan(List<Vector> parts, @Nullable PackedWholes former, BitFieldAllocator fields) {
+  static PackedDoubles plan(
+      List<Vector> parts, @Nullable PackedWholes former, BitFieldAllocator fields) {
     ValueGrid grid = new ValueGrid();
     if ((former != null && !former.isAllNull()) || !parts.stream().allMatch(Vector::isAllNull)) {
       grid.include(Long.MIN_VALUE, Long.MAX_VALUE, 1);
     }
-    return new PackedDoubles(PackedWholes.plan(grid, PackedWholes.needsFlag(parts, former), fields));
+    return new PackedDoubles(
+        PackedWholes.plan(grid, PackedWholes.needsFlag(parts, former), fields));
   }
 
   @Override
-  public boolean pack(Vector part, long[][] words, VectorArena scratch) { if (bits.isAllNull()) { return part.isAllNull(); }
+  public boolean pack(Vector part, long[][] words, VectorArena scratch) {
+    if (bits.isAllNull()) {
+      return part.isAllNull();
+    }
     int rows = part.size();
     double[] values = ((DoubleVector) part).values();
     long[] into = words[bits.codes().word()];
@@ -27,8 +32,9 @@ record PackedDoubles(PackedWholes bits) implements PackedColumn {
     }
     if (bits.nulls().bits() > 0) {
       bits.nulls().packFlags(part.nulls(), rows, words);
-      bits.clearWhereNull(bits.codes(), rows, words); }
-return bits.holdsNullsOf(part);
+      bits.clearWhereNull(bits.codes(), rows, words);
+    }
+    return bits.holdsNullsOf(part);
   }
 
   @Override

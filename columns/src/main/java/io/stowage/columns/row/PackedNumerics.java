@@ -62,14 +62,19 @@ record PackedNumerics(PackedWholes low, PackedWholes excess, PackedWholes scales
     if (numbers.mayHaveExceptions() || !low.pack(lowOf(numbers), words, scratch)) {
       return false;
     }
-    if ((excess.maxCode() != 0 || numbers.high() != null) && !excess.pack(excessOf(numbers), words, scratch)) {
+    if ((excess.maxCode() != 0 || numbers.high() != null)
+        && !excess.pack(excessOf(numbers), words, scratch)) {
       return false;
     }
     ValueGrid own = new ValueGrid();
     includeScales(numbers, own);
     return scales.holds(own)
         && (scales.maxCode() == 0
-            || scales.pack(LongVector.generate(part.size(), row -> part.isNull(row) ? scales.base() : numbers.scale(row)), words, scratch));
+            || scales.pack(
+                LongVector.generate(
+                    part.size(), row -> part.isNull(row) ? scales.base() : numbers.scale(row)),
+                words,
+                scratch));
   }
 
   private static void includeScales(NumericVector numbers, ValueGrid grid) {
@@ -107,7 +112,11 @@ record PackedNumerics(PackedWholes low, PackedWholes excess, PackedWholes scales
     }
     byte[] ofRow = new byte[parts.rows()];
     int[] wider = arena.ints(ofRow.length);
-    parts.forEach((part, from, to) -> part.scales.codes().unpack(parts.words(), from, to, (int) part.scales.base(), 1, wider));
+    parts.forEach(
+        (part, from, to) ->
+            part.scales
+                .codes()
+                .unpack(parts.words(), from, to, (int) part.scales.base(), 1, wider));
     for (int row = 0; row < ofRow.length; row++) {
       ofRow[row] = (byte) wider[row];
     }

@@ -25,8 +25,10 @@ record PackedWholes(BitField nulls, BitField codes, long base, long step, long m
       List<LongVector> parts, @Nullable PackedWholes former, BitFieldAllocator fields) {
     ValueGrid grid = new ValueGrid();
     parts.forEach(grid::includeLoosely);
-    if (former != null && !former.isAllNull()) {grid.grow(former.base, former.max(), former.step);}
-return plan(grid, needsFlag(parts, former), fields);
+    if (former != null && !former.isAllNull()) {
+      grid.grow(former.base, former.max(), former.step);
+    }
+    return plan(grid, needsFlag(parts, former), fields);
   }
 
   /** For numbers on this grid. */
@@ -40,7 +42,9 @@ return plan(grid, needsFlag(parts, former), fields);
   }
 
   /** Whether a part has a NULL, or else the rows before them had one. */
-static boolean needsFlag(List<? extends Vector> parts, @Nullable PackedWholes former) { return (former != null && former.nulls.bits() > 0) ||  parts.stream().anyMatch(part -> NullMasks.ifAny(part.nulls(), part.size()) != null);
+  static boolean needsFlag(List<? extends Vector> parts, @Nullable PackedWholes former) {
+    return (former != null && former.nulls.bits() > 0)
+        || parts.stream().anyMatch(part -> NullMasks.ifAny(part.nulls(), part.size()) != null);
   }
 
   private long max() {
@@ -68,10 +72,11 @@ static boolean needsFlag(List<? extends Vector> parts, @Nullable PackedWholes fo
   public boolean pack(Vector part, long[][] words, VectorArena scratch) {
     ValueGrid grid = new ValueGrid();
     grid.includeLoosely((LongVector) part);
-return pack((LongVector) part, grid, words); }
+    return pack((LongVector) part, grid, words);
+  }
 
-/** Likewise, given a grid of the part's values, which this changes. */
-boolean pack(LongVector part, ValueGrid grid, long[][] words) {
+  /** Likewise, given a grid of the part's values, which this changes. */
+  boolean pack(LongVector part, ValueGrid grid, long[][] words) {
     if (!holdsNullsOf(part) || !holds(grid)) {
       return false;
     }
@@ -123,12 +128,20 @@ boolean pack(LongVector part, ValueGrid grid, long[][] words) {
     if (grid.bits() >= Integer.SIZE) {
       long[] values = arena.longs(size);
       parts.forEach(
-          (part, from, to) -> part.codes.unpack(parts.words(), from, to, part.isAllNull() ? grid.min() : part.base, part.step, values));
+          (part, from, to) ->
+              part.codes.unpack(
+                  parts.words(),
+                  from,
+                  to,
+                  part.isAllNull() ? grid.min() : part.base,
+                  part.step,
+                  values));
       return LongVector.bounded(values, grid.min(), grid.max(), nulls, size, arena);
     }
     int[] codes = arena.ints(size);
     parts.forEach(
-        (part, from, to) -> { int first = part.isAllNull() ? 0 : (int) grid.stepsIn(part.base - grid.min());
+        (part, from, to) -> {
+          int first = part.isAllNull() ? 0 : (int) grid.stepsIn(part.base - grid.min());
           part.codes.unpack(parts.words(), from, to, first, (int) grid.stepsIn(part.step), codes);
         });
     return LongVector.coded(
@@ -145,7 +158,8 @@ boolean pack(LongVector part, ValueGrid grid, long[][] words) {
     }
     boolean[] flags = arena.flags(parts.rows());
     parts.forEach(
-        (part, from, to) -> { if (part.nulls.bits() > 0) {
+        (part, from, to) -> {
+          if (part.nulls.bits() > 0) {
             part.nulls.unpackFlags(parts.words(), from, to, flags);
           } else {
             Arrays.fill(flags, from, to, part.isAllNull());

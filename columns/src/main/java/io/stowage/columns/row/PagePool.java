@@ -32,13 +32,16 @@ public final class PagePool {
   private static final AtomicInteger NEXT_EVICTED = new AtomicInteger();
 
   /** Idle arrays are in nobody's reservation, so the collector may take them. */
-private static final class IdleArray extends SoftReference<long[]> {
-  final int length;
+  private static final class IdleArray extends SoftReference<long[]> {
+    final int length;
 
-  IdleArray(long[] array) { super(array); length = array.length; }
-}
+    IdleArray(long[] array) {
+      super(array);
+      length = array.length;
+    }
+  }
 
-private PagePool() {}
+  private PagePool() {}
 
   /** An array of at least this length, with arbitrary contents. */
   public static long[] take(int words) {
@@ -68,9 +71,12 @@ private PagePool() {}
   }
 
   private static long @Nullable [] removed(@Nullable IdleArray idle) {
- if (idle == null) { return null; }
- IDLE_BYTES.addAndGet(-(long) Long.BYTES * idle.length);
- return idle.get(); }
+    if (idle == null) {
+      return null;
+    }
+    IDLE_BYTES.addAndGet(-(long) Long.BYTES * idle.length);
+    return idle.get();
+  }
 
   private static int roundedUp(int words) {
     int unit = Integer.highestOneBit(words) >> SIZE_BITS;

@@ -1,11 +1,11 @@
 package io.stowage.columns.row;
 
+import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.Vector;
 import java.util.ArrayList;
 import java.util.Arrays;
-import io.stowage.columns.vector.Batch;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.stowage.columns.vector.Vector;
 
 /** Where each column lies in rows of {@code width} words. */
 @SuppressWarnings("ArrayRecordComponent")
@@ -29,7 +29,8 @@ record RowLayout(PackedColumn[] columns, int width) {
     BitFieldAllocator fields = new BitFieldAllocator();
     PackedColumn[] columns = new PackedColumn[batches.getFirst().width()];
     for (int c = 0; c < columns.length; c++) {
-      columns[c] = PackedColumn.plan(column(batches, c), former == null ? null : former.columns[c], fields);
+      columns[c] =
+          PackedColumn.plan(column(batches, c), former == null ? null : former.columns[c], fields);
     }
     return new RowLayout(SharedLayouts.intern(columns), fields.words());
   }
@@ -45,7 +46,12 @@ record RowLayout(PackedColumn[] columns, int width) {
   /** The columns of a page that has these batches' rows at these places. */
   PackedColumn[] withHeapColumnsOf(List<Batch> batches, int[] places) {
     PackedColumn[] filled = new PackedColumn[columns.length];
-    Arrays.setAll(filled, c -> columns[c] instanceof HeapColumn ? HeapColumn.of(column(batches, c), places) : columns[c]);
+    Arrays.setAll(
+        filled,
+        c ->
+            columns[c] instanceof HeapColumn
+                ? HeapColumn.of(column(batches, c), places)
+                : columns[c]);
     return filled;
   }
 }

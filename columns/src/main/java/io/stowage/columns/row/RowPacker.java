@@ -1,17 +1,17 @@
 package io.stowage.columns.row;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import io.stowage.columns.vector.Batch;
-import java.util.function.Consumer;
-import io.stowage.model.type.DataType;
-import java.util.List;
 import io.stowage.columns.vector.LongVector;
-import org.jspecify.annotations.Nullable;
 import io.stowage.columns.vector.NumericVector;
-import java.util.Objects;
 import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.VectorArena;
+import io.stowage.model.type.DataType;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Packs batches into {@link RowPage}s. A batch is packed as it comes, while it is still in the
@@ -29,11 +29,11 @@ public final class RowPacker {
   public static final int MOST_BUCKET_BITS = 21;
 
   /** With few buckets a page ends early, so that its rows are still in the cache when they move. */
-private static final int CACHED_ROWS = 3 * Batch.TARGET_ROWS;
+  private static final int CACHED_ROWS = 3 * Batch.TARGET_ROWS;
 
-private static final int MOST_ROWS_PER_BUCKET = 512;
-private static final int BYTES_PER_BATCH = 96;
-private static final int ROWS_OF_FIRST_LAYOUT = 2 * Batch.TARGET_ROWS;
+  private static final int MOST_ROWS_PER_BUCKET = 512;
+  private static final int BYTES_PER_BATCH = 96;
+  private static final int ROWS_OF_FIRST_LAYOUT = 2 * Batch.TARGET_ROWS;
 
   /** A page's rows grow this many times between two layouts, so few are ever packed twice. */
   private static final int GROWTH_PER_LAYOUT = 4;
@@ -56,7 +56,7 @@ private static final int ROWS_OF_FIRST_LAYOUT = 2 * Batch.TARGET_ROWS;
   private @Nullable RowLayout layout;
   private long rowsOfNextLayout = ROWS_OF_FIRST_LAYOUT;
   private long bytes;
-private long expandedBytes;
+  private long expandedBytes;
   private int rows;
 
   /**
@@ -90,7 +90,7 @@ private long expandedBytes;
       keepWaiting(batch.compact());
     }
     count(bucketOfRow, batch.rows());
-expandedBytes += batch.expandedBytes();
+    expandedBytes += batch.expandedBytes();
     if (packed.isEmpty() && rows >= rowsOfNextLayout && bytes < bufferBytes) {
       rowsOfNextLayout = (long) GROWTH_PER_LAYOUT * rows;
       if (!HeapColumn.isAmong(plan().columns())) {
@@ -98,7 +98,9 @@ expandedBytes += batch.expandedBytes();
         waiting.clear();
       }
     }
-    if (bytes >= bufferBytes || rows >= Math.max(CACHED_ROWS, (long) MOST_ROWS_PER_BUCKET << bucketBits)) { flush();
+    if (bytes >= bufferBytes
+        || rows >= Math.max(CACHED_ROWS, (long) MOST_ROWS_PER_BUCKET << bucketBits)) {
+      flush();
     }
   }
 
@@ -125,16 +127,25 @@ expandedBytes += batch.expandedBytes();
     long[] words = PagePool.take(Math.multiplyExact(rows, used.width()));
     scatter(words, places);
     PackedColumn[] columns = hasHeap ? used.withHeapColumnsOf(waiting, places) : used.columns();
-    RowPage page = new RowPage(types, new RowRange(words, used.width(), columns, 0, rows), new BucketIndex(bucketBits, 0, counts));
+    RowPage page =
+        new RowPage(
+            types,
+            new RowRange(words, used.width(), columns, 0, rows),
+            new BucketIndex(bucketBits, 0, counts));
     counts = new int[counts.length];
     waiting.clear();
     packed.clear();
     bytes = 0;
-    rows = 0; expandedBytes = 0; sink.accept(page);
+    rows = 0;
+    expandedBytes = 0;
+    sink.accept(page);
   }
 
   private boolean tryPack(Batch batch) {
-    return layout != null && waiting.isEmpty() && !HeapColumn.isAmong(layout.columns()) && pack(batch, layout);
+    return layout != null
+        && waiting.isEmpty()
+        && !HeapColumn.isAmong(layout.columns())
+        && pack(batch, layout);
   }
 
   private boolean pack(Batch batch, RowLayout into) {
@@ -209,8 +220,9 @@ expandedBytes += batch.expandedBytes();
     int[] next = counts.clone();
     VectorArena scratch = VectorArena.reusing();
     if (bucketBits > 0) {
-// Writing in order brings the page into the cache faster than scattered writes would.
-Arrays.fill(words, 0); }
+      // Writing in order brings the page into the cache faster than scattered writes would.
+      Arrays.fill(words, 0);
+    }
     for (int number = 0, first = 0; number < packed.size(); number++) {
       PackedBatch batch = packed.get(number);
       int[] places = scratch.ints(batch.rows());

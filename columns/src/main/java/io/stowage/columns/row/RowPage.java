@@ -27,7 +27,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class RowPage implements AutoCloseable {
   private final List<DataType> types;
   private final RowRange range;
-  private final BucketIndex index; private final int fixedBytesPerRow; private final boolean hasHeapColumns;
+  private final BucketIndex index;
+  private final int fixedBytesPerRow;
+  private final boolean hasHeapColumns;
   private final AtomicInteger openViews;
   private final AtomicBoolean closed = new AtomicBoolean();
 
@@ -40,7 +42,9 @@ public final class RowPage implements AutoCloseable {
     this.types = types;
     this.range = range;
     this.index = index;
-    this.openViews = openViews; this.fixedBytesPerRow = Long.BYTES * Math.max(range.width(), types.size()); this.hasHeapColumns = HeapColumn.isAmong(range.columns());
+    this.openViews = openViews;
+    this.fixedBytesPerRow = Long.BYTES * Math.max(range.width(), types.size());
+    this.hasHeapColumns = HeapColumn.isAmong(range.columns());
   }
 
   public List<DataType> types() {
@@ -117,15 +121,18 @@ public final class RowPage implements AutoCloseable {
   }
 
   /** About what these rows take as vectors. */
-long expandedBytes(int from, int to) {
+  long expandedBytes(int from, int to) {
     long bytes = (long) fixedBytesPerRow * (to - from);
     for (int c = 0; hasHeapColumns && c < types.size(); c++) {
-      bytes += range.columns()[c] instanceof HeapColumn heap ? heap.bytes(range.first() + from, range.first() + to) : 0;
+      bytes +=
+          range.columns()[c] instanceof HeapColumn heap
+              ? heap.bytes(range.first() + from, range.first() + to)
+              : 0;
     }
     return bytes;
-}
+  }
 
-RowRange range() {
+  RowRange range() {
     if (closed.get()) {
       throw new IllegalStateException("a page of rows was read after it had been closed");
     }

@@ -8,7 +8,7 @@ import java.util.Objects;
 record RowRange(long[] words, int width, PackedColumn[] columns, int first, int count) {
   private static final int WORDS_PER_CACHE_LINE = 8;
 
-/** Where the first row begins among the words. */
+  /** Where the first row begins among the words. */
   int offset() {
     return first * width;
   }
@@ -25,7 +25,12 @@ record RowRange(long[] words, int width, PackedColumn[] columns, int first, int 
       return columns;
     }
     PackedColumn[] sliced = new PackedColumn[columns.length];
-    Arrays.setAll(sliced, c -> columns[c] instanceof HeapColumn heap ? new HeapColumn(heap.slice(slice(from, to))) : columns[c]);
+    Arrays.setAll(
+        sliced,
+        c ->
+            columns[c] instanceof HeapColumn heap
+                ? new HeapColumn(heap.slice(slice(from, to)))
+                : columns[c]);
     return sliced;
   }
 
@@ -34,8 +39,10 @@ record RowRange(long[] words, int width, PackedColumn[] columns, int first, int 
     return new RowRange(words, width, columns, first + from, to - from);
   }
 
-
-  /** Copies some rows to {@code into[word][at]} and onwards, where vector instructions can unpack them. */
+  /**
+   * Copies some rows to {@code into[word][at]} and onwards, where vector instructions can unpack
+   * them.
+   */
   void transpose(int from, int to, long[][] into, int at) {
     int start = (first + from) * width;
     switch (width) {
@@ -77,7 +84,9 @@ record RowRange(long[] words, int width, PackedColumn[] columns, int first, int 
   /** Reads one word in each cache line of some rows, and returns a sum that means nothing. */
   long touch(int from, int to) {
     long sum = 0;
-    for (int at = (first + from) * width, end = (first + to) * width; at < end; at += WORDS_PER_CACHE_LINE) {
+    for (int at = (first + from) * width, end = (first + to) * width;
+        at < end;
+        at += WORDS_PER_CACHE_LINE) {
       sum += words[at];
     }
     return sum;

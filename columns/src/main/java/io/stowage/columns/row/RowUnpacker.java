@@ -1,6 +1,5 @@
 package io.stowage.columns.row;
 
-import java.util.Objects;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.VectorArena;
@@ -8,6 +7,7 @@ import io.stowage.model.type.DataType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,13 +21,13 @@ public final class RowUnpacker {
   private final List<DataType> types;
   private final @Nullable TextDictionaryMerger[] dictionaries;
   private final List<RowRange> ranges = new ArrayList<>();
-  
-/** For each range, the first of its rows that were added, and their end. */
-private int[] bounds = new int[16];
 
-/** Keeps the compiler from removing the loads of {@link RowRange#touch}. */
-@SuppressWarnings("unused") private long touched;
+  /** For each range, the first of its rows that were added, and their end. */
+  private int[] bounds = new int[16];
 
+  /** Keeps the compiler from removing the loads of {@link RowRange#touch}. */
+  @SuppressWarnings("unused")
+  private long touched;
 
   private int rows;
   private long bytes;
@@ -55,7 +55,7 @@ private int[] bounds = new int[16];
    */
   public int fill(RowPage page, int from, int to) {
     int end = Math.min(to, from + Math.max(1, Batch.TARGET_ROWS - rows));
-    
+
     while (end - from > 1 && bytes + page.expandedBytes(from, end) > 2 * Batch.TARGET_BYTES) {
       end = (from + end) >>> 1;
     }
@@ -125,13 +125,16 @@ private int[] bounds = new int[16];
     return new ColumnParts<>(layouts, words, starts);
   }
 
-  private static ColumnParts<PackedColumn> partsOf(int position, ColumnParts<PackedColumn[]> layouts) {
- List<PackedColumn> parts = new ArrayList<>(layouts.columns().size());
- for (PackedColumn[] layout : layouts.columns()) { parts.add(layout[position]); }
- return new ColumnParts<>(parts, layouts.words(), layouts.starts());
-}
+  private static ColumnParts<PackedColumn> partsOf(
+      int position, ColumnParts<PackedColumn[]> layouts) {
+    List<PackedColumn> parts = new ArrayList<>(layouts.columns().size());
+    for (PackedColumn[] layout : layouts.columns()) {
+      parts.add(layout[position]);
+    }
+    return new ColumnParts<>(parts, layouts.words(), layouts.starts());
+  }
 
-/** Unpacks each stretch of ranges in which the column has one form. Usually there is one. */
+  /** Unpacks each stretch of ranges in which the column has one form. Usually there is one. */
   private Vector column(int position, ColumnParts<PackedColumn> parts, VectorArena arena) {
     List<PackedColumn> columns = parts.columns();
     List<Vector> stretches = new ArrayList<>(1);
@@ -139,7 +142,11 @@ private int[] bounds = new int[16];
       while (to < columns.size() && columns.get(to).getClass() == columns.get(from).getClass()) {
         to++;
       }
-      stretches.add(PackedColumn.unpack(parts.slice(from, to), () -> dictionary(position), to - from == columns.size() ? arena : VectorArena.HEAP));
+      stretches.add(
+          PackedColumn.unpack(
+              parts.slice(from, to),
+              () -> dictionary(position),
+              to - from == columns.size() ? arena : VectorArena.HEAP));
     }
     return Vector.concat(stretches);
   }

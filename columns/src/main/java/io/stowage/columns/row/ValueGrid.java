@@ -13,7 +13,7 @@ public final class ValueGrid {
 
   private static final int ADVANCES_TO_SPARE = 64;
 
-private long min = Long.MAX_VALUE;
+  private long min = Long.MAX_VALUE;
   private long max = Long.MIN_VALUE;
 
   /** Zero while there is at most one value. */
@@ -51,7 +51,8 @@ private long min = Long.MAX_VALUE;
   void grow(long formerMin, long formerMax, long formerStep) {
     include(formerMin, formerMax, formerStep);
     long limit = Long.MAX_VALUE / (4 * ADVANCES_TO_SPARE);
-    if ((min == formerMin && max == formerMax) || (maxCode() >= 0 && maxCode() < FEWEST_CODES_TO_GROW)) {
+    if ((min == formerMin && max == formerMax)
+        || (maxCode() >= 0 && maxCode() < FEWEST_CODES_TO_GROW)) {
       return;
     }
     if (min < -limit || max > limit) {

@@ -1,9 +1,9 @@
 package io.stowage.columns.vector;
 
-import java.util.Arrays;
-import java.nio.ByteOrder;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /**
  * The text of a vector's rows, read eight bytes at a time and one column of chunks after the other,
@@ -13,7 +13,14 @@ import java.lang.invoke.VarHandle;
  * @param shortest of the rows that are not NULL. It exceeds {@code longest} if there is none.
  */
 @SuppressWarnings("ArrayRecordComponent")
-public record TextChunks(byte[] bytes, int[] starts, int[] lengths, int rows, int shortest, int longest, boolean hasNulls) {
+public record TextChunks(
+    byte[] bytes,
+    int[] starts,
+    int[] lengths,
+    int rows,
+    int shortest,
+    int longest,
+    boolean hasNulls) {
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -83,12 +90,14 @@ public record TextChunks(byte[] bytes, int[] starts, int[] lengths, int rows, in
   }
 
   /** It calls nothing within the loop, which would keep the compiler from unrolling that. */
-private static void load(byte[] bytes, int[] starts, int skipped, int rows, long[] into) {
+  private static void load(byte[] bytes, int[] starts, int skipped, int rows, long[] into) {
     byte[] source = bytes.length < Long.BYTES ? Arrays.copyOf(bytes, Long.BYTES) : bytes;
     int last = source.length - Long.BYTES - skipped;
-int row = 0;
-for (; row < rows && starts[row] <= last; row++) { into[row] = (long) LONGS.get(source, starts[row] + skipped); }
-for (; row < rows; row++) {
+    int row = 0;
+    for (; row < rows && starts[row] <= last; row++) {
+      into[row] = (long) LONGS.get(source, starts[row] + skipped);
+    }
+    for (; row < rows; row++) {
       int start = Math.min(starts[row], last);
       into[row] = (long) LONGS.get(source, start + skipped) >>> (Byte.SIZE * (starts[row] - start));
     }

@@ -30,7 +30,9 @@ class PartitionRouterTest {
       for (int i = 0; i < bounds.size(); i += 1 + partitions / 1000) {
         long bound = bounds.get(i).hash();
         long[] hashes = {Long.MIN_VALUE, bound - 1, bound, Long.MAX_VALUE};
-        assertThat(HashPartitionRouter.evenly(hashes, hashes.length, partitions, new int[hashes.length]))
+        assertThat(
+                HashPartitionRouter.evenly(
+                    hashes, hashes.length, partitions, new int[hashes.length]))
             .containsExactly(0, i, i + 1, partitions - 1);
       }
     }

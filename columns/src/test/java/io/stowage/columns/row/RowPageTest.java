@@ -114,25 +114,31 @@ class RowPageTest {
   }
 
   @Property(tries = 60)
-void laterBatchesThatDoNotFitTheLayoutKeepTheirValues(@ForAll long seed) {
-  RandomVectors samples = new RandomVectors(seed);
-  List<DataType> types = samples.types(3);
-  RowUnpacker unpacker = new RowUnpacker(types);
-  RowPacker packer = new RowPacker(types, 6, samples.pick(List.of(1 << 19, 1 << 24)), page -> unpacker.add(page, 0, page.rows()));
-  List<List<Value>> expected = new ArrayList<>();
-  for (int number = 0; number < 8; number++) {
-    int[] repeated = new Random(seed).ints(samples.pick(List.of(7, 5000)), 0, 2).toArray();
-    Batch batch = samples.batch(types, samples.rows(types, 2)).select(repeated, repeated.length);
-    for (int times = samples.below(3); times >= 0; times--) {
-      expected.addAll(batch.toRows(types));
-      packer.add(batch);
+  void laterBatchesThatDoNotFitTheLayoutKeepTheirValues(@ForAll long seed) {
+    RandomVectors samples = new RandomVectors(seed);
+    List<DataType> types = samples.types(3);
+    RowUnpacker unpacker = new RowUnpacker(types);
+    RowPacker packer =
+        new RowPacker(
+            types,
+            6,
+            samples.pick(List.of(1 << 19, 1 << 24)),
+            page -> unpacker.add(page, 0, page.rows()));
+    List<List<Value>> expected = new ArrayList<>();
+    for (int number = 0; number < 8; number++) {
+      int[] repeated = new Random(seed).ints(samples.pick(List.of(7, 5000)), 0, 2).toArray();
+      Batch batch = samples.batch(types, samples.rows(types, 2)).select(repeated, repeated.length);
+      for (int times = samples.below(3); times >= 0; times--) {
+        expected.addAll(batch.toRows(types));
+        packer.add(batch);
+      }
     }
+    packer.flush();
+    assertThat(unpacker.take(VectorArena.HEAP).toRows(types)).isEqualTo(expected);
   }
-  packer.flush();
-  assertThat(unpacker.take(VectorArena.HEAP).toRows(types)).isEqualTo(expected);
-}
 
-@Test void narrowColumnsShareOneWord() {
+  @Test
+  void narrowColumnsShareOneWord() {
     int rows = 4096;
     int[] codes = IntStream.range(0, rows).map(row -> row * 100).toArray();
     Vector minutes =

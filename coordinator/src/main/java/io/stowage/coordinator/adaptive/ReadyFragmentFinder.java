@@ -2,10 +2,14 @@ package io.stowage.coordinator.adaptive;
 
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.ExchangeKind;
+import io.stowage.model.plan.Filter;
 import io.stowage.model.plan.HashAggregate;
+import io.stowage.model.plan.HashJoin;
 import io.stowage.model.plan.JobPlan;
 import io.stowage.model.plan.MaterializedScan;
+import io.stowage.model.plan.PhysicalOperator;
 import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.Project;
 import io.stowage.model.stage.PlannedExchange;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -71,9 +75,11 @@ final class ReadyFragmentFinder {
       return finished.contains(scan.outputId());
     }
     boolean free = true;
-    for (PhysicalPlan input : node.inputs()) {
-      boolean groups = node.operator() instanceof HashAggregate;
-      free &= waitsForNothing(input, groups, finished, isInputReady, ready);
+    for (int i = 0; i < node.inputs().size(); i++) {
+      boolean groups =
+          node.operator() instanceof HashAggregate
+              || (isGrouped && keepsBuckets(node.operator(), i));
+      free &= waitsForNothing(node.inputs().get(i), groups, finished, isInputReady, ready);
     }
     if (free && node.operator() instanceof Exchange exchange && !isInputReady.test(node)) {
       ready.add(
@@ -85,6 +91,13 @@ final class ReadyFragmentFinder {
       return false;
     }
     return free;
+  }
+
+  /** Whether an operator can pass the rows of one of its inputs on bucket by bucket. */
+  private static boolean keepsBuckets(PhysicalOperator operator, int input) {
+    return operator instanceof Project
+        || operator instanceof Filter
+        || (operator instanceof HashJoin join && join.build().of(List.of(1, 0)) == input);
   }
 
   /** The materialized outputs that a subtree reads. */

@@ -11,6 +11,7 @@ import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.plan.Aggregate;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
@@ -22,6 +23,7 @@ final class AggregateAccumulatorSet {
 
   private final List<AggregateAccumulator> accumulators;
   private final List<AggregateArgumentReader> inputs;
+  private final VectorArena scratch = VectorArena.reusing();
   private final int marker;
   private final int[] statePositions;
 
@@ -81,9 +83,18 @@ final class AggregateAccumulatorSet {
       stateRows = present(batch.column(marker));
     }
     for (int c = 0; c < inputs.size(); c++) {
-      accumulators
-          .get(c)
-          .add(AggregateArgumentReader.without(inputs.get(c).read(batch), stateRows), groups);
+      AggregateArgumentReader input = inputs.get(c);
+      if (stateRows == null
+          && input.isFiltered()
+          && accumulators.get(c) instanceof CountAccumulator counts) {
+        counts.addCounted(
+            Objects.requireNonNull(input.counted(batch, scratch)), batch.rows(), groups);
+        scratch.recycle();
+      } else {
+        accumulators
+            .get(c)
+            .add(AggregateArgumentReader.without(input.read(batch), stateRows), groups);
+      }
     }
   }
 

@@ -33,6 +33,10 @@ public final class AggregateArgumentReader {
     return filter == NONE ? values : without(values, rejectedBy((LongVector) batch.column(filter)));
   }
 
+  boolean isFiltered() {
+    return filter != NONE;
+  }
+
   /** The argument of every row. That of COUNT(*) is a constant. */
   Vector unfiltered(Batch batch) {
     return argument == NONE ? LongVector.constant(0, batch.rows()) : batch.column(argument);

@@ -60,4 +60,13 @@ final class CountAccumulator extends FixedWidthAccumulator {
       cells[groups[row]] += states.isNull(row) ? 0 : counts[row];
     }
   }
+
+  /** Adds each row's one or zero to its group. */
+  void addCounted(int[] counted, int rows, int[] groups) {
+    prefetch(groups, rows);
+    long[] counts = cells;
+    for (int row = 0; row < rows; row++) {
+      counts[groups[row]] += counted[row];
+    }
+  }
 }

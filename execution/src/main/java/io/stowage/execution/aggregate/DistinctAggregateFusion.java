@@ -203,7 +203,10 @@ public final class DistinctAggregateFusion {
   private static long countMarked(int[] marks, boolean @Nullable [] nulls, int rows) {
     int count = 0;
     for (int row = 0; row < rows; row++) {
-      count += marks[row] & (nulls != null && nulls[row] ? 0 : 1);
+      count += marks[row] & 1;
+    }
+    for (int row = 0; nulls != null && row < rows; row++) {
+      count -= marks[row] & (nulls[row] ? 1 : 0);
     }
     return count;
   }

@@ -1,7 +1,6 @@
 package io.stowage.execution.aggregate;
 
 import io.stowage.columns.vector.LongVector;
-import io.stowage.columns.vector.NullMasks;
 import io.stowage.columns.vector.VectorArena;
 import io.stowage.execution.hash.CachePrefetcher;
 import java.util.Arrays;
@@ -9,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An accumulator whose state is a fixed number of adjacent longs (cells) per group. All cells of an
- * empty group are zero.
+ * empty group are zero, unless {@link #reset} is overridden.
  */
 abstract sealed class FixedWidthAccumulator extends AggregateAccumulator
     permits BitwiseAccumulator,
@@ -60,23 +59,31 @@ abstract sealed class FixedWidthAccumulator extends AggregateAccumulator
 
   /** NULL flags for groups whose last cell is zero. */
   final boolean @Nullable [] emptyGroups(int from, int to, VectorArena arena) {
+    if (!hasEmptyGroup(from, to)) {
+      return null;
+    }
     boolean[] empty = arena.flags(to - from);
     for (int group = from; group < to; group++) {
       empty[group - from] = cells[cellsPerGroup * (group + 1) - 1] == 0;
     }
-    return NullMasks.ifAny(empty, to - from);
+    return empty;
+  }
+
+  private boolean hasEmptyGroup(int from, int to) {
+    for (int group = from; group < to; group++) {
+      if (cells[cellsPerGroup * (group + 1) - 1] == 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The groups' first cells, as narrow codes if all are small and none is negative. */
   final LongVector firstCells(int from, int to, boolean @Nullable [] nulls, VectorArena arena) {
     int count = to - from;
     int[] codes = arena.ints(count);
-    long bits = 0;
-    for (int i = 0; i < count; i++) {
-      long cell = cells[cellsPerGroup * (from + i)];
-      bits |= cell;
-      codes[i] = (int) cell;
-    }
+    long bits =
+        cellsPerGroup == 1 ? narrowAll(from, count, codes) : narrowFirst(from, count, codes);
     if (bits >= 0 && bits <= Integer.MAX_VALUE) {
       return LongVector.coded(codes, 0, 1, (int) bits, nulls, count, arena);
     }
@@ -85,5 +92,28 @@ abstract sealed class FixedWidthAccumulator extends AggregateAccumulator
       values[i] = cells[cellsPerGroup * (from + i)];
     }
     return new LongVector(values, nulls, count, arena);
+  }
+
+  /**
+   * Copies cells as ints, and returns the union of their bits. This one uses vector instructions.
+   */
+  private long narrowAll(int from, int count, int[] codes) {
+    long bits = 0;
+    for (int i = 0; i < count; i++) {
+      long cell = cells[from + i];
+      bits |= cell;
+      codes[i] = (int) cell;
+    }
+    return bits;
+  }
+
+  private long narrowFirst(int from, int count, int[] codes) {
+    long bits = 0;
+    for (int i = 0; i < count; i++) {
+      long cell = cells[cellsPerGroup * (from + i)];
+      bits |= cell;
+      codes[i] = (int) cell;
+    }
+    return bits;
   }
 }

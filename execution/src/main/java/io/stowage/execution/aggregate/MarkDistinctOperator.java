@@ -191,12 +191,12 @@ final class MarkDistinctOperator extends SingleInputOperator {
   }
 
   private void mark(Batch keyValues, int[] marks, int at) {
-    int next = seen.size();
+    int newest = seen.size() - 1;
     int[] ids = seen.insert(keyValues);
     for (int row = 0, rows = keyValues.rows(); row < rows; row++) {
-      int isNew = (next - 1 - ids[row]) >>> 31;
-      marks[at + row] = isNew;
-      next += isNew;
+      int id = ids[row];
+      marks[at + row] = (newest - id) >>> 31;
+      newest = Math.max(newest, id);
     }
   }
 

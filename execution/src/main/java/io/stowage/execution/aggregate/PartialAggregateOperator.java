@@ -30,10 +30,10 @@ import org.jspecify.annotations.Nullable;
  * such trial.
  */
 public final class PartialAggregateOperator extends SingleInputOperator {
-  /** A trial is abandoned if almost all keys are still distinct after this many rows. */
+  /** A trial is abandoned if, after this many rows, there seem to be too many keys. */
   private static final int ROWS_BEFORE_FIRST_CHECK = 1 << 16;
 
-  private static final double HOPELESS_GROUPS_PER_ROW = 0.9;
+  private static final int HOPELESS_KEYS = 300_000;
   private static final int MOST_HELD_ROWS = 1 << 20;
   private static final int FIRST_PAUSE_IN_TRIALS = 8;
   private static final int LONGEST_PAUSE_IN_TRIALS = 128;
@@ -108,7 +108,7 @@ public final class PartialAggregateOperator extends SingleInputOperator {
   }
 
   private static boolean isHopeless(PartialAggregationTrial trial) {
-    boolean distinct = trial.groups().size() > HOPELESS_GROUPS_PER_ROW * trial.rows();
+    boolean distinct = trial.estimatedKeys() > HOPELESS_KEYS;
     return !trial.isCommitted()
         && trial.rows() >= (distinct ? ROWS_BEFORE_FIRST_CHECK : MOST_HELD_ROWS);
   }

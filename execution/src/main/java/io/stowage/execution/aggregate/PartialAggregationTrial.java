@@ -27,6 +27,8 @@ final class PartialAggregationTrial {
   private final List<Batch> bufferedRows = new ArrayList<>();
   private long bufferedBytes;
   private boolean committed;
+  private double recentRows;
+  private double recentRepeats;
   private DataSize input = DataSize.ZERO;
 
   /** The measured size of the output rows without their states: row overhead, marker and keys. */
@@ -62,6 +64,8 @@ final class PartialAggregationTrial {
     input = after;
     int before = groups.size();
     groups.add(batch);
+    recentRows = recentRows / 2 + batch.rows();
+    recentRepeats = recentRepeats / 2 + batch.rows() - (groups.size() - before);
     if (groups.size() > before) {
       keyWeight += weightOfKeys(groups.keys(before, groups.size()));
     }
@@ -98,6 +102,11 @@ final class PartialAggregationTrial {
       weight += states.bytes() - DataSize.ROW_BYTES * states.rows();
     }
     return weight < input.bytes();
+  }
+
+  /** The keys of the whole input, if those seen are the share of them that recent rows repeated. */
+  double estimatedKeys() {
+    return groups.size() * recentRows / recentRepeats;
   }
 
   boolean isCommitted() {

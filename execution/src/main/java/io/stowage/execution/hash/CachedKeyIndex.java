@@ -6,9 +6,9 @@ import java.util.Arrays;
  * A hash table with linear probing. A slot is only an id, and the keys lie densely under their ids,
  * so the table of a bucket is sparse and still fits the cache.
  *
- * <p>Whether a key is new cannot be predicted, so no branch depends on it. Each key is first
- * written where a new one would go, and an empty slot is read as that place. The probe then stops
- * at "an equal key" either way, and only a collision takes the other branch.
+ * <p>Whether a key is new cannot be predicted, so no branch depends on it. The probe stops at a
+ * slot that is empty or has an equal key, in one test. The key is then written where a new one
+ * would go, and counted only if the slot was empty. Only a collision takes the other branch.
  */
 final class CachedKeyIndex implements PackedKeyIndex {
   private static final int SLOTS_PER_KEY = 4;
@@ -69,19 +69,22 @@ final class CachedKeyIndex implements PackedKeyIndex {
     return size;
   }
 
-  private int insertOneWord(long[] keys, int rows, int[] ids, long[] known, int size) {
+  private int insertOneWord(long[] keys, int rows, int[] ids, long[] knownKeys, int size) {
     char[] table = slots;
     int mask = table.length - 1;
     for (int row = 0; row < rows; row++) {
       long key = keys[row];
-      known[size] = key;
-      int slot = ids[row];
-      int id = idOrNew(table[slot], size);
-      while (known[id] != key) {
+      int slot = ids[row] - 1;
+      int id;
+      int empty;
+      do {
         slot = (slot + 1) & mask;
-        id = idOrNew(table[slot], size);
-      }
-      size += (table[slot] - 1) >>> 31;
+        empty = (table[slot] - 1) >> 31;
+        id = table[slot] - 1 - empty;
+      } while (((knownKeys[id] ^ key) & ~empty) != 0);
+      knownKeys[size] = key;
+      id |= size & empty;
+      size -= empty;
       table[slot] = (char) (id + 1);
       ids[row] = id;
     }
@@ -89,24 +92,27 @@ final class CachedKeyIndex implements PackedKeyIndex {
   }
 
   private int insertTwoWords(long[][] words, int rows, int[] ids, long[][] stored, int size) {
-    char[] table = slots;
-    int mask = table.length - 1;
     long[] firsts = words[0];
     long[] seconds = words[1];
     long[] knownFirsts = stored[0];
     long[] knownSeconds = stored[1];
+    char[] table = slots;
+    int mask = table.length - 1;
     for (int row = 0; row < rows; row++) {
       long first = firsts[row];
       long second = seconds[row];
+      int slot = ids[row] - 1;
+      int id;
+      int empty;
+      do {
+        slot = (slot + 1) & mask;
+        empty = (table[slot] - 1) >> 31;
+        id = table[slot] - 1 - empty;
+      } while ((((knownFirsts[id] ^ first) | (knownSeconds[id] ^ second)) & ~empty) != 0);
       knownFirsts[size] = first;
       knownSeconds[size] = second;
-      int slot = ids[row];
-      int id = idOrNew(table[slot], size);
-      while (((knownFirsts[id] ^ first) | (knownSeconds[id] ^ second)) != 0) {
-        slot = (slot + 1) & mask;
-        id = idOrNew(table[slot], size);
-      }
-      size += (table[slot] - 1) >>> 31;
+      id |= size & empty;
+      size -= empty;
       table[slot] = (char) (id + 1);
       ids[row] = id;
     }
@@ -115,8 +121,6 @@ final class CachedKeyIndex implements PackedKeyIndex {
 
   /** A key of three words has its last one twice. */
   private int insertFourWords(long[][] words, int rows, int[] ids, long[][] stored, int size) {
-    char[] table = slots;
-    int mask = table.length - 1;
     long[] as = words[0];
     long[] bs = words[1];
     long[] cs = words[2];
@@ -125,22 +129,29 @@ final class CachedKeyIndex implements PackedKeyIndex {
     long[] knownBs = stored[1];
     long[] knownCs = stored[2];
     long[] knownDs = stored[words.length - 1];
+    char[] table = slots;
+    int mask = table.length - 1;
     for (int row = 0; row < rows; row++) {
       long a = as[row];
       long b = bs[row];
       long c = cs[row];
       long d = ds[row];
+      int slot = ids[row] - 1;
+      int id;
+      int empty;
+      do {
+        slot = (slot + 1) & mask;
+        empty = (table[slot] - 1) >> 31;
+        id = table[slot] - 1 - empty;
+      } while ((((knownAs[id] ^ a) | (knownBs[id] ^ b) | (knownCs[id] ^ c) | (knownDs[id] ^ d))
+              & ~empty)
+          != 0);
       knownAs[size] = a;
       knownBs[size] = b;
       knownCs[size] = c;
       knownDs[size] = d;
-      int slot = ids[row];
-      int id = idOrNew(table[slot], size);
-      while (((knownAs[id] ^ a) | (knownBs[id] ^ b) | (knownCs[id] ^ c) | (knownDs[id] ^ d)) != 0) {
-        slot = (slot + 1) & mask;
-        id = idOrNew(table[slot], size);
-      }
-      size += (table[slot] - 1) >>> 31;
+      id |= size & empty;
+      size -= empty;
       table[slot] = (char) (id + 1);
       ids[row] = id;
     }
@@ -151,25 +162,23 @@ final class CachedKeyIndex implements PackedKeyIndex {
     char[] table = slots;
     int mask = table.length - 1;
     for (int row = 0; row < rows; row++) {
+      int slot = ids[row] - 1;
+      int id;
+      int empty;
+      do {
+        slot = (slot + 1) & mask;
+        empty = (table[slot] - 1) >> 31;
+        id = table[slot] - 1 - empty;
+      } while ((difference(stored, id, words, row) & ~empty) != 0);
       for (int word = 0; word < words.length; word++) {
         stored[word][size] = words[word][row];
       }
-      int slot = ids[row];
-      int id = idOrNew(table[slot], size);
-      while (difference(stored, id, words, row) != 0) {
-        slot = (slot + 1) & mask;
-        id = idOrNew(table[slot], size);
-      }
-      size += (table[slot] - 1) >>> 31;
+      id |= size & empty;
+      size -= empty;
       table[slot] = (char) (id + 1);
       ids[row] = id;
     }
     return size;
-  }
-
-  private static int idOrNew(int slot, int size) {
-    int id = slot - 1;
-    return id + ((id >> 31) & (size + 1));
   }
 
   private static long difference(long[][] stored, int id, long[][] words, int row) {

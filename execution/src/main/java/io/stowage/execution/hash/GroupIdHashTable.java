@@ -51,7 +51,6 @@ public final class GroupIdHashTable {
     if (rows == 0) {
       return ids;
     }
-    scratch.recycle();
     List<LongVector> lanes = encoder.encode(keys, scratch);
     boolean full = !index.holds(size + rows);
     if (stored[0].length == 0 || (full && suitsArray(size + rows)) || !pack(lanes, rows)) {
@@ -67,6 +66,7 @@ public final class GroupIdHashTable {
       Arrays.setAll(stored, word -> Arrays.copyOf(stored[word], size + Math.max(size, 2 * rows)));
     }
     insertPacked(rows);
+    scratch.recycle();
     return ids;
   }
 
@@ -149,7 +149,7 @@ public final class GroupIdHashTable {
   private PackedKeyIndex hashIndex(int keys) {
     return keys <= CachedKeyIndex.MOST_KEYS
         ? new CachedKeyIndex(keys)
-        : LinearProbingIndex.of(keys, packer.words());
+        : LinearProbingIndex.of(keys, packer, HomeSlots.ANYWHERE);
   }
 
   private boolean suitsArray(int keys) {

@@ -39,6 +39,11 @@ public final class JoinKeyIndex {
    * @param ids receives the id of each row's key; they count from 0 in order of first appearance
    */
   public JoinKeyIndex(List<DataType> types, Batch keys, int[] ids) {
+    this(types, keys, ids, false);
+  }
+
+  /** With {@code inOrder}, it expects these keys and the lookups about in the first key's order. */
+  public JoinKeyIndex(List<DataType> types, Batch keys, int[] ids, boolean inOrder) {
     int rows = keys.rows();
     lanes = HashKeyEncoder.of(types);
     List<LongVector> values = lanes.encode(keys, VectorArena.HEAP);
@@ -50,19 +55,25 @@ public final class JoinKeyIndex {
     packer = new KeyBitPacker(ranges, false);
     long[][] words = new long[packer.words()][rows];
     packer.pack(values, rows, words, VectorArena.HEAP);
-    index = indexFor(KeyBitPacker.bitsOf(ranges), words, rows);
+    index = indexFor(KeyBitPacker.bitsOf(ranges), words, rows, inOrder);
     size = index.insert(words, rows, ids, words, 0);
-    filter = index instanceof LinearProbingIndex ? new JoinKeyBloomFilter(words, size) : null;
+    filter =
+        index instanceof LinearProbingIndex && !inOrder
+            ? new JoinKeyBloomFilter(words, size)
+            : null;
   }
 
-  private static PackedKeyIndex.Searchable indexFor(int bits, long[][] words, int rows) {
+  private PackedKeyIndex.Searchable indexFor(int bits, long[][] words, int rows, boolean inOrder) {
     double slotsPerRow = Math.scalb(1.0, bits) / Math.max(rows, LEAST_ROWS);
     if (slotsPerRow <= DIRECT_SLOTS_PER_ROW) {
       return new DirectArrayKeyIndex(bits);
     }
     return slotsPerRow <= BITMAP_BITS_PER_ROW
         ? new BitmapKeyIndex(bits, words[0], rows)
-        : LinearProbingIndex.of(Math.max(rows, Math.min(4 * rows, 8 * LEAST_ROWS)), words.length);
+        : LinearProbingIndex.of(
+            Math.max(rows, Math.min(4 * rows, 16 * LEAST_ROWS)),
+            packer,
+            inOrder ? new HomeSlots.ByRange(packer.firstField(), words, rows) : HomeSlots.ANYWHERE);
   }
 
   /** About how much memory it takes to index these keys. */

@@ -18,6 +18,7 @@ final class KeyBitPacker {
 
   private final KeyField[] fields;
   private final int words;
+  private final int bitsOfFirstWord;
 
   /**
    * Assigns each lane a field.
@@ -49,11 +50,20 @@ final class KeyBitPacker {
       fields[lane] = ranges.get(lane).field(word, shifts[word], width, flag.word(), nullBit);
       shifts[word] += width;
     }
+    bitsOfFirstWord = shifts[0];
   }
 
   /** The bits of a key without spare ones. */
   static int bitsOf(List<KeyLaneRange> ranges) {
     return ranges.stream().mapToInt(r -> r.valueBits() + (r.isNullable() ? 1 : 0)).sum();
+  }
+
+  int bitsOfFirstWord() {
+    return bitsOfFirstWord;
+  }
+
+  KeyField firstField() {
+    return fields[0];
   }
 
   int words() {

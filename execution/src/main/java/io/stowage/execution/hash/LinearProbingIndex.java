@@ -8,7 +8,7 @@ import java.util.Arrays;
  * hashed, then their first slots are prefetched, and then they probe.
  */
 abstract sealed class LinearProbingIndex implements PackedKeyIndex.Searchable
-    permits SingleWordHashIndex, MultiWordHashIndex {
+    permits NarrowKeyHashIndex, SingleWordHashIndex, MultiWordHashIndex {
   /** Few enough rows that their slots stay cached until they are probed. */
   static final int STRIDE = 512;
 
@@ -17,14 +17,27 @@ abstract sealed class LinearProbingIndex implements PackedKeyIndex.Searchable
 
   final int mask;
 
-  LinearProbingIndex(int keys, int words) {
-    int slotCount = Integer.highestOneBit(Math.max(2 * keys - 1, 1)) * 2;
-    slots = new long[Math.multiplyExact(slotCount, words + 1)];
-    mask = slotCount - 1;
+  private final int wordsPerSlot;
+  private final HomeSlots homes;
+
+  LinearProbingIndex(int keys, int wordsPerSlot, HomeSlots homes) {
+    this.wordsPerSlot = wordsPerSlot;
+    this.homes = homes;
+    slots = new long[Math.multiplyExact(slotsFor(keys), wordsPerSlot)];
+    mask = slotsFor(keys) - 1;
   }
 
-  static LinearProbingIndex of(int keys, int words) {
-    return words == 1 ? new SingleWordHashIndex(keys) : new MultiWordHashIndex(keys, words);
+  static int slotsFor(int keys) {
+    return Integer.highestOneBit(Math.max(2 * keys - 1, 1)) * 2;
+  }
+
+  static LinearProbingIndex of(int keys, KeyBitPacker packer, HomeSlots homes) {
+    if (packer.words() > 1) {
+      return new MultiWordHashIndex(keys, packer.words(), homes);
+    }
+    return packer.bitsOfFirstWord() + NarrowKeyHashIndex.idBitsFor(keys) <= Long.SIZE
+        ? new NarrowKeyHashIndex(keys, homes)
+        : new SingleWordHashIndex(keys, homes);
   }
 
   @Override
@@ -49,7 +62,12 @@ abstract sealed class LinearProbingIndex implements PackedKeyIndex.Searchable
   }
 
   /** Writes where in {@link #slots} each row starts to probe. */
-  abstract void hash(long[][] words, int from, int to, int[] homes);
+  private void hash(long[][] words, int from, int to, int[] offsets) {
+    homes.find(words, from, to, mask, offsets);
+    for (int row = from; row < to; row++) {
+      offsets[row] *= wordsPerSlot;
+    }
+  }
 
   /** Replaces what {@link #hash} wrote by ids. */
   abstract void findHashed(long[][] words, int from, int to, int[] ids);

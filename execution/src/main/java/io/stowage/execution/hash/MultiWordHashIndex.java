@@ -4,17 +4,9 @@ package io.stowage.execution.hash;
 final class MultiWordHashIndex extends LinearProbingIndex {
   private final int width;
 
-  MultiWordHashIndex(int keys, int words) {
-    super(keys, words);
+  MultiWordHashIndex(int keys, int words, HomeSlots homes) {
+    super(keys, words + 1, homes);
     width = words + 1;
-  }
-
-  @Override
-  void hash(long[][] words, int from, int to, int[] homes) {
-    HashMixer.mix(words, from, to, mask, homes);
-    for (int row = from; row < to; row++) {
-      homes[row] *= width;
-    }
   }
 
   @Override

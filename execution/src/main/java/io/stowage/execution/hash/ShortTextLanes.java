@@ -1,7 +1,7 @@
 package io.stowage.execution.hash;
 
-import io.stowage.columns.vector.TextChunks;
 import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.TextChunks;
 import io.stowage.columns.vector.TextEntryBuffer;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.VectorArena;
@@ -21,7 +21,11 @@ final class ShortTextLanes {
   private ShortTextLanes() {}
 
   /** Appends the lanes. {@code interner} finds the ids of texts that are too long. */
-  static void encode(TextVector text, Function<TextVector, int[]> interner, List<LongVector> lanes, VectorArena arena) {
+  static void encode(
+      TextVector text,
+      Function<TextVector, int[]> interner,
+      List<LongVector> lanes,
+      VectorArena arena) {
     int rows = text.size();
     TextChunks all = TextChunks.of(text, arena);
     int[] lengths = all.lengths();
@@ -68,12 +72,17 @@ final class ShortTextLanes {
       end = Math.addExact(end, id < 0 ? length : ends[id + 1] - ends[id]);
       offsets[row + 1] = end;
     }
-    long[][] used = chunks.stream().limit(Math.max(1, Math.ceilDiv(longest, Long.BYTES))).map(LongVector::values).toArray(long[][]::new);
+    long[][] used =
+        chunks.stream()
+            .limit(Math.max(1, Math.ceilDiv(longest, Long.BYTES)))
+            .map(LongVector::values)
+            .toArray(long[][]::new);
     byte[] bytes = TextChunks.join(used, offsets, rows);
     for (int row = 0; longest >= FIRST_ID && row < rows; row++) {
       int length = offsets[row + 1] - offsets[row];
       if (length >= FIRST_ID) {
-        System.arraycopy(interned.bytes(), ends[(int) lengths[row] - FIRST_ID], bytes, offsets[row], length);
+        System.arraycopy(
+            interned.bytes(), ends[(int) lengths[row] - FIRST_ID], bytes, offsets[row], length);
       }
     }
     return TextVector.flat(bytes, offsets, nulls, rows);

@@ -2,16 +2,8 @@ package io.stowage.execution.hash;
 
 /** A hash table for keys that pack into one word. */
 final class SingleWordHashIndex extends LinearProbingIndex {
-  SingleWordHashIndex(int keys) {
-    super(keys, 1);
-  }
-
-  @Override
-  void hash(long[][] words, int from, int to, int[] homes) {
-    long[] keys = words[0];
-    for (int row = from; row < to; row++) {
-      homes[row] = 2 * ((int) HashMixer.mix(keys[row]) & mask);
-    }
+  SingleWordHashIndex(int keys, HomeSlots homes) {
+    super(keys, 2, homes);
   }
 
   @Override
@@ -41,7 +33,7 @@ final class SingleWordHashIndex extends LinearProbingIndex {
   /** Where the key is, or else the empty slot where it belongs. */
   private int offsetOf(long key, int home) {
     int at = home;
-    while (slots[at + 1] != key && slots[at] != 0) {
+    while (((slots[at + 1] ^ key) & (-slots[at] >> 63)) != 0) {
       at = (at + 2) & (2 * mask);
     }
     return at;

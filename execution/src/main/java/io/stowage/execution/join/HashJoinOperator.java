@@ -2,15 +2,19 @@ package io.stowage.execution.join;
 
 import io.stowage.columns.vector.Batch;
 import io.stowage.execution.operator.BatchOperator;
+import io.stowage.execution.operator.BucketCursor;
 import io.stowage.execution.operator.CloseableResource;
 import io.stowage.execution.operator.TaskContext;
 import io.stowage.model.expr.Column;
 import io.stowage.model.plan.HashJoin;
+import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.JoinSide;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +31,7 @@ public final class HashJoinOperator implements BatchOperator {
   private final List<CloseableResource> resources = new ArrayList<>();
   private @Nullable BatchOperator running;
   private boolean reuseAllowed;
+  private boolean sortedProbe;
 
   /**
    * A join that loads its own build side.
@@ -51,7 +56,7 @@ public final class HashJoinOperator implements BatchOperator {
     this.roles =
         new ProbeBuildJoinSpec(plan.join(), plan.build(), probe.columns(), build.columns());
     this.keepOrder = keepOrder;
-    this.start = () -> loader.load() ? inMemory(loader.table()) : onDisk(loader);
+    this.start = () -> loader.load() ? inMemory(loader.table(sortedProbe)) : onDisk(loader);
     Collections.addAll(resources, loader, probe);
   }
 
@@ -81,10 +86,42 @@ public final class HashJoinOperator implements BatchOperator {
   public void allowReuse() {
     reuseAllowed = true;
     probe.allowReuse();
+    if (running != null) {
+      running.allowReuse();
+    }
+  }
+
+  /** Says that the probe side is sorted by the first key. Only the speed depends on it. */
+  public void expectSortedProbe() {
+    sortedProbe = true;
+  }
+
+  /** A table in memory returns the rows of one probe batch at a time, and so keeps its buckets. */
+  @Override
+  public Optional<BucketCursor> inBuckets(List<Column> keys) {
+    if (roles.unpairedBuildRows() != UnpairedRowOutputMode.NONE
+        || !(started() instanceof HashJoinProbe)) {
+      return Optional.empty();
+    }
+    JoinSide build = roles.build();
+    Stream<Column> equal =
+        roles.join().keys().stream()
+            .filter(key -> roles.join().kind() == JoinKind.INNER && keys.contains(key.on(build)))
+            .map(key -> key.on(build.other()));
+    return probe.inBuckets(
+        Stream.concat(keys.stream().filter(probe.columns()::contains), equal).toList());
   }
 
   @Override
   public @Nullable Batch next() {
+    Batch rows = started().next();
+    if (rows == null) {
+      close();
+    }
+    return rows;
+  }
+
+  private BatchOperator started() {
     if (running == null) {
       running = start.get();
       resources.add(running);
@@ -92,11 +129,7 @@ public final class HashJoinOperator implements BatchOperator {
         running.allowReuse();
       }
     }
-    Batch rows = running.next();
-    if (rows == null) {
-      close();
-    }
-    return rows;
+    return running;
   }
 
   private BatchOperator inMemory(JoinHashTable table) {

@@ -61,7 +61,13 @@ final class JoinBuildLoader implements BatchOperator {
 
   /** Makes a table of what has been loaded. */
   JoinHashTable table() {
-    JoinHashTable table = new JoinHashTable(columns(), join.keys().size(), List.copyOf(loaded));
+    return table(false);
+  }
+
+  /** Likewise, for probe rows that may be sorted by the first key. */
+  JoinHashTable table(boolean sortedProbe) {
+    JoinHashTable table =
+        new JoinHashTable(columns(), join.keys().size(), List.copyOf(loaded), sortedProbe);
     loaded.clear();
     memory.resize(table.bytes() + searchBytesPerRow * table.rows().rows());
     return table;

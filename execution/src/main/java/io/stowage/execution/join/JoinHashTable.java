@@ -28,6 +28,11 @@ final class JoinHashTable {
 
   /** Indexes batches of a {@link JoinInputProjection}. */
   JoinHashTable(List<Column> columns, int keyCount, List<Batch> batches) {
+    this(columns, keyCount, batches, false);
+  }
+
+  /** {@code sortedProbe} says that probe rows will come in the order of the first key. */
+  JoinHashTable(List<Column> columns, int keyCount, List<Batch> batches, boolean sortedProbe) {
     this.keyCount = keyCount;
     List<DataType> types = ColumnPositions.types(columns);
     if (batches.isEmpty()) {
@@ -37,10 +42,12 @@ final class JoinHashTable {
       bytes = 0;
       return;
     }
-    Batch all = Batch.concat(batches);
+    boolean inOrder = sortedProbe && BuildRowClustering.suits(batches);
+    Batch all = inOrder ? BuildRowClustering.concat(types, batches) : Batch.concat(batches);
     int[] ids = new int[all.rows()];
     index =
-        new JoinKeyIndex(types.subList(0, keyCount), JoinInputProjection.keys(all, keyCount), ids);
+        new JoinKeyIndex(
+            types.subList(0, keyCount), JoinInputProjection.keys(all, keyCount), ids, inOrder);
     if (index.size() == all.rows()) {
       rows = all;
       starts = new int[0];

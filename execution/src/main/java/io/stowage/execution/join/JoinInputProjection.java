@@ -3,12 +3,14 @@ package io.stowage.execution.join;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.NullMasks;
 import io.stowage.execution.operator.BatchOperator;
+import io.stowage.execution.operator.BucketCursor;
 import io.stowage.execution.operator.SingleInputOperator;
 import io.stowage.model.expr.Column;
 import io.stowage.model.plan.Join;
 import io.stowage.model.plan.JoinSide;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +59,11 @@ final class JoinInputProjection extends SingleInputOperator {
   @Override
   public void allowReuse() {
     input.allowReuse();
+  }
+
+  @Override
+  public Optional<BucketCursor> inBuckets(List<Column> keys) {
+    return input.inBuckets(keys);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.stowage.execution.operator;
 import io.stowage.columns.vector.Batch;
 import io.stowage.model.expr.Column;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,17 +30,29 @@ public final class LazyOperator implements BatchOperator {
   @Override
   public void allowReuse() {
     reuseAllowed = true;
+    if (made != null) {
+      made.allowReuse();
+    }
+  }
+
+  @Override
+  public Optional<BucketCursor> inBuckets(List<Column> keys) {
+    return made().inBuckets(keys);
   }
 
   @Override
   public @Nullable Batch next() {
+    return made().next();
+  }
+
+  private BatchOperator made() {
     if (made == null) {
       made = maker.get();
       if (reuseAllowed) {
         made.allowReuse();
       }
     }
-    return made.next();
+    return made;
   }
 
   @Override

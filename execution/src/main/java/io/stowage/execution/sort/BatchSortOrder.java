@@ -49,7 +49,10 @@ final class BatchSortOrder {
 
   /** See {@link RadixRowSorter#prefixes}. */
   long[] prefixes(Deque<Batch> batches) {
-    return RadixRowSorter.prefixes(k -> Vector.concat(batches.stream().map(batch -> batch.column(positions[k])).toList()), order.directions(), batches.stream().mapToInt(Batch::rows).sum());
+    return RadixRowSorter.prefixes(
+        k -> Vector.concat(batches.stream().map(batch -> batch.column(positions[k])).toList()),
+        order.directions(),
+        batches.stream().mapToInt(Batch::rows).sum());
   }
 
   /** The rows that come strictly before the only row of {@code bound}. */

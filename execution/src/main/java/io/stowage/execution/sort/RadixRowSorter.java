@@ -1,15 +1,15 @@
 package io.stowage.execution.sort;
 
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
-import io.stowage.columns.vector.Vector;
-import org.jspecify.annotations.Nullable;
-import io.stowage.columns.vector.VectorArena;
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.type.SortDirection;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the order of a batch's rows without comparing any two of them.
@@ -40,25 +40,37 @@ final class RadixRowSorter {
   private final RadixSort radix = new RadixSort();
 
   private final VectorArena arena;
-private @Nullable TiedRunSorter shortTies;
+  private @Nullable TiedRunSorter shortTies;
 
-/** Whether the range that is being packed still has its rows in their own order. */
-private boolean inOrder;
+  /** Whether the range that is being packed still has its rows in their own order. */
+  private boolean inOrder;
 
-// The next digit to pack.
+  // The next digit to pack.
   private int key;
   private int depth;
 
   /** Takes its arrays from the batch's arena. */
   RadixRowSorter(Batch keyColumns, List<SortDirection> directions) {
- this(IntStream.range(0, directions.size()).mapToObj(k -> new SortKeyDigits(keyColumns.column(k), directions.get(k))).toArray(SortKeyDigits[]::new), keyColumns.rows(), keyColumns.arena().longs(keyColumns.rows()), keyColumns.arena());
-}
+    this(
+        IntStream.range(0, directions.size())
+            .mapToObj(k -> new SortKeyDigits(keyColumns.column(k), directions.get(k)))
+            .toArray(SortKeyDigits[]::new),
+        keyColumns.rows(),
+        keyColumns.arena().longs(keyColumns.rows()),
+        keyColumns.arena());
+  }
 
-private RadixRowSorter(SortKeyDigits[] keys, int count, long[] words, VectorArena arena) {
- this.keys = keys; this.words = words; this.arena = arena; this.rows = arena.ints(count); this.scratch = arena.longs(count);
- this.depth = keys.length == 0 ? 0 : keys[0].firstDepth();
- for (int row = 0; row < count; row++) { rows[row] = row; }
-}
+  private RadixRowSorter(SortKeyDigits[] keys, int count, long[] words, VectorArena arena) {
+    this.keys = keys;
+    this.words = words;
+    this.arena = arena;
+    this.rows = arena.ints(count);
+    this.scratch = arena.longs(count);
+    this.depth = keys.length == 0 ? 0 : keys[0].firstDepth();
+    for (int row = 0; row < count; row++) {
+      rows[row] = row;
+    }
+  }
 
   /** The rows' numbers: in their order within each range that has been sorted. */
   int[] rows() {
@@ -68,20 +80,30 @@ private RadixRowSorter(SortKeyDigits[] keys, int count, long[] words, VectorAren
   /**
    * Each row's leading varying bits. A row with a smaller prefix comes before one with a larger.
    */
-  static long[] prefixes(IntFunction<Vector> keyColumns, List<SortDirection> directions, int count) {
-  long[] prefixes = new long[count];
-  for (int k = 0, used = 0; k < directions.size() && used < PREFIX_BITS; k++) {
-    SortKeyDigits digits = new SortKeyDigits(keyColumns.apply(k), directions.get(k));
-    int[] codes = digits.codes();
-    used += codes != null ? packCodes(codes, digits.direction(), 0, count, PREFIX_BITS - used, prefixes)
-       : new RadixRowSorter(new SortKeyDigits[] {digits}, count, prefixes, VectorArena.HEAP).pack(0, count, PREFIX_BITS - used);
+  static long[] prefixes(
+      IntFunction<Vector> keyColumns, List<SortDirection> directions, int count) {
+    long[] prefixes = new long[count];
+    for (int k = 0, used = 0; k < directions.size() && used < PREFIX_BITS; k++) {
+      SortKeyDigits digits = new SortKeyDigits(keyColumns.apply(k), directions.get(k));
+      int[] codes = digits.codes();
+      used +=
+          codes != null
+              ? packCodes(codes, digits.direction(), 0, count, PREFIX_BITS - used, prefixes)
+              : new RadixRowSorter(new SortKeyDigits[] {digits}, count, prefixes, VectorArena.HEAP)
+                  .pack(0, count, PREFIX_BITS - used);
+    }
+    return prefixes;
   }
-  return prefixes;
-}
 
   /** Sorts a range, of which no part has been sorted before. */
-void sort(int from, int to) { if (keys.length > 0) { inOrder = true; sort(from, to, 0, keys[0].firstDepth()); }
- if (shortTies != null) { shortTies.finish(); }
+  void sort(int from, int to) {
+    if (keys.length > 0) {
+      inOrder = true;
+      sort(from, to, 0, keys[0].firstDepth());
+    }
+    if (shortTies != null) {
+      shortTies.finish();
+    }
   }
 
   /** Recurses only into ties of at most half the range, so long texts cannot exhaust the stack. */
@@ -91,7 +113,7 @@ void sort(int from, int to) { if (keys.length > 0) { inOrder = true; sort(from, 
       depth = firstDepth;
       int positionBits = Integer.SIZE - Integer.numberOfLeadingZeros(to - from - 1);
       Arrays.fill(words, from, to, 0);
-int keyBits = pack(from, to, Long.SIZE - 1 - positionBits);
+      int keyBits = pack(from, to, Long.SIZE - 1 - positionBits);
       if (keyBits == 0) {
         return;
       }
@@ -103,7 +125,9 @@ int keyBits = pack(from, to, Long.SIZE - 1 - positionBits);
       firstDepth = depth;
       int largeFrom = 0;
       int largeTo = 0;
-      for (int start = nextTie(from, to, positionBits), end; start < to; start = nextTie(end, to, positionBits)) {
+      for (int start = nextTie(from, to, positionBits), end;
+          start < to;
+          start = nextTie(end, to, positionBits)) {
         end = endOfTie(start, to, positionBits);
         if (end - start <= TiedRunSorter.LONGEST_RUN && to - from > TiedRunSorter.LONGEST_RUN) {
           shortTies = shortTies == null ? new TiedRunSorter(keys, rows, radix, arena) : shortTies;
@@ -122,15 +146,18 @@ int keyBits = pack(from, to, Long.SIZE - 1 - positionBits);
 
   /** Packs the next digits into at most {@code room} bits of each word, and says into how many. */
   private int pack(int from, int to, int room) {
-    
+
     int used = 0;
     while (key < keys.length && used < room) {
       if (to - from > ROWS_BETWEEN_CANCEL_CHECKS) {
         RowSizeAndCancellationGuard.checkCancelled();
       }
       int[] codes = inOrder ? keys[key].codes() : null;
-boolean more = codes == null && keys[key].load(depth, rows, from, to, scratch);
-used += codes == null ? packDigit(from, to, room - used) : packCodes(codes, keys[key].direction(), from, to, room - used, words);
+      boolean more = codes == null && keys[key].load(depth, rows, from, to, scratch);
+      used +=
+          codes == null
+              ? packDigit(from, to, room - used)
+              : packCodes(codes, keys[key].direction(), from, to, room - used, words);
       if (used > room) {
         return room;
       }
@@ -149,17 +176,21 @@ used += codes == null ? packDigit(from, to, room - used) : packCodes(codes, keys
     long min = first;
     long max = first;
     long varying = 0;
-    for (int i = from; i < to; i++) { min = Math.min(min, scratch[i]);
+    for (int i = from; i < to; i++) {
+      min = Math.min(min, scratch[i]);
       max = Math.max(max, scratch[i]);
-      }
-for (int i = from; i < to; i++) { varying |= scratch[i] ^ first;
+    }
+    for (int i = from; i < to; i++) {
+      varying |= scratch[i] ^ first;
     }
     int rangeBits = Long.SIZE - Long.numberOfLeadingZeros(max - min);
     boolean pick = Long.bitCount(varying) <= rangeBits - BITS_WORTH_PICKING;
     int width = pick ? Long.bitCount(varying) : rangeBits;
     int taken = Math.min(width, room);
     int dropped = width - taken;
-    if (pick) { appendPicked(scratch, varying, taken, from, to, words); } else if (width > 0) {
+    if (pick) {
+      appendPicked(scratch, varying, taken, from, to, words);
+    } else if (width > 0) {
       for (int i = from; i < to; i++) {
         words[i] = (words[i] << taken) | ((scratch[i] - min) >>> dropped);
       }
@@ -168,44 +199,58 @@ for (int i = from; i < to; i++) { varying |= scratch[i] ^ first;
   }
 
   /** Appends the first {@code taken} of the {@code varying} bits of each digit. */
-static void appendPicked(long[] digits, long varying, int taken, int from, int to, long[] words) {
-  int dropped = Long.bitCount(varying) - taken;
-  for (int i = from; i < to; i++) {
-    long bits = Long.compress(digits[i] ^ Long.MIN_VALUE, varying);
-    words[i] = (words[i] << taken) | (bits >>> dropped);
+  static void appendPicked(long[] digits, long varying, int taken, int from, int to, long[] words) {
+    int dropped = Long.bitCount(varying) - taken;
+    for (int i = from; i < to; i++) {
+      long bits = Long.compress(digits[i] ^ Long.MIN_VALUE, varying);
+      words[i] = (words[i] << taken) | (bits >>> dropped);
+    }
   }
-}
 
-/** As {@link #packDigit}, straight from a key's codes, and with vector instructions. */
-private static int packCodes(int[] codes, SortDirection direction, int from, int to, int room, long[] words) {
-  
-  int min = Integer.MAX_VALUE;
-  int max = 0;
-  for (int i = from; i < to; i++) { min = Math.min(min, codes[i]); max = Math.max(max, codes[i]); }
-int flip = direction.descending() ? -1 : 0;
-int first = direction.descending() ? ~max : min;
-  int width = Integer.SIZE - Integer.numberOfLeadingZeros(max - min);
-  int taken = Math.min(width, room);
-  int dropped = width - taken;
-  for (int i = from; i < to; i++) { words[i] = (words[i] << taken) | (((codes[i] ^ flip) - first) >>> dropped); }
-  return width;
-}
+  /** As {@link #packDigit}, straight from a key's codes, and with vector instructions. */
+  private static int packCodes(
+      int[] codes, SortDirection direction, int from, int to, int room, long[] words) {
 
-/** The first row of the next tie, or else {@code to}. */
-private int nextTie(int from, int to, int positionBits) {
-  for (int i = from + 1; i < to; i++) { if ((words[i - 1] ^ words[i]) >>> positionBits == 0) { return i - 1; } }
-  return to;
-}
+    int min = Integer.MAX_VALUE;
+    int max = 0;
+    for (int i = from; i < to; i++) {
+      min = Math.min(min, codes[i]);
+      max = Math.max(max, codes[i]);
+    }
+    int flip = direction.descending() ? -1 : 0;
+    int first = direction.descending() ? ~max : min;
+    int width = Integer.SIZE - Integer.numberOfLeadingZeros(max - min);
+    int taken = Math.min(width, room);
+    int dropped = width - taken;
+    for (int i = from; i < to; i++) {
+      words[i] = (words[i] << taken) | (((codes[i] ^ flip) - first) >>> dropped);
+    }
+    return width;
+  }
 
-private void sortPacked(int from, int to, int positionBits, int keyBits) {
+  /** The first row of the next tie, or else {@code to}. */
+  private int nextTie(int from, int to, int positionBits) {
+    for (int i = from + 1; i < to; i++) {
+      if ((words[i - 1] ^ words[i]) >>> positionBits == 0) {
+        return i - 1;
+      }
+    }
+    return to;
+  }
+
+  private void sortPacked(int from, int to, int positionBits, int keyBits) {
     for (int i = from; i < to; i++) {
       words[i] = (words[i] << positionBits) | (i - from);
     }
     radix.sort(words, scratch, from, to, positionBits, positionBits + keyBits);
     long positionMask = (1L << positionBits) - 1;
-if (inOrder) { inOrder = false;
- for (int i = from; i < to; i++) { rows[i] = from + (int) (words[i] & positionMask); }
- return; }
+    if (inOrder) {
+      inOrder = false;
+      for (int i = from; i < to; i++) {
+        rows[i] = from + (int) (words[i] & positionMask);
+      }
+      return;
+    }
     for (int i = from; i < to; i++) {
       scratch[i] = rows[from + (int) (words[i] & positionMask)];
     }

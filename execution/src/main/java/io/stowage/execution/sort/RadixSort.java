@@ -20,7 +20,7 @@ public final class RadixSort {
   private static final int FEWEST_WORDS_FOR_PASSES = 128;
   private static final int WORDS_PER_CACHED_BUCKET_BITS = 11;
   private static final int WORDS_PER_LONG_RUN = 256;
-private static final int CACHED_WORDS = 1 << 16;
+  private static final int CACHED_WORDS = 1 << 16;
 
   /** Bucket ends for each level of the recursion, which takes at least one bit a level. */
   private final int[] @Nullable [] endsByLevel = new int[Long.SIZE][];
@@ -32,7 +32,11 @@ private static final int CACHED_WORDS = 1 << 16;
   public void sort(long[] words, long[] scratch, int from, int to, int lowBit, int highBit) {
     if (to - from > SMALL) {
       int descents = descents(words, from, to, (to - from) / WORDS_PER_LONG_RUN);
-if (descents == 0 || (descents <= (to - from) / WORDS_PER_LONG_RUN && sortsInOnePass(words, scratch, from, to, lowBit, highBit))) { return; }
+      if (descents == 0
+          || (descents <= (to - from) / WORDS_PER_LONG_RUN
+              && sortsInOnePass(words, scratch, from, to, lowBit, highBit))) {
+        return;
+      }
 
       distribute(words, scratch, from, to, lowBit, highBit, 0);
     }
@@ -145,20 +149,30 @@ if (descents == 0 || (descents <= (to - from) / WORDS_PER_LONG_RUN && sortsInOne
   }
 
   /** Counts the words that are smaller than the one before, but stops beyond {@code most}. */
-private static int descents(long[] words, int from, int to, int most) {
- int count = 0;
- for (int i = from + 1; i < to; i++) { if (words[i - 1] > words[i] && ++count > most) { break; } }
- return count;
-}
+  private static int descents(long[] words, int from, int to, int most) {
+    int count = 0;
+    for (int i = from + 1; i < to; i++) {
+      if (words[i - 1] > words[i] && ++count > most) {
+        break;
+      }
+    }
+    return count;
+  }
 
-/** Sorted runs often interleave only in their leading bits, as a sensor's readings of several months do. */
-private boolean sortsInOnePass(long[] words, long[] scratch, int from, int to, int lowBit, int highBit) {
- int bits = Math.min(MAX_DIGIT_BITS, highBit - lowBit);
- scatter(words, scratch, from, to, highBit - bits, (1 << bits) - 1, clearedEnds(0, 1 << bits));
- boolean sorted = descents(scratch, from, to, 0) == 0;
- if (sorted) { System.arraycopy(scratch, from, words, from, to - from); }
- return sorted;
-}
+  /**
+   * Sorted runs often interleave only in their leading bits, as a sensor's readings of several
+   * months do.
+   */
+  private boolean sortsInOnePass(
+      long[] words, long[] scratch, int from, int to, int lowBit, int highBit) {
+    int bits = Math.min(MAX_DIGIT_BITS, highBit - lowBit);
+    scatter(words, scratch, from, to, highBit - bits, (1 << bits) - 1, clearedEnds(0, 1 << bits));
+    boolean sorted = descents(scratch, from, to, 0) == 0;
+    if (sorted) {
+      System.arraycopy(scratch, from, words, from, to - from);
+    }
+    return sorted;
+  }
 
   private static void insertionSort(long[] words, int from, int to) {
     for (int i = from + 1; i < to; i++) {

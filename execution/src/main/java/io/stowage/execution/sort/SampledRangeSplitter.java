@@ -1,6 +1,5 @@
 package io.stowage.execution.sort;
 
-import java.util.stream.Stream;
 import io.stowage.columns.route.PartitionBoundIndex;
 import io.stowage.columns.row.RowPacker;
 import io.stowage.columns.row.RowPage;
@@ -15,6 +14,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
 /**
  * The first step of a sample sort: packs rows into pages whose buckets are ranges of their keys.
@@ -56,14 +56,14 @@ final class SampledRangeSplitter {
         ofPage.getLast().add(batches.removeFirst());
       }
     }
-    List<List<RowPage>> pages = Stream.<List<RowPage>>generate(ArrayList::new).limit(ofPage.size()).toList();
+    List<List<RowPage>> pages =
+        Stream.<List<RowPage>>generate(ArrayList::new).limit(ofPage.size()).toList();
     IdleCoreSubtask.forEachPart(
         cores,
         pages.size(),
         number -> {
           RowSizeAndCancellationGuard.checkCancelled();
-          RowPacker packer =
-              new RowPacker(types, bits, Long.MAX_VALUE, pages.get(number)::add);
+          RowPacker packer = new RowPacker(types, bits, Long.MAX_VALUE, pages.get(number)::add);
           for (int row = firstRows.get(number); !ofPage.get(number).isEmpty(); ) {
             Batch batch = ofPage.get(number).removeFirst();
             packer.add(batch, Arrays.copyOfRange(rangeOfRow, row, row + batch.rows()));

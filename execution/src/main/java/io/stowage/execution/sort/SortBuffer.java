@@ -17,9 +17,9 @@ final class SortBuffer {
   private static final int WIDEST_PACKED_ROW = 512;
 
   /** Without idle cores, less is sorted faster where it is. */
-private static final int FEWEST_BYTES_FOR_RANGES = 16 << 20;
+  private static final int FEWEST_BYTES_FOR_RANGES = 16 << 20;
 
-private final List<DataType> types;
+  private final List<DataType> types;
   private final List<List<Vector>> columns = new ArrayList<>();
   private final long[] columnBytes;
   private final BatchSortOrder ordering;
@@ -65,8 +65,9 @@ private final List<DataType> types;
     if (rows == 0) {
       return SortedRowIterator.NONE;
     }
-    
-    SortedRows sorted = (sortsByRanges() && (cores.count() > 0 || rowBytes() >= FEWEST_BYTES_FOR_RANGES))
+
+    SortedRows sorted =
+        (sortsByRanges() && (cores.count() > 0 || rowBytes() >= FEWEST_BYTES_FOR_RANGES))
             ? new RangeSortedRows(types, takeBatches(), ordering, cores, arena, 0)
             : ordering.sort(takeWhole(), VectorArena.HEAP);
     Arrays.fill(columnBytes, 0);
@@ -75,7 +76,8 @@ private final List<DataType> types;
   }
 
   private boolean sortsByRanges() {
-    return !types.isEmpty() && (rows >= RangeSortedRows.FEWEST_ROWS || rowBytes() >= FEWEST_BYTES_FOR_RANGES)
+    return !types.isEmpty()
+        && (rows >= RangeSortedRows.FEWEST_ROWS || rowBytes() >= FEWEST_BYTES_FOR_RANGES)
         && rowBytes() / rows <= WIDEST_PACKED_ROW;
   }
 

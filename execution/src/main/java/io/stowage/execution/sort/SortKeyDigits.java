@@ -1,9 +1,5 @@
 package io.stowage.execution.sort;
 
-import java.util.stream.IntStream;
-import java.util.Arrays;
-import io.stowage.columns.vector.NullMasks;
-import org.jspecify.annotations.Nullable;
 import io.stowage.columns.compare.NumericOrder;
 import io.stowage.columns.compare.RowComparator;
 import io.stowage.columns.compare.ValueComparators;
@@ -11,6 +7,7 @@ import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.NullMasks;
 import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
@@ -18,8 +15,11 @@ import io.stowage.model.type.SortDirection;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One sort key as a sequence of 64-bit digits. Rows are in order when their digits, compared one
@@ -36,15 +36,21 @@ record SortKeyDigits(Vector vector, SortDirection direction) {
   private static final int TEXT_BYTES = 7;
 
   /** By the number of bytes that are left, which bits of a digit hold them. */
-private static final long[] LEADING_BYTES = IntStream.rangeClosed(0, TEXT_BYTES + 1).mapToLong(left -> ~(-1L >>> (Byte.SIZE * Math.min(left, TEXT_BYTES)))).toArray();
+  private static final long[] LEADING_BYTES =
+      IntStream.rangeClosed(0, TEXT_BYTES + 1)
+          .mapToLong(left -> ~(-1L >>> (Byte.SIZE * Math.min(left, TEXT_BYTES))))
+          .toArray();
 
-private static final int ROWS_PER_RANK = 8;
+  private static final int ROWS_PER_RANK = 8;
 
   SortKeyDigits {
     vector = vector instanceof NumericVector numbers ? NumericOrder.sortable(numbers) : vector;
     if (vector instanceof TextVector text && text.entries().count() < text.size() / ROWS_PER_RANK) {
-      vector = ranks(text); }
-if (vector.nulls() != null) { vector = vector.withNulls(NullMasks.ifAny(vector.nulls(), vector.size())); }
+      vector = ranks(text);
+    }
+    if (vector.nulls() != null) {
+      vector = vector.withNulls(NullMasks.ifAny(vector.nulls(), vector.size()));
+    }
   }
 
   /** Replaces text from a small dictionary by its rank there, which is one short digit. */
@@ -67,9 +73,11 @@ if (vector.nulls() != null) { vector = vector.withNulls(NullMasks.ifAny(vector.n
   }
 
   /** The key as codes that order its rows, if it has such and no NULL. */
-int @Nullable [] codes() { return vector instanceof LongVector wholes && vector.nulls() == null ? wholes.codes() : null; }
+  int @Nullable [] codes() {
+    return vector instanceof LongVector wholes && vector.nulls() == null ? wholes.codes() : null;
+  }
 
-/** The first digit that can tell rows apart. */
+  /** The first digit that can tell rows apart. */
   int firstDepth() {
     return vector.nulls() == null ? 1 : 0;
   }
@@ -163,31 +171,37 @@ int @Nullable [] codes() { return vector instanceof LongVector wholes && vector.
     }
   }
 
-  private static boolean loadText(TextVector text, int skipped, int[] rows, int from, int to, long[] digits) {
- byte[] bytes = text.bytes().length < Long.BYTES ? Arrays.copyOf(text.bytes(), Long.BYTES) : text.bytes();
- int last = bytes.length - Long.BYTES;
- int lengths = 0;
- locate(text, skipped, rows, from, to, digits);
- for (int i = from; i < to; i++) {
-   int start = (int) (digits[i] >>> Integer.SIZE);
-   int left = (int) digits[i];
-   int at = Math.min(start, last);
-   long word = (long) WORDS.get(bytes, at) << (Byte.SIZE * (start - at));
-   digits[i] = ((word & LEADING_BYTES[left]) | left) ^ Long.MIN_VALUE;
-   lengths |= left;
- }
- return lengths > TEXT_BYTES;
-}
+  private static boolean loadText(
+      TextVector text, int skipped, int[] rows, int from, int to, long[] digits) {
+    byte[] bytes =
+        text.bytes().length < Long.BYTES ? Arrays.copyOf(text.bytes(), Long.BYTES) : text.bytes();
+    int last = bytes.length - Long.BYTES;
+    int lengths = 0;
+    locate(text, skipped, rows, from, to, digits);
+    for (int i = from; i < to; i++) {
+      int start = (int) (digits[i] >>> Integer.SIZE);
+      int left = (int) digits[i];
+      int at = Math.min(start, last);
+      long word = (long) WORDS.get(bytes, at) << (Byte.SIZE * (start - at));
+      digits[i] = ((word & LEADING_BYTES[left]) | left) ^ Long.MIN_VALUE;
+      lengths |= left;
+    }
+    return lengths > TEXT_BYTES;
+  }
 
-/** Writes where each text goes on, above its bytes that are left. Its misses overlap in a loop of their own. */
-private static void locate(TextVector text, int skipped, int[] rows, int from, int to, long[] into) {
- int[] offsets = text.entries().offsets();
- int[] codes = text.codes();
- for (int i = from; i < to; i++) {
-   int entry = codes == null ? rows[i] : codes[rows[i]];
-   int end = offsets[entry + 1];
-   int left = Math.max(end - offsets[entry] - skipped, 0);
-   into[i] = (long) (end - left) << Integer.SIZE | Math.min(left, TEXT_BYTES + 1);
- }
-}
+  /**
+   * Writes where each text goes on, above its bytes that are left. Its misses overlap in a loop of
+   * their own.
+   */
+  private static void locate(
+      TextVector text, int skipped, int[] rows, int from, int to, long[] into) {
+    int[] offsets = text.entries().offsets();
+    int[] codes = text.codes();
+    for (int i = from; i < to; i++) {
+      int entry = codes == null ? rows[i] : codes[rows[i]];
+      int end = offsets[entry + 1];
+      int left = Math.max(end - offsets[entry] - skipped, 0);
+      into[i] = (long) (end - left) << Integer.SIZE | Math.min(left, TEXT_BYTES + 1);
+    }
+  }
 }

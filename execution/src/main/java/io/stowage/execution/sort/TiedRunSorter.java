@@ -1,15 +1,15 @@
 package io.stowage.execution.sort;
 
-import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.columns.vector.VectorArena;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
 
 /**
  * Finishes the sort of short runs of rows that tie so far, thousands of rows at a time. Their cache
  * misses then overlap, and a run of two rows does not pay for loops and tables of its own.
  *
  * <p>A word holds the number of a row's run, then those bits of the next digits that differ within
- * any run, and then the row's position. So the rest of a text that is equal within each run takes no
- * bits.
+ * any run, and then the row's position. So the rest of a text that is equal within each run takes
+ * no bits.
  */
 final class TiedRunSorter {
   static final int LONGEST_RUN = 256;

@@ -51,7 +51,10 @@ final class OperatorMetrics {
 
       @Override
       public Optional<BucketCursor> inBuckets(List<Column> keys) {
-        return input.inBuckets(keys);
+        int caller = timer.switchTo(node.number());
+        Optional<BucketCursor> buckets = input.inBuckets(keys);
+        timer.switchTo(caller);
+        return buckets;
       }
 
       @Override

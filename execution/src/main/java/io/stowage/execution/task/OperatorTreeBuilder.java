@@ -27,6 +27,7 @@ import io.stowage.execution.sort.TopNOperator;
 import io.stowage.execution.window.FirstOfGroupOperator;
 import io.stowage.execution.window.TopNPerGroupOperator;
 import io.stowage.execution.window.WindowOperator;
+import io.stowage.model.expr.Column;
 import io.stowage.model.plan.DeletionVectorWrite;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.Expand;
@@ -105,11 +106,14 @@ final class OperatorTreeBuilder {
     return DistinctAggregateFusion.of(node.plan().operator(), lower.plan().operator())
         .map(
             fusion ->
-                fusion.over(
-                    context,
-                    input(lower),
-                    size -> metrics.add(lower, size),
-                    groups -> metrics.meter(lower, groups)));
+                new LazyOperator(
+                    node.columns(),
+                    () ->
+                        fusion.over(
+                            context,
+                            input(lower),
+                            size -> metrics.add(lower, size),
+                            groups -> metrics.meter(lower, groups))));
   }
 
   private BatchOperator operator(NumberedPlanNode node) {
@@ -215,7 +219,13 @@ final class OperatorTreeBuilder {
           new RuntimeFilterBuilder(context, join.join(), join.build(), build(build));
       List<BatchOperator> inputs =
           join.build().pair(filterBuilder, filtered(probe, filterBuilder::buildFilters));
-      return new HashJoinOperator(context, join, inputs.getFirst(), inputs.getLast(), keepOrder);
+      HashJoinOperator operator =
+          new HashJoinOperator(context, join, inputs.getFirst(), inputs.getLast(), keepOrder);
+      List<Column> keys = join.join().keysOn(join.build().other());
+      if (!probe.order().isEmpty() && keys.indexOf(probe.order().getFirst().column()) == 0) {
+        operator.expectSortedProbe();
+      }
+      return operator;
     }
     return new LazyOperator(
         node.columns(),

@@ -1,11 +1,11 @@
 package io.stowage.worker.output;
 
-import io.stowage.columns.vector.VectorArena;
 import io.stowage.columns.route.PartitionRouter;
 import io.stowage.columns.row.RowPacker;
 import io.stowage.columns.row.RowPage;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.type.DataType;
 import java.util.List;
@@ -17,7 +17,7 @@ public final class BucketingPacker {
   private final Optional<RowBuckets> buckets;
   private final Optional<PartitionRouter> router;
   private final RowPacker packer;
-private final VectorArena scratch = VectorArena.reusing();
+  private final VectorArena scratch = VectorArena.reusing();
 
   /** Without buckets, the pages keep the order of the rows. {@code sink} owns each page. */
   public BucketingPacker(
@@ -45,7 +45,7 @@ private final VectorArena scratch = VectorArena.reusing();
         .nullKeyPartition()
         .ifPresent(bucket -> redirectNulls(keys, ofRow, bucket));
     packer.add(batch, ofRow);
-scratch.recycle();
+    scratch.recycle();
   }
 
   public void flush() {

@@ -66,10 +66,10 @@ final class TaskOutputPartitioner {
       PackedRowStore.Writer writer = rerouted.new Writer(checkpoint);
       RowUnpacker unpacker = new RowUnpacker(types);
       VectorArena arena = VectorArena.reusing();
-for (OutputBlock block : mixed) {
+      for (OutputBlock block : mixed) {
         checkpoint.check();
         writer.append(block.read(unpacker, arena));
-arena.recycle();
+        arena.recycle();
       }
       writer.finish();
       if (!assign(rerouted, route, ColumnSelection.all(types), result, checkpoint).isEmpty()) {

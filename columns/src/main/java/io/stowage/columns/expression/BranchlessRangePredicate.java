@@ -42,8 +42,7 @@ record BranchlessRangePredicate(long least, long most, boolean outside) {
    * positions[i]}.
    */
   int select(LongVector vector, int[] positions, int[] rows, int count, int[] kept) {
-    // Testing all rows runs on the processor's vector units.
-    if (count > vector.size() / 4 || includesAll(vector) || includesNone(vector)) {
+    if (SelectionVectors.isDense(count, vector.size()) || includesAll(vector) || includesNone(vector)) {
       return SelectionVectors.where((LongVector) test(vector), true, positions, rows, count, kept);
     }
     boolean[] nulls = vector.nulls();

@@ -69,7 +69,12 @@ record ComparisonEvaluator(ExpressionEvaluator left, ExpressionEvaluator right, 
         : select(a, context.values(right, rows, count), rows, count, kept);
   }
 
-  /** The values of the left side that pass, if it has longs and the right side is a constant. */
+  @Override
+public int[] matches(EvaluationContext context) {
+return new TruthPredicate(this, true).matches(context);
+}
+
+/** The values of the left side that pass, if it has longs and the right side is a constant. */
   private Optional<BranchlessRangePredicate> acceptedRange(
       EvaluationContext context, EvaluationContext.SelectedValues a) {
     if (!(hasLongs(a.vector) && right instanceof ConstantEvaluator constant)) {

@@ -1,5 +1,7 @@
 package io.stowage.columns.expression;
 
+import io.stowage.columns.vector.NullMasks;
+import io.stowage.columns.vector.VectorBlend;
 import io.stowage.columns.compare.RowComparator;
 import io.stowage.columns.compare.RowOrder;
 import io.stowage.columns.vector.Vector;
@@ -36,7 +38,31 @@ final class ConditionalExpressionEvaluators {
     };
   }
 
-  /** Evaluates COALESCE. */
+  /** As {@link #firstTrue}, with every branch evaluated for all rows. */
+  static ExpressionEvaluator blendTrue(List<PredicateEvaluator> conditions, List<ExpressionEvaluator> results) {
+    return context -> {
+      Vector result = results.getLast().evaluate(context);
+      for (int c = conditions.size() - 1; c >= 0; c--) {
+        int[] matches = conditions.get(c).matches(context);
+        result = VectorBlend.choose(matches, results.get(c).evaluate(context), result, context.arena());
+      }
+      return result;
+    };
+  }
+
+  /** As {@link #firstPresent}, with each candidate that some row needs evaluated for all. */
+  static ExpressionEvaluator blendPresent(List<ExpressionEvaluator> candidates) {
+    return context -> {
+      Vector result = candidates.getFirst().evaluate(context);
+      for (int c = 1; c < candidates.size() && result.nulls() != null; c++) {
+        int[] present = NullMasks.present(result.nulls(), context.rows(), context.arena());
+        result = VectorBlend.choose(present, result.withNulls(null), candidates.get(c).evaluate(context), context.arena());
+      }
+      return result;
+    };
+  }
+
+/** Evaluates COALESCE. */
   static ExpressionEvaluator firstPresent(List<ExpressionEvaluator> candidates) {
     return context -> {
       BranchResults branches = new BranchResults(context);

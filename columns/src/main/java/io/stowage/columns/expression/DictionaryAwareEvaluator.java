@@ -1,5 +1,6 @@
 package io.stowage.columns.expression;
 
+import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.TextEntryBuffer;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
@@ -32,6 +33,8 @@ final class DictionaryAwareEvaluator implements ExpressionEvaluator {
   /** One row for each entry, and then one for NULL. */
   private @Nullable Vector results;
 
+private int truthBits = -1;
+
   DictionaryAwareEvaluator(
       int position, ExpressionEvaluator evaluator, ExpressionEvaluator direct) {
     this.direct = direct;
@@ -41,37 +44,50 @@ final class DictionaryAwareEvaluator implements ExpressionEvaluator {
 
   @Override
   public Vector evaluate(EvaluationContext context) {
-    EvaluationContext.SelectedValues values = lookUp(context);
-    return values.vector == results
-        ? context
-            .budget()
-            .charge(values.vector.gather(values.positions, context.rows(), context.arena()))
-        : values.vector;
-  }
-
-  /**
-   * Returns the values for all rows of the context, as positions in the lookup table if there is
-   * one.
-   */
-  EvaluationContext.SelectedValues lookUp(EvaluationContext context) {
     TextVector text = (TextVector) context.input().column(position);
     int[] codes = text.codes();
     Vector known = codes == null ? null : resultsFor(text.entries(), context);
     if (codes == null || known == null) {
-      return new EvaluationContext.SelectedValues(
-          direct.evaluate(context), SelectionVectors.all(text.size()));
+      return direct.evaluate(context);
     }
-    if (text.nulls() == null) {
-      return new EvaluationContext.SelectedValues(known, codes);
+    int size = text.size();
+    int entries = known.size() - 1;
+    boolean[] nulls = text.nulls();
+    if (truthBits >= 0 && (nulls == null || known.isNull(entries))) {
+      return LongVector.truths(bitsAt(codes, truthBits, size, context.arena()), nulls, size, context.arena());
     }
-    int[] resultOfRow = context.arena().ints(text.size());
-    for (int row = 0; row < text.size(); row++) {
-      resultOfRow[row] = text.isNull(row) ? known.size() - 1 : codes[row];
+    int[] resultOfRow = codes;
+    if (nulls != null) {
+      resultOfRow = context.arena().ints(size);
+      for (int row = 0; row < size; row++) {
+        resultOfRow[row] = codes[row] + (nulls[row] ? 1 : 0) * (entries - codes[row]);
+      }
     }
-    return new EvaluationContext.SelectedValues(known, resultOfRow);
+    return context.budget().charge(known.gather(resultOfRow, size, context.arena()));
   }
 
-  private @Nullable Vector resultsFor(TextEntryBuffer entries, EvaluationContext context) {
+  /** Unlike a lookup, this runs on the processor's vector units. */
+  private static int[] bitsAt(int[] positions, int bits, int size, VectorArena arena) {
+    int[] found = arena.ints(size);
+    for (int row = 0; row < size; row++) {
+      found[row] = (bits >>> positions[row]) & 1;
+    }
+    return found;
+  }
+
+  /** A bit for each entry, or -1 unless they are few and all their results are 0 or 1. */
+  private static int truthBitsOf(@Nullable Vector results) {
+    if (!(results instanceof LongVector numbers) || numbers.size() > Integer.SIZE) {
+      return -1;
+    }
+    int bits = 0;
+    for (int entry = 0; entry < numbers.size() - 1; entry++) {
+      bits |= numbers.isNull(entry) || numbers.get(entry) >>> 1 != 0 ? -1 : (int) numbers.get(entry) << entry;
+    }
+    return bits;
+  }
+
+private @Nullable Vector resultsFor(TextEntryBuffer entries, EvaluationContext context) {
     if (entries != dictionary) {
       dictionary = entries;
       results = null;
@@ -83,6 +99,7 @@ final class DictionaryAwareEvaluator implements ExpressionEvaluator {
     if (rowsUntilWorthIt < 0) {
       rowsUntilWorthIt = Long.MAX_VALUE;
       results = tryEvery(entries, context);
+truthBits = truthBitsOf(results);
     }
     return results;
   }

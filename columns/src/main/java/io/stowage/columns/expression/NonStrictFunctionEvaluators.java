@@ -21,16 +21,8 @@ final class NonStrictFunctionEvaluators {
 
   /** Turns a predicate that is never NULL into a BOOLEAN expression. */
   static ExpressionEvaluator truthOf(PredicateEvaluator condition) {
-    return context -> {
-      int size = context.rows();
-      int[] kept = context.arena().ints(size);
-      return SelectionVectors.toTruths(
-          kept,
-          condition.select(context, SelectionVectors.all(size), size, kept),
-          size,
-          context.arena());
-    };
-  }
+return context -> LongVector.truths(condition.matches(context), null, context.rows(), context.arena());
+}
 
   static ExpressionEvaluator notDistinct(ExpressionEvaluator left, ExpressionEvaluator right) {
     return context -> {

@@ -1,5 +1,6 @@
 package io.stowage.columns.expression;
 
+import java.util.Arrays;
 import io.stowage.columns.vector.LongVector;
 import java.util.List;
 
@@ -18,7 +19,15 @@ interface PredicateEvaluator {
    */
   int select(EvaluationContext context, int[] rows, int count, int[] kept);
 
-  /** AND: each predicate is evaluated only for the rows that all earlier ones kept. */
+  /** 1 for each row of the context that passes, and otherwise 0. The caller must not change it. */
+  default int[] matches(EvaluationContext context) {
+    int size = context.rows();
+    int[] kept = context.arena().ints(size);
+    int count = select(context, SelectionVectors.all(size), size, kept);
+    return SelectionVectors.toTruths(kept, count, size, context.arena()).ints();
+  }
+
+/** AND: each predicate is evaluated only for the rows that all earlier ones kept. */
   static PredicateEvaluator all(List<PredicateEvaluator> conditions) {
     return (context, rows, count, kept) -> {
       int left = conditions.getFirst().select(context, rows, count, kept);
@@ -34,45 +43,27 @@ interface PredicateEvaluator {
     return (context, rows, count, kept) -> {
       int[] open = context.arena().copyOf(rows, 0, count);
       int[] found = context.arena().ints(count);
+      int[] matched = context.arena().ints(context.rows());
+      Arrays.fill(matched, rows[0], rows[count - 1] + 1, 0);
       int left = count;
-      for (int c = 0; c < conditions.size() && left > 0; c++) {
+      for (int c = 0; left > 0; c++) {
         int hits = conditions.get(c).select(context, open, left, found);
-        left = SelectionVectors.subtract(open, left, found, hits, open);
+        for (int i = 0; i < hits; i++) {
+          matched[found[i]] = 1;
+        }
+        left = c + 1 == conditions.size() ? 0 : SelectionVectors.where(matched, false, open, left, open);
       }
-      return SelectionVectors.subtract(rows, count, open, left, kept);
+      return SelectionVectors.where(matched, true, rows, count, kept);
     };
   }
 
   /** The rows where a BOOLEAN has the wanted value, and so is not NULL. */
   static PredicateEvaluator is(ExpressionEvaluator truth, boolean wanted) {
-    return (context, rows, count, kept) -> {
-      EvaluationContext.SelectedValues truths =
-          truth instanceof DictionaryAwareEvaluator dictionaryAware
-              ? dictionaryAware.lookUp(context.narrow(rows, count))
-              : context.values(truth, rows, count);
-      return SelectionVectors.where(
-          (LongVector) truths.vector, wanted, truths.positions, rows, count, kept);
-    };
-  }
+return new TruthPredicate(truth, wanted);
+}
 
   /** The rows where a value is NULL, or those where it is not. */
   static PredicateEvaluator isNull(ExpressionEvaluator value, boolean wanted) {
-    return (context, rows, count, kept) -> {
-      EvaluationContext.SelectedValues values = context.values(value, rows, count);
-      boolean[] nulls = values.vector.nulls();
-      if (nulls == null) {
-        System.arraycopy(rows, 0, kept, 0, count);
-        return wanted ? 0 : count;
-      }
-      int[] positions = values.positions;
-      boolean flip = !wanted;
-      int passed = 0;
-      for (int i = 0; i < count; i++) {
-        boolean passes = nulls[positions[i]] ^ flip;
-        kept[passed] = rows[i];
-        passed += passes ? 1 : 0;
-      }
-      return passed;
-    };
-  }
+return new NullPredicate(value, wanted);
+}
 }

@@ -1,5 +1,6 @@
 package io.stowage.columns.expression;
 
+import io.stowage.columns.vector.IntArrays;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.VectorArena;
@@ -44,9 +45,12 @@ public final class SelectionVectors {
     return left;
   }
 
-  /** 1 if the row is not NULL, and otherwise 0. */
+  /** Whether so many rows are selected that a loop over all, on the vector units, is quicker. */
+ static boolean isDense(int count, int size) { return count > size / 4; }
+
+/** 1 if the row is not NULL, and otherwise 0. */
   static int present(boolean @Nullable [] nulls, int row) {
-    return nulls == null || !nulls[row] ? 1 : 0;
+    return nulls == null ? 1 : 1 - (nulls[row] ? 1 : 0);
   }
 
   /** A BOOLEAN that is true at these rows. */
@@ -75,10 +79,9 @@ public final class SelectionVectors {
       return count;
     }
     int[] values = truths.ints();
-    int flip = wanted ? 0 : 1;
-    if (nulls == null && positions == rows && rows[count - 1] == count - 1) {
-      return whereOfAll(values, flip, count, kept);
-    }
+    if (nulls == null && (positions == rows || rows[count - 1] == count - 1)) {
+ return where(values, wanted, rows, count, kept); }
+ int flip = wanted ? 0 : 1;
     int passed = 0;
     for (int i = 0; i < count; i++) {
       int position = positions[i];
@@ -88,11 +91,17 @@ public final class SelectionVectors {
     return passed;
   }
 
-  private static int whereOfAll(int[] values, int flip, int count, int[] kept) {
+  /** Likewise, where each row has a zero or a one at its own position. */
+  static int where(int[] bits, boolean wanted, int[] rows, int count, int[] kept) {
+    if (wanted && rows[count - 1] == count - 1) {
+      return IntArrays.positionsOfOnes(bits, count, kept);
+    }
+    int flip = wanted ? 0 : 1;
     int passed = 0;
-    for (int row = 0; row < count; row++) {
+    for (int i = 0; i < count; i++) {
+      int row = rows[i];
       kept[passed] = row;
-      passed += values[row] ^ flip;
+      passed += bits[row] ^ flip;
     }
     return passed;
   }

@@ -49,7 +49,7 @@ final class StrictFunctionEvaluator implements ExpressionEvaluator {
     boolean[] nulls = null;
     for (int a = 0; a < values.length; a++) {
       Vector value = arguments.get(a).evaluate(context);
-      nulls = NullMasks.either(nulls, value.nulls(), size);
+      nulls = NullMasks.either(nulls, value.nulls(), size, context.arena());
       values[a] = value.withNulls(null);
     }
     long room = context.budget().textRoom();

@@ -47,24 +47,38 @@ public final class NumericArithmetic {
   }
 
   public static NumericVector multiply(NumericVector a, NumericVector b) {
-    Optional<Vector> products =
-        a.mayHaveExceptions()
-                || b.mayHaveExceptions()
-                || a.greatestScale() + b.greatestScale() > NumericVector.MAX_INLINE_SCALE
-            ? Optional.empty()
-            : UnscaledDecimalArithmetic.multiply(a.unscaled(), b.unscaled());
-    if (products.isEmpty()) {
+    int scale = a.greatestScale() + b.greatestScale();
+    if (a.mayHaveExceptions() || b.mayHaveExceptions() || scale > NumericVector.MAX_INLINE_SCALE) {
       return byRow(a, b, DecimalRegister::multiply, NumericMath::multiply);
     }
-    if (a.hasOneScale() && b.hasOneScale()) {
-      return NumericVector.of(products.get(), a.scale() + b.scale());
+    byte[] scales = a.hasOneScale() && b.hasOneScale() ? null : sumsOfScales(a, b);
+    if (scales != null && a.isAligned() && b.isAligned()
+        && a.alignedAt(a.greatestScale()) instanceof LongVector x
+        && b.alignedAt(b.greatestScale()) instanceof LongVector y
+        && Int64Arithmetic.multiply(x, y).orElse(null) instanceof LongVector products) {
+      return NumericVector.ofAligned(products, scale, scales);
     }
+    return UnscaledDecimalArithmetic.multiply(a.unscaled(), b.unscaled())
+        .map(products -> scales == null ? NumericVector.of(products, scale) : NumericVector.of(products, scales))
+        .orElseGet(() -> byRow(a, b, DecimalRegister::multiply, NumericMath::multiply));
+  }
+
+  private static byte[] sumsOfScales(NumericVector a, NumericVector b) {
     byte[] scales = Arrays.copyOf(a.scaleOfEachRow(), a.size());
     byte[] others = b.scaleOfEachRow();
     for (int i = 0; i < scales.length; i++) {
       scales[i] = (byte) (scales[i] + others[i]);
     }
-    return NumericVector.of(products.get(), scales);
+    return scales;
+  }
+
+  private static byte[] greaterScales(NumericVector a, NumericVector b) {
+    byte[] scales = Arrays.copyOf(a.scaleOfEachRow(), a.size());
+    byte[] others = b.scaleOfEachRow();
+    for (int i = 0; i < scales.length; i++) {
+      scales[i] = (byte) Math.max(scales[i], others[i]);
+    }
+    return scales;
   }
 
   public static NumericVector divide(NumericVector a, NumericVector b) {
@@ -132,12 +146,8 @@ public final class NumericArithmetic {
   }
 
   public static NumericVector wholeQuotient(NumericVector a, NumericVector b) {
-    return aligned(
-            a,
-            b,
-            withoutZeroDivisors(
-                (x, y) -> UnscaledDecimalArithmetic.divide(x, y, RoundingRule.TOWARD_ZERO)))
-        .map(quotients -> NumericVector.of(quotients.unscaled(), 0))
+    return atCommonScale(a, b, Math.max(a.greatestScale(), b.greatestScale()), withoutZeroDivisors((x, y) -> UnscaledDecimalArithmetic.divide(x, y, RoundingRule.TOWARD_ZERO)))
+        .map(quotients -> NumericVector.of(quotients, 0))
         .orElseGet(() -> combine(a, b, NumericMath::wholeQuotient));
   }
 
@@ -210,21 +220,18 @@ public final class NumericArithmetic {
   /** Applies an operation on whole numbers at the greater of each row's two scales. */
   private static Optional<NumericVector> aligned(
       NumericVector a, NumericVector b, BiFunction<Vector, Vector, Optional<Vector>> operation) {
-    if (!a.hasOneScale() || !b.hasOneScale()) {
-      byte[] scales = Arrays.copyOf(a.scaleOfEachRow(), a.size());
-      byte[] others = b.scaleOfEachRow();
-      for (int i = 0; i < scales.length; i++) {
-        scales[i] = (byte) Math.max(scales[i], others[i]);
-      }
-      return UnscaledDecimalArithmetic.raise(a, scales)
-          .flatMap(
-              x -> UnscaledDecimalArithmetic.raise(b, scales).flatMap(y -> operation.apply(x, y)))
-          .map(unscaled -> NumericVector.of(unscaled, scales));
+    int scale = Math.max(a.greatestScale(), b.greatestScale());
+    Optional<Vector> results = atCommonScale(a, b, scale, operation);
+    if ((a.hasOneScale() && a.scale() == scale) || (b.hasOneScale() && b.scale() == scale)) {
+      return results.map(unscaled -> NumericVector.of(unscaled, scale));
     }
-    int scale = Math.max(a.scale(), b.scale());
+    return results.filter(LongVector.class::isInstance)
+        .map(values -> NumericVector.ofAligned((LongVector) values, scale, greaterScales(a, b)));
+  }
+
+  private static Optional<Vector> atCommonScale(NumericVector a, NumericVector b, int scale, BiFunction<Vector, Vector, Optional<Vector>> operation) {
     return atScale(a, scale, RoundingRule.HALF_AWAY)
-        .flatMap(x -> atScale(b, scale, RoundingRule.HALF_AWAY).flatMap(y -> operation.apply(x, y)))
-        .map(unscaled -> NumericVector.of(unscaled, scale));
+        .flatMap(x -> atScale(b, scale, RoundingRule.HALF_AWAY).flatMap(y -> operation.apply(x, y)));
   }
 
   private static Optional<Vector> atScale(NumericVector numbers, int scale, RoundingRule rounding) {
@@ -232,8 +239,7 @@ public final class NumericArithmetic {
     Optional<Vector> unscaled =
         numbers.hasOneScale()
             ? Optional.of(numbers.unscaled())
-            : UnscaledDecimalArithmetic.raise(
-                numbers, NumericVector.repeatedScale(common, numbers.size()));
+            : Optional.ofNullable(numbers.alignedAt(common));
     return unscaled.flatMap(
         values -> UnscaledDecimalArithmetic.shift(values, scale - common, rounding));
   }

@@ -83,30 +83,6 @@ final class UnscaledDecimalArithmetic {
     return multiply(values, power(digits, values.size()));
   }
 
-  /**
-   * The unscaled values that NUMERICs of 64 bits have at scales that are no smaller than their own.
-   * Empty if a row is exceptional, or would have to move too far.
-   */
-  static Optional<Vector> raise(NumericVector numbers, byte[] scales) {
-    if (numbers.mayHaveExceptions() || !(numbers.unscaled() instanceof LongVector unscaled)) {
-      return Optional.empty();
-    }
-    int size = numbers.size();
-    byte[] own = numbers.scaleOfEachRow();
-    long[] factors = unscaled.arena().longs(size);
-    long[] powers = POWERS.low();
-    int most = 0;
-    for (int i = 0; i < size; i++) {
-      int digits = scales[i] - own[i];
-      most = Math.max(most, digits);
-      factors[i] = powers[Math.min(digits, LONG_DIGITS)];
-    }
-    return most > LONG_DIGITS
-        ? Optional.empty()
-        : multiply(
-            unscaled, new ValueBounds(1, powers[most]).vector(factors, size, unscaled.arena()));
-  }
-
   /** -1, 0 or 1 for each row. */
   static LongVector signs(Vector values) {
     if (values instanceof LongVector longs) {
@@ -136,7 +112,7 @@ final class UnscaledDecimalArithmetic {
   }
 
   private static Vector power(int digits, int size) {
-    return POWERS.slice(digits, digits + 1).narrow().repeat(0, size);
+    return digits <= LONG_DIGITS ? LongVector.constant(POWERS.low()[digits], size) : POWERS.slice(digits, digits + 1).narrow().repeat(0, size);
   }
 
   private static Int128Vector powers() {

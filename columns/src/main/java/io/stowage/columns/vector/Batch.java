@@ -54,7 +54,7 @@ public final class Batch {
         throw new IllegalArgumentException(
             "column %d has %d rows in a batch of %d".formatted(c, vector.size(), rows));
       }
-      columns[c] = new LazyColumn(vector);
+      columns[c] = LazyColumn.of(vector);
       arena = arena.or(vector.arena());
     }
     return new Batch(rows, columns, arena);
@@ -95,7 +95,11 @@ public final class Batch {
       }
       columns.add(Vector.concat(ofColumn, into));
     }
-    return of(parts.stream().mapToInt(Batch::rows).reduce(0, Math::addExact), columns);
+    int rows = 0;
+for (Batch part : parts) {
+rows = Math.addExact(rows, part.rows);
+}
+return of(rows, columns);
   }
 
   public int rows() {
@@ -164,20 +168,18 @@ public final class Batch {
    * selection that this batch has not gathered yet is not gathered now either.
    */
   public Batch selectWith(Batch other, int[] chosen) {
-    IdentityHashMap<int[], int[]> composed = new IdentityHashMap<>(2);
-    LazyColumn[] selected = new LazyColumn[columns.length];
-    for (int c = 0; c < selected.length; c++) {
-      selected[c] = columns[c].selectWith(other.column(c), chosen, composed);
+    RowSelection selection = new RowSelection(chosen, chosen.length, false, arena);
+Map<RowSelection, RowSelection> composed = new HashMap<>(); LazyColumn[] selected = new LazyColumn[columns.length]; for (int c = 0; c < selected.length; c++) { selected[c] = columns[c].selectWith(other.column(c), selection, composed);
     }
     return new Batch(chosen.length, selected, arena);
   }
 
   /** The rows of {@code first}, which should be few, followed by these, as lazy as they were. */
   public Batch after(Batch first) {
-    IdentityHashMap<int[], int[]> shifted = new IdentityHashMap<>(2);
+    
     LazyColumn[] both = new LazyColumn[columns.length];
     for (int c = 0; c < both.length; c++) {
-      both[c] = columns[c].after(first.column(c), arena, shifted);
+      both[c] = PrefixedColumn.of(first.column(c), columns[c], rows, arena);
     }
     return new Batch(first.rows + rows, both, arena);
   }
@@ -202,7 +204,7 @@ public final class Batch {
   public Batch copy(int[] chosen, int count, VectorArena into) {
     Batch selected = drawingFrom(into).selectOwned(chosen, count, false);
     for (int c = 0; c < columns.length; c++) {
-      selected.columns[c] = new LazyColumn(selected.column(c));
+      selected.columns[c] = LazyColumn.of(selected.column(c));
     }
     return selected;
   }
@@ -213,10 +215,10 @@ public final class Batch {
     if (to - from == rows) {
       return this;
     }
-    IdentityHashMap<int[], int[]> cut = new IdentityHashMap<>(2);
+    
     LazyColumn[] sliced = new LazyColumn[columns.length];
     for (int c = 0; c < sliced.length; c++) {
-      sliced[c] = columns[c].slice(from, to, cut);
+      sliced[c] = columns[c].slice(from, to);
     }
     return new Batch(to - from, sliced, arena);
   }
@@ -241,7 +243,7 @@ public final class Batch {
   public Batch compact() {
     LazyColumn[] compact = new LazyColumn[columns.length];
     for (int c = 0; c < compact.length; c++) {
-      compact[c] = new LazyColumn(column(c).compact());
+      compact[c] = LazyColumn.of(columns[c].lasting().compact());
     }
     return new Batch(rows, compact, VectorArena.HEAP);
   }
@@ -250,7 +252,7 @@ public final class Batch {
   public Batch lasting() {
     LazyColumn[] lasting = new LazyColumn[columns.length];
     for (int c = 0; c < lasting.length; c++) {
-      lasting[c] = new LazyColumn(columns[c].lasting());
+      lasting[c] = LazyColumn.of(columns[c].lasting());
     }
     return new Batch(rows, lasting, VectorArena.HEAP);
   }
@@ -290,7 +292,7 @@ public final class Batch {
   long[] textLengths() {
     long[] lengths = new long[rows];
     for (LazyColumn column : columns) {
-      column.addTextLengths(lengths);
+      column.addTextLengths(lengths, 0);
     }
     return lengths;
   }
@@ -315,10 +317,10 @@ public final class Batch {
   }
 
   private Batch selectOwned(int[] chosen, int count, boolean pads) {
-    IdentityHashMap<int[], int[]> composed = new IdentityHashMap<>(2);
+    RowSelector selector = new RowSelector(new RowSelection(chosen, count, pads, arena));
     LazyColumn[] selected = new LazyColumn[columns.length];
     for (int c = 0; c < selected.length; c++) {
-      selected[c] = columns[c].select(chosen, count, pads, arena, composed);
+      selected[c] = columns[c].select(selector);
     }
     return new Batch(count, selected, arena);
   }

@@ -26,6 +26,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A row is exceptional if it is NaN or an infinity, if its unscaled value needs more than 128
  * bits, or if its scale is above {@link #MAX_INLINE_SCALE}, and never otherwise.
  *
+ * <p>Computed rows of several scales may instead be <em>aligned</em>: 1.5 and 2.25 are then held as 150
+ * and 225, beside their scales 1 and 2. Arithmetic treats them as rows of one scale, and the
+ * unscaled values are derived only if they are asked for.
+ *
  * <p>The form may change from batch to batch. If the type declares a scale, every row that is not
  * NULL and is finite has that scale. A vector of only NULLs may have any.
  */
@@ -38,8 +42,15 @@ public final class NumericVector extends Vector {
 
   private static final int PLACES_PER_WORD = 19;
 
-  private final Vector unscaled;
-  private final int scale;
+  /** The unscaled values, at {@link #scale} if the vector is aligned, and otherwise at their own. */
+  private final Vector digits;
+
+  private final boolean aligned;
+
+  // Racing readers may each compute it. That is harmless, since a vector's fields are final.
+  private @Nullable Vector unscaled;
+
+ private final int scale;
   private final byte @Nullable [] scales;
   private final @Nullable Value @Nullable [] exceptions;
 
@@ -48,11 +59,16 @@ public final class NumericVector extends Vector {
       int scale,
       byte @Nullable [] scales,
       @Nullable Value @Nullable [] exceptions) {
-    super(unscaled.size(), unscaled.nulls(), unscaled.arena());
-    if (!(unscaled instanceof LongVector || unscaled instanceof Int128Vector)) {
+    this(unscaled, scales == null, scale, scales, exceptions);
+  }
+
+  private NumericVector(Vector digits, boolean aligned, int scale, byte @Nullable [] scales, @Nullable Value @Nullable [] exceptions) {
+ super(digits.size(), digits.nulls(), digits.arena()); if (!(digits instanceof LongVector || digits instanceof Int128Vector)) {
       throw new IllegalArgumentException("unscaled values must be whole numbers");
     }
-    this.unscaled = unscaled;
+    this.digits = digits;
+this.aligned = aligned;
+this.unscaled = aligned && scales != null ? null : digits;
     this.scale = Objects.checkIndex(scale, MAX_INLINE_SCALE + 1);
     this.scales = scales;
     this.exceptions = exceptions;
@@ -91,7 +107,18 @@ public final class NumericVector extends Vector {
     return numbers.build();
   }
 
-  /** A number as text that keeps its scale. Stored files hold it. */
+  /**
+   * Rows with a scale each, from their unscaled values at one scale that is no smaller. Each must
+   * end in as many zeros as it has fewer places.
+   */
+  public static NumericVector ofAligned(LongVector values, int scale, byte[] scales) {
+    int common = ScaleAlignment.commonScale(scales, values.nulls(), values.size());
+    return common < 0
+        ? new NumericVector(values, true, scale, scales, null)
+        : of(common == scale ? values : ScaleAlignment.lower(values, scale, scales), common);
+  }
+
+/** A number as text that keeps its scale. Stored files hold it. */
   public static String formatException(Value number) {
     return number instanceof Value.Exact(BigDecimal exact)
         ? exact.toPlainString()
@@ -115,7 +142,31 @@ public final class NumericVector extends Vector {
    * The unscaled values, as a {@link LongVector} or an {@link Int128Vector} with the same NULLs.
    */
   public Vector unscaled() {
-    return unscaled;
+    Vector known = unscaled;
+    if (known == null) {
+      known = ScaleAlignment.lower((LongVector) digits, scale, Objects.requireNonNull(scales));
+      unscaled = known;
+    }
+    return known;
+  }
+
+  /** Whether it holds its values at one scale, even if the rows show several. */
+  public boolean isAligned() {
+    return aligned;
+  }
+
+  /**
+   * The unscaled values at a scale that is at least {@link #greatestScale}. Null unless they are
+   * known to fit 64 bits.
+   */
+  public @Nullable LongVector alignedAt(int wanted) {
+    if (isAllNull()) {
+      return LongVector.constant(0, size()).withNulls(nulls());
+    }
+    if (exceptions != null || !(digits instanceof LongVector values)) {
+      return null;
+    }
+    return aligned ? ScaleAlignment.raise(values, wanted - scale) : ScaleAlignment.raise(values, Objects.requireNonNull(scales), wanted);
   }
 
   /** Whether all rows are known to share one {@link #scale()}. Then none is exceptional. */
@@ -123,9 +174,14 @@ public final class NumericVector extends Vector {
     return scales == null;
   }
 
-  /** Whether it has the cheapest form: one scale, and 64 bits. */
+  /** Whether every row that is not NULL is known to have this scale. */
+boolean showsOnly(int wanted) {
+return isAllNull() || (scales == null && scale == wanted);
+}
+
+/** Whether it has the cheapest form: one scale, and 64 bits. */
   public boolean isNarrow() {
-    return scales == null && unscaled instanceof LongVector;
+    return scales == null && digits instanceof LongVector;
   }
 
   /** The scale of all rows, if the vector {@link #hasOneScale}. */
@@ -168,24 +224,22 @@ public final class NumericVector extends Vector {
 
   /** The low 64 bits of each unscaled value. */
   public long[] low() {
-    return unscaled instanceof Int128Vector wide ? wide.low() : ((LongVector) unscaled).values();
+    return digits instanceof Int128Vector wide ? wide.low() : ((LongVector) unscaled()).values();
   }
 
   /** The high 64 bits of each unscaled value. Absent if all are known to fit the low ones. */
   public long @Nullable [] high() {
-    return unscaled instanceof Int128Vector wide ? wide.high() : null;
+    return digits instanceof Int128Vector wide ? wide.high() : null;
   }
 
   /** The high 64 bits of a row's unscaled value. */
   public long high(int row) {
-    return unscaled instanceof Int128Vector wide ? wide.high()[row] : low(row) >> 63;
+    return digits instanceof Int128Vector wide ? wide.high()[row] : low(row) >> 63;
   }
 
   /** The low 64 bits of a row's unscaled value. */
   public long low(int row) {
-    return unscaled instanceof Int128Vector wide
-        ? wide.low()[row]
-        : ((LongVector) unscaled).get(row);
+    return digits instanceof Int128Vector wide ? wide.low()[row] : ((LongVector) unscaled()).get(row);
   }
 
   /** Whether a row is neither NaN nor an infinity. */
@@ -335,13 +389,11 @@ public final class NumericVector extends Vector {
 
   private boolean hasOneWordPerRow() {
     return exceptions == null
-        && unscaled instanceof LongVector
-        && greatestScale() <= PLACES_PER_WORD;
+        && digits instanceof LongVector && greatestScale() <= PLACES_PER_WORD;
   }
 
-  /** The greatest {@link #scale(int)} of any row, even of a NULL. */
-  public int greatestScale() {
-    if (scales == null) {
+  /** No row, even a NULL, has a greater {@link #scale(int)}. */
+ public int greatestScale() { if (aligned) {
       return scale;
     }
     int most = 0;
@@ -353,7 +405,7 @@ public final class NumericVector extends Vector {
 
   /** Whether each row that is not NULL is known to weigh just its type's width. */
   boolean weighsWidth(DataType type) {
-    return (isNarrow() && scale <= PLACES_PER_WORD) || ((NumericType) type).isFixedWidth();
+    return (aligned && hasOneWordPerRow()) || ((NumericType) type).isFixedWidth();
   }
 
   @Override
@@ -378,7 +430,10 @@ public final class NumericVector extends Vector {
 
   @Override
   public NumericVector withNulls(boolean @Nullable [] replacement) {
-    return new NumericVector(unscaled.withNulls(replacement), scale, scales, exceptions);
+    return with(digits.withNulls(replacement)); }
+
+  private NumericVector with(Vector sameDigits) {
+    return new NumericVector(sameDigits, aligned, scale, scales, exceptions);
   }
 
   @Override
@@ -388,7 +443,7 @@ public final class NumericVector extends Vector {
 
   @Override
   public NumericVector gather(int[] rows, int count, VectorArena into) {
-    Vector gathered = unscaled.gather(rows, count, into);
+    Vector gathered = digits.gather(rows, count, into);
     if (scales == null) {
       return of(gathered, scale);
     }
@@ -396,7 +451,10 @@ public final class NumericVector extends Vector {
     for (int i = 0; i < count; i++) {
       theirScales[i] = scales[rows[i]];
     }
-    @Nullable Value[] theirExceptions = null;
+    if (aligned) {
+return ofAligned((LongVector) gathered, scale, theirScales);
+}
+@Nullable Value[] theirExceptions = null;
     if (exceptions != null) {
       theirExceptions = new Value[count];
       for (int i = 0; i < count; i++) {
@@ -408,22 +466,24 @@ public final class NumericVector extends Vector {
 
   @Override
   public NumericVector slice(int from, int to) {
-    return scales == null
-        ? of(unscaled.slice(from, to), scale)
-        : simplest(
-            unscaled.slice(from, to),
-            Arrays.copyOfRange(scales, from, to),
-            exceptions == null ? null : Arrays.copyOfRange(exceptions, from, to));
+    Vector sliced = digits.slice(from, to);
+    if (scales == null) {
+      return of(sliced, scale);
+    }
+    byte[] theirScales = Arrays.copyOfRange(scales, from, to);
+    return aligned
+        ? ofAligned((LongVector) sliced, scale, theirScales)
+        : simplest(sliced, theirScales, exceptions == null ? null : Arrays.copyOfRange(exceptions, from, to));
   }
 
   @Override
   public NumericVector drawingFrom(VectorArena other) {
-    return new NumericVector(unscaled.drawingFrom(other), scale, scales, exceptions);
+    return with(digits.drawingFrom(other));
   }
 
   @Override
   public NumericVector head(int count) {
-    return new NumericVector(unscaled.head(count), scale, scales, exceptions);
+    return with(digits.head(count));
   }
 
   @Override
@@ -433,18 +493,18 @@ public final class NumericVector extends Vector {
       Arrays.fill(rows, row);
       return gather(rows, count);
     }
-    return of(unscaled.repeat(row, count), scale(row));
+    return of(unscaled().repeat(row, count), scale(row));
   }
 
   @Override
   public NumericVector compact() {
     NumericVector rows = scales == null ? this : slice(0, size());
-    return new NumericVector(rows.unscaled.compact(), rows.scale, rows.scales, rows.exceptions);
+    return rows.with(rows.digits.compact());
   }
 
   @Override
   public long retainedBytes() {
-    long bytes = unscaled.retainedBytes() + (scales == null ? 0 : scales.length);
+    long bytes = digits.retainedBytes() + (scales == null ? 0 : scales.length + (aligned ? (long) Long.BYTES * size() : 0));
     for (int i = 0; exceptions != null && i < exceptions.length; i++) {
       bytes += Integer.BYTES + heapBytes(exceptions[i]);
     }
@@ -474,24 +534,15 @@ public final class NumericVector extends Vector {
   /** Drops the scales if the rows that are not NULL agree, and the exceptions if none is used. */
   static NumericVector simplest(
       Vector unscaled, byte[] scales, @Nullable Value @Nullable [] exceptions) {
-    int anyHas = 0;
-    int allHave = -1;
-    int anyRow = 0;
-    for (int i = 0; i < unscaled.size(); i++) {
-      if (exceptions == null && allHave != -1 && anyHas != allHave) {
-        return new NumericVector(unscaled, 0, scales, null);
-      }
-      anyRow |= scales[i];
-      if (!unscaled.isNull(i)) {
-        anyHas |= scales[i];
-        allHave &= scales[i];
-      }
+    int common = ScaleAlignment.commonScale(scales, unscaled.nulls(), unscaled.size());
+    if (common >= 0) {
+      return of(unscaled, common);
     }
-    boolean agree = anyHas >= 0 && (anyHas == allHave || allHave == -1);
-    return agree
-        ? of(unscaled, anyHas)
-        : new NumericVector(
-            unscaled, 0, scales, anyRow < 0 ? Objects.requireNonNull(exceptions) : null);
+    int signs = 0;
+    for (int i = 0; exceptions != null && i < unscaled.size(); i++) {
+      signs |= scales[i];
+    }
+    return new NumericVector(unscaled, 0, scales, signs < 0 ? exceptions : null);
   }
 
   private Value exception(int row) {

@@ -41,12 +41,12 @@ final class TextVectorConcatenator {
       recode(part, Objects.requireNonNull(firstCodes.get(part.entries())), codes, at);
       at += part.size();
     }
-    return new TextVector(all, codes, NullMasks.concat(parts, size), size, into);
+    return new TextVector(all, codes, NullMasks.concat(parts, size, into), size, into);
   }
 
   private static void recode(TextVector part, int firstCode, int[] codes, int at) {
-    if (firstCode == 0 && part.codes() != null) {
-      System.arraycopy(part.codes(), 0, codes, at, part.size());
+    if (part.codes() != null) { System.arraycopy(part.codes(), 0, codes, at, part.size());
+ for (int i = at, end = firstCode == 0 ? at : at + part.size(); i < end; i++) { codes[i] += firstCode; }
       return;
     }
     for (int row = 0; row < part.size(); row++) {

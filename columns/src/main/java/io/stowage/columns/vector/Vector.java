@@ -77,8 +77,8 @@ public abstract sealed class Vector
     return cast;
   }
 
-  private static Vector concatLongs(List<LongVector> parts, int size, VectorArena into) {
-    boolean[] nulls = NullMasks.concat(parts, size);
+  private static LongVector concatLongs(List<LongVector> parts, int size, VectorArena into) {
+    boolean[] nulls = NullMasks.concat(parts, size, into);
     CodeFrame frame = CodeFrame.covering(parts);
     int at = 0;
     if (frame != null) {
@@ -108,30 +108,43 @@ public abstract sealed class Vector
       System.arraycopy(part.values(), 0, values, at, part.size());
       at += part.size();
     }
-    return new DoubleVector(values, NullMasks.concat(parts, size), size, into);
+    return new DoubleVector(values, NullMasks.concat(parts, size, into), size, into);
   }
 
   private static Vector concatNumbers(List<NumericVector> parts, int size, VectorArena into) {
-    List<LongVector> unscaled = new ArrayList<>();
-    boolean oneScale = true;
+    int greatest = 0;
+    boolean aligned = true;
     for (NumericVector part : parts) {
-      if (part.mayHaveExceptions() || !(part.unscaled() instanceof LongVector longs)) {
+      if (part.mayHaveExceptions() || part.high() != null) {
         return copy(parts, new NumericVectorBuilder(size));
       }
-      unscaled.add(longs);
-      oneScale = oneScale && part.hasOneScale() && part.scale() == parts.getFirst().scale();
+      aligned = aligned && part.isAligned();
+      greatest = aligned && !part.isAllNull() ? Math.max(greatest, part.greatestScale()) : greatest;
     }
-    Vector all = concatLongs(unscaled, size, into);
-    if (oneScale) {
-      return NumericVector.of(all, parts.getFirst().scale());
+    List<LongVector> numbers = new ArrayList<>();
+    boolean oneScale = true;
+    for (int p = 0; aligned && p < parts.size(); p++) {
+      NumericVector part = parts.get(p);
+      LongVector raised = part.alignedAt(greatest);
+      aligned = raised != null && numbers.add(raised);
+      oneScale = oneScale && part.showsOnly(greatest);
+    }
+    if (aligned && oneScale) {
+      return NumericVector.of(concatLongs(numbers, size, into), greatest);
     }
     byte[] scales = new byte[size];
     int at = 0;
     for (NumericVector part : parts) {
-      System.arraycopy(part.scaleOfEachRow(), 0, scales, at, part.size());
+      if (!part.isAllNull()) {
+        System.arraycopy(part.scaleOfEachRow(), 0, scales, at, part.size());
+      }
       at += part.size();
     }
-    return NumericVector.of(all, scales);
+    if (aligned) {
+      return NumericVector.ofAligned(concatLongs(numbers, size, into), greatest, scales);
+    }
+    numbers = parts.stream().map(part -> (LongVector) part.unscaled()).toList();
+    return NumericVector.of(concatLongs(numbers, size, into), scales);
   }
 
   static Vector copy(List<? extends Vector> parts, VectorBuilder builder) {
@@ -191,22 +204,8 @@ public abstract sealed class Vector
   }
 
   public final Vector gatherOrNull(int[] rows, int count, VectorArena into) {
-    int signs = 0;
-    for (int i = 0; i < count; i++) {
-      signs |= rows[i];
-    }
-    if (signs >= 0) {
-      return gather(rows, count, into);
-    }
-    int[] present = into.ints(count);
-    boolean[] padded = into.flags(count);
-    for (int i = 0; i < count; i++) {
-      present[i] = Math.max(rows[i], 0);
-      padded[i] = rows[i] < 0;
-    }
-    Vector gathered = size == 0 ? blank(count) : gather(present, count, into);
-    return gathered.withNulls(NullMasks.either(gathered.nulls, padded, count));
-  }
+return new RowSelection(rows, count, true, into).gather(this);
+}
 
   /** The rows from {@code from} up to {@code to}. */
   public abstract Vector slice(int from, int to);

@@ -1,5 +1,6 @@
 package io.stowage.columns.vector;
 
+import org.jspecify.annotations.Nullable;
 import java.lang.ref.SoftReference;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -166,6 +167,11 @@ public final class VectorArena {
     private final SpareArrays<A> spares;
     private final List<A> lent = new ArrayList<>();
 
+    /** The spare arrays of the thread that used the arena last, which saves looking them up. */
+    private Deque<A> kept = new ArrayDeque<>(0);
+
+    private @Nullable Thread owner;
+
     LentArrays(SpareArrays<A> spares) {
       this.spares = spares;
     }
@@ -174,8 +180,16 @@ public final class VectorArena {
       return count >= FEWEST_ROWS && count <= LENGTH && bytes + spares.arrayBytes <= mostBytes;
     }
 
-    A lend() {
-      A array = spares.ofThisThread().pollLast();
+    @SuppressWarnings("ReferenceEquality")
+    private Deque<A> kept() {
+      if (owner != Thread.currentThread()) {
+        owner = Thread.currentThread();
+        kept = spares.ofThisThread();
+      }
+      return kept;
+    }
+
+A lend() { A array = kept().pollLast();
       if (array == null) {
         array = spares.allocator.apply(LENGTH);
       }
@@ -194,8 +208,7 @@ public final class VectorArena {
       if (OVERWRITES) {
         lent.forEach(spares.overwriter);
       }
-      Deque<A> kept = spares.ofThisThread();
-      while (!lent.isEmpty() && kept.size() < MOST_BYTES / spares.arrayBytes) {
+      while (!lent.isEmpty() && kept().size() < MOST_BYTES / spares.arrayBytes) {
         kept.addLast(lent.removeLast());
       }
       lent.clear();

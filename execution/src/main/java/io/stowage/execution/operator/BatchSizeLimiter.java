@@ -12,12 +12,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Passes its input on in {@linkplain BatchSplitter slices} of a bounded size. */
 public final class BatchSizeLimiter extends SingleInputOperator {
-  private final Function<Batch, BatchSplitter> slicer;
-  private Iterator<Batch> slices = Collections.emptyIterator();
+  /** Absent if all columns count, each once. */
+private final int @Nullable [] copied;
+
+private final long extraBytesPerRow;
+  private @Nullable BatchSplitter slices;
 
   public BatchSizeLimiter(BatchOperator input) {
     super(input);
-    slicer = BatchSplitter::of;
+    copied = null;
+extraBytesPerRow = 0;
   }
 
   /**
@@ -29,7 +33,8 @@ public final class BatchSizeLimiter extends SingleInputOperator {
    */
   public BatchSizeLimiter(BatchOperator input, int[] copied, long extraBytesPerRow) {
     super(input);
-    slicer = batch -> BatchSplitter.of(batch, batch.project(copied), extraBytesPerRow);
+    this.copied = copied;
+this.extraBytesPerRow = extraBytesPerRow;
   }
 
   @Override
@@ -44,21 +49,23 @@ public final class BatchSizeLimiter extends SingleInputOperator {
 
   @Override
   public @Nullable Batch next() {
-    if (!slices.hasNext()) {
+    if (slices == null || !slices.hasNext()) {
       // Lets go of the last batch before the next one is made.
-      slices = Collections.emptyIterator();
-      Batch batch = input.next();
+      slices = null; Batch batch = input.next();
       if (batch == null) {
         return null;
       }
-      slices = slicer.apply(batch);
+      Batch sized = copied == null ? batch : batch.project(copied);
+if (BatchSplitter.fits(sized, extraBytesPerRow)) {
+return batch;
+}
+slices = BatchSplitter.of(batch, sized, extraBytesPerRow);
     }
     return slices.next();
   }
 
   @Override
   public void close() {
-    slices = Collections.emptyIterator();
-    input.close();
+    slices = null; input.close();
   }
 }

@@ -1,5 +1,6 @@
 package io.stowage.execution.task;
 
+import java.util.stream.IntStream;
 import io.stowage.columns.vector.Batch;
 import io.stowage.execution.memory.MemoryReservation;
 import io.stowage.execution.operator.BatchOperator;
@@ -25,7 +26,8 @@ final class OperatorMetrics {
   private static final int COPIES_IN_HAND = 6;
 
   private final MemoryReservation wideRowMemory;
-  private final DataSize[] measures;
+  private final long[] rows;
+private final long[] bytes;
   private final TaskInputOutput links;
   private final OperatorTimer timer;
 
@@ -35,10 +37,11 @@ final class OperatorMetrics {
    */
   OperatorMetrics(int nodes, TaskInputOutput links, MemoryReservation wideRowMemory) {
     this.wideRowMemory = wideRowMemory;
-    this.measures = new DataSize[nodes];
+    this.rows = new long[nodes];
+this.bytes = new long[nodes];
     this.links = links;
     this.timer = new OperatorTimer(nodes, links.checkpoint());
-    Arrays.fill(measures, DataSize.ZERO);
+    
   }
 
   BatchOperator meter(NumberedPlanNode node, BatchOperator operator) {
@@ -69,10 +72,9 @@ final class OperatorMetrics {
                     wideRowMemory.bytes(),
                     COPIES_IN_HAND * Math.max(0, batch.expandedBytes() - Batch.TARGET_BYTES)));
           }
-          add(node, node.countsBytes() ? batch.measure(types) : new DataSize(batch.rows(), 0));
-          if (node.plan().operator() instanceof Exchange) {
-            add(node.input(), new DataSize(batch.rows(), 0));
-          }
+          rows[node.number()] += batch.rows();
+ bytes[node.number()] += node.countsBytes() ? batch.measure(types).bytes() : 0;
+ if (node.plan().operator() instanceof Exchange) { rows[node.input().number()] += batch.rows(); }
           links.observer().observe(node.number(), node.plan(), batch);
         }
         timer.switchTo(caller);
@@ -91,16 +93,20 @@ final class OperatorMetrics {
 
   /** The measures of a node and of all below it. */
   List<DataSize> of(NumberedPlanNode subtree) {
-    return List.of(Arrays.copyOfRange(measures, subtree.number(), subtree.end()));
+    return IntStream.range(subtree.number(), subtree.end()).mapToObj(node -> new DataSize(rows[node], bytes[node])).toList();
   }
 
   /** Takes over what another task measured. */
   void adopt(NumberedPlanNode subtree, List<DataSize> measured) {
-    System.arraycopy(measured.toArray(), 0, measures, subtree.number(), measured.size());
+    for (int i = 0; i < measured.size(); i++) {
+rows[subtree.number() + i] = measured.get(i).rows();
+bytes[subtree.number() + i] = measured.get(i).bytes();
+}
   }
 
   /** Counts rows of a node. */
   void add(NumberedPlanNode node, DataSize measure) {
-    measures[node.number()] = measures[node.number()].plus(measure);
+    rows[node.number()] += measure.rows();
+bytes[node.number()] += measure.bytes();
   }
 }

@@ -1,6 +1,7 @@
 package io.stowage.columns.compare;
 
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.IntArrays;
 import java.util.Arrays;
 
 /**
@@ -34,6 +35,19 @@ public final class EqualKeyRuns {
     Arrays.fill(marks, 0, rows, 0);
     marks[0] = 1;
     split(keys);
+  }
+
+  /** Puts a run of so many rows first, which the one that was first may continue. */
+  public void prepend(int added, boolean continued) {
+    int[] moved = marks.length < added + rows ? new int[added + rows + rows / 4] : marks;
+    System.arraycopy(marks, 0, moved, added, rows);
+    marks = moved;
+    Arrays.fill(marks, 1, added, 0);
+    marks[0] = 1;
+    marks[added] = continued ? 0 : 1;
+    rows += added;
+    count = UNKNOWN;
+    numbered = false;
   }
 
   /** Cuts the runs wherever more keys of the same rows change. */
@@ -81,10 +95,7 @@ public final class EqualKeyRuns {
   public int[] runOfRow() {
     if (!numbered) {
       runOfRow = runOfRow.length < rows ? new int[marks.length] : runOfRow;
-      for (int row = 0, run = -1; row < rows; row++) {
-        run += marks[row];
-        runOfRow[row] = run;
-      }
+      IntArrays.runningTotals(-1, marks, rows, runOfRow, 0);
       numbered = true;
     }
     return runOfRow;
@@ -93,13 +104,8 @@ public final class EqualKeyRuns {
   private void listStarts() {
     if (count == UNKNOWN) {
       starts = starts.length <= rows ? new int[marks.length + 1] : starts;
-      int found = 0;
-      for (int row = 0; row < rows; row++) {
-        starts[found] = row;
-        found += marks[row];
-      }
-      starts[found] = rows;
-      count = found;
+      count = IntArrays.positionsOfOnes(marks, rows, starts);
+      starts[count] = rows;
     }
   }
 

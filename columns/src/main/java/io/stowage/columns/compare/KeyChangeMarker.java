@@ -4,6 +4,7 @@ import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.VectorArena;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * on the processor's vector units, but not one that reads two positions of an array.
  */
 final class KeyChangeMarker {
+  private final VectorArena scratch = VectorArena.reusing();
   private int[] behind = new int[0];
   private int[] candidates = new int[0];
   private int[] marksOfCandidates = new int[0];
@@ -111,12 +113,43 @@ final class KeyChangeMarker {
     }
   }
 
-  private static void mark(TextVector text, int[] marks) {
-    for (int row = 1; row < text.size(); row++) {
-      if (marks[row] == 0 && text.entry(row) != text.entry(row - 1)) {
-        marks[row] = KeyEquality.equalText(text, row, text, row - 1) ? 0 : 1;
-      }
+  /**
+   * Compares each row's length and first word before the rest. Sorted text may lie anywhere in
+   * memory, and without branches the processor waits for many rows at once.
+   */
+  private void mark(TextVector text, int[] marks) {
+    int size = text.size();
+    int[] starts = scratch.ints(size);
+    int[] ends = scratch.ints(size);
+    for (int row = 0; row < size; row++) {
+      starts[row] = text.start(row);
+      ends[row] = text.end(row);
     }
+    byte[] bytes = text.bytes();
+    long[] heads = scratch.longs(size);
+    for (int row = 0; row < size; row++) {
+      heads[row] = ValueComparators.head(bytes, starts[row], ends[row]);
+    }
+    int[] undecided = scratch.ints(size);
+    int count = 0;
+    for (int row = 1; row < size; row++) {
+      int length = ends[row] - starts[row];
+      long difference =
+          (heads[row] ^ heads[row - 1]) | (length ^ (ends[row - 1] - starts[row - 1]));
+      marks[row] |= (int) ((difference | -difference) >>> 63);
+      undecided[count] = row;
+      count +=
+          ((Long.BYTES - length) >>> 31) & ~marks[row] & isNonZero(starts[row] ^ starts[row - 1]);
+    }
+    for (int i = 0; i < count; i++) {
+      int row = undecided[i];
+      marks[row] =
+          ValueComparators.equal(
+                  bytes, starts[row], ends[row], bytes, starts[row - 1], ends[row - 1])
+              ? 0
+              : 1;
+    }
+    scratch.recycle();
   }
 
   private static int isNonZero(int number) {

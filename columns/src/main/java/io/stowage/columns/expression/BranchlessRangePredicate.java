@@ -42,7 +42,9 @@ record BranchlessRangePredicate(long least, long most, boolean outside) {
    * positions[i]}.
    */
   int select(LongVector vector, int[] positions, int[] rows, int count, int[] kept) {
-    if (SelectionVectors.isDense(count, vector.size()) || includesAll(vector) || includesNone(vector)) {
+    if (SelectionVectors.isDense(count, vector.size())
+        || includesAll(vector)
+        || includesNone(vector)) {
       return SelectionVectors.where((LongVector) test(vector), true, positions, rows, count, kept);
     }
     boolean[] nulls = vector.nulls();

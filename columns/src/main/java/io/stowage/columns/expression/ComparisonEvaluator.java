@@ -70,11 +70,11 @@ record ComparisonEvaluator(ExpressionEvaluator left, ExpressionEvaluator right, 
   }
 
   @Override
-public int[] matches(EvaluationContext context) {
-return new TruthPredicate(this, true).matches(context);
-}
+  public int[] matches(EvaluationContext context) {
+    return new TruthPredicate(this, true).matches(context);
+  }
 
-/** The values of the left side that pass, if it has longs and the right side is a constant. */
+  /** The values of the left side that pass, if it has longs and the right side is a constant. */
   private Optional<BranchlessRangePredicate> acceptedRange(
       EvaluationContext context, EvaluationContext.SelectedValues a) {
     if (!(hasLongs(a.vector) && right instanceof ConstantEvaluator constant)) {

@@ -1,10 +1,10 @@
 package io.stowage.columns.expression;
 
-import io.stowage.columns.vector.NullMasks;
-import io.stowage.columns.vector.VectorBlend;
 import io.stowage.columns.compare.RowComparator;
 import io.stowage.columns.compare.RowOrder;
+import io.stowage.columns.vector.NullMasks;
 import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.VectorBlend;
 import io.stowage.model.type.SortDirection;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -39,12 +39,14 @@ final class ConditionalExpressionEvaluators {
   }
 
   /** As {@link #firstTrue}, with every branch evaluated for all rows. */
-  static ExpressionEvaluator blendTrue(List<PredicateEvaluator> conditions, List<ExpressionEvaluator> results) {
+  static ExpressionEvaluator blendTrue(
+      List<PredicateEvaluator> conditions, List<ExpressionEvaluator> results) {
     return context -> {
       Vector result = results.getLast().evaluate(context);
       for (int c = conditions.size() - 1; c >= 0; c--) {
         int[] matches = conditions.get(c).matches(context);
-        result = VectorBlend.choose(matches, results.get(c).evaluate(context), result, context.arena());
+        result =
+            VectorBlend.choose(matches, results.get(c).evaluate(context), result, context.arena());
       }
       return result;
     };
@@ -56,13 +58,18 @@ final class ConditionalExpressionEvaluators {
       Vector result = candidates.getFirst().evaluate(context);
       for (int c = 1; c < candidates.size() && result.nulls() != null; c++) {
         int[] present = NullMasks.present(result.nulls(), context.rows(), context.arena());
-        result = VectorBlend.choose(present, result.withNulls(null), candidates.get(c).evaluate(context), context.arena());
+        result =
+            VectorBlend.choose(
+                present,
+                result.withNulls(null),
+                candidates.get(c).evaluate(context),
+                context.arena());
       }
       return result;
     };
   }
 
-/** Evaluates COALESCE. */
+  /** Evaluates COALESCE. */
   static ExpressionEvaluator firstPresent(List<ExpressionEvaluator> candidates) {
     return context -> {
       BranchResults branches = new BranchResults(context);

@@ -8,7 +8,9 @@ import java.util.List;
  *
  * @param sparse the same predicate, which narrows a selection condition by condition
  */
-record DenseConnective(List<PredicateEvaluator> conditions, boolean needsAll, PredicateEvaluator sparse) implements PredicateEvaluator {
+record DenseConnective(
+    List<PredicateEvaluator> conditions, boolean needsAll, PredicateEvaluator sparse)
+    implements PredicateEvaluator {
   @Override
   public int select(EvaluationContext context, int[] rows, int count, int[] kept) {
     return SelectionVectors.isDense(count, context.rows())

@@ -1,10 +1,11 @@
 package io.stowage.columns.expression;
 
+import io.stowage.columns.function.RuntimeErrorRisk;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
-import java.util.List;
-import io.stowage.columns.function.RuntimeErrorRisk;
 import io.stowage.model.expr.ScalarFunction;
+import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -15,20 +16,40 @@ import java.util.Set;
 final class DenseEvaluation {
   private static final int MOST_OPERANDS = 8;
 
-  private static final Set<ScalarFunction> CHEAP = EnumSet.of(ScalarFunction.AND, ScalarFunction.OR, ScalarFunction.NOT,
-     ScalarFunction.IS_NULL, ScalarFunction.IS_NOT_NULL, ScalarFunction.EQUAL, ScalarFunction.NOT_EQUAL, ScalarFunction.LESS, ScalarFunction.LESS_OR_EQUAL, ScalarFunction.GREATER, ScalarFunction.GREATER_OR_EQUAL,
-     ScalarFunction.CAST, ScalarFunction.ADD, ScalarFunction.SUBTRACT, ScalarFunction.MULTIPLY, ScalarFunction.COALESCE);
+  private static final Set<ScalarFunction> CHEAP =
+      EnumSet.of(
+          ScalarFunction.AND,
+          ScalarFunction.OR,
+          ScalarFunction.NOT,
+          ScalarFunction.IS_NULL,
+          ScalarFunction.IS_NOT_NULL,
+          ScalarFunction.EQUAL,
+          ScalarFunction.NOT_EQUAL,
+          ScalarFunction.LESS,
+          ScalarFunction.LESS_OR_EQUAL,
+          ScalarFunction.GREATER,
+          ScalarFunction.GREATER_OR_EQUAL,
+          ScalarFunction.CAST,
+          ScalarFunction.ADD,
+          ScalarFunction.SUBTRACT,
+          ScalarFunction.MULTIPLY,
+          ScalarFunction.COALESCE);
 
   private DenseEvaluation() {}
 
   static boolean suits(List<Expr> operands) {
     return operands.size() <= MOST_OPERANDS
-        && operands.stream().allMatch(operand -> isCheap(operand) && RuntimeErrorRisk.of(operand) == RuntimeErrorRisk.NONE);
+        && operands.stream()
+            .allMatch(
+                operand ->
+                    isCheap(operand) && RuntimeErrorRisk.of(operand) == RuntimeErrorRisk.NONE);
   }
 
   private static boolean isCheap(Expr expr) {
-    return !expr.type().isByteString() && !expr.type().isFloatingPoint()
+    return !expr.type().isByteString()
+        && !expr.type().isFloatingPoint()
         && (!(expr instanceof FunctionCall call)
-            || (CHEAP.contains(call.function()) && call.arguments().stream().allMatch(DenseEvaluation::isCheap)));
+            || (CHEAP.contains(call.function())
+                && call.arguments().stream().allMatch(DenseEvaluation::isCheap)));
   }
 }

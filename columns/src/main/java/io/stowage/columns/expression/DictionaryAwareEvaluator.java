@@ -33,7 +33,7 @@ final class DictionaryAwareEvaluator implements ExpressionEvaluator {
   /** One row for each entry, and then one for NULL. */
   private @Nullable Vector results;
 
-private int truthBits = -1;
+  private int truthBits = -1;
 
   DictionaryAwareEvaluator(
       int position, ExpressionEvaluator evaluator, ExpressionEvaluator direct) {
@@ -54,7 +54,8 @@ private int truthBits = -1;
     int entries = known.size() - 1;
     boolean[] nulls = text.nulls();
     if (truthBits >= 0 && (nulls == null || known.isNull(entries))) {
-      return LongVector.truths(bitsAt(codes, truthBits, size, context.arena()), nulls, size, context.arena());
+      return LongVector.truths(
+          bitsAt(codes, truthBits, size, context.arena()), nulls, size, context.arena());
     }
     int[] resultOfRow = codes;
     if (nulls != null) {
@@ -82,12 +83,15 @@ private int truthBits = -1;
     }
     int bits = 0;
     for (int entry = 0; entry < numbers.size() - 1; entry++) {
-      bits |= numbers.isNull(entry) || numbers.get(entry) >>> 1 != 0 ? -1 : (int) numbers.get(entry) << entry;
+      bits |=
+          numbers.isNull(entry) || numbers.get(entry) >>> 1 != 0
+              ? -1
+              : (int) numbers.get(entry) << entry;
     }
     return bits;
   }
 
-private @Nullable Vector resultsFor(TextEntryBuffer entries, EvaluationContext context) {
+  private @Nullable Vector resultsFor(TextEntryBuffer entries, EvaluationContext context) {
     if (entries != dictionary) {
       dictionary = entries;
       results = null;
@@ -99,7 +103,7 @@ private @Nullable Vector resultsFor(TextEntryBuffer entries, EvaluationContext c
     if (rowsUntilWorthIt < 0) {
       rowsUntilWorthIt = Long.MAX_VALUE;
       results = tryEvery(entries, context);
-truthBits = truthBitsOf(results);
+      truthBits = truthBitsOf(results);
     }
     return results;
   }

@@ -112,8 +112,11 @@ final class ExpressionCompiler {
         List<PredicateEvaluator> parts =
             call.arguments().stream().map(a -> condition(a, wanted)).toList();
         boolean needsAll = (function == ScalarFunction.AND) == wanted;
- PredicateEvaluator sparse = needsAll ? PredicateEvaluator.all(parts) : PredicateEvaluator.any(parts);
- return DenseEvaluation.suits(call.arguments()) ? new DenseConnective(parts, needsAll, sparse) : sparse;
+        PredicateEvaluator sparse =
+            needsAll ? PredicateEvaluator.all(parts) : PredicateEvaluator.any(parts);
+        return DenseEvaluation.suits(call.arguments())
+            ? new DenseConnective(parts, needsAll, sparse)
+            : sparse;
       }
       if (isNullTest(call)) {
         return nullTest(call, wanted);
@@ -161,7 +164,10 @@ final class ExpressionCompiler {
               compile(call.argument(0)), compile(call.argument(1)));
       case IN -> inList(call);
       case CASE -> caseOf(call.arguments());
-      case COALESCE -> hasDenseBranches(call.arguments()) ? ConditionalExpressionEvaluators.blendPresent(arguments(call)) : ConditionalExpressionEvaluators.firstPresent(arguments(call));
+      case COALESCE ->
+          hasDenseBranches(call.arguments())
+              ? ConditionalExpressionEvaluators.blendPresent(arguments(call))
+              : ConditionalExpressionEvaluators.firstPresent(arguments(call));
       case GREATEST ->
           ConditionalExpressionEvaluators.first(arguments(call), new SortDirection(true, false));
       case LEAST -> ConditionalExpressionEvaluators.first(arguments(call), SortDirection.ASC);
@@ -239,7 +245,10 @@ final class ExpressionCompiler {
       results.add(compile(arguments.get(a + 1)));
     }
     results.add(compile(arguments.getLast()));
-    return hasDenseBranches(arguments) ? ConditionalExpressionEvaluators.blendTrue(conditions, results) : ConditionalExpressionEvaluators.firstTrue(conditions, results); }
+    return hasDenseBranches(arguments)
+        ? ConditionalExpressionEvaluators.blendTrue(conditions, results)
+        : ConditionalExpressionEvaluators.firstTrue(conditions, results);
+  }
 
   /** The first argument of CASE or COALESCE is evaluated for all rows anyway. */
   private static boolean hasDenseBranches(List<Expr> arguments) {

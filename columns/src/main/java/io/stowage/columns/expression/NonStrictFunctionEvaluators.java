@@ -21,8 +21,9 @@ final class NonStrictFunctionEvaluators {
 
   /** Turns a predicate that is never NULL into a BOOLEAN expression. */
   static ExpressionEvaluator truthOf(PredicateEvaluator condition) {
-return context -> LongVector.truths(condition.matches(context), null, context.rows(), context.arena());
-}
+    return context ->
+        LongVector.truths(condition.matches(context), null, context.rows(), context.arena());
+  }
 
   static ExpressionEvaluator notDistinct(ExpressionEvaluator left, ExpressionEvaluator right) {
     return context -> {

@@ -1,7 +1,6 @@
 package io.stowage.columns.expression;
 
 import java.util.Arrays;
-import io.stowage.columns.vector.LongVector;
 import java.util.List;
 
 /**
@@ -27,7 +26,7 @@ interface PredicateEvaluator {
     return SelectionVectors.toTruths(kept, count, size, context.arena()).ints();
   }
 
-/** AND: each predicate is evaluated only for the rows that all earlier ones kept. */
+  /** AND: each predicate is evaluated only for the rows that all earlier ones kept. */
   static PredicateEvaluator all(List<PredicateEvaluator> conditions) {
     return (context, rows, count, kept) -> {
       int left = conditions.getFirst().select(context, rows, count, kept);
@@ -51,7 +50,10 @@ interface PredicateEvaluator {
         for (int i = 0; i < hits; i++) {
           matched[found[i]] = 1;
         }
-        left = c + 1 == conditions.size() ? 0 : SelectionVectors.where(matched, false, open, left, open);
+        left =
+            c + 1 == conditions.size()
+                ? 0
+                : SelectionVectors.where(matched, false, open, left, open);
       }
       return SelectionVectors.where(matched, true, rows, count, kept);
     };
@@ -59,11 +61,11 @@ interface PredicateEvaluator {
 
   /** The rows where a BOOLEAN has the wanted value, and so is not NULL. */
   static PredicateEvaluator is(ExpressionEvaluator truth, boolean wanted) {
-return new TruthPredicate(truth, wanted);
-}
+    return new TruthPredicate(truth, wanted);
+  }
 
   /** The rows where a value is NULL, or those where it is not. */
   static PredicateEvaluator isNull(ExpressionEvaluator value, boolean wanted) {
-return new NullPredicate(value, wanted);
-}
+    return new NullPredicate(value, wanted);
+  }
 }

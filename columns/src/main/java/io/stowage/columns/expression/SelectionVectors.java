@@ -1,7 +1,7 @@
 package io.stowage.columns.expression;
 
-import io.stowage.columns.vector.IntArrays;
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.IntArrays;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.VectorArena;
 import java.util.Arrays;
@@ -46,9 +46,11 @@ public final class SelectionVectors {
   }
 
   /** Whether so many rows are selected that a loop over all, on the vector units, is quicker. */
- static boolean isDense(int count, int size) { return count > size / 4; }
+  static boolean isDense(int count, int size) {
+    return count > size / 4;
+  }
 
-/** 1 if the row is not NULL, and otherwise 0. */
+  /** 1 if the row is not NULL, and otherwise 0. */
   static int present(boolean @Nullable [] nulls, int row) {
     return nulls == null ? 1 : 1 - (nulls[row] ? 1 : 0);
   }
@@ -80,8 +82,9 @@ public final class SelectionVectors {
     }
     int[] values = truths.ints();
     if (nulls == null && (positions == rows || rows[count - 1] == count - 1)) {
- return where(values, wanted, rows, count, kept); }
- int flip = wanted ? 0 : 1;
+      return where(values, wanted, rows, count, kept);
+    }
+    int flip = wanted ? 0 : 1;
     int passed = 0;
     for (int i = 0; i < count; i++) {
       int position = positions[i];

@@ -9,14 +9,16 @@ record TruthPredicate(ExpressionEvaluator truth, boolean wanted) implements Pred
   @Override
   public int select(EvaluationContext context, int[] rows, int count, int[] kept) {
     EvaluationContext.SelectedValues truths = context.values(truth, rows, count);
-    return SelectionVectors.where((LongVector) truths.vector, wanted, truths.positions, rows, count, kept);
+    return SelectionVectors.where(
+        (LongVector) truths.vector, wanted, truths.positions, rows, count, kept);
   }
 
   @Override
   public int[] matches(EvaluationContext context) {
     LongVector truths = (LongVector) truth.evaluate(context).drawingFrom(context.arena());
     int size = context.rows();
-    int[] bits = wanted ? truths.ints() : IntArrays.linear(1, -1, truths.ints(), size, context.arena());
+    int[] bits =
+        wanted ? truths.ints() : IntArrays.linear(1, -1, truths.ints(), size, context.arena());
     return NullMasks.zeroAt(truths.nulls(), bits, size, context.arena());
   }
 }

@@ -135,7 +135,9 @@ public final class DecimalKernels {
 
   static ScalarKernel rounding(RoundingRule rule) {
     return in ->
-        in.count() == 1 || in.wholes(1).isConstant() ? NumericArithmetic.round(numbers(in, 0), in.count() == 1 ? 0 : in.wholes(1).min(), rule)
+        in.count() == 1 || in.wholes(1).isConstant()
+            ? NumericArithmetic.round(
+                numbers(in, 0), in.count() == 1 ? 0 : in.wholes(1).min(), rule)
             : NumericArithmetic.round(numbers(in, 0), in.longs(1), rule);
   }
 

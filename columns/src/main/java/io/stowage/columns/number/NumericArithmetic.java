@@ -52,14 +52,21 @@ public final class NumericArithmetic {
       return byRow(a, b, DecimalRegister::multiply, NumericMath::multiply);
     }
     byte[] scales = a.hasOneScale() && b.hasOneScale() ? null : sumsOfScales(a, b);
-    if (scales != null && a.isAligned() && b.isAligned()
-        && a.alignedAt(a.greatestScale()) instanceof LongVector x
-        && b.alignedAt(b.greatestScale()) instanceof LongVector y
-        && Int64Arithmetic.multiply(x, y).orElse(null) instanceof LongVector products) {
-      return NumericVector.ofAligned(products, scale, scales);
+    if (scales != null && a.isAligned() && b.isAligned()) {
+      LongVector x = a.alignedAt(a.greatestScale());
+      LongVector y = b.alignedAt(b.greatestScale());
+      if (x != null
+          && y != null
+          && Int64Arithmetic.multiply(x, y).orElse(null) instanceof LongVector products) {
+        return NumericVector.ofAligned(products, scale, scales);
+      }
     }
     return UnscaledDecimalArithmetic.multiply(a.unscaled(), b.unscaled())
-        .map(products -> scales == null ? NumericVector.of(products, scale) : NumericVector.of(products, scales))
+        .map(
+            products ->
+                scales == null
+                    ? NumericVector.of(products, scale)
+                    : NumericVector.of(products, scales))
         .orElseGet(() -> byRow(a, b, DecimalRegister::multiply, NumericMath::multiply));
   }
 
@@ -146,7 +153,12 @@ public final class NumericArithmetic {
   }
 
   public static NumericVector wholeQuotient(NumericVector a, NumericVector b) {
-    return atCommonScale(a, b, Math.max(a.greatestScale(), b.greatestScale()), withoutZeroDivisors((x, y) -> UnscaledDecimalArithmetic.divide(x, y, RoundingRule.TOWARD_ZERO)))
+    return atCommonScale(
+            a,
+            b,
+            Math.max(a.greatestScale(), b.greatestScale()),
+            withoutZeroDivisors(
+                (x, y) -> UnscaledDecimalArithmetic.divide(x, y, RoundingRule.TOWARD_ZERO)))
         .map(quotients -> NumericVector.of(quotients, 0))
         .orElseGet(() -> combine(a, b, NumericMath::wholeQuotient));
   }
@@ -225,13 +237,19 @@ public final class NumericArithmetic {
     if ((a.hasOneScale() && a.scale() == scale) || (b.hasOneScale() && b.scale() == scale)) {
       return results.map(unscaled -> NumericVector.of(unscaled, scale));
     }
-    return results.filter(LongVector.class::isInstance)
+    return results
+        .filter(LongVector.class::isInstance)
         .map(values -> NumericVector.ofAligned((LongVector) values, scale, greaterScales(a, b)));
   }
 
-  private static Optional<Vector> atCommonScale(NumericVector a, NumericVector b, int scale, BiFunction<Vector, Vector, Optional<Vector>> operation) {
+  private static Optional<Vector> atCommonScale(
+      NumericVector a,
+      NumericVector b,
+      int scale,
+      BiFunction<Vector, Vector, Optional<Vector>> operation) {
     return atScale(a, scale, RoundingRule.HALF_AWAY)
-        .flatMap(x -> atScale(b, scale, RoundingRule.HALF_AWAY).flatMap(y -> operation.apply(x, y)));
+        .flatMap(
+            x -> atScale(b, scale, RoundingRule.HALF_AWAY).flatMap(y -> operation.apply(x, y)));
   }
 
   private static Optional<Vector> atScale(NumericVector numbers, int scale, RoundingRule rounding) {

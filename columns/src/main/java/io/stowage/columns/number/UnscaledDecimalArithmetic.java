@@ -4,7 +4,6 @@ import static io.stowage.columns.vector.Int128Vector.widen;
 
 import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.LongVector;
-import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.NumericVectorBuilder;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.type.DataType;
@@ -112,7 +111,9 @@ final class UnscaledDecimalArithmetic {
   }
 
   private static Vector power(int digits, int size) {
-    return digits <= LONG_DIGITS ? LongVector.constant(POWERS.low()[digits], size) : POWERS.slice(digits, digits + 1).narrow().repeat(0, size);
+    return digits <= LONG_DIGITS
+        ? LongVector.constant(POWERS.low()[digits], size)
+        : POWERS.slice(digits, digits + 1).narrow().repeat(0, size);
   }
 
   private static Int128Vector powers() {

@@ -6,7 +6,6 @@ import io.stowage.model.type.Value;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -96,10 +95,10 @@ public final class Batch {
       columns.add(Vector.concat(ofColumn, into));
     }
     int rows = 0;
-for (Batch part : parts) {
-rows = Math.addExact(rows, part.rows);
-}
-return of(rows, columns);
+    for (Batch part : parts) {
+      rows = Math.addExact(rows, part.rows);
+    }
+    return of(rows, columns);
   }
 
   public int rows() {
@@ -169,14 +168,17 @@ return of(rows, columns);
    */
   public Batch selectWith(Batch other, int[] chosen) {
     RowSelection selection = new RowSelection(chosen, chosen.length, false, arena);
-Map<RowSelection, RowSelection> composed = new HashMap<>(); LazyColumn[] selected = new LazyColumn[columns.length]; for (int c = 0; c < selected.length; c++) { selected[c] = columns[c].selectWith(other.column(c), selection, composed);
+    Map<RowSelection, RowSelection> composed = new HashMap<>();
+    LazyColumn[] selected = new LazyColumn[columns.length];
+    for (int c = 0; c < selected.length; c++) {
+      selected[c] = columns[c].selectWith(other.column(c), selection, composed);
     }
     return new Batch(chosen.length, selected, arena);
   }
 
   /** The rows of {@code first}, which should be few, followed by these, as lazy as they were. */
   public Batch after(Batch first) {
-    
+
     LazyColumn[] both = new LazyColumn[columns.length];
     for (int c = 0; c < both.length; c++) {
       both[c] = PrefixedColumn.of(first.column(c), columns[c], rows, arena);
@@ -190,7 +192,7 @@ Map<RowSelection, RowSelection> composed = new HashMap<>(); LazyColumn[] selecte
    * without reading the column. Columns that were selected together return the same array.
    */
   public int @Nullable [] repeatedSourceRows(int position) {
-    return columns[position].repeatedSourceRows();
+    return columns[position].repeatedSourceRows(0);
   }
 
   /** A copy of some rows that lasts. Unlike {@link #compact}, it keeps dictionaries of any size. */
@@ -215,7 +217,7 @@ Map<RowSelection, RowSelection> composed = new HashMap<>(); LazyColumn[] selecte
     if (to - from == rows) {
       return this;
     }
-    
+
     LazyColumn[] sliced = new LazyColumn[columns.length];
     for (int c = 0; c < sliced.length; c++) {
       sliced[c] = columns[c].slice(from, to);

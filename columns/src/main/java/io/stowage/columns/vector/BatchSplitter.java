@@ -39,11 +39,15 @@ public final class BatchSplitter implements Iterator<Batch> {
    * @param extraBytesPerRow is added to the size of each row
    */
   public static BatchSplitter of(Batch batch, Batch sized, long extraBytesPerRow) {
-    return new BatchSplitter(batch, fits(sized, extraBytesPerRow) ? new int[] {batch.rows()} : ends(sized, extraBytesPerRow)); }
+    return new BatchSplitter(
+        batch,
+        fits(sized, extraBytesPerRow) ? new int[] {batch.rows()} : ends(sized, extraBytesPerRow));
+  }
 
   /** Whether a batch would pass whole. */
   public static boolean fits(Batch sized, long extraBytesPerRow) {
-    return sized.rows() == 0 || sized.expandedBytes() + extraBytesPerRow * sized.rows() <= Batch.TARGET_BYTES;
+    return sized.rows() == 0
+        || sized.expandedBytes() + extraBytesPerRow * sized.rows() <= Batch.TARGET_BYTES;
   }
 
   @Override

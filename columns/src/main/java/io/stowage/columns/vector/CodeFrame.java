@@ -98,11 +98,12 @@ public record CodeFrame(long base, long step, int maxCode) {
       Arrays.fill(into, at, at + size, 0);
       return;
     }
-    int[] codes = Objects.requireNonNull(part.codes()); int first = (int) ((part.base() - base) / step);
-if (part.maxCode() == 0) {
-Arrays.fill(into, at, at + size, first);
-return;
-}
+    int[] codes = Objects.requireNonNull(part.codes());
+    int first = (int) ((part.base() - base) / step);
+    if (part.maxCode() == 0) {
+      Arrays.fill(into, at, at + size, first);
+      return;
+    }
     int factor = (int) (part.step() / step);
     System.arraycopy(codes, 0, into, at, size);
     if (first != 0 || factor != 1) {

@@ -40,4 +40,21 @@ public final class IntArrays {
     }
     return count;
   }
+
+  /** Writes {@code first} plus the sum of the numbers up to each, from {@code at} on. */
+  public static void runningTotals(int first, int[] numbers, int size, int[] totals, int at) {
+    int total = first;
+    for (int i = 0; i < size; i++) {
+      total += numbers[i];
+      totals[at + i] = total;
+    }
+  }
+
+  public static int[] lowHalves(long[] numbers, int size, VectorArena arena) {
+    int[] halves = arena.ints(size);
+    for (int i = 0; i < size; i++) {
+      halves[i] = (int) numbers[i];
+    }
+    return halves;
+  }
 }

@@ -48,9 +48,11 @@ abstract sealed class LazyColumn permits SelectedColumn, PrefixedColumn {
   /**
    * As {@link #select}, from this column's rows followed by {@code more}.
    *
-   * @param composed the selections already composed with {@code chosen}, shared by a batch's columns
+   * @param composed the selections already composed with {@code chosen}, shared by a batch's
+   *     columns
    */
-  LazyColumn selectWith(Vector more, RowSelection chosen, Map<RowSelection, RowSelection> composed) {
+  LazyColumn selectWith(
+      Vector more, RowSelection chosen, Map<RowSelection, RowSelection> composed) {
     return new SelectedColumn(Vector.concat(List.of(vector(), more)), chosen, null);
   }
 
@@ -91,4 +93,6 @@ abstract sealed class LazyColumn permits SelectedColumn, PrefixedColumn {
    * without gathering it.
    */
   abstract void addTextLengths(long[] totals, int at);
+
+  abstract long retainedBytes();
 }

@@ -181,7 +181,11 @@ public final class LongVector extends Vector {
 
   /** The values, which must fit 32 bits, as those of BOOLEANs do. */
   public int[] ints() {
-    if (codes != null) { return base == 0 && step == 1 ? codes : IntArrays.linear((int) base, (int) step, codes, size(), arena()); }
+    if (codes != null) {
+      return base == 0 && step == 1
+          ? codes
+          : IntArrays.linear((int) base, (int) step, codes, size(), arena());
+    }
     int[] ints = arena().ints(size());
     for (int row = 0; row < size(); row++) {
       ints[row] = (int) get(row);

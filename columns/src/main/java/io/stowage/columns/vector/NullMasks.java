@@ -13,9 +13,9 @@ public final class NullMasks {
   private static final boolean[] ALL = filled(SHARED_ROWS);
 
   /** The compiler may make a branch of a comparison, which would be mispredicted. */
-private static final boolean[] OF_BIT = {false, true};
+  private static final boolean[] OF_BIT = {false, true};
 
-private NullMasks() {}
+  private NullMasks() {}
 
   /** Returns at least {@code size} flags that are all set. The caller must not change them. */
   public static boolean[] all(int size) {
@@ -63,7 +63,8 @@ private NullMasks() {}
   }
 
   /** The numbers with 0 at each NULL. The result may be the argument. */
-  public static int[] zeroAt(boolean @Nullable [] nulls, int[] numbers, int size, VectorArena arena) {
+  public static int[] zeroAt(
+      boolean @Nullable [] nulls, int[] numbers, int size, VectorArena arena) {
     if (nulls == null) {
       return numbers;
     }
@@ -75,7 +76,8 @@ private NullMasks() {}
   }
 
   /** The flags of {@code a} where a number is 1, and those of {@code b} where it is 0. */
-  static boolean @Nullable [] choose(int[] first, boolean @Nullable [] a, boolean @Nullable [] b, int size, VectorArena arena) {
+  static boolean @Nullable [] choose(
+      int[] first, boolean @Nullable [] a, boolean @Nullable [] b, int size, VectorArena arena) {
     boolean[] second = a == null && b == null ? null : atZeros(first, size, arena);
     if (second == null) {
       return a;
@@ -125,12 +127,14 @@ private NullMasks() {}
   /**
    * Returns flags that are set where either argument's are. The result may be one of the arguments.
    */
-  public static boolean @Nullable [] either(boolean @Nullable [] a, boolean @Nullable [] b, int size) {
+  public static boolean @Nullable [] either(
+      boolean @Nullable [] a, boolean @Nullable [] b, int size) {
     return either(a, b, size, VectorArena.HEAP);
   }
 
   /** Likewise, with an array of an arena if a new one is needed. */
-  public static boolean @Nullable [] either(boolean @Nullable [] a, boolean @Nullable [] b, int size, VectorArena arena) {
+  public static boolean @Nullable [] either(
+      boolean @Nullable [] a, boolean @Nullable [] b, int size, VectorArena arena) {
     if (a == null || b == null) {
       return a == null ? b : a;
     }
@@ -146,11 +150,14 @@ private NullMasks() {}
     if (nulls == null || areShared(nulls)) {
       return nulls == null ? 0 : size;
     }
-    // The compiler leaves this loop to the scalar units, where four flags at once shorten the chain.
+    // The compiler leaves this loop to the scalar units, where four flags at once shorten the
+    // chain.
     int count = 0;
     int whole = size & -4;
     for (int i = 0; i < whole; i += 4) {
-      count += ((nulls[i] ? 1 : 0) + (nulls[i + 1] ? 1 : 0)) + ((nulls[i + 2] ? 1 : 0) + (nulls[i + 3] ? 1 : 0));
+      count +=
+          ((nulls[i] ? 1 : 0) + (nulls[i + 1] ? 1 : 0))
+              + ((nulls[i + 2] ? 1 : 0) + (nulls[i + 3] ? 1 : 0));
     }
     for (int i = whole; i < size; i++) {
       count += nulls[i] ? 1 : 0;

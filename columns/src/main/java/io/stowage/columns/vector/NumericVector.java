@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A row is exceptional if it is NaN or an infinity, if its unscaled value needs more than 128
  * bits, or if its scale is above {@link #MAX_INLINE_SCALE}, and never otherwise.
  *
- * <p>Computed rows of several scales may instead be <em>aligned</em>: 1.5 and 2.25 are then held as 150
- * and 225, beside their scales 1 and 2. Arithmetic treats them as rows of one scale, and the
+ * <p>Computed rows of several scales may instead be <em>aligned</em>: 1.5 and 2.25 are then held as
+ * 150 and 225, beside their scales 1 and 2. Arithmetic treats them as rows of one scale, and the
  * unscaled values are derived only if they are asked for.
  *
  * <p>The form may change from batch to batch. If the type declares a scale, every row that is not
@@ -42,7 +42,9 @@ public final class NumericVector extends Vector {
 
   private static final int PLACES_PER_WORD = 19;
 
-  /** The unscaled values, at {@link #scale} if the vector is aligned, and otherwise at their own. */
+  /**
+   * The unscaled values, at {@link #scale} if the vector is aligned, and otherwise at their own.
+   */
   private final Vector digits;
 
   private final boolean aligned;
@@ -50,7 +52,7 @@ public final class NumericVector extends Vector {
   // Racing readers may each compute it. That is harmless, since a vector's fields are final.
   private @Nullable Vector unscaled;
 
- private final int scale;
+  private final int scale;
   private final byte @Nullable [] scales;
   private final @Nullable Value @Nullable [] exceptions;
 
@@ -62,13 +64,19 @@ public final class NumericVector extends Vector {
     this(unscaled, scales == null, scale, scales, exceptions);
   }
 
-  private NumericVector(Vector digits, boolean aligned, int scale, byte @Nullable [] scales, @Nullable Value @Nullable [] exceptions) {
- super(digits.size(), digits.nulls(), digits.arena()); if (!(digits instanceof LongVector || digits instanceof Int128Vector)) {
+  private NumericVector(
+      Vector digits,
+      boolean aligned,
+      int scale,
+      byte @Nullable [] scales,
+      @Nullable Value @Nullable [] exceptions) {
+    super(digits.size(), digits.nulls(), digits.arena());
+    if (!(digits instanceof LongVector || digits instanceof Int128Vector)) {
       throw new IllegalArgumentException("unscaled values must be whole numbers");
     }
     this.digits = digits;
-this.aligned = aligned;
-this.unscaled = aligned && scales != null ? null : digits;
+    this.aligned = aligned;
+    this.unscaled = aligned && scales != null ? null : digits;
     this.scale = Objects.checkIndex(scale, MAX_INLINE_SCALE + 1);
     this.scales = scales;
     this.exceptions = exceptions;
@@ -118,7 +126,7 @@ this.unscaled = aligned && scales != null ? null : digits;
         : of(common == scale ? values : ScaleAlignment.lower(values, scale, scales), common);
   }
 
-/** A number as text that keeps its scale. Stored files hold it. */
+  /** A number as text that keeps its scale. Stored files hold it. */
   public static String formatException(Value number) {
     return number instanceof Value.Exact(BigDecimal exact)
         ? exact.toPlainString()
@@ -166,7 +174,9 @@ this.unscaled = aligned && scales != null ? null : digits;
     if (exceptions != null || !(digits instanceof LongVector values)) {
       return null;
     }
-    return aligned ? ScaleAlignment.raise(values, wanted - scale) : ScaleAlignment.raise(values, Objects.requireNonNull(scales), wanted);
+    return aligned
+        ? ScaleAlignment.raise(values, wanted - scale)
+        : ScaleAlignment.raise(values, Objects.requireNonNull(scales), wanted);
   }
 
   /** Whether all rows are known to share one {@link #scale()}. Then none is exceptional. */
@@ -175,11 +185,11 @@ this.unscaled = aligned && scales != null ? null : digits;
   }
 
   /** Whether every row that is not NULL is known to have this scale. */
-boolean showsOnly(int wanted) {
-return isAllNull() || (scales == null && scale == wanted);
-}
+  boolean showsOnly(int wanted) {
+    return isAllNull() || (scales == null && scale == wanted);
+  }
 
-/** Whether it has the cheapest form: one scale, and 64 bits. */
+  /** Whether it has the cheapest form: one scale, and 64 bits. */
   public boolean isNarrow() {
     return scales == null && digits instanceof LongVector;
   }
@@ -239,7 +249,9 @@ return isAllNull() || (scales == null && scale == wanted);
 
   /** The low 64 bits of a row's unscaled value. */
   public long low(int row) {
-    return digits instanceof Int128Vector wide ? wide.low()[row] : ((LongVector) unscaled()).get(row);
+    return digits instanceof Int128Vector wide
+        ? wide.low()[row]
+        : ((LongVector) unscaled()).get(row);
   }
 
   /** Whether a row is neither NaN nor an infinity. */
@@ -309,7 +321,7 @@ return isAllNull() || (scales == null && scale == wanted);
    */
   public Optional<Vector> unscaledAt(int wanted) {
     if (scales == null && scale == wanted) {
-      return Optional.of(unscaled);
+      return Optional.of(digits);
     }
     long[] high = new long[size()];
     long[] low = new long[size()];
@@ -388,12 +400,12 @@ return isAllNull() || (scales == null && scale == wanted);
   }
 
   private boolean hasOneWordPerRow() {
-    return exceptions == null
-        && digits instanceof LongVector && greatestScale() <= PLACES_PER_WORD;
+    return exceptions == null && digits instanceof LongVector && greatestScale() <= PLACES_PER_WORD;
   }
 
   /** No row, even a NULL, has a greater {@link #scale(int)}. */
- public int greatestScale() { if (aligned) {
+  public int greatestScale() {
+    if (aligned || scales == null) {
       return scale;
     }
     int most = 0;
@@ -430,7 +442,8 @@ return isAllNull() || (scales == null && scale == wanted);
 
   @Override
   public NumericVector withNulls(boolean @Nullable [] replacement) {
-    return with(digits.withNulls(replacement)); }
+    return with(digits.withNulls(replacement));
+  }
 
   private NumericVector with(Vector sameDigits) {
     return new NumericVector(sameDigits, aligned, scale, scales, exceptions);
@@ -452,9 +465,9 @@ return isAllNull() || (scales == null && scale == wanted);
       theirScales[i] = scales[rows[i]];
     }
     if (aligned) {
-return ofAligned((LongVector) gathered, scale, theirScales);
-}
-@Nullable Value[] theirExceptions = null;
+      return ofAligned((LongVector) gathered, scale, theirScales);
+    }
+    @Nullable Value[] theirExceptions = null;
     if (exceptions != null) {
       theirExceptions = new Value[count];
       for (int i = 0; i < count; i++) {
@@ -473,7 +486,10 @@ return ofAligned((LongVector) gathered, scale, theirScales);
     byte[] theirScales = Arrays.copyOfRange(scales, from, to);
     return aligned
         ? ofAligned((LongVector) sliced, scale, theirScales)
-        : simplest(sliced, theirScales, exceptions == null ? null : Arrays.copyOfRange(exceptions, from, to));
+        : simplest(
+            sliced,
+            theirScales,
+            exceptions == null ? null : Arrays.copyOfRange(exceptions, from, to));
   }
 
   @Override
@@ -504,7 +520,9 @@ return ofAligned((LongVector) gathered, scale, theirScales);
 
   @Override
   public long retainedBytes() {
-    long bytes = digits.retainedBytes() + (scales == null ? 0 : scales.length + (aligned ? (long) Long.BYTES * size() : 0));
+    long bytes =
+        digits.retainedBytes()
+            + (scales == null ? 0 : scales.length + (aligned ? (long) Long.BYTES * size() : 0));
     for (int i = 0; exceptions != null && i < exceptions.length; i++) {
       bytes += Integer.BYTES + heapBytes(exceptions[i]);
     }

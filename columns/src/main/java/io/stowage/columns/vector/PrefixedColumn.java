@@ -2,7 +2,6 @@ package io.stowage.columns.vector;
 
 import io.stowage.model.type.DataType;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,8 +45,13 @@ final class PrefixedColumn extends LazyColumn {
       return new SelectedColumn(vector(), chosen, null);
     }
     int leading = chosen.size - ofRest.chosen.size;
-    return leading == 0 ? rest.select(ofRest)
-        : of(first.gatherOrNull(chosen.rows, leading, chosen.arena), rest.select(ofRest), ofRest.chosen.size, chosen.arena);
+    return leading == 0
+        ? rest.select(ofRest)
+        : of(
+            first.gatherOrNull(chosen.rows, leading, chosen.arena),
+            rest.select(ofRest),
+            ofRest.chosen.size,
+            chosen.arena);
   }
 
   @Override
@@ -57,7 +61,11 @@ final class PrefixedColumn extends LazyColumn {
       return of(to <= added ? first : vector()).slice(from, to);
     }
     int start = Math.max(from - added, 0);
-    return of(from == 0 ? first : first.slice(Math.min(from, added), added), rest.slice(start, to - added), to - added - start, arena);
+    return of(
+        from == 0 ? first : first.slice(Math.min(from, added), added),
+        rest.slice(start, to - added),
+        to - added - start,
+        arena);
   }
 
   @Override
@@ -94,5 +102,11 @@ final class PrefixedColumn extends LazyColumn {
   void addTextLengths(long[] totals, int at) {
     of(first).addTextLengths(totals, at);
     rest.addTextLengths(totals, at + first.size());
+  }
+
+  @Override
+  long retainedBytes() {
+    Vector both = made();
+    return first.retainedBytes() + rest.retainedBytes() + (both == null ? 0 : both.retainedBytes());
   }
 }

@@ -15,8 +15,8 @@ final class RowSelection {
 
   // Racing readers may each compute these, which is harmless.
   private @Nullable Padding padding;
- private @Nullable RowSelection present;
- private @Nullable Slice lastSlice;
+  private @Nullable RowSelection present;
+  private @Nullable Slice lastSlice;
   private volatile int @Nullable [] afterOthers;
 
   /** The rows with 0 for each negative one, and flags at those. No flags if there are none. */
@@ -25,7 +25,7 @@ final class RowSelection {
 
   private record Slice(int from, RowSelection rows) {}
 
-RowSelection(int[] rows, int size, boolean mayPad, VectorArena arena) {
+  RowSelection(int[] rows, int size, boolean mayPad, VectorArena arena) {
     this.rows = rows;
     this.size = size;
     this.mayPad = mayPad;
@@ -37,7 +37,8 @@ RowSelection(int[] rows, int size, boolean mayPad, VectorArena arena) {
     if (known == null || known.flags() == null) {
       return source.gather(rows, size, arena);
     }
-    Vector gathered = source.size() == 0 ? source.blank(size) : source.gather(known.rows(), size, arena);
+    Vector gathered =
+        source.size() == 0 ? source.blank(size) : source.gather(known.rows(), size, arena);
     return gathered.withNulls(NullMasks.either(gathered.nulls(), known.flags(), size, arena));
   }
 
@@ -69,7 +70,7 @@ RowSelection(int[] rows, int size, boolean mayPad, VectorArena arena) {
   }
 
   /** A range of these rows. The columns of a batch ask for it in turn, and get the same one. */
-RowSelection slice(int from, int to) {
+  RowSelection slice(int from, int to) {
     Slice known = lastSlice;
     if (known == null || known.from() != from || known.rows().size != to - from) {
       int[] range = from == 0 ? rows : arena.copyOf(rows, from, to);

@@ -1,7 +1,6 @@
 package io.stowage.columns.vector;
 
 import java.util.IdentityHashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Applies one selection to the columns of a batch, and does only once what they have in common. */
@@ -19,9 +18,10 @@ final class RowSelector {
   RowSelection of(RowSelection earlier) {
     RowSelection both = composed.get(earlier);
     if (both == null) {
-      int[] rows = chosen.mayPad
-          ? composePadded(earlier.rows, chosen.rows, chosen.size, chosen.arena)
-          : ArrayGathers.gather(earlier.rows, chosen.rows, chosen.size, chosen.arena);
+      int[] rows =
+          chosen.mayPad
+              ? composePadded(earlier.rows, chosen.rows, chosen.size, chosen.arena)
+              : ArrayGathers.gather(earlier.rows, chosen.rows, chosen.size, chosen.arena);
       both = new RowSelection(rows, chosen.size, earlier.mayPad || chosen.mayPad, chosen.arena);
       composed.put(earlier, both);
     }
@@ -53,8 +53,10 @@ final class RowSelector {
       int count = chosen.size - from;
       int[] rows = chosen.arena.copyOf(chosen.rows, from, chosen.size);
       splitAt = first;
-      beyondSplit = tryCountFrom(first, rows, count)
-          ? new RowSelector(new RowSelection(rows, count, chosen.mayPad, chosen.arena)) : null;
+      beyondSplit =
+          tryCountFrom(first, rows, count)
+              ? new RowSelector(new RowSelection(rows, count, chosen.mayPad, chosen.arena))
+              : null;
     }
     return beyondSplit;
   }

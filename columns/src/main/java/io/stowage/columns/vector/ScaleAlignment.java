@@ -1,7 +1,7 @@
 package io.stowage.columns.vector;
 
-import java.util.Arrays;
 import java.math.BigInteger;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Moves the decimal points of unscaled values of 64 bits: see {@link NumericVector#alignedAt}. */
@@ -33,14 +33,22 @@ final class ScaleAlignment {
     int[] codes = values.codes();
     if (codes != null) {
       long step = values.maxCode() == 0 ? 1 : values.step() * factor;
-      return LongVector.coded(codes, values.base() * factor, step, values.maxCode(), values.nulls(), size, values.arena());
+      return LongVector.coded(
+          codes,
+          values.base() * factor,
+          step,
+          values.maxCode(),
+          values.nulls(),
+          size,
+          values.arena());
     }
     long[] own = values.values();
     long[] raised = values.arena().longs(size);
     for (int i = 0; i < size; i++) {
       raised[i] = own[i] * factor;
     }
-    return LongVector.bounded(raised, values.min() * factor, values.max() * factor, values.nulls(), size, values.arena());
+    return LongVector.bounded(
+        raised, values.min() * factor, values.max() * factor, values.nulls(), size, values.arena());
   }
 
   /** Likewise, from each row's own scale to one that is no smaller. */
@@ -74,7 +82,13 @@ final class ScaleAlignment {
       int places = Math.min(scale - scales[i], MOST_PLACES);
       own[i] = (own[i] >> places) * INVERSES[places];
     }
-    return LongVector.bounded(own, Math.min(aligned.min(), 0), Math.max(aligned.max(), 0), aligned.nulls(), size, aligned.arena());
+    return LongVector.bounded(
+        own,
+        Math.min(aligned.min(), 0),
+        Math.max(aligned.max(), 0),
+        aligned.nulls(),
+        size,
+        aligned.arena());
   }
 
   /** The scale that all rows have unless they are NULL. Negative if there is none. */
@@ -94,7 +108,7 @@ final class ScaleAlignment {
     return first == size ? 0 : scales[first];
   }
 
-private static boolean fits(LongVector values, int places) {
+  private static boolean fits(LongVector values, int places) {
     if (places > MOST_PLACES) {
       return false;
     }

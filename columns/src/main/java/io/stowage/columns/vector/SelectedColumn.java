@@ -1,11 +1,11 @@
 package io.stowage.columns.vector;
 
-import java.util.Arrays;
 import io.stowage.model.type.DataType;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** All rows of a vector, or some that are gathered from it when they are first read. */
 final class SelectedColumn extends LazyColumn {
@@ -29,7 +29,8 @@ final class SelectedColumn extends LazyColumn {
   Vector lasting() {
     return selection == null || made() != null
         ? vector().lasting()
-        : new RowSelection(selection.rows, selection.size, selection.mayPad, VectorArena.HEAP).gather(source);
+        : new RowSelection(selection.rows, selection.size, selection.mayPad, VectorArena.HEAP)
+            .gather(source);
   }
 
   @Override
@@ -40,14 +41,19 @@ final class SelectedColumn extends LazyColumn {
   }
 
   @Override
-  LazyColumn selectWith(Vector more, RowSelection chosen, Map<RowSelection, RowSelection> composed) {
-    if (selection == null || made() != null || selection.mayPad || source.size() > 2 * selection.size) {
+  LazyColumn selectWith(
+      Vector more, RowSelection chosen, Map<RowSelection, RowSelection> composed) {
+    if (selection == null
+        || made() != null
+        || selection.mayPad
+        || source.size() > 2 * selection.size) {
       return super.selectWith(more, chosen, composed);
     }
     // The new rows go first, so that the columns share one selection whatever their sources' sizes.
     return new SelectedColumn(
         Vector.concat(List.of(more, source)),
-        composed.computeIfAbsent(selection, own -> composeAfter(more.size(), own, chosen)), null);
+        composed.computeIfAbsent(selection, own -> composeAfter(more.size(), own, chosen)),
+        null);
   }
 
   private static RowSelection composeAfter(int added, RowSelection own, RowSelection chosen) {
@@ -65,8 +71,8 @@ final class SelectedColumn extends LazyColumn {
       return of(slice(source, from, to));
     }
     Vector gathered = made();
-    return new SelectedColumn(source, selection.slice(from, to),
-        gathered == null ? null : slice(gathered, from, to));
+    return new SelectedColumn(
+        source, selection.slice(from, to), gathered == null ? null : slice(gathered, from, to));
   }
 
   private static Vector slice(Vector vector, int from, int to) {
@@ -80,8 +86,11 @@ final class SelectedColumn extends LazyColumn {
 
   @Override
   boolean sharesSelectionWith(LazyColumn other) {
-    return selection != null && other instanceof SelectedColumn column && column.selection != null
-        && Arrays.equals(selection.rows, 0, selection.size, column.selection.rows, 0, selection.size);
+    return selection != null
+        && other instanceof SelectedColumn column
+        && column.selection != null
+        && Arrays.equals(
+            selection.rows, 0, selection.size, column.selection.rows, 0, selection.size);
   }
 
   @Override
@@ -104,13 +113,17 @@ final class SelectedColumn extends LazyColumn {
 
   @Override
   long weigh(DataType type) {
-    if (selection == null || (source instanceof NumericVector numbers && !numbers.weighsWidth(type))) {
+    if (selection == null
+        || (source instanceof NumericVector numbers && !numbers.weighsWidth(type))) {
       return vector().weight(type);
     }
     RowSelection present = selection.withoutPadding();
     int count = present.size;
-    long fixed = (long) (count - NullMasks.count(source.nulls(), present.rows, count)) * type.width();
-    return source instanceof TextVector text ? fixed + text.totalLength(present.rows, count) : fixed;
+    long fixed =
+        (long) (count - NullMasks.count(source.nulls(), present.rows, count)) * type.width();
+    return source instanceof TextVector text
+        ? fixed + text.totalLength(present.rows, count)
+        : fixed;
   }
 
   @Override
@@ -118,7 +131,9 @@ final class SelectedColumn extends LazyColumn {
     if (source instanceof TextVector) {
       return Integer.BYTES;
     }
-    boolean wide = source instanceof Int128Vector || (source instanceof NumericVector numbers && numbers.high() != null);
+    boolean wide =
+        source instanceof Int128Vector
+            || (source instanceof NumericVector numbers && numbers.high() != null);
     return wide ? 2 * Long.BYTES : Long.BYTES;
   }
 
@@ -154,5 +169,15 @@ final class SelectedColumn extends LazyColumn {
 
   private int size() {
     return selection == null ? source.size() : selection.size;
+  }
+
+  @Override
+  long retainedBytes() {
+    Vector gathered = made();
+    return selection == null
+        ? source.retainedBytes()
+        : source.retainedBytes()
+            + (long) Integer.BYTES * selection.rows.length
+            + (gathered == null ? 0 : gathered.retainedBytes());
   }
 }

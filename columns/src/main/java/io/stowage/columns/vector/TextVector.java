@@ -89,9 +89,17 @@ public final class TextVector extends Vector {
     }
     boolean[] nulls = nulls();
     long total = 0;
- int size = size();
- if (nulls == null) { for (int row = 0; row < size; row++) { total += lengths[codes[row]]; } return total; }
- for (int row = 0; row < size; row++) { total += lengths[codes[row]] & ((nulls[row] ? 1 : 0) - 1); } return total;
+    int size = size();
+    if (nulls == null) {
+      for (int row = 0; row < size; row++) {
+        total += lengths[codes[row]];
+      }
+      return total;
+    }
+    for (int row = 0; row < size; row++) {
+      total += lengths[codes[row]] & ((nulls[row] ? 1 : 0) - 1);
+    }
+    return total;
   }
 
   /** As {@link #totalLength()}, for the first {@code count} of some rows. */

@@ -45,8 +45,11 @@ final class TextVectorConcatenator {
   }
 
   private static void recode(TextVector part, int firstCode, int[] codes, int at) {
-    if (part.codes() != null) { System.arraycopy(part.codes(), 0, codes, at, part.size());
- for (int i = at, end = firstCode == 0 ? at : at + part.size(); i < end; i++) { codes[i] += firstCode; }
+    if (part.codes() != null) {
+      System.arraycopy(part.codes(), 0, codes, at, part.size());
+      for (int i = at, end = firstCode == 0 ? at : at + part.size(); i < end; i++) {
+        codes[i] += firstCode;
+      }
       return;
     }
     for (int row = 0; row < part.size(); row++) {

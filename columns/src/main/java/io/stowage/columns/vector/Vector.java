@@ -204,8 +204,8 @@ public abstract sealed class Vector
   }
 
   public final Vector gatherOrNull(int[] rows, int count, VectorArena into) {
-return new RowSelection(rows, count, true, into).gather(this);
-}
+    return new RowSelection(rows, count, true, into).gather(this);
+  }
 
   /** The rows from {@code from} up to {@code to}. */
   public abstract Vector slice(int from, int to);

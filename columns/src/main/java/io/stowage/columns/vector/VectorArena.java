@@ -1,6 +1,5 @@
 package io.stowage.columns.vector;
 
-import org.jspecify.annotations.Nullable;
 import java.lang.ref.SoftReference;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where the arrays of vectors come from. {@link #HEAP} allocates each one, and it lasts. A {@link
@@ -189,7 +189,8 @@ public final class VectorArena {
       return kept;
     }
 
-A lend() { A array = kept().pollLast();
+    A lend() {
+      A array = kept().pollLast();
       if (array == null) {
         array = spares.allocator.apply(LENGTH);
       }

@@ -16,13 +16,20 @@ public final class VectorBlend {
     if (a instanceof LongVector x && b instanceof LongVector y) {
       return wholes(first, x, y, arena);
     }
-    if (a instanceof NumericVector x && b instanceof NumericVector y && x.isAligned() && y.isAligned()) {
-      int scale = Math.max(x.isAllNull() ? 0 : x.greatestScale(), y.isAllNull() ? 0 : y.greatestScale());
-      if (x.alignedAt(scale) instanceof LongVector left && y.alignedAt(scale) instanceof LongVector right) {
+    if (a instanceof NumericVector x
+        && b instanceof NumericVector y
+        && x.isAligned()
+        && y.isAligned()) {
+      int scale =
+          Math.max(x.isAllNull() ? 0 : x.greatestScale(), y.isAllNull() ? 0 : y.greatestScale());
+      LongVector left = x.alignedAt(scale);
+      LongVector right = y.alignedAt(scale);
+      if (left != null && right != null) {
         LongVector values = wholes(first, left, right, arena);
         return x.showsOnly(scale) && y.showsOnly(scale)
             ? NumericVector.of(values, scale)
-            : NumericVector.ofAligned(values, scale, scales(first, x.isAllNull() ? y : x, y.isAllNull() ? x : y));
+            : NumericVector.ofAligned(
+                values, scale, scales(first, x.isAllNull() ? y : x, y.isAllNull() ? x : y));
       }
     }
     int[] positions = arena.ints(size);
@@ -55,7 +62,8 @@ public final class VectorBlend {
     for (int i = 0; i < size; i++) {
       values[i] = x[i] ^ ((x[i] ^ y[i]) & (first[i] - 1L));
     }
-    return LongVector.bounded(values, Math.min(a.min(), b.min()), Math.max(a.max(), b.max()), nulls, size, arena);
+    return LongVector.bounded(
+        values, Math.min(a.min(), b.min()), Math.max(a.max(), b.max()), nulls, size, arena);
   }
 
   private static byte[] scales(int[] first, NumericVector a, NumericVector b) {

@@ -8,7 +8,6 @@ import io.stowage.columns.vector.VectorArena;
 import io.stowage.execution.operator.ColumnPositions;
 import io.stowage.model.expr.AggregateCall;
 import io.stowage.model.expr.Column;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -46,21 +45,12 @@ public final class AggregateArgumentReader {
   int @Nullable [] counted(Batch batch, VectorArena arena) {
     int rows = batch.rows();
     boolean[] nulls = unfiltered(batch).nulls();
-    int[] counted;
-    if (filter != NONE) {
-      LongVector truths = (LongVector) batch.column(filter);
-      nulls = NullMasks.either(nulls, truths.nulls(), rows);
-      counted = arena.copyOf(truths.ints(), 0, rows);
-    } else if (nulls != null) {
-      counted = arena.ints(rows);
-      Arrays.fill(counted, 0, rows, 1);
-    } else {
-      return null;
+    if (filter == NONE) {
+      return nulls == null ? null : NullMasks.present(nulls, rows, arena);
     }
-    for (int row = 0; nulls != null && row < rows; row++) {
-      counted[row] &= (nulls[row] ? 1 : 0) - 1;
-    }
-    return counted;
+    LongVector truths = (LongVector) batch.column(filter);
+    return NullMasks.zeroAt(
+        NullMasks.either(nulls, truths.nulls(), rows, arena), truths.ints(), rows, arena);
   }
 
   static Vector without(Vector values, boolean @Nullable [] excluded) {

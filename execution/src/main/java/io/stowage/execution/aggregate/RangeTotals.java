@@ -1,148 +1,98 @@
 package io.stowage.execution.aggregate;
 
-import io.stowage.columns.compare.NumericOrder;
-import io.stowage.columns.expression.SelectionVectors;
-import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.CodeFrame;
+import io.stowage.columns.vector.IntArrays;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.NullMasks;
 import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.UnscaledRegister;
 import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.VectorArena;
-import io.stowage.model.expr.AggregateCall;
-import io.stowage.model.expr.AggregateFunction;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.NumericType;
 import org.jspecify.annotations.Nullable;
 
 /**
- * COUNT or SUM over any ranges of one batch's rows, as differences of running totals. For the terms
- * 5, 1, 3, 2 those are 0, 5, 6, 9, 11, so the rows from 1 up to 3 add up to 9 - 5. No loop ends
- * with a range, which the processor could not predict. Groups and window frames are such ranges.
+ * COUNT and SUM over {@link RowRanges}. A row counts if it has a 1, or if there is no such array.
  */
-public final class RangeTotals {
-  private final DataType type;
-  private final VectorArena arena;
+final class RangeTotals {
+  private RangeTotals() {}
 
-  /** How many rows count before each row. Absent if all do. */
-  private int @Nullable [] counts;
-
-  /** Absent for COUNT. */
-  private final long @Nullable [] sums;
-
-  private final int scale;
-  private long least;
-  private long most;
-
-  private RangeTotals(
-      DataType type,
-      VectorArena arena,
-      int @Nullable [] counts,
-      long @Nullable [] sums,
-      int scale,
-      long least,
-      long most) {
-    this.type = type;
-    this.arena = arena;
-    this.counts = counts;
-    this.sums = sums;
-    this.scale = scale;
-    this.least = least;
-    this.most = most;
+  static int[] counts(int @Nullable [] counted, int rows, RowRanges ranges) {
+    return counted == null ? ranges.lengths() : ranges.sums(counted, rows, 0);
   }
 
-  /**
-   * Returns null unless the call is a COUNT, or a SUM of whole numbers whose bounds prove that no
-   * range overflows its type.
-   */
-  public static @Nullable RangeTotals of(
-      AggregateCall call, AggregateArgumentReader reader, Batch batch, VectorArena arena) {
-    DataType type = call.output().type();
-    int rows = batch.rows();
-    if (call.function() == AggregateFunction.COUNT) {
-      return new RangeTotals(
-          type, arena, runningCounts(reader.counted(batch, arena), rows, arena), null, 0, 0, rows);
-    }
-    if (call.function() != AggregateFunction.SUM) {
+  /** Returns null unless the terms' bounds prove that no range overflows the type. */
+  static @Nullable Vector sums(
+      Vector argument, int @Nullable [] counted, DataType type, RowRanges ranges) {
+    NumericVector numbers =
+        argument instanceof NumericVector own ? own : NumericVector.of(argument, 0);
+    int scale = numbers.greatestScale();
+    byte[] scales = numbers.scales();
+    LongVector loose = scales == null || ranges.findsGreatest() ? numbers.alignedAt(scale) : null;
+    if (loose == null) {
       return null;
     }
-    Vector argument = reader.unfiltered(batch);
-    if (!(NumericOrder.withoutCommonScale(argument) instanceof LongVector loose)) {
-      return null;
-    }
-    long limit = largest(type) / rows;
+    long limit = largest(type) / Math.max(ranges.longest(), 1);
     LongVector terms = loose.min() < -limit || loose.max() > limit ? loose.tight() : loose;
     if (terms.min() < -limit || terms.max() > limit) {
       return null;
     }
-    int[] counted = reader.counted(batch, arena);
-    return new RangeTotals(
-        type,
-        arena,
-        runningCounts(counted, rows, arena),
-        runningSums(terms, counted, arena),
-        argument instanceof NumericVector numbers ? numbers.scale() : 0,
-        Math.min(0, terms.min()) * rows,
-        Math.max(0, terms.max()) * rows);
+    LongVector sums =
+        sums(terms, counted, ranges)
+            .withNulls(
+                NullMasks.atZeros(
+                    counts(counted, terms.size(), ranges), ranges.size, ranges.arena));
+    if (scales != null) {
+      return NumericVector.ofAligned(
+          sums, scale, greatestScales(scales, counted, terms.size(), ranges));
+    }
+    return type instanceof NumericType ? NumericVector.of(sums, scale) : sums;
   }
 
-  /**
-   * Has the ranges that start at row 0 include rows of earlier batches, such that the one up to
-   * {@code to} has this result. Returns false, and changes nothing, if a total might then overflow.
-   */
-  public boolean tryCarry(Vector result, int to) {
-    if (result.isNull(0)) {
-      return true;
+  private static LongVector sums(LongVector terms, int @Nullable [] counted, RowRanges ranges) {
+    VectorArena arena = ranges.arena;
+    int rows = terms.size();
+    long least = Math.min(0, terms.min()) * ranges.longest();
+    long most = Math.max(0, terms.max()) * ranges.longest();
+    int[] codes = terms.codes();
+    // Every term is a multiple of the unit, and so is every sum.
+    long unit = CodeFrame.gcd(terms.step(), Math.floorMod(terms.base(), terms.step()));
+    CodeFrame frame = CodeFrame.spanning(least, most, unit);
+    if (codes != null && frame != null) {
+      int[] units =
+          IntArrays.linear(
+              (int) (terms.base() / unit), (int) (terms.step() / unit), codes, rows, arena);
+      for (int row = 0; counted != null && row < rows; row++) {
+        units[row] &= -counted[row];
+      }
+      return frame.vector(
+          ranges.sums(units, rows, (int) (-least / unit)), null, ranges.size, arena);
     }
-    if (!(NumericOrder.withoutCommonScale(result) instanceof LongVector total)
-        || (result instanceof NumericVector number && number.scale() != scale)) {
-      return false;
-    }
-    long carried = total.get(0);
-    long limit = sums == null ? Integer.MAX_VALUE : largest(type);
-    if (carried > limit - most || carried < -limit - least) {
-      return false;
-    }
-    if (sums == null) {
-      counts =
-          counts != null
-              ? counts
-              : arena.copyOf(SelectionVectors.all((int) most + 1), 0, (int) most + 1);
-      counts[0] = counts[to] - (int) carried;
-    } else {
-      sums[0] = sums[to] - carried;
-      if (counts != null) {
-        counts[0] = -1;
+    long[] values = terms.values();
+    if (counted != null) {
+      long[] all = values;
+      values = arena.longs(rows);
+      for (int row = 0; row < rows; row++) {
+        values[row] = all[row] & -counted[row];
       }
     }
-    least += Math.min(carried, 0);
-    most += Math.max(carried, 0);
-    return true;
+    return LongVector.bounded(ranges.sums(values, rows), least, most, null, ranges.size, arena);
   }
 
-  /** The result for each range from {@code from[i]} up to {@code to[i + ahead]}. */
-  public Vector between(int[] from, int[] to, int ahead, int size) {
-    int[] present = arena.ints(size);
-    if (counts == null) {
-      for (int i = 0; i < size; i++) {
-        present[i] = to[i + ahead] - from[i];
-      }
-    } else {
-      for (int i = 0; i < size; i++) {
-        present[i] = counts[to[i + ahead]] - counts[from[i]];
-      }
+  /** A sum shows as many places as the term that has most. */
+  private static byte[] greatestScales(
+      byte[] scales, int @Nullable [] counted, int rows, RowRanges ranges) {
+    int[] ranks = ranges.arena.ints(rows);
+    for (int row = 0; row < rows; row++) {
+      ranks[row] = counted == null ? scales[row] : scales[row] * counted[row];
     }
-    if (sums == null) {
-      return LongVector.coded(present, 0, 1, (int) most, null, size, arena);
+    int[] best = ranges.greatest(ranks, rows);
+    byte[] greatest = new byte[ranges.size];
+    for (int i = 0; i < greatest.length; i++) {
+      greatest[i] = (byte) Math.max(best[i], 0);
     }
-    long[] totals = arena.longs(size);
-    for (int i = 0; i < size; i++) {
-      totals[i] = sums[to[i + ahead]] - sums[from[i]];
-    }
-    LongVector results =
-        LongVector.bounded(
-            totals, least, most, NullMasks.atZeros(present, size, arena), size, arena);
-    return type instanceof NumericType ? NumericVector.of(results, scale) : results;
+    return greatest;
   }
 
   private static long largest(DataType type) {
@@ -152,37 +102,5 @@ public final class RangeTotals {
           : Long.MAX_VALUE;
     }
     return Long.MAX_VALUE >> (Long.SIZE - Byte.SIZE * type.width());
-  }
-
-  private static int @Nullable [] runningCounts(
-      int @Nullable [] counted, int rows, VectorArena arena) {
-    if (counted == null) {
-      return null;
-    }
-    int[] counts = arena.ints(rows + 1);
-    int count = 0;
-    for (int row = 0; row < rows; row++) {
-      counts[row] = count;
-      count += counted[row];
-    }
-    counts[rows] = count;
-    return counts;
-  }
-
-  private static long[] runningSums(LongVector terms, int @Nullable [] counted, VectorArena arena) {
-    int rows = terms.size();
-    long[] sums = arena.longs(rows + 1);
-    terms.copyTo(0, sums, 0, rows);
-    for (int row = 0; counted != null && row < rows; row++) {
-      sums[row] &= -counted[row];
-    }
-    long sum = 0;
-    for (int row = 0; row < rows; row++) {
-      long term = sums[row];
-      sums[row] = sum;
-      sum += term;
-    }
-    sums[rows] = sum;
-    return sums;
   }
 }

@@ -21,9 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Aggregates batches in which each run of rows is a group. A batch of whole runs is computed by
- * {@link RangeTotals} and {@link RangeExtremes} where they apply, which keep no state. Otherwise a
- * call's accumulator has a group for each run, and a run that stays open becomes group 0 of the
- * next batch.
+ * {@link RangeAggregates} where that applies. Otherwise a call's accumulator has a group for each
+ * run, and a run that stays open becomes group 0 of the next batch.
  */
 final class RunAggregation implements CloseableResource {
   /** From this mean length on, one loop for each run is faster than one loop over all rows. */
@@ -92,11 +91,14 @@ final class RunAggregation implements CloseableResource {
       Batch batch, EqualKeyRuns runs, boolean startsOpen, boolean endsOpen, VectorArena arena) {
     int closed = runs.count() - (endsOpen ? 1 : 0);
     List<Vector> results = new ArrayList<>();
+    RowRanges ranges = RowRanges.of(runs, arena);
     long bytes = 0;
     long weight = 0;
     for (Call call : calls) {
       Vector direct =
-          startsOpen || endsOpen || readsStates ? null : ofWholeRuns(call, batch, runs, arena);
+          startsOpen || endsOpen || readsStates
+              ? null
+              : RangeAggregates.of(call.plan(), call.reader(), batch, ranges);
       AggregateAccumulatorSet accumulator = call.accumulator();
       if (direct != null) {
         results.add(direct);
@@ -120,21 +122,9 @@ final class RunAggregation implements CloseableResource {
         ? null
         : batch
             .project(keys)
-            .copy(runs.starts(), closed, arena)
+            .copy(ranges.lastRows(), closed, arena)
             .beside(Batch.of(closed, results))
             .project(output);
-  }
-
-  private static @Nullable Vector ofWholeRuns(
-      Call call, Batch batch, EqualKeyRuns runs, VectorArena arena) {
-    RangeTotals totals = RangeTotals.of(call.plan(), call.reader(), batch, arena);
-    if (totals != null) {
-      return totals.between(runs.starts(), runs.starts(), 1, runs.count());
-    }
-    RangeExtremes extremes = RangeExtremes.of(call.plan(), call.reader(), batch, arena);
-    return extremes == null
-        ? null
-        : extremes.fromRunStart(runs.marks(), runs.starts(), 1, runs.count());
   }
 
   private static void accumulate(

@@ -1,6 +1,7 @@
 package io.stowage.execution.filter;
 
 import io.stowage.columns.vector.LongVector;
+import java.util.List;
 
 /**
  * A set of integers that may have false positives. The range of the keys is cut into equal buckets,
@@ -23,7 +24,7 @@ final class ApproximateKeySet {
     this.min = min;
     this.max = max;
     shift = Math.max(0, bitsOf(max - min) - bitsOf(mostBuckets - 1));
-    buckets = new long[(bucketOf(max) >>> 6) + 1];
+    buckets = new long[(bucketOf(max) >>> 6) + 2];
   }
 
   /** Every number from {@code min} to {@code max}. */
@@ -33,17 +34,22 @@ final class ApproximateKeySet {
     return set;
   }
 
-  /**
-   * The first {@code count} keys, of which {@code min} is the least and {@code max} the greatest.
-   */
-  static ApproximateKeySet of(long[] keys, int count, long min, long max) {
+  /** The keys that are not NULL, of which {@code min} is the least and {@code max} the greatest. */
+  static ApproximateKeySet of(List<LongVector> parts, long min, long max) {
+    long count = parts.stream().mapToLong(LongVector::size).sum();
     ApproximateKeySet set =
-        new ApproximateKeySet(min, max, Math.min(MOST_BUCKETS, (long) BUCKETS_PER_KEY * count));
-    for (int i = 0; i < count; i++) {
-      int bucket = set.bucketOf(keys[i]);
-      set.buckets[bucket >>> 6] |= 1L << bucket;
-    }
+        new ApproximateKeySet(min, max, Math.min(MOST_BUCKETS, BUCKETS_PER_KEY * count));
+    parts.forEach(set::add);
     return set;
+  }
+
+  private void add(LongVector keys) {
+    for (int row = 0, size = keys.size(); row < size; row++) {
+      if (!keys.isNull(row)) {
+        int bucket = bucketOf(keys.get(row));
+        buckets[bucket >>> 6] |= 1L << bucket;
+      }
+    }
   }
 
   /** Whether it may have a number from {@code from} to {@code to}. */
@@ -61,38 +67,58 @@ final class ApproximateKeySet {
    * the set, and returns their count. The rows must ascend, and the two arrays may be the same.
    */
   int select(LongVector keys, int[] rows, int tried, int[] passed) {
-    long[] values = keys.values();
+    int[] codes = keys.codes();
     int count =
-        shift == 0 && tried > 0 && rows[tried - 1] == tried - 1
-            ? selectOfAllExactly(values, tried, passed)
-            : selectOfSome(values, rows, tried, passed);
+        codes != null && tried > keys.size() / 4 && isNear(keys)
+            ? selectBuckets(bucketsOf(keys, codes), rows, tried, passed)
+            : selectOfSome(keys, rows, tried, passed);
     return keys.nulls() == null ? count : withoutNulls(keys, passed, count);
   }
 
-  /** The usual case: the first predicate of a scan, with a bucket for each key. */
-  private int selectOfAllExactly(long[] values, int rows, int[] passed) {
-    long least = min;
-    long span = max - min;
+  /** Whether the distances between this set's bounds and the vector's values all fit 31 bits. */
+  private boolean isNear(LongVector coded) {
+    long least = Math.min(min, coded.base());
+    long most = Math.max(max, coded.base() + coded.step() * coded.maxCode());
+    return (most - least) >>> 30 == 0;
+  }
+
+  /** Each row's bucket, or the empty one after the last. This runs on the vector units. */
+  private int[] bucketsOf(LongVector keys, int[] codes) {
+    int size = keys.size();
+    int first = (int) (keys.base() - min);
+    int step = (int) keys.step();
+    int span = (int) (max - min);
+    int empty = Long.SIZE * (buckets.length - 1);
+    int[] found = keys.arena().ints(size);
+    for (int row = 0; row < size; row++) {
+      int distance = first + step * codes[row];
+      int outside = (distance | (span - distance)) >> 31;
+      found[row] = ((distance >> shift) & ~outside) | (empty & outside);
+    }
+    return found;
+  }
+
+  private int selectBuckets(int[] bucketOfRow, int[] rows, int tried, int[] passed) {
     long[] bits = buckets;
     int count = 0;
-    for (int row = 0; row < rows; row++) {
-      long distance = values[row] - least;
-      int inside = (int) (~(distance | (span - distance)) >> 63);
-      int bucket = (int) distance & inside;
+    for (int i = 0; i < tried; i++) {
+      int row = rows[i];
+      int bucket = bucketOfRow[row];
       passed[count] = row;
-      count += (int) (bits[bucket >>> 6] >>> bucket) & inside & 1;
+      count += (int) (bits[bucket >>> 6] >>> bucket) & 1;
     }
     return count;
   }
 
-  private int selectOfSome(long[] values, int[] rows, int tried, int[] passed) {
+  private int selectOfSome(LongVector keys, int[] rows, int tried, int[] passed) {
     int count = 0;
     for (int i = 0; i < tried; i++) {
       int row = rows[i];
-      long within = Math.min(Math.max(values[row], min), max);
-      int bucket = bucketOf(within);
+      long key = keys.get(row);
+      int inside = (key >= min ? 1 : 0) & (key <= max ? 1 : 0);
+      int bucket = bucketOf(key) & -inside;
       passed[count] = row;
-      count += (int) (buckets[bucket >>> 6] >>> bucket) & (within == values[row] ? 1 : 0);
+      count += (int) (buckets[bucket >>> 6] >>> bucket) & inside;
     }
     return count;
   }

@@ -1,10 +1,12 @@
 package io.stowage.execution.filter;
 
 import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.NullMasks;
 import io.stowage.execution.memory.MemoryReservation;
 import io.stowage.execution.operator.CloseableResource;
 import io.stowage.model.type.SortDirection;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -16,8 +18,8 @@ final class JoinKeyCollector implements CloseableResource {
   private static final int MOST_KEPT = 1 << 18;
 
   private final MemoryReservation memory;
-  private long @Nullable [] values = new long[0];
-  private int count;
+  private @Nullable List<LongVector> values = new ArrayList<>();
+  private long count;
   private long min = Long.MAX_VALUE;
   private long max = Long.MIN_VALUE;
 
@@ -26,15 +28,23 @@ final class JoinKeyCollector implements CloseableResource {
   }
 
   void add(LongVector keys) {
-    long[] added = keys.values();
-    long[] kept = roomFor(keys.size());
-    for (int row = 0; row < keys.size(); row++) {
-      if (!keys.isNull(row)) {
-        min = Math.min(min, added[row]);
-        max = Math.max(max, added[row]);
-        if (kept != null) {
-          kept[count++] = added[row];
-        }
+    boolean[] nulls = keys.nulls();
+    int size = keys.size();
+    if (size == 0 || (nulls != null && NullMasks.areAll(nulls, size))) {
+      return;
+    }
+    if (keys.min() < min || keys.max() > max) {
+      LongVector tight = keys.tight();
+      min = Math.min(min, tight.min());
+      max = Math.max(max, tight.max());
+    }
+    count += size;
+    if (values != null) {
+      LongVector kept = count <= MOST_KEPT ? keys.compact() : null;
+      if (kept != null && memory.tryGrow(kept.retainedBytes())) {
+        values.add(kept);
+      } else {
+        close();
       }
     }
   }
@@ -47,7 +57,7 @@ final class JoinKeyCollector implements CloseableResource {
     return Optional.of(
         values == null
             ? ApproximateKeySet.range(min, max)
-            : ApproximateKeySet.of(values, count, min, max));
+            : ApproximateKeySet.of(values, min, max));
   }
 
   /**
@@ -61,18 +71,6 @@ final class JoinKeyCollector implements CloseableResource {
         direction.descending()
             ? ApproximateKeySet.range(Long.MIN_VALUE, max)
             : ApproximateKeySet.range(min, Long.MAX_VALUE));
-  }
-
-  private long @Nullable [] roomFor(int more) {
-    if (values != null && count + more > values.length) {
-      int length = Math.min(MOST_KEPT, 2 * (count + more));
-      if (count + more <= length && memory.tryResize((long) Long.BYTES * length)) {
-        values = Arrays.copyOf(values, length);
-      } else {
-        close();
-      }
-    }
-    return values;
   }
 
   @Override

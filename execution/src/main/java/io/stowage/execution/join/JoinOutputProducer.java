@@ -103,6 +103,15 @@ final class JoinOutputProducer {
   @Nullable Batch next() {
     while (pairs.row < probeEnd) {
       context.checkCancelled();
+      if (residual == null
+          && unpairedBuildRows == UnpairedRowOutputMode.NONE
+          && unpairedProbeRows == roles.unpairedProbeRows()) {
+        Batch rows = nextOfCandidates();
+        if (rows != null) {
+          return rows;
+        }
+        continue;
+      }
       int from = pairs.row;
       if (roles.returnsPairs() || residual != null) {
         matchPairs();
@@ -149,11 +158,24 @@ final class JoinOutputProducer {
         .project(output);
   }
 
+  /**
+   * Where every candidate matches and nobody asks later which rows did, one pass lists the output.
+   */
+  private @Nullable Batch nextOfCandidates() {
+    boolean keepsUnmatched = unpairedProbeRows == UnpairedRowOutputMode.UNMATCHED;
+    if (!roles.returnsPairs()) {
+      pairs.fillProbeRows(candidates, probeEnd, !keepsUnmatched);
+      return probeRowsAlone(probe, pairs.probe, pairs.size);
+    }
+    pairs.fill(candidates, probeEnd, keepsUnmatched);
+    return pairs.size == 0 ? null : pairs.rows(probe, build, keepsUnmatched).project(output);
+  }
+
   private void matchPairs() {
     if (search != null && searching) {
       search.fill(pairs, candidates, probeEnd);
     } else {
-      pairs.fill(candidates, probeEnd);
+      pairs.fill(candidates, probeEnd, false);
     }
     if (residual != null && pairs.size > 0) {
       pairs.keep(scratch, residual.select(pairs.rows(probe, build, false), scratch));

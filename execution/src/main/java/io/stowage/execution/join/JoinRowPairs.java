@@ -1,7 +1,10 @@
 package io.stowage.execution.join;
 
+import io.stowage.columns.expression.SelectionVectors;
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.IntArrays;
 import io.stowage.columns.vector.VectorArena;
+import java.util.Arrays;
 
 /**
  * Up to one batch of pairs of row numbers, each a probe row and a build row, in the order of the
@@ -10,10 +13,7 @@ import io.stowage.columns.vector.VectorArena;
 final class JoinRowPairs {
   private static final int LIMIT = Batch.TARGET_ROWS;
 
-  /**
-   * Pairs are written four at a time, so that most rows need no loop whose end is hard to predict.
-   */
-  private static final int UNROLLED = 4;
+  private static final int BLOCK = 256;
 
   final int[] probe = new int[2 * LIMIT];
   final int[] build = new int[2 * LIMIT];
@@ -36,56 +36,104 @@ final class JoinRowPairs {
     start(row + 1);
   }
 
-  /** Lists the next candidates of the rows before {@code end}. */
-  void fill(JoinMatchCandidates candidates, int end) {
-    int to = Math.min(end, row + LIMIT);
-    if (candidates.atMostOne) {
-      fillSingles(candidates.first, to);
+  /**
+   * Lists the next candidates of the rows before {@code end}.
+   *
+   * @param pads whether a row without any is paired with no build row
+   */
+  void fill(JoinMatchCandidates candidates, int end, boolean pads) {
+    int from = row;
+    int to = Math.min(end, from + LIMIT);
+    if (!candidates.atMostOne) {
+      fillRanges(candidates.first, candidates.count, to, pads ? 1 : 0);
+    } else if (pads || allMatch(candidates.first, from, to)) {
+      size = to - from;
+      row = to;
+      count(from, size, probe);
+      System.arraycopy(candidates.first, from, build, 0, size);
     } else {
-      fillRanges(candidates.first, candidates.count, to);
+      fillSingles(candidates.first, to);
     }
   }
 
-  private void fillSingles(int[] first, int to) {
+  private static boolean allMatch(int[] first, int from, int to) {
+    int signs = 0;
+    for (int block = from; block < to && signs >= 0; block += BLOCK) {
+      for (int at = block, end = Math.min(to, block + BLOCK); at < end; at++) {
+        signs |= first[at];
+      }
+    }
+    return signs >= 0;
+  }
+
+  /** Lists only probe rows: the next ones that have a candidate, or those that have none. */
+  void fillProbeRows(JoinMatchCandidates candidates, int end, boolean matched) {
+    int[] first = candidates.first;
+    int to = Math.min(end, row + LIMIT);
+    int flip = matched ? -1 : 0;
     int count = 0;
     for (int at = row; at < to; at++) {
       probe[count] = at;
-      build[count] = first[at];
-      count += ~first[at] >>> 31;
+      count += (first[at] ^ flip) >>> 31;
     }
     size = count;
     row = to;
   }
 
-  private void fillRanges(int[] first, int[] counts, int to) {
+  private void fillSingles(int[] first, int to) {
+    int count = 0;
+    for (int at = row; at < to; at++) {
+      int match = first[at];
+      probe[count] = at;
+      build[count] = match;
+      count += ~match >>> 31;
+    }
+    size = count;
+    row = to;
+  }
+
+  /**
+   * Notes at each row's first pair how the row numbers jump there, and then adds the jumps up. So
+   * no loop ends with a row's pairs, which the processor could not predict.
+   */
+  private void fillRanges(int[] first, int[] counts, int to, int fewest) {
+    long wanted = to - row > BLOCK ? LIMIT : 0;
+    for (int at = row; at < to && wanted < LIMIT; at++) {
+      wanted += 1L + counts[at];
+    }
+    int room = (int) Math.min(LIMIT, wanted);
+    Arrays.fill(probe, 0, room + 1, 0);
+    Arrays.fill(build, 0, room + 1, 1);
     int count = 0;
     int at = row;
     int skipped = listed;
+    int probeRow = 0;
+    int distance = 1;
     for (; at < to; at++, skipped = 0) {
-      int left = counts[at] - skipped;
-      int taken = Math.min(left, LIMIT - count);
-      write(count, at, first[at] + skipped, taken);
-      count += taken;
-      if (taken < left) {
-        skipped += taken;
+      int left = Math.max(counts[at], fewest) - skipped;
+      int ownDistance = first[at] + skipped - count;
+      probe[count] += at - probeRow;
+      build[count] += ownDistance - distance;
+      probeRow = at;
+      distance = ownDistance;
+      if (left > room - count) {
+        skipped += room - count;
+        count = room;
         break;
       }
+      count += left;
     }
+    IntArrays.runningTotals(0, probe, count, probe, 0);
+    IntArrays.runningTotals(0, build, count, build, 0);
     size = count;
     row = at;
     listed = skipped;
   }
 
-  private void write(int at, int probeRow, int buildRow, int count) {
-    int end = at + count;
-    do {
-      for (int i = 0; i < UNROLLED; i++) {
-        probe[at + i] = probeRow;
-        build[at + i] = buildRow + i;
-      }
-      at += UNROLLED;
-      buildRow += UNROLLED;
-    } while (at < end);
+  private static void count(int from, int count, int[] numbers) {
+    for (int i = 0; i < count; i++) {
+      numbers[i] = from + i;
+    }
   }
 
   /** Keeps the pairs at these ascending positions. */
@@ -129,9 +177,10 @@ final class JoinRowPairs {
     if (size == 0 || chosen[size - 1] != first + size - 1) {
       return rows.select(chosen, size);
     }
+    int[] counting = SelectionVectors.all(size);
     int misplaced = 0;
-    for (int i = 0; i < size; i++) {
-      misplaced |= (chosen[i] - first) ^ i;
+    for (int i = 0, count = size; i < count; i++) {
+      misplaced |= (chosen[i] - first) ^ counting[i];
     }
     return misplaced == 0 ? rows.slice(first, first + size) : rows.select(chosen, size);
   }

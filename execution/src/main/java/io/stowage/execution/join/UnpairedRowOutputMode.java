@@ -23,10 +23,10 @@ enum UnpairedRowOutputMode {
   int choose(boolean[] matched, int from, int to, int[] chosen) {
     int count = 0;
     if (this != NONE) {
-      boolean unwanted = this == UNMATCHED;
+      int flip = this == UNMATCHED ? 1 : 0;
       for (int row = from; row < to; row++) {
         chosen[count] = row;
-        count += matched[row] ^ unwanted ? 1 : 0;
+        count += (matched[row] ? 1 : 0) ^ flip;
       }
     }
     return count;

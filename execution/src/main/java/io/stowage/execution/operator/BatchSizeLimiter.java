@@ -3,25 +3,22 @@ package io.stowage.execution.operator;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.BatchSplitter;
 import io.stowage.model.expr.Column;
-import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Passes its input on in {@linkplain BatchSplitter slices} of a bounded size. */
 public final class BatchSizeLimiter extends SingleInputOperator {
   /** Absent if all columns count, each once. */
-private final int @Nullable [] copied;
+  private final int @Nullable [] copied;
 
-private final long extraBytesPerRow;
+  private final long extraBytesPerRow;
   private @Nullable BatchSplitter slices;
 
   public BatchSizeLimiter(BatchOperator input) {
     super(input);
     copied = null;
-extraBytesPerRow = 0;
+    extraBytesPerRow = 0;
   }
 
   /**
@@ -34,7 +31,7 @@ extraBytesPerRow = 0;
   public BatchSizeLimiter(BatchOperator input, int[] copied, long extraBytesPerRow) {
     super(input);
     this.copied = copied;
-this.extraBytesPerRow = extraBytesPerRow;
+    this.extraBytesPerRow = extraBytesPerRow;
   }
 
   @Override
@@ -51,21 +48,23 @@ this.extraBytesPerRow = extraBytesPerRow;
   public @Nullable Batch next() {
     if (slices == null || !slices.hasNext()) {
       // Lets go of the last batch before the next one is made.
-      slices = null; Batch batch = input.next();
+      slices = null;
+      Batch batch = input.next();
       if (batch == null) {
         return null;
       }
       Batch sized = copied == null ? batch : batch.project(copied);
-if (BatchSplitter.fits(sized, extraBytesPerRow)) {
-return batch;
-}
-slices = BatchSplitter.of(batch, sized, extraBytesPerRow);
+      if (BatchSplitter.fits(sized, extraBytesPerRow)) {
+        return batch;
+      }
+      slices = BatchSplitter.of(batch, sized, extraBytesPerRow);
     }
     return slices.next();
   }
 
   @Override
   public void close() {
-    slices = null; input.close();
+    slices = null;
+    input.close();
   }
 }

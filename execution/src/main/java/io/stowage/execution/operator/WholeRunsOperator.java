@@ -1,6 +1,7 @@
 package io.stowage.execution.operator;
 
 import io.stowage.columns.compare.EqualKeyRuns;
+import io.stowage.columns.compare.KeyEquality;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.VectorArena;
 import org.jspecify.annotations.Nullable;
@@ -45,8 +46,14 @@ public final class WholeRunsOperator extends SingleInputOperator {
     endsOpen = false;
     for (Batch batch = input.next(); batch != null; batch = input.next()) {
       arena.recycle();
-      Batch rows = held == null ? batch.drawingFrom(arena) : batch.drawingFrom(arena).after(held);
+      Batch rows = batch.drawingFrom(arena);
       runs.find(rows.project(keys));
+      if (held != null) {
+        runs.prepend(
+            held.rows(),
+            KeyEquality.equal(held.project(keys), 0, rows.project(keys).slice(0, 1), 0));
+        rows = rows.after(held);
+      }
       int end = runs.lastStart();
       int length = rows.rows() - end;
       endsOpen = length > MOST_HELD_ROWS || (length > 1 && isLarge(rows, end));

@@ -1,6 +1,5 @@
 package io.stowage.execution.task;
 
-import java.util.stream.IntStream;
 import io.stowage.columns.vector.Batch;
 import io.stowage.execution.memory.MemoryReservation;
 import io.stowage.execution.operator.BatchOperator;
@@ -12,9 +11,9 @@ import io.stowage.model.expr.Column;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.type.DataSize;
 import io.stowage.model.type.DataType;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +26,7 @@ final class OperatorMetrics {
 
   private final MemoryReservation wideRowMemory;
   private final long[] rows;
-private final long[] bytes;
+  private final long[] bytes;
   private final TaskInputOutput links;
   private final OperatorTimer timer;
 
@@ -38,10 +37,9 @@ private final long[] bytes;
   OperatorMetrics(int nodes, TaskInputOutput links, MemoryReservation wideRowMemory) {
     this.wideRowMemory = wideRowMemory;
     this.rows = new long[nodes];
-this.bytes = new long[nodes];
+    this.bytes = new long[nodes];
     this.links = links;
     this.timer = new OperatorTimer(nodes, links.checkpoint());
-    
   }
 
   BatchOperator meter(NumberedPlanNode node, BatchOperator operator) {
@@ -73,8 +71,10 @@ this.bytes = new long[nodes];
                     COPIES_IN_HAND * Math.max(0, batch.expandedBytes() - Batch.TARGET_BYTES)));
           }
           rows[node.number()] += batch.rows();
- bytes[node.number()] += node.countsBytes() ? batch.measure(types).bytes() : 0;
- if (node.plan().operator() instanceof Exchange) { rows[node.input().number()] += batch.rows(); }
+          bytes[node.number()] += node.countsBytes() ? batch.measure(types).bytes() : 0;
+          if (node.plan().operator() instanceof Exchange) {
+            rows[node.input().number()] += batch.rows();
+          }
           links.observer().observe(node.number(), node.plan(), batch);
         }
         timer.switchTo(caller);
@@ -93,20 +93,22 @@ this.bytes = new long[nodes];
 
   /** The measures of a node and of all below it. */
   List<DataSize> of(NumberedPlanNode subtree) {
-    return IntStream.range(subtree.number(), subtree.end()).mapToObj(node -> new DataSize(rows[node], bytes[node])).toList();
+    return IntStream.range(subtree.number(), subtree.end())
+        .mapToObj(node -> new DataSize(rows[node], bytes[node]))
+        .toList();
   }
 
   /** Takes over what another task measured. */
   void adopt(NumberedPlanNode subtree, List<DataSize> measured) {
     for (int i = 0; i < measured.size(); i++) {
-rows[subtree.number() + i] = measured.get(i).rows();
-bytes[subtree.number() + i] = measured.get(i).bytes();
-}
+      rows[subtree.number() + i] = measured.get(i).rows();
+      bytes[subtree.number() + i] = measured.get(i).bytes();
+    }
   }
 
   /** Counts rows of a node. */
   void add(NumberedPlanNode node, DataSize measure) {
     rows[node.number()] += measure.rows();
-bytes[node.number()] += measure.bytes();
+    bytes[node.number()] += measure.bytes();
   }
 }

@@ -62,6 +62,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds the tree of operators for one task from the stage's plan. Each operator is wrapped so that
@@ -132,6 +133,10 @@ final class OperatorTreeBuilder {
       case HashAggregate plan -> new HashAggregateOperator(context, plan, input(node));
       case StreamAggregate plan -> new StreamAggregateOperator(context, plan, input(node));
       case PartialAggregate plan -> new PartialAggregateOperator(context, plan, input(node));
+      case Window window
+          when window.keys().equals(keysOfSingleRows(node.input()))
+              && WindowOperator.onlyNumbersRows(window) ->
+          WindowOperator.ofSingleRows(window, input(node));
       case Window window -> new WindowOperator(context, window, input(node));
       case TopNPerGroup plan ->
           node.order().isEmpty()
@@ -151,6 +156,13 @@ final class OperatorTreeBuilder {
       case ResultSink _, TableWrite _, DeletionVectorWrite _ ->
           ProjectOperator.keeping(node.columns(), input(node));
     };
+  }
+
+  /** The keys that no two of a node's rows share, if it picks the first row of each group. */
+  private static @Nullable List<Column> keysOfSingleRows(NumberedPlanNode node) {
+    return node.plan().operator() instanceof TopNPerGroup top && !node.order().isEmpty()
+        ? top.keys()
+        : null;
   }
 
   private BatchOperator input(NumberedPlanNode node) {

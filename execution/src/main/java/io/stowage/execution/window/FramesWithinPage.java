@@ -1,26 +1,32 @@
 package io.stowage.execution.window;
 
+import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.NullMasks;
+import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.Vector;
-import io.stowage.columns.vector.VectorArena;
 import io.stowage.execution.aggregate.AggregateArgumentReader;
-import io.stowage.execution.aggregate.RangeExtremes;
-import io.stowage.execution.aggregate.RangeTotals;
+import io.stowage.execution.aggregate.RangeAggregates;
+import io.stowage.execution.aggregate.RowRanges;
 import io.stowage.model.expr.AggregateCall;
+import io.stowage.model.expr.AggregateFunction;
 import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.WindowCall;
+import io.stowage.model.expr.WindowFrame;
+import io.stowage.model.type.Value;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Computes COUNT, SUM, MIN or MAX at once for all the frames that lie within the current page, or
+ * Computes {@link RangeAggregates} at once for all the frames that lie within the current page, or
  * that run on from the start of a partition in an earlier page.
  */
 final class FramesWithinPage {
-  /** MIN and MAX of a sliding frame take a pass for each of its rows, up to this many. */
-  private static final int LONGEST_SCANNED_FRAME = 16;
-
   private final AggregateCall call;
   private final boolean runsFromStart;
+  private final WindowFrame frame;
   private final AggregateArgumentReader argument;
   private final WindowFrameBounds frames;
 
@@ -30,76 +36,102 @@ final class FramesWithinPage {
   FramesWithinPage(
       WindowCall.FramedAggregate framed, WindowFrameBounds frames, List<Column> columns) {
     this.call = framed.aggregate();
-    this.runsFromStart = framed.frame().start().isEmpty();
+    this.frame = framed.frame();
+    this.runsFromStart = frame.start().isEmpty();
     this.argument = new AggregateArgumentReader(call, columns);
     this.frames = frames;
   }
 
   /**
-   * Returns the results of as many rows after the first as it can compute, or null if none.
+   * Returns the results of as many rows as it can compute, or null if none.
    *
-   * @param ofFirstRow the result for the page's first row
+   * @param ofFirstRow the result for the page's first row, if its partition began earlier
    */
-  @Nullable Results compute(CurrentWindowPage page, Vector ofFirstRow) {
-    int end = page.rows();
-    while (end > 1 && frames.to()[end - 1] > page.end()) {
-      end--;
-    }
-    VectorArena arena = page.arena();
-    RangeTotals totals = end == 1 ? null : RangeTotals.of(call, argument, page.batch(), arena);
-    boolean carries =
-        totals != null
-            && runsFromStart
-            && frames.from()[0] < page.start()
-            && frames.to()[0] > page.start()
-            && totals.tryCarry(ofFirstRow, (int) (frames.to()[0] - page.start()));
-    int first = 1;
-    while (!carries && first < end && frames.from()[first] < page.start()) {
-      first++;
-    }
-    int size = end - first;
-    if (size == 0) {
+  @Nullable Results compute(CurrentWindowPage page, @Nullable Vector ofFirstRow) {
+    if (!RangeAggregates.computes(call)) {
       return null;
     }
-    int[] from = positions(frames.from(), first, size, page);
-    int[] to = positions(frames.to(), first, size, page);
-    Vector values =
-        totals != null ? totals.between(from, to, 0, size) : extremes(page, from, to, size);
+    int[] from = frames.fromPositions();
+    int[] to = frames.toPositions();
+    int end = page.rows();
+    while (end > 0 && Math.max(from[end - 1], to[end - 1]) > page.rows()) {
+      end--;
+    }
+    Vector carried = runsFromStart && to[0] > 0 ? ofFirstRow : null;
+    int first = ofFirstRow == null ? 0 : 1;
+    while (carried == null && first < end && from[first] < 0) {
+      first++;
+    }
+    if (first >= end) {
+      return null;
+    }
+    RowRanges ranges = ranges(page, first, end);
+    Vector values;
+    if (carried == null) {
+      values = RangeAggregates.of(call, argument, page.batch(), ranges);
+    } else {
+      values = RangeAggregates.of(ofResults(), withFirstRowsAs(carried, to[0], page), ranges);
+    }
     return values == null ? null : new Results(first, values);
   }
 
-  private @Nullable Vector extremes(CurrentWindowPage page, int[] from, int[] to, int size) {
-    int shortest = Integer.MAX_VALUE;
-    int longest = 0;
+  /** Some rows' frames, without what is in earlier pages. */
+  private RowRanges ranges(CurrentWindowPage page, int first, int end) {
+    int size = end - first;
+    int[] from = page.arena().copyOf(frames.fromPositions(), first, end);
+    int[] to = page.arena().copyOf(frames.toPositions(), first, end);
+    for (int i = 0; i < size && from[i] < 0; i++) {
+      from[i] = 0;
+    }
     for (int i = 0; i < size; i++) {
-      shortest = Math.min(shortest, to[i] - from[i]);
-      longest = Math.max(longest, to[i] - from[i]);
+      to[i] = Math.max(to[i], from[i]);
     }
-    boolean isRunning = runsFromStart && shortest > 0;
-    RangeExtremes extremes =
-        isRunning || longest <= LONGEST_SCANNED_FRAME
-            ? RangeExtremes.of(call, argument, page.batch(), page.arena())
-            : null;
-    if (extremes == null) {
-      return null;
-    }
-    if (!isRunning) {
-      return extremes.between(from, to, size, longest);
-    }
-    int[] marks = page.arena().copyOf(WindowRowBuffer.marksOf(page.batch()), 0, page.rows());
-    for (int row = 0; row < page.rows(); row++) {
-      marks[row] &= WindowRowBuffer.BoundaryFlag.PARTITION.bit;
-    }
-    return extremes.fromRunStart(marks, to, 0, size);
+    return new RowRanges(from, to, size, shape(page, first), page.arena());
   }
 
-  /** Where rows are in the page. Those of earlier pages are at 0. */
-  private static int[] positions(long[] rows, int first, int size, CurrentWindowPage page) {
-    int[] positions = page.arena().ints(size);
-    long start = page.start();
-    for (int i = 0; i < size; i++) {
-      positions[i] = (int) Math.max(rows[first + i] - start, 0);
+  private RowRanges.Shape shape(CurrentWindowPage page, int first) {
+    if (runsFromStart) {
+      return new RowRanges.Shape.Running(page.partitions().marks());
     }
-    return positions;
+    if (frame.unit() == WindowFrame.Unit.ROWS
+        && frame.start().orElse(null) instanceof Literal(Value.Whole(long start), _)
+        && frame.end().orElse(null) instanceof Literal(Value.Whole(long last), _)
+        && Math.min(start, last) > -page.rows()
+        && Math.max(start, last) < page.rows()) {
+      return new RowRanges.Shape.Sliding(first + (int) start, (int) (last - start + 1));
+    }
+    return new RowRanges.Shape.Any();
+  }
+
+  /** The call that combines results of this one. */
+  private AggregateCall ofResults() {
+    return call.function() == AggregateFunction.COUNT
+        ? new AggregateCall(
+            call.output(), AggregateFunction.SUM, Optional.of(call.output()), Optional.empty())
+        : call;
+  }
+
+  /**
+   * Each row's own result, but one that includes earlier pages stands in for so many first rows.
+   */
+  private Vector withFirstRowsAs(Vector result, int replaced, CurrentWindowPage page) {
+    int rows = page.rows();
+    Vector terms = argument.read(page.batch()).drawingFrom(page.arena());
+    if (call.function() == AggregateFunction.COUNT) {
+      boolean[] nulls = terms.nulls();
+      terms =
+          nulls == null
+              ? LongVector.constant(1, rows)
+              : LongVector.truths(
+                  NullMasks.present(nulls, rows, page.arena()), null, rows, page.arena());
+    }
+    List<Vector> parts = new ArrayList<>(List.of(result, terms.slice(replaced, rows)));
+    if (replaced > 1) {
+      parts.add(1, Vector.allNull(call.output().type(), replaced - 1));
+    }
+    if (result instanceof NumericVector) {
+      parts.replaceAll(part -> part instanceof LongVector ? NumericVector.of(part, 0) : part);
+    }
+    return Vector.concat(parts, page.arena());
   }
 }

@@ -14,6 +14,14 @@ final class NonNullRowFinder {
     found = new CountingCursor(new WindowColumnCursor(pages, batch -> batch.column(column)));
   }
 
+  /** Forgets all rows before a page that starts a partition, since they may be gone. */
+  void advance(CurrentWindowPage page) {
+    if (!page.startsOpen()) {
+      anchor.restartAt(page.start());
+      found.restartAt(page.start());
+    }
+  }
+
   /**
    * The row of the first value at or after {@code row} for a distance of 0, of the last one before
    * it for -1, and so on. Returns -1 unless that lies from {@code from} up to {@code to}. No
@@ -43,6 +51,11 @@ final class NonNullRowFinder {
 
     CountingCursor(WindowColumnCursor column) {
       this.column = column;
+    }
+
+    void restartAt(long first) {
+      row = first;
+      values = 0;
     }
 
     /** Stops at the row {@code end}, or earlier at the value that has so many before it. */

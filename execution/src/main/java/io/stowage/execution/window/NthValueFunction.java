@@ -29,26 +29,28 @@ final class NthValueFunction implements WindowFunction {
   @Override
   public Values evaluate(CurrentWindowPage page) {
     frames.advance(page);
-    long[] from = frames.from();
-    long[] to = frames.to();
+    nonNull.advance(page);
+
     long position = call.position();
     long[] rows = new long[page.rows()];
     for (int i = 0; i < rows.length; i++) {
-      long row = position < 0 ? to[i] - 1 : from[i] + position - 1;
+      long from = frames.from(i);
+      long to = frames.to(i);
+      long row = position < 0 ? to - 1 : from + position - 1;
       if (call.ignoresNulls()) {
         rows[i] =
             position < 0
-                ? nonNull.find(to[i], -1, from[i], to[i])
-                : nonNull.find(from[i], position - 1, from[i], to[i]);
+                ? nonNull.find(to, -1, from, to)
+                : nonNull.find(from, position - 1, from, to);
       } else {
-        rows[i] = to[i] - from[i] >= Math.abs(position) ? row : -1;
+        rows[i] = to - from >= Math.abs(position) ? row : -1;
       }
     }
 
     long last = rows[rows.length - 1];
     // Once it has been found, the n-th row of a frame without a start stays in the cursor's hands.
     boolean settled = call.frame().start().isEmpty() && position > 0 && last >= 0;
-    firstRowNeeded = settled ? Long.MAX_VALUE : Math.max(last, from[rows.length - 1]);
+    firstRowNeeded = settled ? Long.MAX_VALUE : Math.max(last, frames.from(rows.length - 1));
     return (first, end) -> argument.gather(rows, first, end, call.output().type(), page.arena());
   }
 

@@ -14,6 +14,9 @@ final class PerGroupTopNThresholds {
   /** Each group's places, ascending. A free one holds the greatest prefix. */
   private long[] prefixes = new long[0];
 
+  /** Each group's last place again, where more of them fit the cache. */
+  private long[] thresholds = new long[0];
+
   private long taken;
 
   PerGroupTopNThresholds(int places, boolean distinct) {
@@ -28,7 +31,7 @@ final class PerGroupTopNThresholds {
 
   /** The memory that this takes once it has room for so many groups. */
   long bytesFor(int groups) {
-    return Long.BYTES * lengthFor(groups);
+    return Long.BYTES * (lengthFor(groups) + lengthFor(groups) / places);
   }
 
   void grow(int groups) {
@@ -36,6 +39,8 @@ final class PerGroupTopNThresholds {
     if (lengthFor(groups) > before) {
       prefixes = Arrays.copyOf(prefixes, Math.toIntExact(lengthFor(groups)));
       Arrays.fill(prefixes, before, prefixes.length, Long.MAX_VALUE);
+      thresholds = Arrays.copyOf(thresholds, prefixes.length / places);
+      Arrays.fill(thresholds, before / places, thresholds.length, Long.MAX_VALUE);
     }
   }
 
@@ -52,11 +57,22 @@ final class PerGroupTopNThresholds {
       prefixes[at] = prefixes[at - 1];
     }
     prefixes[at] = prefix;
+    thresholds[group] = prefixes[last];
   }
 
-  /** Whether a row may still be within the limit. */
-  boolean admits(int group, long prefix) {
-    return prefix <= prefixes[(group + 1) * places - 1];
+  /** Lists those of some rows that may still be within the limit, possibly in place. */
+  int admit(int[] groups, long[] ofRows, int[] tried, int count, int[] admitted) {
+    long[] limits = thresholds;
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      int row = tried[i];
+      long limit = limits[groups[row]];
+      long room = limit - ofRows[row];
+      admitted[kept] = row;
+      // The sign of the difference, corrected for overflow, since a branch would be mispredicted.
+      kept += (int) (~(room ^ ((limit ^ ofRows[row]) & (room ^ limit))) >>> 63);
+    }
+    return kept;
   }
 
   private long lengthFor(int groups) {

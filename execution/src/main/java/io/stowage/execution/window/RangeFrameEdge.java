@@ -2,7 +2,9 @@ package io.stowage.execution.window;
 
 import io.stowage.columns.compare.NumericOrder;
 import io.stowage.columns.time.DateTimeArithmetic;
+import io.stowage.columns.vector.ArrayGathers;
 import io.stowage.columns.vector.DoubleVector;
+import io.stowage.columns.vector.IntArrays;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.Vector;
@@ -74,31 +76,53 @@ final class RangeFrameEdge implements WindowFrameBounds.Edge {
   }
 
   @Override
-  public void locate(CurrentWindowPage page, long[] edges) {
+  public WindowFrameBounds.Edges locate(CurrentWindowPage page) {
     Vector own = page.batch().column(position);
-    long[] starts = page.partitions().starts();
-    // An edge that precedes its row need not wait for the end of the partition.
-    long[] ends =
-        (precedes ? page.peers() : page.partitions()).ends(WindowGroupBoundaries.ALL_THE_WAY);
-    long[] peers =
-        isEnd ? page.peers().ends(WindowGroupBoundaries.ALL_THE_WAY) : page.peers().starts();
+    int rows = page.rows();
+    // Peers share their edge, so it is found for the first of them.
+    int[] firstPeers = page.arena().ints(rows + 1);
+    int[] marks = page.arena().copyOf(page.peers().marks(), 0, rows);
+    marks[0] = 1;
+    int groups = IntArrays.positionsOfOnes(marks, rows, firstPeers);
+    long[] edges = page.arena().longs(groups);
+    int[] positions = page.arena().ints(groups);
     long[] plain = plainKeys(own);
-    for (int i = 0; i < page.rows(); i++) {
-      edge = own.isNull(i) ? peers[i] : Math.max(edge, starts[i]);
-      if (plain != null && edge >= page.start() && edge < page.end()) {
-        int limit = (int) (Math.min(ends[i], page.end()) - page.start());
-        edge =
-            page.start()
-                + firstBeyond(plain, (int) (edge - page.start()), limit, plain[i] + shortStep);
-        if (edge < page.end()) {
-          edges[i] = edge;
-          continue;
-        }
+    for (int group = 0; group < groups; group++) {
+      advanceTo(page, firstPeers[group], own, plain);
+      edges[group] = edge;
+      positions[group] =
+          Math.clamp(edge - page.start(), -WindowGroupBoundaries.FAR, WindowGroupBoundaries.FAR);
+    }
+    int[] groupOfRow = page.arena().ints(rows);
+    IntArrays.runningTotals(-1, marks, rows, groupOfRow, 0);
+    return new WindowFrameBounds.Edges(
+        ArrayGathers.gather(positions, groupOfRow, rows, page.arena()), i -> edges[groupOfRow[i]]);
+  }
+
+  /** Moves the edge on to that of the page's row at this position. */
+  private void advanceTo(CurrentWindowPage page, int at, Vector own, long @Nullable [] plain) {
+    if (own.isNull(at)) {
+      edge =
+          isEnd
+              ? page.peers().endOf(at, WindowGroupBoundaries.ALL_THE_WAY)
+              : page.peers().startOf(at);
+      return;
+    }
+    // An edge that precedes its row need not wait for the end of the partition.
+    long end =
+        (precedes ? page.peers() : page.partitions()).endOf(at, WindowGroupBoundaries.ALL_THE_WAY);
+    edge = Math.max(edge, page.partitions().startOf(at));
+    if (plain != null && edge >= page.start() && edge < page.end()) {
+      int limit = (int) (Math.min(end, page.end()) - page.start());
+      edge =
+          page.start()
+              + firstBeyond(plain, (int) (edge - page.start()), limit, plain[at] + shortStep);
+      if (edge < page.end()) {
+        return;
       }
-      while (!own.isNull(i) && edge < ends[i] && isBeforeEdge(edge, own, i)) {
-        edge++;
-      }
-      edges[i] = edge;
+    }
+    while (edge < end && isBeforeEdge(edge, own, at)) {
+      edge++;
     }
   }
 

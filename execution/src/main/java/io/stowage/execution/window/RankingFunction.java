@@ -1,10 +1,12 @@
 package io.stowage.execution.window;
 
+import io.stowage.columns.expression.SelectionVectors;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.expr.WindowCall;
 import io.stowage.model.plan.Values;
+import java.util.function.IntToLongFunction;
 
 /**
  * The ranking functions, which depend only on a row's position in its partition. ROW_NUMBER, RANK
@@ -22,8 +24,9 @@ final class RankingFunction implements WindowFunction {
   public Values evaluate(CurrentWindowPage page) {
     return Values.of(
         switch (kind) {
-          case ROW_NUMBER -> rowNumbers(page);
-          case RANK -> ranks(page);
+          case ROW_NUMBER ->
+              placesOf(SelectionVectors.all(page.rows()), i -> page.start() + i, page);
+          case RANK -> placesOf(page.peers().starts(), page.peers()::startOf, page);
           case DENSE_RANK -> denseRanks(page);
           case PERCENT_RANK -> percentRanks(page);
           case CUME_DIST -> cumulativeShares(page);
@@ -32,80 +35,72 @@ final class RankingFunction implements WindowFunction {
 
   /** NTILE: the first tiles take one row more than the others. */
   static Vector tiles(CurrentWindowPage page, long tiles) {
-    long[] starts = page.partitions().starts();
-    long[] ends = page.partitions().ends(WindowGroupBoundaries.ALL_THE_WAY);
     long[] values = page.arena().longs(page.rows());
     for (int i = 0; i < page.rows(); ) {
-      long position = page.start() + i - starts[i];
-      long small = (ends[i] - starts[i]) / tiles;
-      long larger = (ends[i] - starts[i]) % tiles;
+      long position = page.start() + i - page.partitions().startOf(i);
+      long small = partitionRows(page, i) / tiles;
+      long larger = partitionRows(page, i) % tiles;
       boolean inLarger = position < larger * (small + 1);
       long tile = 1 + (inLarger ? position / (small + 1) : (position - larger) / small);
       long left = tile * small + Math.min(tile, larger) - position;
-      for (long end = Math.min(page.rows(), i + left); i < end; i++) {
+      for (int end = (int) Math.min(page.rows(), i + left); i < end; i++) {
         values[i] = tile;
       }
     }
-    return positions(values, page);
+    return LongVector.bounded(values, 1, tiles, null, page.rows(), page.arena());
   }
 
-  private static Vector rowNumbers(CurrentWindowPage page) {
-    long[] starts = page.partitions().starts();
-    long[] values = page.arena().longs(page.rows());
-    long first = page.start() + 1;
-    for (int i = 0; i < page.rows(); i++) {
-      values[i] = first + i - starts[i];
+  /** The place from 1 that a row has in the partition, given as a position and as a number. */
+  private static Vector placesOf(
+      int[] positions, IntToLongFunction numbers, CurrentWindowPage page) {
+    int rows = page.rows();
+    int[] starts = page.partitions().starts();
+    if (starts[0] == -WindowGroupBoundaries.FAR) {
+      return LongVector.generate(
+          rows, i -> numbers.applyAsLong(i) - page.partitions().startOf(i) + 1);
     }
-    return positions(values, page);
-  }
-
-  private static Vector ranks(CurrentWindowPage page) {
-    long[] starts = page.partitions().starts();
-    long[] peers = page.peers().starts();
-    long[] values = page.arena().longs(page.rows());
-    for (int i = 0; i < page.rows(); i++) {
-      values[i] = peers[i] - starts[i] + 1;
+    int[] codes = page.arena().ints(rows);
+    for (int i = 0; i < rows; i++) {
+      codes[i] = positions[i] - starts[i];
     }
-    return positions(values, page);
+    return LongVector.coded(codes, 1, 1, rows - 1 - starts[0], null, rows, page.arena());
   }
 
   private Vector denseRanks(CurrentWindowPage page) {
-    long[] starts = page.partitions().starts();
-    long[] peers = page.peers().starts();
-    long[] values = page.arena().longs(page.rows());
-    for (int i = 0; i < page.rows(); i++) {
-      long row = page.start() + i;
-      denseRank = (starts[i] == row ? 0 : denseRank) + (peers[i] == row ? 1 : 0);
-      values[i] = denseRank;
+    int rows = page.rows();
+    int[] partitions = page.partitions().marks();
+    int[] peers = page.peers().marks();
+    long[] values = page.arena().longs(rows);
+    long most = denseRank + rows;
+    long rank = denseRank;
+    for (int i = 0; i < rows; i++) {
+      rank = (rank & (partitions[i] - 1L)) + peers[i];
+      values[i] = rank;
     }
-    return positions(values, page);
+    denseRank = rank;
+    return LongVector.bounded(values, 1, most, null, rows, page.arena());
   }
 
   private static Vector percentRanks(CurrentWindowPage page) {
-    long[] starts = page.partitions().starts();
-    long[] ends = page.partitions().ends(WindowGroupBoundaries.ALL_THE_WAY);
-    long[] peers = page.peers().starts();
-    double[] values = new double[page.rows()];
-    for (int i = 0; i < page.rows(); i++) {
-      values[i] = (double) (peers[i] - starts[i]) / (double) Math.max(ends[i] - starts[i] - 1, 1);
-    }
-    return DoubleVector.of(values);
+    return DoubleVector.generate(
+        page.rows(),
+        i ->
+            (double) (page.peers().startOf(i) - page.partitions().startOf(i))
+                / (double) Math.max(partitionRows(page, i) - 1, 1));
   }
 
   private static Vector cumulativeShares(CurrentWindowPage page) {
-    long[] starts = page.partitions().starts();
-    long[] ends = page.partitions().ends(WindowGroupBoundaries.ALL_THE_WAY);
-    long[] peerEnds = page.peers().ends(WindowGroupBoundaries.ALL_THE_WAY);
-    double[] values = new double[page.rows()];
-    for (int i = 0; i < page.rows(); i++) {
-      values[i] = (double) (peerEnds[i] - starts[i]) / (double) (ends[i] - starts[i]);
-    }
-    return DoubleVector.of(values);
+    return DoubleVector.generate(
+        page.rows(),
+        i ->
+            (double)
+                    (page.peers().endOf(i, WindowGroupBoundaries.ALL_THE_WAY)
+                        - page.partitions().startOf(i))
+                / (double) partitionRows(page, i));
   }
 
-  /** Numbers from 1, none of which exceeds its row's position in its partition. */
-  private static Vector positions(long[] values, CurrentWindowPage page) {
-    return LongVector.bounded(
-        values, 1, page.end() - page.partitions().starts()[0], null, page.rows(), page.arena());
+  private static long partitionRows(CurrentWindowPage page, int position) {
+    return page.partitions().endOf(position, WindowGroupBoundaries.ALL_THE_WAY)
+        - page.partitions().startOf(position);
   }
 }

@@ -1,8 +1,10 @@
 package io.stowage.execution.window;
 
 import io.stowage.columns.compare.SortKeyPrefixes;
+import io.stowage.columns.expression.SelectionVectors;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.execution.hash.GroupIdHashTable;
 import io.stowage.execution.memory.MemoryReservation;
 import io.stowage.execution.operator.BatchOperator;
@@ -50,6 +52,7 @@ public final class TopNPerGroupOperator extends SingleInputOperator {
   private final Deque<Batch> released = new ArrayDeque<>();
   private final List<Batch> candidates = new ArrayList<>();
   private @Nullable GroupState groupState;
+  private final VectorArena scratch = VectorArena.reusing();
   private long rowsSeen;
   private long rowsHeld;
 
@@ -115,14 +118,19 @@ public final class TopNPerGroupOperator extends SingleInputOperator {
     }
     leaders.grow(now.groups().size());
     long[] prefixes = prefixes(batch);
-    long[] groupColumn = new long[batch.rows()];
-    for (int row = 0; row < groupColumn.length; row++) {
-      leaders.offer(groups[row], prefixes[row]);
-      groupColumn[row] = groups[row];
+    int rows = batch.rows();
+    int[] admitted = scratch.ints(rows);
+    int count = leaders.admit(groups, prefixes, SelectionVectors.all(rows), rows, admitted);
+    for (int i = 0; i < count; i++) {
+      leaders.offer(groups[admitted[i]], prefixes[admitted[i]]);
     }
-    rowsSeen += batch.rows();
-    Batch extra = Batch.of(batch.rows(), LongVector.of(groupColumn), LongVector.of(prefixes));
-    boolean fits = hold(batch.beside(extra), leaders);
+    rowsSeen += rows;
+    Batch extra =
+        Batch.of(
+            rows,
+            LongVector.coded(groups, 0, 1, now.groups().size(), null, rows, scratch),
+            new LongVector(prefixes, null, rows, scratch));
+    boolean fits = hold(batch.beside(extra), admitted, count, leaders);
     if (!fits || rowsHeld > 2 * leaders.taken() + ROWS_BETWEEN_PRUNINGS) {
       long before = rowsHeld;
       pruneCandidates(leaders);
@@ -141,24 +149,30 @@ public final class TopNPerGroupOperator extends SingleInputOperator {
           : new long[batch.rows()];
     }
     SortKey first = plan.order().getFirst();
-    return new SortKeyPrefixes(first.direction())
-        .of(ColumnPositions.vector(first.column(), columns(), batch));
+    long[] prefixes = scratch.longs(batch.rows());
+    new SortKeyPrefixes(first.direction())
+        .fill(ColumnPositions.vector(first.column(), columns(), batch), prefixes, 0);
+    return prefixes;
   }
 
-  /** Keeps the rows that may be within the limit, and says whether memory was granted for them. */
-  private boolean hold(Batch batch, PerGroupTopNThresholds leaders) {
-    long[] groups = ((LongVector) batch.column(batch.width() - GROUP_FROM_END)).values();
+  /**
+   * Keeps those tried rows that may be within the limit, and says whether memory was granted for
+   * them.
+   */
+  private boolean hold(Batch batch, int[] tried, int triedCount, PerGroupTopNThresholds leaders) {
+    int[] groups = ((LongVector) batch.column(batch.width() - GROUP_FROM_END)).ints();
     long[] prefixes = ((LongVector) batch.column(batch.width() - PREFIX_FROM_END)).values();
-    int[] rows = new int[batch.rows()];
-    int count = 0;
-    for (int row = 0; row < rows.length; row++) {
-      rows[count] = row;
-      count += leaders.admits((int) groups[row], prefixes[row]) ? 1 : 0;
-    }
-    if (count == 0) {
+    int[] rows = scratch.ints(batch.rows());
+    int count = leaders.admit(groups, prefixes, tried, triedCount, rows);
+    Batch kept =
+        count == 0
+            ? null
+            : (count == batch.rows() ? batch : batch.drawingFrom(scratch).select(rows, count))
+                .compact();
+    scratch.recycle();
+    if (kept == null) {
       return true;
     }
-    Batch kept = (count == rows.length ? batch : batch.select(rows, count)).compact();
     candidates.add(kept);
     rowsHeld += count;
     long total = candidateMemory.bytes() + kept.retainedBytes();
@@ -174,7 +188,8 @@ public final class TopNPerGroupOperator extends SingleInputOperator {
     candidateMemory.close();
     rowsHeld = 0;
     while (!earlier.isEmpty()) {
-      hold(earlier.removeFirst(), leaders);
+      Batch batch = earlier.removeFirst();
+      hold(batch, SelectionVectors.all(batch.rows()), batch.rows(), leaders);
     }
   }
 

@@ -43,16 +43,21 @@ final class WindowAggregateFunction implements WindowFunction {
 
   /** Leaves only the frames that reach into other pages to the accumulator, where it can. */
   private Vector ofWholePage(CurrentWindowPage page) {
-    List<Vector> parts = new ArrayList<>(List.of(between(0, 1)));
-    FramesWithinPage.Results inner = withinPage.compute(page, parts.getFirst());
-    int done = 1;
+    List<Vector> parts = new ArrayList<>();
+    if (page.startsOpen()) {
+      parts.add(between(0, 1).repeat(0, 1));
+    }
+    int done = parts.size();
+    FramesWithinPage.Results inner = withinPage.compute(page, done == 0 ? null : parts.getFirst());
     if (inner != null) {
       if (inner.firstRow() > done) {
         parts.add(between(done, inner.firstRow()));
       }
       parts.add(inner.values());
       done = inner.firstRow() + inner.values().size();
-      state.slideTo(frames.from()[done - 1], frames.to()[done - 1]);
+      if (page.endsOpen()) {
+        state.slideTo(frames.from(done - 1), frames.to(done - 1));
+      }
     }
     if (done < page.rows()) {
       parts.add(between(done, page.rows()));
@@ -65,7 +70,7 @@ final class WindowAggregateFunction implements WindowFunction {
     long taken = 0;
     for (int i = first; concatenates && i < end; i++) {
       if (i == first || startsFrame(i)) {
-        taken += Math.max(0, frames.to()[i] - frames.from()[i]);
+        taken += Math.max(0, frames.to(i) - frames.from(i));
         if (i > first && taken > operands) {
           return i;
         }
@@ -75,17 +80,21 @@ final class WindowAggregateFunction implements WindowFunction {
   }
 
   private boolean startsFrame(int row) {
-    return frames.from()[row] != frames.from()[row - 1] || frames.to()[row] != frames.to()[row - 1];
+    return frames.from(row) != frames.from(row - 1) || frames.to(row) != frames.to(row - 1);
   }
 
   private Vector between(int first, int end) {
-    long[] from = frames.from();
-    long[] to = frames.to();
+    long from = -1;
+    long to = -1;
     int[] resultOf = new int[end - first];
     int results = 0;
     for (int i = first; i < end; i++) {
-      if (i == first || startsFrame(i)) {
-        state.slideTo(from[i], to[i]);
+      long start = frames.from(i);
+      long stop = frames.to(i);
+      if (start != from || stop != to) {
+        from = start;
+        to = stop;
+        state.slideTo(from, to);
         state.noteResult();
         results++;
       }

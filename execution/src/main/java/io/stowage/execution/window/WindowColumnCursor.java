@@ -51,6 +51,15 @@ final class WindowColumnCursor {
 
   /** The values at rows that never descend, with a NULL for each negative row. */
   Vector gather(long[] rows, int from, int to, DataType type, VectorArena arena) {
+    int first = from;
+    while (first < to && rows[first] < 0) {
+      first++;
+    }
+    if (first == to) {
+      return Vector.allNull(type, to - from);
+    }
+    // The page in hand may have been lent, so not even the padding is read from it.
+    seek(rows[first]);
     List<Vector> parts = new ArrayList<>();
     int[] chosen = arena.ints(to - from);
     for (int i = from; i < to; ) {
@@ -58,12 +67,9 @@ final class WindowColumnCursor {
       for (; i < to && rows[i] < end; i++) {
         chosen[taken++] = (int) ((rows[i] - start) | (rows[i] >> 63));
       }
-      if (taken > 0) {
-        Vector part =
-            end == 0 ? Vector.allNull(type, taken) : vector.gatherOrNull(chosen, taken, arena);
-        // Text would keep its whole page alive, and every row may come from another page.
-        parts.add(i < to && part instanceof TextVector ? part.compact() : part);
-      }
+      Vector part = vector.gatherOrNull(chosen, taken, arena);
+      // Text would keep its whole page alive, and every row may come from another page.
+      parts.add(i < to && part instanceof TextVector ? part.compact() : part);
       if (i < to) {
         turnTo(rows[i]);
       }

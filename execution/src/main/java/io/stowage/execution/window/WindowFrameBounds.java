@@ -1,5 +1,7 @@
 package io.stowage.execution.window;
 
+import io.stowage.columns.expression.SelectionVectors;
+import io.stowage.columns.vector.IntArrays;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.SortKey;
@@ -11,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.IntToLongFunction;
 
 /**
  * Computes the window frame of each row of the current page, as the row numbers from {@code from}
@@ -20,17 +23,24 @@ import java.util.function.Function;
 final class WindowFrameBounds {
   /** Finds one side of each row's frame: its first row, or the row after its last. */
   interface Edge {
-    void locate(CurrentWindowPage page, long[] edges);
+    Edges locate(CurrentWindowPage page);
 
     default long firstRowNeeded() {
       return Long.MAX_VALUE;
     }
   }
 
+  /**
+   * One side of a page's frames, as {@linkplain WindowGroupBoundaries positions} and as row
+   * numbers.
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Edges(int[] positions, IntToLongFunction rows) {}
+
   private final Edge start;
   private final Edge end;
-  private long[] from = new long[0];
-  private long[] to = new long[0];
+  private Edges from = new Edges(new int[0], _ -> 0);
+  private Edges to = from;
 
   WindowFrameBounds(
       WindowFrame frame, List<SortKey> order, WindowRowBuffer pages, List<Column> columns) {
@@ -55,23 +65,25 @@ final class WindowFrameBounds {
   }
 
   void advance(CurrentWindowPage page) {
-    if (from.length < page.rows()) {
-      from = new long[page.rows()];
-      to = new long[page.rows()];
-    }
-    start.locate(page, from);
-    end.locate(page, to);
-    for (int i = 0; i < page.rows(); i++) {
-      to[i] = Math.max(to[i], from[i]);
-    }
+    from = start.locate(page);
+    to = end.locate(page);
   }
 
-  long[] from() {
-    return from;
+  long from(int position) {
+    return from.rows().applyAsLong(position);
   }
 
-  long[] to() {
-    return to;
+  long to(int position) {
+    return Math.max(to.rows().applyAsLong(position), from(position));
+  }
+
+  int[] fromPositions() {
+    return from.positions();
+  }
+
+  /** That of an empty frame may be before its start. */
+  int[] toPositions() {
+    return to.positions();
   }
 
   long firstRowNeeded() {
@@ -80,10 +92,13 @@ final class WindowFrameBounds {
 
   private static Edge edgeOf(
       Function<CurrentWindowPage, WindowGroupBoundaries> kind, boolean isEnd) {
-    return (page, edges) -> {
+    return page -> {
       WindowGroupBoundaries groups = kind.apply(page);
-      long[] found = isEnd ? groups.ends(WindowGroupBoundaries.ALL_THE_WAY) : groups.starts();
-      System.arraycopy(found, 0, edges, 0, page.rows());
+      return isEnd
+          ? new Edges(
+              groups.ends(WindowGroupBoundaries.ALL_THE_WAY),
+              i -> groups.endOf(i, WindowGroupBoundaries.ALL_THE_WAY))
+          : new Edges(groups.starts(), groups::startOf);
     };
   }
 
@@ -91,13 +106,27 @@ final class WindowFrameBounds {
     long step =
         Math.clamp(distance, -WindowGroupBoundaries.ALL_THE_WAY, WindowGroupBoundaries.ALL_THE_WAY)
             + (isEnd ? 1 : 0);
-    return (page, edges) -> {
-      long[] starts = page.partitions().starts();
-      long[] ends = page.partitions().ends(Math.max(step - 1, 0));
+    int shortStep = Math.clamp(step, -WindowGroupBoundaries.FAR, WindowGroupBoundaries.FAR);
+    return page -> {
+      WindowGroupBoundaries partitions = page.partitions();
+      int rows = page.rows();
       long first = page.start() + step;
-      for (int i = 0; i < page.rows(); i++) {
-        edges[i] = Math.min(Math.max(first + i, starts[i]), ends[i]);
+      int[] edges = IntArrays.linear(shortStep, 1, SelectionVectors.all(rows), rows, page.arena());
+      if (step < 0) {
+        int[] starts = partitions.starts();
+        for (int i = 0; i < rows; i++) {
+          edges[i] = Math.max(edges[i], starts[i]);
+        }
+        return new Edges(edges, i -> Math.max(first + i, partitions.startOf(i)));
       }
+      if (step > 1) {
+        int[] ends = partitions.ends(step - 1);
+        for (int i = 0; i < rows; i++) {
+          edges[i] = Math.min(edges[i], ends[i]);
+        }
+        return new Edges(edges, i -> Math.min(first + i, partitions.endOf(i, step - 1)));
+      }
+      return new Edges(edges, i -> first + i);
     };
   }
 

@@ -1,24 +1,31 @@
 package io.stowage.execution.window;
 
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.VectorArena;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds where the window partition, or the peer group, of each row of the current page starts and
- * ends.
+ * ends. Arrays hold positions in the page, which are negative before it, and are cut off at {@link
+ * #FAR}. Single rows are given by their numbers in the whole input.
  */
 final class WindowGroupBoundaries {
   /** An unlimited look-ahead. Adding a row number to it does not overflow. */
   static final long ALL_THE_WAY = 1L << 61;
 
+  /** Beyond any page. A sum of three such distances does not overflow. */
+  static final int FAR = 1 << 29;
+
   private final WindowRowBuffer pages;
   private final WindowRowBuffer.BoundaryFlag mark;
+
   private long pageStart;
   private int rows;
   private int[] marks = new int[0];
-  private long[] starts = new long[0];
-  private long[] ends = new long[0];
-  private boolean hasStarts;
-  private boolean hasEnds;
+  private VectorArena arena = VectorArena.HEAP;
+  private int @Nullable [] starts;
+  private int @Nullable [] ends;
 
   /** The start of the last group of the pages before this one. */
   private long carriedStart = -1;
@@ -34,66 +41,86 @@ final class WindowGroupBoundaries {
   }
 
   /** Moves on to the next page. */
-  void advance(WindowRowBuffer.Page page, Batch batch) {
-    for (int i = rows - 1; i >= 0 && carriedStart < pageStart; i--) {
-      carriedStart = (marks[i] & mark.bit) != 0 ? pageStart + i : carriedStart;
+  void advance(WindowRowBuffer.Page page, Batch batch, VectorArena lender) {
+    // The marks of a page that ended with its partition were lent, and are gone.
+    for (int i = rows - 1; page.firstPartition() > 0 && i >= 0 && carriedStart < pageStart; i--) {
+      carriedStart = marks[i] != 0 ? pageStart + i : carriedStart;
     }
     pageStart = page.start();
     rows = page.rows();
-    marks = WindowRowBuffer.marksOf(batch);
-    hasStarts = false;
-    hasEnds = false;
-    if (starts.length < rows) {
-      starts = new long[rows];
-      ends = new long[rows];
-    }
-
+    marks = mark.marksOf(batch);
+    arena = lender;
+    starts = null;
+    ends = null;
     if (reach < page.end()) {
       reach = page.end();
-      endsAtReach = false;
+      endsAtReach = !page.endsOpen();
     }
   }
 
-  /** The first row of each row's group. */
-  long[] starts() {
-    if (!hasStarts) {
-      long start = carriedStart;
-      int shift = Integer.numberOfTrailingZeros(mark.bit);
-      for (int i = 0; i < rows; i++) {
-        start = Math.max(start, (pageStart + i) & -(marks[i] >> shift & 1));
-        starts[i] = start;
-      }
-      hasStarts = true;
+  /** 1 at each group's first row, and otherwise 0. */
+  int[] marks() {
+    return marks;
+  }
+
+  /** The position of the first row of each row's group. */
+  int[] starts() {
+    if (starts == null) {
+      starts = latestMarks(marks, rows, position(carriedStart), arena.ints(rows));
     }
     return starts;
   }
 
+  private static int[] latestMarks(int[] marks, int rows, int before, int[] latest) {
+    int start = before;
+    for (int i = 0; i < rows; i++) {
+      start = Math.max(start, i | ((marks[i] - 1) << 31));
+      latest[i] = start;
+    }
+    return latest;
+  }
+
+  long startOf(int position) {
+    int start = starts()[position];
+    return start < 0 ? carriedStart : pageStart + start;
+  }
+
   /**
-   * The row after each row's group. The last group is followed at least {@code ahead} rows beyond
-   * the page; if it goes on after that, it may seem to end there.
+   * The position after each row's group. The last group is followed at least {@code ahead} rows
+   * beyond the page; if it goes on after that, it may seem to end there.
    */
-  long[] ends(long ahead) {
+  int[] ends(long ahead) {
     long known = reach;
     follow(pageStart + rows + Math.min(ahead, ALL_THE_WAY));
-    if (!hasEnds || reach != known) {
-      long end = reach;
-      int shift = Integer.numberOfTrailingZeros(mark.bit);
-      for (int i = rows - 1; i >= 0; i--) {
-        ends[i] = end;
-        end = Math.min(end, pageStart + i + ALL_THE_WAY * (~marks[i] >> shift & 1));
-      }
-      hasEnds = true;
+    if (ends == null || reach != known) {
+      ends = nextMarks(marks, rows, position(reach), arena.ints(rows));
     }
     return ends;
   }
 
+  private static int[] nextMarks(int[] marks, int rows, int after, int[] next) {
+    int end = after;
+    for (int i = rows - 1; i >= 0; i--) {
+      next[i] = end;
+      end = Math.min(end, i | ((marks[i] - 1) >>> 1));
+    }
+    return next;
+  }
+
+  long endOf(int position, long ahead) {
+    int end = ends(ahead)[position];
+    return end >= rows ? reach : pageStart + end;
+  }
+
+  private int position(long row) {
+    return Math.clamp(row - pageStart, -FAR, FAR);
+  }
+
   private void follow(long limit) {
     while (!endsAtReach && reach < limit) {
-      WindowRowBuffer.Page page = pages.at(reach);
-      if (page != null) {
-        reach = page.first(mark);
-      }
-      endsAtReach = page == null || reach < page.end();
+      WindowRowBuffer.Page page = Objects.requireNonNull(pages.at(reach));
+      reach = page.first(mark);
+      endsAtReach = reach < page.end() || !page.endsOpen();
     }
   }
 }

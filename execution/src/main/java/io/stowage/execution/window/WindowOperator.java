@@ -11,6 +11,7 @@ import io.stowage.execution.operator.CloseableResource;
 import io.stowage.execution.operator.CoalesceBatchesOperator;
 import io.stowage.execution.operator.SingleInputOperator;
 import io.stowage.execution.operator.TaskContext;
+import io.stowage.execution.rowwise.ProjectOperator;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
@@ -19,6 +20,7 @@ import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.expr.WindowCall;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
+import io.stowage.model.plan.Project;
 import io.stowage.model.plan.Window;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
@@ -56,8 +58,9 @@ public final class WindowOperator extends SingleInputOperator {
   /** The page that is being returned, its functions' values, and how many rows have gone. */
   private Batch page = Batch.of(0);
 
-  private List<WindowFunction.Values> values = List.of();
+  private final List<WindowFunction.Values> values = new ArrayList<>();
   private int returned;
+  private boolean endsOpen;
 
   public WindowOperator(TaskContext context, Window plan, BatchOperator input) {
     super(input);
@@ -90,6 +93,23 @@ public final class WindowOperator extends SingleInputOperator {
     this.functions = plan.calls().stream().map(call -> function(call, plan.order())).toList();
   }
 
+  public static boolean onlyNumbersRows(Window plan) {
+    return plan.calls().stream()
+        .allMatch(
+            call ->
+                call instanceof WindowCall.Ranking ranking
+                    && ranking.kind() == WindowCall.Ranking.Kind.ROW_NUMBER);
+  }
+
+  /** A window that {@link #onlyNumbersRows}, over partitions of one row each. */
+  public static BatchOperator ofSingleRows(Window plan, BatchOperator input) {
+    Stream<Project.Assignment> kept =
+        input.columns().stream().map(column -> new Project.Assignment(column, column));
+    Stream<Project.Assignment> ones =
+        plan.calls().stream().map(call -> new Project.Assignment(call.output(), Literal.bigint(1)));
+    return ProjectOperator.of(new Project(Stream.concat(kept, ones).toList()), input);
+  }
+
   @Override
   public List<Column> columns() {
     return columns;
@@ -98,6 +118,7 @@ public final class WindowOperator extends SingleInputOperator {
   @Override
   public void allowReuse() {
     arena = VectorArena.reusing();
+    pages.allowReuse();
   }
 
   @Override
@@ -118,7 +139,11 @@ public final class WindowOperator extends SingleInputOperator {
     reserveStates();
     if (returned == page.rows()) {
       pages.discardBefore(
-          functions.stream().mapToLong(WindowFunction::firstRowNeeded).reduce(answered, Math::min));
+          endsOpen
+              ? functions.stream()
+                  .mapToLong(WindowFunction::firstRowNeeded)
+                  .reduce(answered, Math::min)
+              : answered);
     }
     return rows;
   }
@@ -131,11 +156,15 @@ public final class WindowOperator extends SingleInputOperator {
     }
     arena.recycle();
     Batch batch = pages.load(next);
-    partitions.advance(next, batch);
-    peers.advance(next, batch);
+    partitions.advance(next, batch, arena);
+    peers.advance(next, batch, arena);
+    endsOpen = next.endsOpen();
     CurrentWindowPage current =
-        new CurrentWindowPage(next.start(), batch, partitions, peers, arena);
-    values = functions.stream().map(each -> each.evaluate(current)).toList();
+        new CurrentWindowPage(next.start(), batch, endsOpen, partitions, peers, arena);
+    values.clear();
+    for (WindowFunction function : functions) {
+      values.add(function.evaluate(current));
+    }
     page = batch.project(passedOn).drawingFrom(arena);
     returned = 0;
     answered = next.end();
@@ -161,7 +190,10 @@ public final class WindowOperator extends SingleInputOperator {
    * row of a frame.
    */
   private void reserveStates() {
-    long bytes = functions.stream().mapToLong(WindowFunction::bytes).sum();
+    long bytes = 0;
+    for (WindowFunction function : functions) {
+      bytes += function.bytes();
+    }
     if (!memory.tryResize(bytes)
         && !texts.isEmpty()
         && bytes > MOST_ROWS_IN_STATES * (long) RowSizeAndCancellationGuard.current().rowBytes()) {

@@ -9,6 +9,7 @@ import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.operator.CloseableResource;
 import io.stowage.execution.operator.KeyChangeDetector;
 import io.stowage.execution.operator.TaskContext;
+import io.stowage.execution.operator.WholeRunsOperator;
 import io.stowage.execution.spill.SpillFile;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.SortKey;
@@ -16,6 +17,7 @@ import io.stowage.model.expr.WindowCall;
 import io.stowage.model.expr.WindowFrame;
 import io.stowage.model.plan.Window;
 import io.stowage.model.type.DataType;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -26,11 +28,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Buffers the input rows that window functions may still need, as pages of one batch each. Rows are
  * numbered from zero. It reads ahead on demand, and spills the pages for which memory is refused.
+ *
+ * <p>Most pages end with a partition. No function reads beyond such a page, or comes back to it, so
+ * it stays lent. Only a page that ends within a large partition is copied.
  */
 final class WindowRowBuffer implements CloseableResource {
-  private static final Column MARKS = new Column(-1, "marks", DataType.BIGINT);
-
-  private static final int BOTH_MARKS = BoundaryFlag.PARTITION.bit | BoundaryFlag.PEERS.bit;
+  private static final List<Column> MARKS =
+      List.of(
+          new Column(-1, "peers", DataType.BOOLEAN), new Column(-2, "partition", DataType.BOOLEAN));
 
   /** The current page and its neighbours stay in memory without asking the pool. */
   private static final int ALWAYS_RESIDENT = 3;
@@ -40,19 +45,24 @@ final class WindowRowBuffer implements CloseableResource {
     PARTITION(1),
     PEERS(2);
 
-    final int bit;
+    private final int fromLastColumn;
 
-    BoundaryFlag(int bit) {
-      this.bit = bit;
+    BoundaryFlag(int fromLastColumn) {
+      this.fromLastColumn = fromLastColumn;
+    }
+
+    int[] marksOf(Batch page) {
+      return ((LongVector) page.column(page.width() - fromLastColumn)).ints();
     }
   }
 
   /**
-   * One batch of the input, with one more column that holds the bits of each row's marks.
+   * One batch of the input, with one more column for each {@link BoundaryFlag}.
    *
    * @param resident absent if the page is the {@code block}-th of the spill file
    * @param firstPartition where in the page the first partition begins; its size if none does
    * @param firstPeers likewise for a group of peers
+   * @param endsOpen whether its last partition goes on in the next page
    */
   record Page(
       long start,
@@ -61,7 +71,8 @@ final class WindowRowBuffer implements CloseableResource {
       long bytes,
       int block,
       int firstPartition,
-      int firstPeers) {
+      int firstPeers,
+      boolean endsOpen) {
     long end() {
       return start + rows;
     }
@@ -71,8 +82,8 @@ final class WindowRowBuffer implements CloseableResource {
     }
   }
 
-  private final BatchOperator input;
-  private final KeyChangeDetector partitions;
+  private final WholeRunsOperator input;
+  private final VectorArena arena = VectorArena.reusing();
 
   /** Absent if no function asks for peers. */
   private final @Nullable KeyChangeDetector peers;
@@ -88,9 +99,7 @@ final class WindowRowBuffer implements CloseableResource {
   /** Also tracks the longest value in the columns {@code texts}. */
   WindowRowBuffer(TaskContext context, Window plan, BatchOperator input, List<Column> texts) {
     this.texts = input.positionsOf(texts);
-    this.input = input;
-    input.allowReuse();
-    this.partitions = new KeyChangeDetector(input.positionsOf(plan.keys()));
+    this.input = new WholeRunsOperator(input, input.positionsOf(plan.keys()));
     this.peers =
         plan.calls().stream().noneMatch(WindowRowBuffer::readsPeers)
             ? null
@@ -98,7 +107,12 @@ final class WindowRowBuffer implements CloseableResource {
                 input.positionsOf(plan.order().stream().map(SortKey::column).toList()));
     this.memory = context.reserve();
     this.spilled =
-        new SpillFile(context, Stream.concat(input.columns().stream(), Stream.of(MARKS)).toList());
+        new SpillFile(context, Stream.concat(input.columns().stream(), MARKS.stream()).toList());
+  }
+
+  /** As {@link BatchOperator#allowReuse}, for the pages that end with a partition. */
+  void allowReuse() {
+    input.allowReuse();
   }
 
   /** The page of a row that has not been discarded; null if the input ends before that row. */
@@ -108,7 +122,7 @@ final class WindowRowBuffer implements CloseableResource {
       if (batch == null) {
         return null;
       }
-      append(batch.lasting());
+      append(batch);
     }
     return Objects.requireNonNull(pages.floorEntry(row), "the row was discarded").getValue();
   }
@@ -120,10 +134,6 @@ final class WindowRowBuffer implements CloseableResource {
 
   Batch load(Page page) {
     return page.resident() != null ? page.resident() : spilled.batch(page.block());
-  }
-
-  static int[] marksOf(Batch page) {
-    return ((LongVector) page.column(page.width() - 1)).ints();
   }
 
   void discardBefore(long row) {
@@ -148,19 +158,18 @@ final class WindowRowBuffer implements CloseableResource {
     for (int position : texts) {
       longestText = Math.max(longestText, ((TextVector) batch.column(position)).longestBound());
     }
-    int[] marks = new int[rows];
-    addMarks(partitions, batch, BOTH_MARKS, marks);
-    if (peers != null) {
-      addMarks(peers, batch, BoundaryFlag.PEERS.bit, marks);
-    }
-    int firstPartition = firstWith(BoundaryFlag.PARTITION, marks);
-    int firstPeers = firstWith(BoundaryFlag.PEERS, marks);
+    arena.recycle();
+    int[] partitionMarks = arena.copyOf(input.runs().marks(), 0, rows);
+    partitionMarks[0] = input.startsOpen() ? 0 : 1;
+    int[] peerMarks = peers == null ? partitionMarks : peerMarks(peers, batch, partitionMarks);
     Batch marked =
         batch.beside(
             Batch.of(
-                rows, LongVector.coded(marks, 0, 1, BOTH_MARKS, null, rows, VectorArena.HEAP)));
+                rows,
+                LongVector.truths(peerMarks, null, rows, arena),
+                LongVector.truths(partitionMarks, null, rows, arena)));
     long before = memory.bytes();
-    Batch resident = keep(marked);
+    Batch resident = input.endsOpen() ? keep(marked) : marked;
     int block = spilled.batches();
     if (resident == null) {
       spilled.append(marked);
@@ -168,26 +177,36 @@ final class WindowRowBuffer implements CloseableResource {
     }
     long bytes = memory.bytes() - before;
     pages.put(
-        rowsRead, new Page(rowsRead, rows, resident, bytes, block, firstPartition, firstPeers));
+        rowsRead,
+        new Page(
+            rowsRead,
+            rows,
+            resident,
+            bytes,
+            block,
+            firstOne(partitionMarks, rows),
+            firstOne(peerMarks, rows),
+            input.endsOpen()));
     rowsRead += rows;
   }
 
   private @Nullable Batch keep(Batch batch) {
     if (pages.size() < ALWAYS_RESIDENT) {
       // Such a batch often looks into a sort's rows, which the sort has accounted for.
-      return batch;
+      return batch.lasting();
     }
     Batch compact = batch.compact();
     return memory.tryGrow(compact.retainedBytes()) ? compact : null;
   }
 
-  private static void addMarks(KeyChangeDetector groups, Batch batch, int bits, int[] marks) {
-    int[] starts = groups.runs(batch).marks();
-    int ofFirst = marks[0] | (groups.continues() ? 0 : bits);
-    for (int row = 0; row < marks.length; row++) {
-      marks[row] |= starts[row] * bits;
+  private int[] peerMarks(KeyChangeDetector orderKeys, Batch batch, int[] partitionMarks) {
+    int rows = batch.rows();
+    int[] marks = arena.copyOf(orderKeys.runs(batch).marks(), 0, rows);
+    marks[0] = orderKeys.continues() ? 0 : 1;
+    for (int row = 0; row < rows; row++) {
+      marks[row] |= partitionMarks[row];
     }
-    marks[0] = ofFirst;
+    return marks;
   }
 
   private static boolean readsPeers(WindowCall call) {
@@ -199,11 +218,8 @@ final class WindowRowBuffer implements CloseableResource {
     };
   }
 
-  private static int firstWith(BoundaryFlag mark, int[] marks) {
-    int row = 0;
-    while (row < marks.length && (marks[row] & mark.bit) == 0) {
-      row++;
-    }
-    return row;
+  private static int firstOne(int[] marks, int rows) {
+    int beforeChange = Arrays.mismatch(marks, 0, rows - 1, marks, 1, rows);
+    return marks[0] == 1 ? 0 : beforeChange < 0 ? rows : beforeChange + 1;
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stowage.columns.expression.SelectionVectors;
 import io.stowage.columns.vector.LongVector;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
@@ -46,8 +47,7 @@ final class ApproximateKeySetTest {
 
   private static ApproximateKeySet setOf(long[] keys) {
     return ApproximateKeySet.of(
-        keys,
-        keys.length,
+        List.of(LongVector.of(keys)),
         Arrays.stream(keys).min().orElseThrow(),
         Arrays.stream(keys).max().orElseThrow());
   }

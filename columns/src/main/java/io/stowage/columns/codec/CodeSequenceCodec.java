@@ -1,5 +1,6 @@
 package io.stowage.columns.codec;
 
+import io.stowage.columns.vector.CodeRange;
 import io.stowage.columns.vector.VectorArena;
 
 /** Encodes 32-bit codes, in frames or with the entropy coder. */
@@ -11,10 +12,11 @@ final class CodeSequenceCodec {
 
   /** Writes at least one code. */
   static void write(int[] codes, int count, PageOutput out) {
-    write(codes, count, FramePlan.of(codes, count, out), out);
+    write(codes, count, CodeRange.of(codes, count), out);
   }
 
-  static void write(int[] codes, int count, FramePlan plan, PageOutput out) {
+  static void write(int[] codes, int count, CodeRange range, PageOutput out) {
+ FramePlan plan = FramePlan.of(codes, count, range, out);
     int start = out.position();
     out.writeFlag(false);
     FrameEncoder.write(codes, count, plan, out);
@@ -43,11 +45,8 @@ final class CodeSequenceCodec {
   /** Reads codes, and makes sure that they are from zero to {@code maxCode}. */
   static int[] read(int count, int maxCode, PageInput in, VectorArena arena) {
     int[] codes = read(count, in, arena);
-    int signs = 0;
-    for (int i = 0; i < count; i++) {
-      signs |= codes[i] | (maxCode - codes[i]);
-    }
-    if (signs < 0) {
+    CodeRange range = CodeRange.of(codes, count);
+ if (range.least() < 0 || range.most() > maxCode) {
       throw PageInput.corrupt("a code is beyond its bounds");
     }
     return codes;

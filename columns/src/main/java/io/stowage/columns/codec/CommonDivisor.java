@@ -1,5 +1,8 @@
 package io.stowage.columns.codec;
 
+import io.stowage.columns.vector.CodeRange;
+import io.stowage.columns.vector.CodeFrame;
+import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.VectorArena;
 
 /**
@@ -12,15 +15,51 @@ import io.stowage.columns.vector.VectorArena;
 record CommonDivisor(long base, long step, long maxCode) {
   private static final int SAMPLE = 16;
 
-  /** Measures at least one value. */
-  static CommonDivisor of(long[] values, int count) {
+  /** Measures at least one value. Codes are widened only if they may have a divisor themselves. */
+  static CommonDivisor of(LongVector numbers, VectorArena scratch) {
+    int[] codes = numbers.codes();
+    int count = numbers.size();
+    if (numbers.isConstant()) {
+      return new CommonDivisor(numbers.min(), 1, 0);
+    }
+    if (codes != null) {
+      CodeRange range = CodeRange.of(codes, count);
+      long least = numbers.base() + numbers.step() * range.least();
+      int span = range.most() - range.least();
+      if (span == 0) {
+        return new CommonDivisor(least, 1, 0);
+      }
+      if (numbers.step() * span > 0 && areCoprime(codes, count, range.least(), span)) {
+        return new CommonDivisor(least, numbers.step(), span);
+      }
+    }
+    return of(NumberCodec.valuesOf(numbers, scratch), count);
+  }
+
+  /** True if a sample shows that the codes' distances have no common divisor. */
+  private static boolean areCoprime(int[] codes, int count, int least, int span) {
+    long divisor = span;
+    for (int i = 0; i < 2 * SAMPLE && divisor > 1; i++) {
+      divisor = CodeFrame.gcd(divisor, (long) codes[FramePlan.sampledRow(i, count)] - least);
+    }
+    return divisor == 1;
+  }
+
+  /** A vector of at least one value, with exact bounds. */
+  static LongVector bounded(long[] values, int count, VectorArena arena) {
     long least = values[0];
     long most = least;
     for (int i = 0; i < count; i++) {
       least = Math.min(least, values[i]);
       most = Math.max(most, values[i]);
     }
-    long range = most - least;
+    return LongVector.bounded(values, least, most, null, count, arena);
+  }
+
+  static CommonDivisor of(long[] values, int count) {
+    LongVector bounded = bounded(values, count, VectorArena.HEAP);
+    long least = bounded.min();
+    long range = bounded.max() - least;
     long step = range > 0 ? stepOf(values, count, least, range) : 1;
     if (range < 0) {
       long anyBits = 1L << 62;
@@ -68,6 +107,24 @@ record CommonDivisor(long base, long step, long maxCode) {
 
   boolean isNarrow() {
     return maxCode >>> 31 == 0;
+  }
+
+  /** The codes of the numbers that were measured, which must be {@linkplain #isNarrow narrow}. */
+  int[] codesOf(LongVector numbers, VectorArena arena) {
+    int[] given = numbers.codes();
+    int count = numbers.size();
+    if (given == null || numbers.step() != step) {
+      return codesOf(NumberCodec.valuesOf(numbers, arena), count, 0, arena);
+    }
+    int least = (int) Long.divideUnsigned(base - numbers.base(), step);
+    if (least == 0) {
+      return given;
+    }
+    int[] codes = arena.ints(count);
+    for (int i = 0; i < count; i++) {
+      codes[i] = given[i] - least;
+    }
+    return codes;
   }
 
   /**

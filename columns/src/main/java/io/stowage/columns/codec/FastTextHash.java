@@ -1,5 +1,7 @@
 package io.stowage.columns.codec;
 
+import io.stowage.columns.vector.TextVector;
+
 /**
  * A fast 64-bit hash of a text, for dictionaries and sketches. It is never used for routing. It
  * masks and overlaps its loads instead of branching on the text's length, which would mostly be
@@ -15,7 +17,44 @@ public final class FastTextHash {
   private static final long LEFT = 0x9E3779B97F4A7C15L;
   private static final long RIGHT = 0xD6E8FEB86659FD93L;
 
+  /** For each length of a short text, the bytes that it has of its first word, and of its second. */
+  private static final long[] MASKS = new long[4 * SHORT];
+
+  static {
+    for (int length = 0; length <= SHORT; length++) {
+      MASKS[2 * length] = maskOf(length);
+      MASKS[2 * length + 1] = maskOf(length - Long.BYTES);
+    }
+  }
+
   private FastTextHash() {}
+
+  /** Hashes each row, and whatever lies under a NULL. */
+  public static void fill(TextVector text, long[] hashes) {
+    byte[] bytes = text.bytes();
+    int[] offsets = text.entries().offsets();
+    int[] codes = text.codes();
+    int lastStart = bytes.length - SHORT;
+    for (int row = 0, rows = text.size(); row < rows; row++) {
+      int entry = codes == null ? row : codes[row];
+      int from = offsets[entry];
+      int length = offsets[entry + 1] - from;
+      hashes[row] =
+          length <= SHORT && from <= lastStart
+              ? ofShort(word(bytes, from, length, 0), word(bytes, from, length, 1), length)
+              : of(bytes, from, from + length);
+    }
+  }
+
+  /** The first or second {@link #head} of a short text, after whose start the array has two words. */
+  static long word(byte[] bytes, int from, int length, int which) {
+    return BitPacker.load(bytes, from + Long.BYTES * which) & MASKS[(2 * length + which) & (MASKS.length - 1)];
+  }
+
+  private static long maskOf(int length) {
+    int halfBits = Math.max(0, Math.min(length, Long.BYTES)) * (Byte.SIZE / 2);
+    return (1L << halfBits << halfBits) - 1;
+  }
 
   public static long of(byte[] bytes, int from, int to) {
     if (to - from <= SHORT) {
@@ -37,10 +76,10 @@ public final class FastTextHash {
 
   /** Up to eight bytes from {@code from} on, the first lowest, with zeros from {@code to} on. */
   public static long head(byte[] bytes, int from, int to) {
-    int halfBits = Math.max(0, Math.min(to - from, Long.BYTES)) * (Byte.SIZE / 2);
+    
     long word =
         from <= bytes.length - Long.BYTES ? BitPacker.load(bytes, from) : atEnd(bytes, from);
-    return word & ((1L << halfBits << halfBits) - 1);
+    return word & maskOf(to - from);
   }
 
   private static long atEnd(byte[] bytes, int from) {

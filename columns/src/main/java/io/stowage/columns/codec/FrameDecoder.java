@@ -4,89 +4,75 @@ import java.util.Arrays;
 
 /** Reads what a {@link FrameEncoder} wrote. */
 final class FrameDecoder {
-  private static final int FRAME = FrameEncoder.FRAME;
+  /** Runs of this mean length are filled in one by one. Shorter ones are summed from their steps. */
+  private static final int SHORTEST_FILLED_RUN = 48;
 
   private FrameDecoder() {}
 
   static void read(int[] codes, int count, PageInput in) {
     switch (CodeTransform.read(in)) {
-      case NONE -> readFrames(codes, count, true, in);
+      case NONE -> readFrame(codes, count, in);
       case DIFFERENCES -> {
         int start = (int) in.readNumber();
-        readFrames(codes, count, true, in);
+        readFrame(codes, count, in);
         accumulate(codes, count, start);
       }
-      case RUNS -> {
-        readRuns(codes, count, in);
-        accumulate(codes, count, 0);
-      }
+      case RUNS -> readRuns(codes, count, in);
     }
   }
 
-  private static void readFrames(int[] values, int count, boolean allowsExceptions, PageInput in) {
-    int frames = Math.ceilDiv(count, FRAME);
-    int[] bases = new int[frames];
-    int[] widths = new int[frames];
-    FrameMarks exceptions = new FrameMarks(count, in);
-    for (int frame = 0, base = 0; frame < frames; frame++) {
-      int header = in.readByte(Integer.SIZE + (allowsExceptions ? FrameEncoder.HAS_EXCEPTIONS : 0));
-      widths[frame] = PageInput.within(header & ~FrameEncoder.HAS_EXCEPTIONS, 0, Integer.SIZE);
-      base += (int) in.readNumber();
-      bases[frame] = base;
-      if (header != widths[frame]) {
-        exceptions.skip(frame);
-      }
-    }
-    int whole = count / FRAME;
-    LanePacker.unpack(values, whole, bases, widths, in);
-    if (whole < frames) {
-      BitPacker.unpack(values, whole * FRAME, count, bases[whole], widths[whole], in);
-    }
-    if (exceptions.total() > 0) {
-      addHighBits(values, widths, exceptions, in);
+  private static void readFrame(int[] values, int count, PageInput in) {
+    int header = in.readByte(Integer.SIZE + FrameEncoder.HAS_EXCEPTIONS);
+    int width = PageInput.within(header & ~FrameEncoder.HAS_EXCEPTIONS, 0, Integer.SIZE);
+    LanePacker.unpack(values, count, (int) in.readNumber(), width, in);
+    if (header != width) {
+      MarkedRows exceptions = MarkedRows.read(count, false, in);
+      int[] highs = in.scratch().ints(exceptions.count());
+      int highWidth = in.readByte(Integer.SIZE);
+      LanePacker.unpack(highs, exceptions.count(), (int) in.readNumber(), highWidth, in);
+      addHighBits(values, exceptions.rows(), highs, exceptions.count(), width);
     }
   }
 
-  private static void addHighBits(int[] values, int[] widths, FrameMarks exceptions, PageInput in) {
-    int[] highs = in.scratch().ints(exceptions.total());
-    readFrames(highs, exceptions.total(), false, in);
-    byte[] positions = new byte[FrameMarks.POSITION_BYTES];
-    for (int frame = 0, done = 0; frame < widths.length; frame++) {
-      int count = exceptions.read(frame, positions);
-      int width = widths[frame];
-      for (int k = 0; k < count; k++) {
-        values[frame * FRAME + (positions[k] & 0xFF)] += highs[done + k] << width;
-      }
-      done += count;
+  private static void addHighBits(int[] values, int[] rows, int[] highs, int count, int width) {
+    for (int i = 0; i < count; i++) {
+      values[rows[i]] += highs[i] << width;
     }
   }
 
-  /** Reads runs as differences, since summing those up has no branch that depends on the data. */
-  private static void readRuns(int[] steps, int count, PageInput in) {
-    FrameMarks changes = new FrameMarks(count, in);
-    for (int frame = 0; frame * FRAME < count; frame++) {
-      changes.skip(frame);
-    }
-    int[] heads = in.scratch().ints(changes.total());
-    readFrames(heads, changes.total(), true, in);
-    Arrays.fill(steps, 0, count, 0);
-    byte[] starts = new byte[FrameMarks.POSITION_BYTES];
-    for (int frame = 0, done = 0, previous = 0; frame * FRAME < count; frame++) {
-      int runs = changes.read(frame, starts);
-      for (int k = 0; k < runs; k++) {
-        int head = heads[done + k];
-        steps[frame * FRAME + (starts[k] & 0xFF)] = head - previous;
-        previous = head;
+  private static void readRuns(int[] codes, int count, PageInput in) {
+    MarkedRows marked = MarkedRows.read(count, false, in);
+    int runs = PageInput.within(marked.count(), 1, count);
+    int[] starts = marked.rows();
+    PageInput.within(starts[0], 0, 0);
+    int[] heads = in.scratch().ints(runs);
+    readFrame(heads, runs, in);
+    if (runs <= count / SHORTEST_FILLED_RUN) {
+      for (int run = 0; run < runs; run++) {
+        Arrays.fill(codes, starts[run], run + 1 < runs ? starts[run + 1] : count, heads[run]);
       }
-      done += runs;
+      return;
     }
+    Arrays.fill(codes, 0, count, 0);
+    for (int run = 0, previous = 0; run < runs; run++) {
+      int head = heads[run];
+      codes[starts[run]] = head - previous;
+      previous = head;
+    }
+    accumulate(codes, count, 0);
   }
 
+  /** Takes two steps at a time, which halves the additions that must wait for each other. */
   private static void accumulate(int[] values, int count, int start) {
     int sum = start;
-    for (int i = 0; i < count; i++) {
-      sum += values[i];
-      values[i] = sum;
+    for (int i = 0; i < count - 1; i += 2) {
+      int second = values[i + 1];
+      sum += values[i] + second;
+      values[i] = sum - second;
+      values[i + 1] = sum;
+    }
+    if (count % 2 == 1) {
+      values[count - 1] += sum;
     }
   }
 }

@@ -1,9 +1,14 @@
 package io.stowage.columns.codec;
 
+import io.stowage.columns.vector.CodeRange;
+import io.stowage.columns.vector.RowBitmap;
+import io.stowage.columns.vector.ArrayGathers;
+import io.stowage.columns.vector.VectorArena;
+
 /**
- * Bit-packs codes in frames of 256. A frame stores each code's distance from a base of its own, so
- * a jump widens only one frame. A few codes that lie far from the rest are exceptions, whose high
- * bits follow all the frames, in frames of their own:
+ * Bit-packs a page's codes, or their {@linkplain CodeTransform transform}, as one frame: their
+ * distances from a base. A few that lie far from the rest are exceptions, whose high bits follow in
+ * a frame of their own:
  *
  * <pre>
  *   codes        12, 10, 13, 90, 11
@@ -14,195 +19,82 @@ package io.stowage.columns.codec;
  * <p>All arithmetic wraps around, so any 32-bit numbers can be encoded.
  */
 final class FrameEncoder {
-  static final int FRAME = LanePacker.LANES;
-
   /** Added to a frame's width if exceptions follow. */
   static final int HAS_EXCEPTIONS = 64;
 
-  /** The count of a frame's exceptions, and what they lose by sharing frames with others'. */
-  private static final int EXCEPTION_HEADER_BITS = 24;
-
-  private final FramePlan plan;
-  private final PageOutput out;
-
-  /** A bit for each code of a frame that is an exception, or that begins a run. */
-  private final long[] marks = new long[FRAME / Long.SIZE];
-
-  /** The high bits of the exceptions so far. */
-  private final int[] highs;
-
-  private int highCount;
-  private int lastBase;
-
-  /** The result of {@link #measure}. */
-  private int least;
-
-  private FrameEncoder(FramePlan plan, int count, PageOutput out) {
-    this.plan = plan;
-    this.out = out;
-
-    this.highs = out.scratch().ints(count);
-  }
+  private FrameEncoder() {}
 
   /** Writes at least one code. */
   static void write(int[] codes, int count, FramePlan plan, PageOutput out) {
     plan.transform().write(out);
-    FrameEncoder encoder = new FrameEncoder(plan, count, out);
     switch (plan.transform()) {
-      case NONE -> encoder.writeWithExceptions(codes, count);
-      case DIFFERENCES -> encoder.writeDifferences(codes, count);
-      case RUNS -> encoder.writeRuns(codes, count);
-    }
-  }
-
-  private void writeWithExceptions(int[] values, int count) {
-    writeFrames(values, count, plan.width());
-    writeFrames(highs, highCount, Integer.SIZE);
-  }
-
-  /** Writes every frame's header, and then the bits of all. */
-  private void writeFrames(int[] values, int count, int usualWidth) {
-    int frames = Math.ceilDiv(count, FRAME);
-    int[] bases = new int[frames];
-    int[] widths = new int[frames];
-    lastBase = 0;
-    for (int frame = 0; frame < frames; frame++) {
-      int from = frame * FRAME;
-      widths[frame] = writeHeader(values, from, Math.min(FRAME, count - from), usualWidth);
-      bases[frame] = lastBase;
-    }
-    int whole = count / FRAME;
-    LanePacker.pack(values, whole, bases, widths, out);
-    if (whole < frames) {
-      BitPacker.pack(values, whole * FRAME, count, bases[whole], widths[whole], out);
+      case NONE -> writeFrame(codes, count, plan.range(), plan, out);
+      case DIFFERENCES -> writeDifferences(codes, count, plan, out);
+      case RUNS -> writeRuns(codes, count, plan, out);
     }
   }
 
   /** The first code gets an ordinary difference too, from a start that is made to fit it. */
-  private void writeDifferences(int[] codes, int count) {
-    int[] steps = out.scratch().ints(count);
+  private static void writeDifferences(int[] codes, int count, FramePlan plan, PageOutput out) {
+    int[] steps = stepsOf(codes, count, out.scratch());
+    steps[0] = plan.base();
+    out.writeNumber((long) codes[0] - steps[0]);
+    writeFrame(steps, count, CodeRange.of(steps, count), plan, out);
+  }
+
+  private static void writeRuns(int[] codes, int count, FramePlan plan, PageOutput out) {
+    int[] steps = stepsOf(codes, count, out.scratch());
+    steps[0] = 1;
+    RowBitmap changes = RowBitmap.within(steps, count, 0, 0).invert();
+    MarkedRows starts = MarkedRows.of(changes, out.scratch());
+    starts.write(changes, out);
+    int[] heads = ArrayGathers.gather(codes, starts.rows(), starts.count(), out.scratch());
+    writeFrame(heads, starts.count(), plan.range(), plan, out);
+  }
+
+  /** Each code's difference from the one before. The first is left to the caller. */
+  private static int[] stepsOf(int[] codes, int count, VectorArena scratch) {
+    int[] steps = scratch.ints(count);
     System.arraycopy(codes, 0, steps, 1, count - 1);
     for (int i = 0; i < count; i++) {
       steps[i] = codes[i] - steps[i];
     }
-    steps[0] = steps[1];
-    out.writeNumber((long) codes[0] - steps[0]);
-    writeWithExceptions(steps, count);
+    return steps;
   }
 
-  private void writeRuns(int[] codes, int count) {
-    int[] heads = out.scratch().ints(count);
-    int headCount = 0;
-    for (int from = 0; from < count; from += FRAME) {
-      int size = Math.min(FRAME, count - from);
-      markChanges(codes, from, size);
-      int changes = gatherMarked(codes, from, size, 0, 0, heads, headCount);
-      writeMarks(changes, size);
-      headCount += changes;
-    }
-    writeWithExceptions(heads, headCount);
-  }
-
-  private void markChanges(int[] codes, int from, int size) {
-    int previous = from == 0 ? 0 : codes[from - 1];
-    for (int first = 0; first < size; first += Long.SIZE) {
-      int length = Math.min(size - first, Long.SIZE);
-      long word = 0;
-      for (int i = from + first; i < from + first + length; i++) {
-        int code = codes[i];
-        word = 2 * word + (-Integer.toUnsignedLong(code ^ previous) >>> 63);
-        previous = code;
-      }
-      marks[first / Long.SIZE] = Long.reverse(word) >>> -length;
-    }
-  }
-
-  /** Chooses a frame's base, width and exceptions, and returns the width. */
-  private int writeHeader(int[] values, int from, int size, int usualWidth) {
-    int fullWidth = measure(values, from, from + size);
-    int minimum = least;
-    if (usualWidth < fullWidth) {
-      int base = plan.fromMinimum() ? minimum : plan.base();
-      markExceptions(values, from, size, base, usualWidth);
-      int count = gatherMarked(values, from, size, base, usualWidth, highs, highCount);
-      int cost =
-          EXCEPTION_HEADER_BITS
-              + Math.min(Byte.SIZE * count, size)
-              + count * measure(highs, highCount, highCount + count);
-      if (cost < size * (fullWidth - usualWidth)) {
-        writeWidthAndBase(usualWidth | HAS_EXCEPTIONS, base);
-        writeMarks(count, size);
-        highCount += count;
-        return usualWidth;
+  /** Makes the exceptions that the plan foresees, if they pay. */
+  private static void writeFrame(int[] values, int count, CodeRange range, FramePlan plan, PageOutput out) {
+    int width = plan.width();
+    if (width < range.width()) {
+      // A sample seldom has the very least value.
+      boolean nearLeast = Integer.compareUnsigned(plan.base() - range.least(), 1 << width >>> 4) <= 0;
+      int base = nearLeast ? range.least() : plan.base();
+      RowBitmap outliers = RowBitmap.within(values, count, base, (1 << width) - 1).invert();
+      int highWidth = range.width() - width;
+if (FramePlan.Charges.of(out).ofMarks(count, outliers.count(), highWidth) < count * highWidth) {
+        writePacked(values, count, base, width, HAS_EXCEPTIONS, out);
+        writeExceptions(values, outliers, base, width, out);
+        return;
       }
     }
-    writeWidthAndBase(fullWidth, minimum);
-    return fullWidth;
+    writePacked(values, count, range.least(), range.width(), 0, out);
   }
 
-  private void writeWidthAndBase(int width, int base) {
-    out.writeByte(width);
-    out.writeNumber((long) base - lastBase);
-    lastBase = base;
-  }
-
-  /** Sets {@link #least}, and returns the width of the greatest distance from it. */
-  private int measure(int[] values, int from, int to) {
-    int min = Integer.MAX_VALUE;
-    int max = Integer.MIN_VALUE;
-    for (int i = from; i < to; i++) {
-      min = Math.min(min, values[i]);
-      max = Math.max(max, values[i]);
+  private static void writeExceptions(int[] values, RowBitmap outliers, int base, int width, PageOutput out) {
+    MarkedRows marked = MarkedRows.of(outliers, out.scratch());
+    marked.write(outliers, out);
+    int[] rows = marked.rows();
+    int count = marked.count();
+    for (int i = 0; i < count; i++) {
+      rows[i] = (values[rows[i]] - base) >> width;
     }
-    least = min;
-    return BitPacker.widthOf(max - min);
+    CodeRange highs = CodeRange.of(rows, count);
+    writePacked(rows, count, highs.least(), highs.width(), 0, out);
   }
 
-  private void markExceptions(int[] values, int from, int size, int base, int width) {
-    long most = (1L << width) - 1;
-    for (int first = 0; first < size; first += Long.SIZE) {
-      int length = Math.min(size - first, Long.SIZE);
-      long word = 0;
-      for (int i = from + first; i < from + first + length; i++) {
-        word = 2 * word + ((most - Integer.toUnsignedLong(values[i] - base)) >>> 63);
-      }
-      marks[first / Long.SIZE] = Long.reverse(word) >>> -length;
-    }
-  }
-
-  /** Collects the marked values' distances from a base, without their low bits, and counts them. */
-  private int gatherMarked(
-      int[] values, int from, int size, int base, int lowBits, int[] into, int at) {
-    int count = at;
-    for (int first = 0; first < size; first += Long.SIZE) {
-      long word = marks[first / Long.SIZE];
-      for (int end = count + Long.bitCount(word); count < end; count++, word &= word - 1) {
-        into[count] = (values[from + first + Long.numberOfTrailingZeros(word)] - base) >> lowBits;
-      }
-    }
-    return count - at;
-  }
-
-  /** Whether a byte for each position is no longer than a bitmap. */
-  static boolean listsPositions(int count, int size) {
-    return Byte.SIZE * count <= size;
-  }
-
-  private void writeMarks(int count, int size) {
-    out.writeNumber(count);
-    byte[] bytes = out.reserve(FRAME / Byte.SIZE);
-    int at = out.position();
-    boolean lists = listsPositions(count, size);
-    for (int first = 0; first < size; first += Long.SIZE) {
-      long word = marks[first / Long.SIZE];
-      if (lists) {
-        for (; word != 0; word &= word - 1) {
-          bytes[at++] = (byte) (first + Long.numberOfTrailingZeros(word));
-        }
-      } else {
-        BitPacker.store(bytes, at + first / Byte.SIZE, word);
-      }
-    }
-    out.advance(lists ? count : Math.ceilDiv(size, Byte.SIZE));
+  private static void writePacked(int[] values, int count, int base, int width, int flags, PageOutput out) {
+    out.writeByte(width | flags);
+    out.writeNumber(base);
+    LanePacker.pack(values, count, base, width, out);
   }
 }

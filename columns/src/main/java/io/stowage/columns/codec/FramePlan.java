@@ -1,124 +1,138 @@
 package io.stowage.columns.codec;
 
+import io.stowage.columns.vector.CodeRange;
+import java.util.Arrays;
+
 /**
  * How a page's codes are to be packed, as chosen from a sample of them. A poor plan costs bytes and
- * nothing else, since each frame still finds its own bounds.
+ * nothing else, since the encoder still measures what it packs.
  *
- * @param pivot the commonest of the transformed codes, or zero if none stands out
- * @param fromMinimum whether a frame with exceptions counts from its minimum, not from {@code base}
+ * @param range of all the codes, before their transform
+ * @param pivot for the entropy coder: the commonest transformed code, or zero if none stands out
+ * @param base the least of the transformed codes that are not exceptions
  * @param width the bits of a code that is not an exception
- * @param bits the expected size of one code
  */
-record FramePlan(
-    CodeTransform transform, int pivot, boolean fromMinimum, int base, int width, double bits) {
-  /** The sample is this many windows of neighbouring codes. */
-  private static final int WINDOWS = 3;
+record FramePlan(CodeRange range, CodeTransform transform, int pivot, int base, int width) {
+  private static final int SMALLEST_SAMPLE = 24;
+  private static final int LARGEST_SAMPLE = 96;
 
-  private static final int SHORTEST_WINDOW = 8;
-  private static final int LONGEST_WINDOW = 48;
+  /**
+   * The time of decoding, as the bits that it must save.
+   *
+   * @param quartersPerPass quarters of a bit for each code, if a transform or exceptions take another pass
+   * @param bitsPerMark for each exception or run
+   */
+  record Charges(int quartersPerPass, int bitsPerMark) {
+    private static final Charges OF_BUSY_CORES = new Charges(3, 4);
+    private static final Charges OF_IDLE_CORES = new Charges(1, 0);
 
-  /** A transform or exceptions take another pass to decode, so each must save this much a code. */
-  private static final double BITS_WORTH_A_PASS = 0.25;
+    static Charges of(PageOutput out) {
+      return out.allows(CodingLevel.ENTROPY) ? OF_IDLE_CORES : OF_BUSY_CORES;
+    }
 
-  /** What it takes to decode an exception, as the bits that it must save. */
-  private static final double BITS_WORTH_AN_EXCEPTION = 2;
+    /** The cost of marking some codes, each of which then takes these bits. */
+    int ofMarks(int count, int marked, int bitsEach) {
+      return Math.min(ofPass(count), count / 8 + 8 * marked) + Math.min(count, 7 * marked) + marked * (bitsEach + bitsPerMark);
+    }
 
-  private static final FramePlan PLAIN =
-      new FramePlan(CodeTransform.NONE, 0, true, 0, Integer.SIZE, Integer.SIZE);
+    int ofPass(int count) {
+      return count * quartersPerPass / 4;
+    }
+  }
+
+  /** A base and a width, and the bits that the sample takes with them. */
+  private record Fit(int base, int width, int bits) {}
 
   static FramePlan of(int[] codes, int count, PageOutput out) {
-    if (count <= WINDOWS * (SHORTEST_WINDOW + 1)) {
-      return PLAIN;
+    return of(codes, count, CodeRange.of(codes, count), out);
+  }
+
+  static FramePlan of(int[] codes, int count, CodeRange range, PageOutput out) {
+    if (count <= SMALLEST_SAMPLE || range.width() == 0) {
+      return new FramePlan(range, CodeTransform.NONE, 0, range.least(), range.width());
     }
-    boolean exceptions = out.allows(CodingLevel.STANDARD);
-    int window = Math.clamp(count / (exceptions ? 32 : 128), SHORTEST_WINDOW, LONGEST_WINDOW);
-    int[] values = new int[WINDOWS * window];
-    int[] steps = new int[values.length];
+    int size = Math.clamp(count / 32, SMALLEST_SAMPLE, LARGEST_SAMPLE);
+    int[] values = new int[size];
+    int[] steps = new int[size];
     int changes = 0;
-    for (int w = 0; w < WINDOWS; w++) {
-      int from = 1 + (count - 1 - window) / (2 * WINDOWS) * (2 * w + 1);
-      for (int i = 0; i < window; i++) {
-        int step = codes[from + i] - codes[from + i - 1];
-        values[w * window + i] = codes[from + i];
-        steps[w * window + i] = step;
-        changes += (step | -step) >>> 31;
-      }
+    for (int i = 0; i < size; i++) {
+      int at = sampledRow(i, count - 1);
+      int step = codes[at + 1] - codes[at];
+      values[i] = codes[at + 1];
+      steps[i] = step;
+      changes += (step | -step) >>> 31;
     }
-    FramePlan plain = fit(CodeTransform.NONE, values, window, exceptions);
-    double share = (double) changes / values.length;
-    FramePlan runs = plain.as(CodeTransform.RUNS, positionBits(share) + share * plain.bits);
-    FramePlan transformed =
-        runs.orSmaller(fit(CodeTransform.DIFFERENCES, steps, window, exceptions));
-    // In long runs, a window seldom sees the change that widens its whole frame.
-    double worth = Math.min(BITS_WORTH_A_PASS, plain.bits / 2);
-    return transformed.bits + worth <= plain.bits ? transformed : plain;
-  }
-
-  /** What it costs each code to mark this share of them, in a list or a bitmap. */
-  private static double positionBits(double share) {
-    return Math.min(1, Byte.SIZE * share);
-  }
-
-  private FramePlan as(CodeTransform other, double otherBits) {
-    return new FramePlan(other, pivot, fromMinimum, base, width, otherBits);
-  }
-
-  private FramePlan orSmaller(FramePlan other) {
-    return other.bits < bits ? other : this;
-  }
-
-  private static FramePlan fit(
-      CodeTransform transform, int[] sample, int window, boolean exceptions) {
-    int[] aboveMinimum = new int[Integer.SIZE + 1];
-    int widths = 0;
-    int widest = 0;
-    for (int from = 0; from < sample.length; from += window) {
-      int least = sample[from];
-      int most = least;
-      for (int i = from; i < from + window; i++) {
-        least = Math.min(least, sample[i]);
-        most = Math.max(most, sample[i]);
-      }
-      widths += BitPacker.widthOf(most - least);
-      widest = Math.max(widest, BitPacker.widthOf(most - least));
-      for (int i = from; exceptions && i < from + window; i++) {
-        aboveMinimum[BitPacker.widthOf(sample[i] - least)]++;
-      }
+    Charges charges = Charges.of(out);
+    Fit plain = fit(values, range.width(), charges);
+    int runBits = charges.ofMarks(size, changes, plain.bits / size);
+    CodeTransform transform = runBits <= plain.bits ? CodeTransform.RUNS : CodeTransform.NONE;
+    Fit stepped = fit(steps, 0, charges);
+    if (stepped.bits + charges.ofPass(size) < Math.min(plain.bits, runBits)) {
+      return new FramePlan(range, CodeTransform.DIFFERENCES, pivotOf(steps, out), stepped.base, stepped.width);
     }
-    if (!exceptions) {
-      return PLAIN.as(transform, ((double) widths / WINDOWS + widest) / 2);
-    }
-    int pivot = commonest(sample);
-    int[] abovePivot = new int[Integer.SIZE + 1];
-    int[] aroundPivot = new int[Integer.SIZE + 1];
+    return new FramePlan(range, transform, pivotOf(values, out), plain.base, plain.width);
+  }
+
+  /** Multiples of the golden ratio spread evenly, and follow no period that the rows may have. */
+  static int sampledRow(int index, int rows) {
+    return (int) ((Integer.toUnsignedLong(index * 0x9E3779B9) * rows) >>> Integer.SIZE);
+  }
+
+  /**
+   * Finds how far from their median the ordinary values lie, and takes the least of those as the
+   * base.
+   *
+   * @param knownWidth that of all values, or zero if only the sample tells it
+   */
+  private static Fit fit(int[] sample, int knownWidth, Charges charges) {
+    CodeRange seen = CodeRange.of(sample, sample.length);
+    int fullWidth = knownWidth > 0 ? knownWidth : Math.min(seen.width() + 1, Integer.SIZE);
+    int middle = median(median(sample, 0), median(sample, 3), median(sample, 6));
+    int[] widths = new int[Integer.SIZE + 1];
     for (int value : sample) {
-      int distance = value - pivot;
-      abovePivot[BitPacker.widthOf(distance)]++;
-      aroundPivot[BitPacker.widthOf(distance << 1 ^ distance >> 31)]++;
+      int distance = value - middle;
+      widths[BitPacker.widthOf(distance << 1 ^ distance >> 31)]++;
     }
-    FramePlan best = new FramePlan(transform, pivot, true, 0, widest, widest);
-    int fromMinimum = 0;
-    int above = 0;
-    int around = 0;
-    for (int width = 0; width <= widest; width++) {
-      fromMinimum += aboveMinimum[width];
-      above += abovePivot[width];
-      around += aroundPivot[width];
-      int fitting = Math.max(fromMinimum, Math.max(above, around));
-      double share = 1 - (double) fitting / sample.length;
-      double bits =
-          width + positionBits(share) + share * (widest - width + BITS_WORTH_AN_EXCEPTION);
-      if (bits <= best.bits && (share == 0 || bits + BITS_WORTH_A_PASS < widest)) {
-        int base = above == fitting ? pivot : pivot - (1 << width >>> 1);
-        best =
-            new FramePlan(transform, pivot, Math.max(above, around) < fitting, base, width, bits);
+    long reach = 1L << cheapest(widths, sample.length, 0, seen.width() + 1, charges).width >>> 1;
+    int floor = (int) Math.max(middle - reach, seen.least());
+    int above = middle - floor;
+    if (floor > seen.least()) {
+      for (int value : sample) {
+        above = Math.min(above, (value - floor) & Integer.MAX_VALUE);
       }
     }
-    return best;
+    int base = floor > seen.least() ? floor + above : floor;
+    Arrays.fill(widths, 0);
+    for (int value : sample) {
+      widths[BitPacker.widthOf(value - base)]++;
+    }
+    return cheapest(widths, sample.length, base, fullWidth, charges);
+  }
+
+  /** Chooses a width from the number of values that need each. */
+  private static Fit cheapest(int[] widths, int count, int base, int fullWidth, Charges charges) {
+    int best = count * fullWidth << Byte.SIZE | fullWidth;
+    for (int width = 0, exceptions = count; width < fullWidth; width++) {
+      exceptions -= widths[width];
+      int bits = count * width + charges.ofMarks(count, exceptions, fullWidth - width);
+best = Math.min(best, bits << Byte.SIZE | width);
+    }
+    return new Fit(base, best & 0xFF, best >>> Byte.SIZE);
+  }
+
+  private static int median(int[] sample, int from) {
+    return median(sample[from], sample[from + 1], sample[from + 2]);
+  }
+
+  private static int median(int a, int b, int c) {
+    return Math.max(Math.min(a, b), Math.min(Math.max(a, b), c));
   }
 
   /** Counts by a hash of the value, which is exact enough to find one that a fifth of all have. */
-  private static int commonest(int[] sample) {
+  private static int pivotOf(int[] sample, PageOutput out) {
+    if (!out.allows(CodingLevel.ENTROPY)) {
+      return 0;
+    }
     byte[] counts = new byte[256];
     long leader = 0;
     for (int value : sample) {

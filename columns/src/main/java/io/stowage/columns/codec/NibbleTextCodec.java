@@ -1,100 +1,114 @@
 package io.stowage.columns.codec;
 
-import java.util.Optional;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Packs text that uses at most sixteen different bytes into four bits a byte. This suits numbers,
- * dates and hexadecimal ids that are stored as text: they have few repeats for LZ4 to find, and LZ4
- * is slow on such input.
+ * Packs text into four bits a byte if its bytes lie in two ranges with sixteen values together.
+ * This suits numbers, dates and hexadecimal ids that are stored as text: they have few repeats for
+ * LZ4 to find, and LZ4 is slow on such input. Ranges need no table, so eight bytes are converted at
+ * once. For hexadecimal digits, {@code first} is '0', {@code split} 10, and {@code gap} 39.
+ *
+ * @param first the byte of the code 0
+ * @param split the first code of the second range
+ * @param gap the number of bytes between the ranges
  */
-final class NibbleTextCodec {
+record NibbleTextCodec(int first, int split, int gap) {
   private static final int SYMBOLS = 16;
 
-  /**
-   * This many bytes are checked first. For most text they already show too many different bytes.
-   */
-  private static final int SAMPLE_BYTES = 128;
+  /** A word holds this many bytes of text: eight in its low nibbles, and then eight in its high. */
+  private static final int GROUP = 2 * Long.BYTES;
 
-  private NibbleTextCodec() {}
+  private static final long ONES = 0x0101010101010101L;
+  private static final long NIBBLES = 15 * ONES;
 
-  /** The different bytes of some text, and the code of each. */
-  static final class Alphabet {
-    private final byte[] symbols = new byte[SYMBOLS];
-    private final byte[] codes = new byte[256];
-  }
+  /** The ranges are guessed from this many bytes. For most text they show that there are none. */
+  private static final int SAMPLE_BYTES = 96;
 
-  static Optional<Alphabet> alphabetOf(byte[] text, int from, int length) {
-    boolean[] seen = new boolean[256];
-    mark(text, from, from + Math.min(length, SAMPLE_BYTES), seen);
-    if (number(seen).isEmpty()) {
-      return Optional.empty();
+  /** Writes the text and returns true, or writes nothing if it has other bytes. */
+  static boolean tryWrite(byte[] text, int from, int length, PageOutput out) {
+    NibbleTextCodec guess = covering(text, from, from + Math.min(length, SAMPLE_BYTES));
+    if (guess == null || guess.write(text, from, length, out)) {
+      return guess != null;
     }
-    mark(text, from, from + length, seen);
-    return number(seen);
+    NibbleTextCodec exact = covering(text, from, from + length);
+    return exact != null && exact.write(text, from, length, out);
   }
 
-  static void write(Alphabet alphabet, byte[] text, int from, int length, PageOutput out) {
-    out.writeBytes(alphabet.symbols, 0, SYMBOLS);
-    byte[] codes = alphabet.codes;
-    byte[] bytes = out.reserve(Math.ceilDiv(length, 2));
+  /** The ranges that leave out the widest gap between these bytes, which must be ASCII. */
+  private static @Nullable NibbleTextCodec covering(byte[] text, int from, int to) {
+    long[] words = new long[256 / Long.SIZE];
+    for (int i = from; i < to; i++) {
+      words[(text[i] & 0xFF) / Long.SIZE] |= 1L << text[i];
+    }
+    BitSet seen = BitSet.valueOf(words);
+    int first = seen.nextSetBit(0);
+    int span = seen.length() - first;
+    if (seen.cardinality() > SYMBOLS || seen.length() > 128) {
+      return null;
+    }
+    NibbleTextCodec best = new NibbleTextCodec(first, SYMBOLS, 0);
+    for (int end = seen.nextClearBit(first); span > SYMBOLS && end < seen.length(); ) {
+      int next = seen.nextSetBit(end);
+      best = next - end > best.gap ? new NibbleTextCodec(first, end - first, next - end) : best;
+      end = seen.nextClearBit(next);
+    }
+    return span - best.gap <= SYMBOLS ? best : null;
+  }
+
+  private boolean write(byte[] text, int from, int length, PageOutput out) {
+    int start = out.position();
+    out.writeByte(first);
+    out.writeByte(split);
+    out.writeByte(gap);
+    int groups = length / GROUP;
+    byte[] bytes = out.reserve((long) Long.BYTES * groups);
     int at = out.position();
-    for (int i = 0; i < length / 2; i++) {
-      int low = codes[text[from + 2 * i] & 0xFF];
-      int high = codes[text[from + 2 * i + 1] & 0xFF];
-      bytes[at + i] = (byte) (low | high << 4);
+    long wrong = 0;
+    for (int i = 0; i < groups; i++) {
+      long front = BitPacker.load(text, from + GROUP * i);
+      long back = BitPacker.load(text, from + GROUP * i + Long.BYTES);
+      long low = codesOf(front);
+      long high = codesOf(back);
+      wrong |= (bytesOf(low) ^ front) | (bytesOf(high) ^ back);
+      BitPacker.store(bytes, at + Long.BYTES * i, low | high << 4);
     }
-    if (length % 2 == 1) {
-      bytes[at + length / 2] = codes[text[from + length - 1] & 0xFF];
+    if (wrong != 0) {
+      out.rewind(start);
+      return false;
     }
-    out.advance(Math.ceilDiv(length, 2));
+    out.advance(Long.BYTES * groups);
+    out.writeBytes(text, from + GROUP * groups, length % GROUP);
+    return true;
   }
 
   static byte[] read(int length, PageInput in) {
+    NibbleTextCodec codec = new NibbleTextCodec(in.readByte(127), in.readByte(SYMBOLS), in.readByte(127));
+    int groups = length / GROUP;
+    int at = in.take((long) Long.BYTES * groups + length % GROUP);
     byte[] bytes = in.bytes();
-    int symbols = in.take(SYMBOLS);
-    int at = in.take(Math.ceilDiv(length, 2));
     byte[] text = new byte[length];
-    // The two bytes of text that each packed byte stands for.
-    char[] pairs = new char[SYMBOLS * SYMBOLS];
-    for (int pair = 0; pair < pairs.length; pair++) {
-      pairs[pair] =
-          (char) ((bytes[symbols + pair % SYMBOLS] & 0xFF) | bytes[symbols + pair / SYMBOLS] << 8);
+    for (int i = 0; i < groups; i++) {
+      long codes = BitPacker.load(bytes, at + Long.BYTES * i);
+      BitPacker.store(text, GROUP * i, codec.bytesOf(codes & NIBBLES));
+      BitPacker.store(text, GROUP * i + Long.BYTES, codec.bytesOf((codes >>> 4) & NIBBLES));
     }
-    int words = length / Long.BYTES;
-    for (int word = 0; word < words; word++) {
-      int packed = (int) BitPacker.load(bytes, at + Integer.BYTES * word);
-      BitPacker.store(
-          text,
-          Long.BYTES * word,
-          pairs[packed & 0xFF]
-              | (long) pairs[packed >>> 8 & 0xFF] << 16
-              | (long) pairs[packed >>> 16 & 0xFF] << 32
-              | (long) pairs[packed >>> 24] << 48);
-    }
-    for (int i = Long.BYTES * words; i < length; i++) {
-      text[i] = (byte) (pairs[bytes[at + i / 2] & 0xFF] >>> (Byte.SIZE * (i % 2)));
-    }
+    System.arraycopy(bytes, at + Long.BYTES * groups, text, GROUP * groups, length % GROUP);
     return text;
   }
 
-  private static void mark(byte[] text, int from, int to, boolean[] seen) {
-    for (int i = from; i < to; i++) {
-      seen[text[i] & 0xFF] = true;
-    }
+  /** The codes of eight bytes. They are arbitrary if any byte is outside the ranges. */
+  private long codesOf(long bytes) {
+    long distances = bytes - first * ONES;
+    return (distances - beyondSplit(distances) * gap) & NIBBLES;
   }
 
-  private static Optional<Alphabet> number(boolean[] seen) {
-    Alphabet alphabet = new Alphabet();
-    int count = 0;
-    for (int symbol = 0; symbol < seen.length; symbol++) {
-      if (seen[symbol]) {
-        if (count == SYMBOLS) {
-          return Optional.empty();
-        }
-        alphabet.symbols[count] = (byte) symbol;
-        alphabet.codes[symbol] = (byte) count++;
-      }
-    }
-    return Optional.of(alphabet);
+  private long bytesOf(long codes) {
+    return codes + first * ONES + beyondSplit(codes) * gap;
+  }
+
+  /** One in each byte that is at least {@link #split}. */
+  private long beyondSplit(long bytes) {
+    return ((bytes + (128 - split) * ONES) >>> 7) & ONES;
   }
 }

@@ -1,144 +1,200 @@
 package io.stowage.columns.codec;
 
+import io.stowage.columns.vector.RowBitmap;
+import io.stowage.columns.vector.Batch;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import java.util.List;
 import io.stowage.columns.vector.LongVector;
+import org.jspecify.annotations.Nullable;
 import io.stowage.columns.vector.NumericVector;
+import java.util.Objects;
 import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.VectorArena;
-import java.util.Arrays;
 
-/**
- * Which rows of a page are NULL, if some are and some are not. NULLs that are rare or come in long
- * runs are stored as the lengths of the runs, so that values move to their rows in bulk. Others are
- * stored as a flag for each row.
- */
+/** Which rows of a page are NULL, if some are and some are not, and which rows have stored values. */
 final class NullRows {
   /** Runs are used if they have this many rows on average. */
-  private static final int SHORTEST_MEAN_RUN = 12;
+  private static final int SHORTEST_MEAN_RUN = 24;
 
-  /** Turns a flag into a boolean without a branch. */
-  private static final boolean[] TRUTHS = {false, true};
+  /** At most one row in this many is filled in. */
+  private static final int FILLED_SHARE = 10;
+
+  private static final int[] COUNTING = IntStream.range(0, Batch.TARGET_ROWS).toArray();
+
+  /** What the marked rows are. Pages hold positions in this list. */
+  private enum Marks {
+    /** NULLs, which repeat a neighbour's value so that the others need not move. */
+    FILLED_NULLS,
+    /** The first rows of runs, of NULLs and of values in turn. Values move a run at a time. */
+    CHANGES,
+    /** The rows that have values. */
+    VALUES;
+
+    static final List<Marks> STORED = List.of(values());
+  }
 
   private final int rows;
+  private final Marks marks;
+  private final MarkedRows marked;
 
-  /** The number of runs, of values and of NULLs in turn; or zero if there are flags. */
-  private final int runs;
+  /** The marked rows again. Absent if they were read. */
+  private final @Nullable RowBitmap bitmap;
 
-  /** The runs' lengths, or the flags. */
-  private final int[] stored;
-
-  private final int values;
-
-  /** Reads the NULLs of a page. */
-  NullRows(int rows, PageInput in) {
+  private NullRows(int rows, Marks marks, MarkedRows marked, @Nullable RowBitmap bitmap) {
     this.rows = rows;
-    this.runs = in.readCount(rows);
-    this.stored =
-        runs == 0
-            ? CodeSequenceCodec.read(rows, 1, in, in.scratch())
-            : CodeSequenceCodec.read(runs, rows, in, in.scratch());
-    if (runs > 0) {
-      PageInput.within(sum(stored, runs, 1), rows, rows);
-    }
-    this.values =
-        PageInput.within(runs == 0 ? rows - sum(stored, rows, 1) : sum(stored, runs, 2), 1, rows);
+    this.marks = marks;
+    this.marked = marked;
+    this.bitmap = bitmap;
   }
 
-  static void write(boolean[] nulls, int rows, PageOutput out) {
-    int[] stored = out.scratch().ints(rows);
-    stored[0] = 0;
-    int runs = nulls[0] ? 1 : 0;
-    int row = 0;
-    while (row < rows && runs < rows / SHORTEST_MEAN_RUN) {
-      int same = Arrays.mismatch(nulls, row, rows - 1, nulls, row + 1, rows);
-      stored[runs] = same < 0 ? rows - row : same + 1;
-      row += stored[runs++];
+  /** Chooses how to store the NULLs of a bitmap, which it may change. */
+  static NullRows of(RowBitmap nulls, boolean mayFill, VectorArena scratch) {
+    int rows = nulls.size();
+    int count = nulls.count();
+    RowBitmap changes = nulls.changes();
+    int runs = changes.count();
+    if (mayFill && count <= rows / FILLED_SHARE && runs > count / 4) {
+      return new NullRows(rows, Marks.FILLED_NULLS, MarkedRows.of(nulls, scratch), nulls);
     }
-    if (row < rows) {
-      runs = 0;
-      for (int i = 0; i < rows; i++) {
-        stored[i] = nulls[i] ? 1 : 0;
-      }
+    if (runs <= Math.min(rows / SHORTEST_MEAN_RUN, rows - count)) {
+      return new NullRows(rows, Marks.CHANGES, MarkedRows.of(changes, scratch), changes);
     }
-    out.writeNumber(runs);
-    CodeSequenceCodec.write(stored, runs == 0 ? rows : runs, out);
+    RowBitmap present = nulls.invert();
+    return new NullRows(rows, Marks.VALUES, MarkedRows.of(present, scratch), present);
   }
 
-  /** The number of rows that are not NULL. */
+  static NullRows read(int rows, PageInput in) {
+    Marks marks = Marks.STORED.get(in.readByte(Marks.STORED.size() - 1));
+    return new NullRows(rows, marks, MarkedRows.read(rows, true, in), null);
+  }
+
+  void write(PageOutput out) {
+    out.writeByte(Marks.STORED.indexOf(marks));
+    if (out.allows(CodingLevel.ENTROPY)) {
+      marked.writeAsCodes(out);
+    } else {
+      marked.write(Objects.requireNonNull(bitmap), out);
+    }
+  }
+
+  /** The number of NULLs. */
+  int count() {
+    return areFilled() ? marked.count() : rows - values();
+  }
+
+  /** The number of values that are stored. */
   int values() {
-    return values;
+    return switch (marks) {
+      case FILLED_NULLS -> rows;
+      case VALUES -> marked.count();
+      case CHANGES -> {
+        int count = 0;
+        for (int run = 0; run <= marked.count(); run += 2) {
+          count += startOf(run + 1) - startOf(run);
+        }
+        yield count;
+      }
+    };
   }
 
-  /** The rows that are not NULL. */
-  int[] presentRows(VectorArena scratch) {
-    boolean[] nulls = scratch.flags(rows);
-    spread(new int[values], scratch.ints(rows), nulls);
-    int[] present = scratch.ints(rows);
-    listPresent(nulls, rows, present);
-    return present;
+  /** Even runs have values. The first may be empty. */
+  private int startOf(int run) {
+    return run == 0 ? 0 : run > marked.count() ? rows : marked.rows()[run - 1];
   }
 
-  /** Lists the rows that are not NULL, and returns their number. */
-  static int listPresent(boolean[] nulls, int rows, int[] present) {
-    int count = 0;
-    for (int row = 0; row < rows; row++) {
-      present[count] = row;
-      count += nulls[row] ? 0 : 1;
+  /** The rows of a column that are stored. */
+  Vector stored(Vector column, VectorArena scratch) {
+    if (marks == Marks.VALUES) {
+      return column.gather(marked.rows(), marked.count(), scratch);
     }
-    return count;
+    int count = values();
+    int[] kept = scratch.ints(count);
+    int[] codes = codesOf(column);
+    if (marks == Marks.CHANGES) {
+      for (int run = 0, next = 0; run <= marked.count(); run += 2) {
+        int length = startOf(run + 1) - startOf(run);
+        System.arraycopy(codes, startOf(run), kept, next, length);
+        next += length;
+      }
+    } else {
+      System.arraycopy(codes, 0, kept, 0, count);
+      fillIn(kept, marked.rows(), marked.count());
+    }
+    return withCodes(column, kept, count, scratch);
   }
 
-  /** Moves the values to their rows. */
-  Vector spread(Vector present, VectorArena arena) {
-    if (present instanceof NumericVector numbers && numbers.isNarrow()) {
-      return NumericVector.of(spread(numbers.unscaled(), arena), numbers.scale());
+  /** A NULL takes the value before it, or the first value if there is none. */
+  private static void fillIn(int[] codes, int[] nullRows, int count) {
+    int leading = 0;
+    while (leading < count && nullRows[leading] == leading) {
+      leading++;
     }
+    Arrays.fill(codes, 0, leading, codes[leading]);
+    for (int i = leading; i < count; i++) {
+      codes[nullRows[i]] = codes[nullRows[i] - 1];
+    }
+  }
+
+  /** Whether the stored values lie in their rows already. */
+  boolean areFilled() {
+    return marks == Marks.FILLED_NULLS;
+  }
+
+  /** Moves the stored values to their rows, and flags the NULLs. */
+  Vector spread(Vector stored, VectorArena arena) {
     boolean[] nulls = arena.flags(rows);
+    Arrays.fill(nulls, 0, rows, !areFilled());
+    int[] at = marked.rows();
+    int count = marked.count();
+    if (areFilled()) {
+      for (int i = 0; i < count; i++) {
+        nulls[at[i]] = true;
+      }
+      return stored.withNulls(nulls);
+    }
+    int[] codes = codesOf(stored);
     int[] spread = arena.ints(rows);
-    if (present instanceof LongVector longs && longs.codes() != null) {
-      spread(longs.codes(), spread, nulls);
-      return LongVector.coded(
-          spread, longs.base(), longs.step(), longs.maxCode(), nulls, rows, arena);
-    }
-    int[] positions = new int[values];
-    for (int i = 0; i < positions.length; i++) {
-      positions[i] = i;
-    }
-    spread(positions, spread, nulls);
-    return present.gather(spread, rows, arena).withNulls(nulls);
-  }
-
-  /** A NULL gets zero, or some value's code. */
-  private void spread(int[] codes, int[] into, boolean[] nulls) {
-    if (runs == 0) {
-      spreadByFlags(codes, values - 1, stored, into, nulls, rows);
-      return;
-    }
-    Arrays.fill(into, 0, rows, 0);
-    Arrays.fill(nulls, 0, rows, true);
-    for (int run = 0, row = 0, next = 0; run < runs; row += stored[run++]) {
-      if (run % 2 == 0) {
-        System.arraycopy(codes, next, into, row, stored[run]);
-        Arrays.fill(nulls, row, row + stored[run], false);
-        next += stored[run];
+    Arrays.fill(spread, 0, rows, 0);
+    if (marks == Marks.VALUES) {
+      for (int i = 0; i < count; i++) {
+        int row = at[i];
+        spread[row] = codes[i];
+        nulls[row] = false;
+      }
+    } else {
+      for (int run = 0, next = 0; run <= count; run += 2) {
+        int start = startOf(run);
+        int length = startOf(run + 1) - start;
+        System.arraycopy(codes, next, spread, start, length);
+        Arrays.fill(nulls, start, start + length, false);
+        next += length;
       }
     }
+    return withCodes(stored, spread, rows, arena).withNulls(nulls);
   }
 
-  private static void spreadByFlags(
-      int[] codes, int last, int[] flags, int[] into, boolean[] nulls, int rows) {
-    for (int row = 0, next = 0; row < rows; row++) {
-      int flag = flags[row];
-      nulls[row] = TRUTHS[flag & 1];
-      into[row] = codes[Math.min(next, last)];
-      next += 1 - flag;
+  /** The codes of a vector of numbers without NULLs. Any other has its row numbers moved instead. */
+  private static int[] codesOf(Vector vector) {
+    LongVector coded = codedPartOf(vector);
+    if (coded != null) {
+      return Objects.requireNonNull(coded.codes());
     }
+    return vector.size() <= COUNTING.length ? COUNTING : IntStream.range(0, vector.size()).toArray();
   }
 
-  private static long sum(int[] numbers, int count, int stride) {
-    long sum = 0;
-    for (int i = 0; i < count; i += stride) {
-      sum += numbers[i];
+  /** Makes a vector of some of the {@link #codesOf} another. */
+  private static Vector withCodes(Vector like, int[] codes, int count, VectorArena arena) {
+    LongVector coded = codedPartOf(like);
+    if (coded == null) {
+      return like.gather(codes, count, arena);
     }
-    return sum;
+    LongVector moved = LongVector.coded(codes, coded.base(), coded.step(), coded.maxCode(), null, count, arena);
+    return like instanceof NumericVector numbers ? NumericVector.of(moved, numbers.scale()) : moved;
+  }
+
+  private static @Nullable LongVector codedPartOf(Vector vector) {
+    Vector wholes = vector instanceof NumericVector numbers && numbers.isNarrow() ? numbers.unscaled() : vector;
+    return wholes instanceof LongVector longs && longs.codes() != null && longs.nulls() == null ? longs : null;
   }
 }

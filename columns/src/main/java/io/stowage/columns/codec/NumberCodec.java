@@ -1,5 +1,6 @@
 package io.stowage.columns.codec;
 
+import io.stowage.columns.vector.CodeRange;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.VectorArena;
 
@@ -19,43 +20,51 @@ final class NumberCodec {
   /** A dictionary is built if it is expected to leave at most this share of the bytes. */
   private static final double DICTIONARY_SHARE = 0.85;
 
+  /** What a dictionary costs each row in time, as the bits that it must save unless cores are idle. */
+  private static final int BITS_WORTH_A_LOOKUP = 2;
+
   private NumberCodec() {}
 
   /** Writes at least one value. */
   static void write(long[] values, int count, PageOutput out) {
+    write(new LongVector(values, null, count), out);
+  }
+
+  static void write(LongVector numbers, PageOutput out) {
     int start = out.position();
-    CommonDivisor form = CommonDivisor.of(values, count);
-    writeCodes(values, count, form, out);
+    int count = numbers.size();
+    CommonDivisor form = CommonDivisor.of(numbers, out.scratch());
+    writeCodes(numbers, form, out);
     int second = out.position();
-    if (!out.allows(CodingLevel.STANDARD)
-        || !dictionaryMayPay(values, count, form, second - start, out)) {
+    if (!out.allows(CodingLevel.STANDARD) || !dictionaryMayPay(numbers, form, second - start, out)) {
       return;
     }
-    NumberDictionary dictionary = NumberDictionary.of(values, count, count / 2, out.scratch());
+    NumberDictionary dictionary = NumberDictionary.of(valuesOf(numbers, out.scratch()), count, count / 2, out.scratch());
     if (dictionary != null) {
       out.writeByte(DICTIONARY);
       out.writeNumber(dictionary.size());
-      long[] entries = dictionary.entries();
-      writeCodes(entries, dictionary.size(), CommonDivisor.of(entries, dictionary.size()), out);
-      CodeSequenceCodec.write(dictionary.codes(), count, out);
+      LongVector entries = new LongVector(dictionary.entries(), null, dictionary.size());
+      writeCodes(entries, CommonDivisor.of(entries, out.scratch()), out);
+      CodeSequenceCodec.write(dictionary.codes(), count, new CodeRange(0, dictionary.size() - 1), out);
       out.keepShorter(start, second);
     }
   }
 
-  private static boolean dictionaryMayPay(
-      long[] values, int count, CommonDivisor form, int bytes, PageOutput out) {
+  private static boolean dictionaryMayPay(LongVector numbers, CommonDivisor form, int bytes, PageOutput out) {
+    int count = numbers.size();
     int width = Long.SIZE - Long.numberOfLeadingZeros(form.maxCode());
     double bits = (double) Byte.SIZE * bytes;
-    if (count < FEWEST_FOR_DICTIONARY || width < 4 || bits < 2.0 * count) {
+    double allowed = DICTIONARY_SHARE * bits - (out.allows(CodingLevel.ENTROPY) ? 0 : BITS_WORTH_A_LOOKUP * count);
+    if (count < FEWEST_FOR_DICTIONARY || width < 4 || allowed < 1.7 * count) {
       return false;
     }
-    int entries = NumberDictionary.estimateSize(values, count, out.scratch());
+    int entries = NumberDictionary.estimateSize(numbers);
     // What runs or skew saved of the values' bits, they are taken to save of the codes' too.
     double codeBits = BitPacker.widthOf(entries - 1) * Math.min(count, bits / width);
-    return codeBits + (double) entries * width < DICTIONARY_SHARE * bits;
+    return codeBits + (double) entries * width < allowed;
   }
 
-  private static void writeCodes(long[] values, int count, CommonDivisor form, PageOutput out) {
+  private static void writeCodes(LongVector numbers, CommonDivisor form, PageOutput out) {
     out.writeByte(form.maxCode() == 0 ? CONSTANT : form.isNarrow() ? NARROW : WIDE);
     out.writeNumber(form.base());
     if (form.maxCode() == 0) {
@@ -63,16 +72,19 @@ final class NumberCodec {
     }
     out.writeNumber(form.step());
     out.writeNumber(form.maxCode());
-    int lowBits = lowBitsOf(form.maxCode());
-    CodeSequenceCodec.write(form.codesOf(values, count, lowBits, out.scratch()), count, out);
-    if (lowBits > 0) {
-      int[] low = form.codesOf(values, count, 0, out.scratch());
-      int mask = -1 >>> -lowBits;
-      for (int i = 0; i < count; i++) {
-        low[i] &= mask;
-      }
-      CodeSequenceCodec.write(low, count, out);
+    int count = numbers.size();
+    if (form.isNarrow()) {
+      CodeSequenceCodec.write(form.codesOf(numbers, out.scratch()), count, new CodeRange(0, (int) form.maxCode()), out);
+      return;
     }
+    int lowBits = lowBitsOf(form.maxCode());
+    CodeSequenceCodec.write(form.codesOf(numbers.values(), count, lowBits, out.scratch()), count, out);
+    int[] low = form.codesOf(numbers.values(), count, 0, out.scratch());
+    int mask = -1 >>> -lowBits;
+    for (int i = 0; i < count; i++) {
+      low[i] &= mask;
+    }
+    CodeSequenceCodec.write(low, count, out);
   }
 
   /**
@@ -129,14 +141,13 @@ final class NumberCodec {
     int[] high = CodeSequenceCodec.read(count, in, in.scratch());
     int[] low = CodeSequenceCodec.read(count, in, in.scratch());
     long[] values = arena.longs(count);
-    long least = Long.MAX_VALUE;
-    long most = Long.MIN_VALUE;
+    join(high, low, count, lowBits, base, step, values);
+    return CommonDivisor.bounded(values, count, arena);
+  }
+
+  private static void join(int[] high, int[] low, int count, int lowBits, long base, long step, long[] values) {
     for (int i = 0; i < count; i++) {
-      long value = base + step * ((high[i] & 0xFFFFFFFFL) << lowBits | (low[i] & 0xFFFFFFFFL));
-      values[i] = value;
-      least = Math.min(least, value);
-      most = Math.max(most, value);
+      values[i] = base + step * ((high[i] & 0xFFFFFFFFL) << lowBits | (low[i] & 0xFFFFFFFFL));
     }
-    return LongVector.bounded(values, least, most, null, count, arena);
   }
 }

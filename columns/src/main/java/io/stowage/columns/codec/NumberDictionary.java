@@ -1,5 +1,6 @@
 package io.stowage.columns.codec;
 
+import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.VectorArena;
 import java.util.Arrays;
 import java.util.Objects;
@@ -26,7 +27,7 @@ record NumberDictionary(long[] entries, int size, int[] codes) {
     int size = 0;
     for (int i = 0; i < count; i++) {
       long value = values[i];
-      int slot = (int) (((value ^ value >>> 29) * 0x9E3779B97F4A7C15L) >>> -logSlots);
+      int slot = slotOf(value, logSlots);
       int code = slots[slot];
       while (code >= 0 && entries[code] != value) {
         slot = (slot + 1) & mask;
@@ -49,21 +50,26 @@ record NumberDictionary(long[] entries, int size, int[] codes) {
    * Estimates the distinct values from those that a sample has once and twice, as Chao's estimator
    * of the number of species does.
    */
-  static int estimateSize(long[] values, int count, VectorArena scratch) {
-    long[] sample = new long[Math.min(SAMPLE, count)];
-    for (int i = 0; i < sample.length; i++) {
-      sample[i] = values[(int) ((long) i * count / sample.length)];
+  static int estimateSize(LongVector numbers) {
+    int count = numbers.size();
+    int size = Math.min(SAMPLE, count);
+    // Counting by a hash is exact enough: it takes about two pairs of the sample for equal.
+    byte[] counts = new byte[1 << 12];
+    int first = 0;
+    int second = 0;
+    int third = 0;
+    for (int i = 0, stride = count / size; i < size; i++) {
+      int before = counts[slotOf(numbers.get(i * stride), 12)]++ & 0xFF;
+      first += (before - 1) >>> 31;
+      second += ((before ^ 1) - 1) >>> 31;
+      third += ((before ^ 2) - 1) >>> 31;
     }
-    NumberDictionary seen = Objects.requireNonNull(of(sample, sample.length, SAMPLE, scratch));
-    int[] occurrences = new int[seen.size];
-    int[] valuesSeen = new int[sample.length + 1];
-    for (int i = 0; i < sample.length; i++) {
-      occurrences[seen.codes[i]]++;
-    }
-    for (int times : occurrences) {
-      valuesSeen[times]++;
-    }
-    int unseen = valuesSeen[1] * (valuesSeen[1] - 1) / (2 * (valuesSeen[2] + 1));
-    return seen.size + Math.min(unseen, valuesSeen[1] * (count - sample.length) / sample.length);
+    int once = first - second;
+    int unseen = once * (once - 1) / (2 * Math.max(second - third - 1, 1));
+    return first + Math.min(unseen, once * (count - size) / size);
+  }
+
+  private static int slotOf(long value, int logSlots) {
+    return (int) (((value ^ value >>> 29) * 0x9E3779B97F4A7C15L) >>> -logSlots);
   }
 }

@@ -32,19 +32,16 @@ final class NumericCodec {
     Vector unscaled =
         numbers.unscaled() instanceof Int128Vector wide ? wide.narrow() : numbers.unscaled();
     int width = unscaled instanceof Int128Vector ? WIDE : 0;
-    long[] low =
-        unscaled instanceof Int128Vector wide
-            ? wide.low()
-            : NumberCodec.valuesOf((LongVector) unscaled, out.scratch());
+    LongVector low = unscaled instanceof Int128Vector wide ? new LongVector(wide.low(), null, count) : (LongVector) unscaled;
     int start = out.position();
     out.writeByte(width);
-    Predictor.write(low, count, predictor, out);
+    Predictor.write(low, predictor, out);
     if (out.allows(CodingLevel.ENTROPY)
         && QuotientCodec.maySuit(numbers)
-        && QuotientCodec.suits(numbers, low)) {
+        && QuotientCodec.suits(numbers, NumberCodec.valuesOf(low, out.scratch()))) {
       int second = out.position();
       out.writeByte(width | QUOTIENTS);
-      QuotientCodec.write(numbers, low, out);
+      QuotientCodec.write(numbers, NumberCodec.valuesOf(low, out.scratch()), out);
       out.keepShorter(start, second);
     }
     if (unscaled instanceof Int128Vector wide) {

@@ -34,7 +34,13 @@ public final class PageCodec {
   /** Encodes at most {@link BlockCodec#MAX_ROWS} rows. The page has no checksum of its own. */
   public static byte[] encode(Vector column, CodingLevel level, @Nullable Predictor predictor) {
     try (PageOutput out = PageOutput.acquire(level)) {
-      write(column, predictor, out);
+      write(column, predictor, out); return out.toArray(); } }
+
+  /** As {@link #encode(Vector, CodingLevel, Predictor)}, for rows that were parted at this level. */
+  public static byte[] encode(PageValues page, CodingLevel level, @Nullable Predictor predictor) {
+    try (PageOutput out = PageOutput.acquire(level)) {
+      out.scratch().recycle();
+      write(page, predictor, out);
       return out.toArray();
     }
   }
@@ -54,32 +60,28 @@ public final class PageCodec {
   }
 
   static void write(Vector column, @Nullable Predictor predictor, PageOutput out) {
-    VectorArena scratch = out.scratch();
-    scratch.recycle();
-    int rows = column.size();
-    boolean[] nulls = NullMasks.ifAny(column.nulls(), rows);
-    if (rows == 0 || (nulls != null && NullMasks.areAll(nulls, rows))) {
+    out.scratch().recycle();
+    write(PageValues.of(column, out.level(), out.scratch()), predictor, out);
+  }
+
+  static void write(PageValues page, @Nullable Predictor predictor, PageOutput out) {
+    NullRows nulls = page.nulls();
+    if (page.stored().size() == 0) {
       out.writeByte(ONLY_NULLS);
-      return;
+    } else if (nulls == null) {
+      out.writeByte(NO_NULLS);
+      writeValues(page.stored(), predictor, out);
+    } else {
+      out.writeByte(SOME_NULLS);
+      nulls.write(out);
+      writeValues(page.stored(), predictor == null ? null : predictor.forStored(nulls, out.scratch()), out);
     }
-    out.writeByte(nulls == null ? NO_NULLS : SOME_NULLS);
-    if (nulls == null) {
-      writeValues(column.withNulls(null), predictor, out);
-      return;
-    }
-    int[] present = scratch.ints(rows);
-    int count = NullRows.listPresent(nulls, rows, present);
-    NullRows.write(nulls, rows, out);
-    writeValues(
-        column.withNulls(null).gather(present, count, scratch),
-        predictor == null ? null : predictor.gather(present, count, scratch),
-        out);
   }
 
   private static void writeValues(Vector values, @Nullable Predictor predictor, PageOutput out) {
     switch (values) {
       case LongVector longs ->
-          Predictor.write(NumberCodec.valuesOf(longs, out.scratch()), longs.size(), predictor, out);
+          Predictor.write(longs, predictor, out);
       case NumericVector numbers -> NumericCodec.write(numbers, predictor, out);
       case DoubleVector doubles -> DoubleCodec.write(doubles.values(), doubles.size(), out);
       case TextVector text -> TextCodec.write(text, out);
@@ -99,12 +101,9 @@ public final class PageCodec {
     if (kind == NO_NULLS) {
       return readValues(type, rows, predictor, in, arena);
     }
-    NullRows nulls = new NullRows(rows, in);
-    Predictor ofPresent =
-        predictor == null
-            ? null
-            : predictor.gather(nulls.presentRows(scratch), nulls.values(), scratch);
-    return nulls.spread(readValues(type, nulls.values(), ofPresent, in, scratch), arena);
+    NullRows nulls = NullRows.read(rows, in);
+    Predictor ofStored = predictor == null ? null : predictor.forStored(nulls, scratch);
+    return nulls.spread(readValues(type, nulls.values(), ofStored, in, nulls.areFilled() ? arena : scratch), arena);
   }
 
   private static Vector readValues(

@@ -1,5 +1,6 @@
 package io.stowage.columns.codec;
 
+import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.VectorArena;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -11,10 +12,13 @@ import java.util.Arrays;
  * come from a client.
  */
 final class PageInput {
-  private static final ThreadLocal<VectorArena> SCRATCH =
-      ThreadLocal.withInitial(VectorArena::reusing);
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Scratch(VectorArena arena, byte[] bytes) {}
 
-  private final VectorArena scratch = SCRATCH.get();
+  private static final ThreadLocal<Scratch> SCRATCH =
+      ThreadLocal.withInitial(() -> new Scratch(VectorArena.reusing(), new byte[2 * Batch.TARGET_ROWS]));
+
+  private final Scratch scratch = SCRATCH.get();
   private final byte[] bytes;
   private final int end;
   private int position;
@@ -32,7 +36,12 @@ final class PageInput {
 
   /** Lends working arrays until the page is done. */
   VectorArena scratch() {
-    return scratch;
+    return scratch.arena;
+  }
+
+  /** Lends a working array until the next call. */
+  byte[] spareBytes(int count) {
+    return count <= scratch.bytes.length ? scratch.bytes : new byte[count];
   }
 
   static StowageException corrupt(String reason) {

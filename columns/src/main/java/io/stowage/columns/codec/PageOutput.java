@@ -40,7 +40,11 @@ final class PageOutput implements AutoCloseable {
     }
   }
 
-  boolean allows(CodingLevel effort) {
+  CodingLevel level() {
+ return level;
+ }
+
+ boolean allows(CodingLevel effort) {
     return level.includes(effort);
   }
 

@@ -84,7 +84,8 @@ public final class PredictionChooser {
 
   private static int sizeOf(Vector column, @Nullable Predictor predictor) {
     try (PageOutput out = PageOutput.acquire(CodingLevel.STANDARD)) {
-      PageCodec.write(column, predictor, out);
+      out.scratch().recycle();
+PageCodec.write(PageValues.unfilled(column, out.scratch()), predictor, out);
       return out.position();
     }
   }

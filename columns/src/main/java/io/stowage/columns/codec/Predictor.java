@@ -24,15 +24,20 @@ public final class Predictor {
     return column instanceof LongVector || column instanceof NumericVector;
   }
 
-  Predictor gather(int[] rows, int count, VectorArena scratch) {
-    return new Predictor(method, source.gather(rows, count, scratch));
+  /** The predictor of the values that a page with these NULLs stores. */
+  Predictor forStored(NullRows nulls, VectorArena scratch) {
+    return new Predictor(method, nulls.stored(source, scratch));
   }
 
   /** Writes numbers, with or without a predictor. */
-  static void write(long[] values, int count, @Nullable Predictor predictor, PageOutput out) {
+  static void write(LongVector numbers, @Nullable Predictor predictor, PageOutput out) {
     if (predictor == null) {
-      NumberCodec.write(values, count, out);
-    } else if (predictor.method == Prediction.Method.DIFFERENCE) {
+      NumberCodec.write(numbers, out);
+      return;
+    }
+    long[] values = NumberCodec.valuesOf(numbers, out.scratch());
+    int count = numbers.size();
+    if (predictor.method == Prediction.Method.DIFFERENCE) {
       long[] rest = predictor.keys(out.scratch());
       for (int i = 0; i < count; i++) {
         rest[i] = values[i] - rest[i];

@@ -38,15 +38,12 @@ final class TextBytesCodec {
 
   static void write(byte[] bytes, int from, int length, int texts, PageOutput out) {
     if (LEAST_BYTES_TO_COMPRESS <= length && length <= MOST_BYTES_TO_COMPRESS) {
-      Optional<NibbleTextCodec.Alphabet> alphabet =
-          length <= (long) LONGEST_MEAN_TO_PACK * texts
-              ? NibbleTextCodec.alphabetOf(bytes, from, length)
-              : Optional.empty();
-      if (alphabet.isPresent()) {
-        out.writeByte(NIBBLES);
-        NibbleTextCodec.write(alphabet.get(), bytes, from, length, out);
+      int start = out.position();
+      out.writeByte(NIBBLES);
+      if (length <= (long) LONGEST_MEAN_TO_PACK * texts && NibbleTextCodec.tryWrite(bytes, from, length, out)) {
         return;
       }
+      out.rewind(start);
       if (tryCompress(bytes, from, length, out)) {
         return;
       }

@@ -48,11 +48,11 @@ final class TextCodec {
     TextVector flat = text.codes() == null ? text : text.flatten();
     int[] offsets = flat.entries().offsets();
     int count = flat.size();
-    long[] lengths = out.scratch().longs(count);
+    int[] lengths = out.scratch().copyOf(offsets, 1, count + 1);
     for (int i = 0; i < count; i++) {
-      lengths[i] = (long) offsets[i + 1] - offsets[i];
+      lengths[i] -= offsets[i];
     }
-    NumberCodec.write(lengths, count, out);
+    NumberCodec.write(LongVector.coded(lengths, 0, 1, Integer.MAX_VALUE, null, count, out.scratch()), out);
     TextBytesCodec.write(flat.bytes(), offsets[0], offsets[count] - offsets[0], count, out);
   }
 
@@ -60,15 +60,26 @@ final class TextCodec {
     LongVector stored = NumberCodec.read(count, in, in.scratch());
     PageInput.within(stored.min(), 0, Integer.MAX_VALUE);
     PageInput.within(stored.max(), 0, Integer.MAX_VALUE);
-    long[] lengths = NumberCodec.valuesOf(stored, in.scratch());
     int[] offsets = new int[count + 1];
-    long total = 0;
-    for (int i = 0; i < count; i++) {
-      total += lengths[i];
-      offsets[i + 1] = (int) total;
-    }
+    long total = stored.isConstant() ? spaceEvenly((int) stored.min(), offsets) : sum(NumberCodec.valuesOf(stored, in.scratch()), offsets);
     int length = PageInput.within(total, 0, Integer.MAX_VALUE);
     in.expandBy(length);
     return new TextEntryBuffer(TextBytesCodec.read(length, in), offsets, count);
+  }
+
+  private static long spaceEvenly(int length, int[] offsets) {
+    for (int i = 0; i < offsets.length; i++) {
+      offsets[i] = i * length;
+    }
+    return (offsets.length - 1L) * length;
+  }
+
+  private static long sum(long[] lengths, int[] offsets) {
+    long total = 0;
+    for (int i = 1; i < offsets.length; i++) {
+      total += lengths[i - 1];
+      offsets[i] = (int) total;
+    }
+    return total;
   }
 }

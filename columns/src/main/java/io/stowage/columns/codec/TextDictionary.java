@@ -15,14 +15,22 @@ public final class TextDictionary {
   /** The input's codes are translated only if it has at most this many entries for each row. */
   private static final int MOST_ENTRIES_PER_ROW = 16;
 
+  /** The second word of a key that is a hash. */
+  private static final long LONG_TEXT = -1;
+
+  private static final int LENGTH_SHIFT = Long.SIZE - Byte.SIZE;
+
   private final int mostEntries;
   private final int mostBytes;
 
   /** An open-addressing hash table of codes plus one. */
-  private int[] slots = new int[64];
+  private int[] slots = new int[256];
 
-  /** Each entry's hash and first sixteen bytes, which for most is all there is to compare. */
-  private long[] words = new long[3 * 16];
+  /**
+   * Two words for an empty slot, and then for each entry. Those of a text under sixteen bytes are
+   * its bytes and its length, and so are all there is to compare. A longer text has its hash.
+   */
+  private long[] keys = new long[2 * 17];
 
   private int[] offsets = new int[17];
   private byte[] bytes = new byte[128];
@@ -35,6 +43,7 @@ public final class TextDictionary {
   public TextDictionary(int mostEntries, int mostBytes) {
     this.mostEntries = mostEntries;
     this.mostBytes = mostBytes;
+ keys[1] = LONG_TEXT;
   }
 
   /**
@@ -45,29 +54,59 @@ public final class TextDictionary {
    */
   public int encode(TextVector text, int from, int to, int[] codes, int at) {
     int[] given = text.codes();
-    boolean[] nulls = text.nulls();
-    if (given != null && translates(text)) {
-      int[] known = translation;
-      for (int row = from; row < to; row++) {
-        int code = nulls != null && nulls[row] ? 0 : known[given[row]] - 1;
-        if (code < 0) {
-          code = codeOf(text.bytes(), text.start(row), text.end(row));
-          if (code < 0) {
-            return row;
-          }
-          known[given[row]] = code + 1;
-        }
-        codes[at + row - from] = code;
-      }
-      return to;
-    }
-    for (int row = from; row < to; row++) {
-      int code =
-          nulls != null && nulls[row] ? 0 : codeOf(text.bytes(), text.start(row), text.end(row));
+    boolean translating = given != null && translates(text);
+    for (int row = from; ; row++) {
+      row = translating ? translateKnown(text, row, to, codes, at - from) : findKnown(text, row, to, codes, at - from);
+      int code = row == to ? -1 : codeOf(text.bytes(), text.start(row), text.end(row));
       if (code < 0) {
         return row;
       }
       codes[at + row - from] = code;
+      if (translating) {
+        translation[text.entry(row)] = code + 1;
+      }
+    }
+  }
+
+  /** Encodes rows up to the first whose entry has not been seen, and returns that row. */
+  private int translateKnown(TextVector text, int from, int to, int[] codes, int shift) {
+    int[] given = Objects.requireNonNull(text.codes());
+    boolean[] nulls = text.nulls();
+    int[] known = translation;
+    for (int row = from; row < to; row++) {
+      int code = (known[given[row]] - 1) & ((nulls != null && nulls[row] ? 1 : 0) - 1);
+      if (code < 0) {
+        return row;
+      }
+      codes[shift + row] = code;
+    }
+    return to;
+  }
+
+  /** Encodes rows up to the first that is long or not in its first slot, and returns that row. */
+  private int findKnown(TextVector text, int from, int to, int[] codes, int shift) {
+    int[] given = text.codes();
+    boolean[] nulls = text.nulls();
+    int[] starts = text.entries().offsets();
+    byte[] source = text.bytes();
+    for (int row = from; row < to; row++) {
+      if (nulls != null && nulls[row]) {
+        codes[shift + row] = 0;
+        continue;
+      }
+      int entry = given == null ? row : given[row];
+      int start = starts[entry];
+      int length = starts[entry + 1] - start;
+      if (length >= FastTextHash.SHORT || start > source.length - FastTextHash.SHORT) {
+        return row;
+      }
+      long first = FastTextHash.word(source, start, length, 0);
+      long second = FastTextHash.word(source, start, length, 1) | (long) length << LENGTH_SHIFT;
+      int found = slots[slotOf(first, second)];
+      if (keys[2 * found] != first || keys[2 * found + 1] != second) {
+        return row;
+      }
+      codes[shift + row] = found - 1;
     }
     return to;
   }
@@ -86,31 +125,25 @@ public final class TextDictionary {
 
   private int codeOf(byte[] text, int from, int to) {
     int length = to - from;
-    long first = FastTextHash.head(text, from, to);
-    long second = FastTextHash.head(text, from + Long.BYTES, to);
-    boolean isShort = length <= FastTextHash.SHORT;
-    long hash =
-        isShort ? FastTextHash.ofShort(first, second, length) : FastTextHash.of(text, from, to);
-    for (int slot = slotOf(hash); slots[slot] != 0; slot = (slot + 1) & (slots.length - 1)) {
-      int code = slots[slot] - 1;
-      if (words[3 * code] == hash
-          && words[3 * code + 1] == first
-          && words[3 * code + 2] == second
-          && offsets[code + 1] - offsets[code] == length
-          && (isShort || Arrays.equals(bytes, offsets[code], offsets[code + 1], text, from, to))) {
-        return code;
+    boolean isShort = length < FastTextHash.SHORT;
+    long first = isShort ? FastTextHash.head(text, from, to) : FastTextHash.of(text, from, to);
+    long second = isShort ? FastTextHash.head(text, from + Long.BYTES, to) | (long) length << LENGTH_SHIFT : LONG_TEXT;
+    for (int slot = slotOf(first, second); slots[slot] != 0; slot = (slot + 1) & (slots.length - 1)) {
+      int found = slots[slot];
+      if (keys[2 * found] == first
+          && keys[2 * found + 1] == second
+          && (isShort || Arrays.equals(bytes, offsets[found - 1], offsets[found], text, from, to))) {
+        return found - 1;
       }
     }
-    return size == mostEntries || length > mostBytes - offsets[size]
-        ? -1
-        : add(hash, text, from, to);
+    return size == mostEntries || length > mostBytes - offsets[size] ? -1 : add(first, second, text, from, to);
   }
 
-  private int add(long hash, byte[] text, int from, int to) {
+  private int add(long first, long second, byte[] text, int from, int to) {
     if (size + 1 == offsets.length) {
       offsets = Arrays.copyOf(offsets, 2 * size + 1);
-      words = Arrays.copyOf(words, 2 * words.length);
-      slots = new int[2 * slots.length];
+      keys = Arrays.copyOf(keys, 2 * offsets.length);
+ slots = new int[Math.max(8 * size, Math.min(32 * size, 4096))];
       for (int code = 0; code < size; code++) {
         place(code);
       }
@@ -121,23 +154,23 @@ public final class TextDictionary {
     }
     System.arraycopy(text, from, bytes, offsets[size], to - from);
     offsets[size + 1] = end;
-    words[3 * size] = hash;
-    words[3 * size + 1] = FastTextHash.head(text, from, to);
-    words[3 * size + 2] = FastTextHash.head(text, from + Long.BYTES, to);
-    place(size);
+    keys[2 * size + 2] = first;
+ keys[2 * size + 3] = second;
+ place(size);
     return size++;
   }
 
   private void place(int code) {
-    int slot = slotOf(words[3 * code]);
+    int slot = slotOf(keys[2 * code + 2], keys[2 * code + 3]);
     while (slots[slot] != 0) {
       slot = (slot + 1) & (slots.length - 1);
     }
     slots[slot] = code + 1;
   }
 
-  private int slotOf(long hash) {
-    return (int) (((hash ^ hash >>> 29) * 0xBF58476D1CE4E5B9L) >>> 40) & (slots.length - 1);
+  private int slotOf(long first, long second) {
+    long hash = (first + Long.rotateLeft(second * 0x9E3779B97F4A7C15L, 29)) * 0xD6E8FEB86659FD93L;
+    return (int) (((hash ^ hash >>> 32) * 0xBF58476D1CE4E5B9L) >>> 40) & (slots.length - 1);
   }
 
   public int size() {
@@ -169,7 +202,7 @@ public final class TextDictionary {
 
   public long retainedBytes() {
     return bytes.length
-        + (long) Long.BYTES * words.length
+        + (long) Long.BYTES * keys.length
         + (long) Integer.BYTES * (slots.length + offsets.length + translation.length);
   }
 }

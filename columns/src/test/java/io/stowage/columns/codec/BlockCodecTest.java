@@ -93,11 +93,11 @@ class BlockCodecTest {
     assertThat(new BlockCodec(types).encode(Batch.ofRows(types, rows))).hasSizeLessThan(1650);
   }
 
-  /** Columns with divisors, runs, steps, outliers and NULLs, of every width and across frames. */
+  /** Columns with divisors, runs, steps, outliers and NULLs, of every width and of lengths that fill no lanes. */
   @Property(tries = 3000)
   void decodesNumbersOfEveryShape(@ForAll long seed, @ForAll CodingLevel level) {
     Random random = new Random(seed);
-    int rows = 1 + random.nextInt(1200);
+    int rows = 1 + random.nextInt(random.nextInt(8) == 0 ? 6000 : 700);
     long divisor = random.nextBoolean() ? 1 : random.nextLong() >> random.nextInt(64);
     int unusedBits = random.nextInt(64);
     int runLength = 1 + random.nextInt(2) * random.nextInt(9);
@@ -105,7 +105,7 @@ class BlockCodecTest {
     long base = random.nextLong() >> random.nextInt(64);
     long[] values = new long[rows];
     boolean[] nulls = new boolean[rows];
-    int nullPercent = List.of(0, 0, 1, 50, 99, 100).get(random.nextInt(6));
+    int nullPercent = List.of(0, 0, 1, 8, 50, 99, 100).get(random.nextInt(7));
     for (int row = 0; row < rows; row++) {
       long previous = row == 0 ? base : values[row - 1];
       long fresh = (stepping ? previous : base) + (random.nextLong() >>> unusedBits) * divisor;

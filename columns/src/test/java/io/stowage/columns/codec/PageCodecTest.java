@@ -2,6 +2,7 @@ package io.stowage.columns.codec;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.LongVector;
@@ -37,7 +38,50 @@ class PageCodecTest {
   }
 
   @Property(tries = 500)
-  void anyNumbersCanBePredictedFromAnyOthers(@ForAll long seed, @ForAll Prediction.Method method) {
+  void codesOfAnyFrameGiveTheBytesOfTheirValues(@ForAll long seed, @ForAll CodingLevel level) {
+    Random random = new Random(seed);
+    int rows = 1 + random.nextInt(1500);
+    int least = random.nextInt(2) * random.nextInt(1000);
+    int factor = 1 + random.nextInt(2) * random.nextInt(12);
+    int span = 1 << random.nextInt(24);
+    int rarity = 1 + random.nextInt(2) * random.nextInt(200);
+    int nullPercent = List.of(0, 5, 60).get(random.nextInt(3));
+    int[] codes = new int[rows];
+    boolean[] nulls = new boolean[rows];
+    for (int row = 0; row < rows; row++) {
+      nulls[row] = random.nextInt(100) < nullPercent;
+      int value = least + factor * (random.nextInt(rarity) == 0 ? random.nextInt(span) : 0);
+      codes[row] = nulls[row] ? random.nextInt(1 << 30) : value;
+    }
+    LongVector coded = LongVector.coded(codes, random.nextLong() >> 2, 1 + random.nextInt(1000), 1 << 30, nulls, rows, VectorArena.HEAP);
+    LongVector wide = LongVector.generate(rows, row -> nulls[row] ? -1 : coded.get(row)).withNulls(nulls);
+    assertThat(PageCodec.encode(coded, level, null)).isEqualTo(PageCodec.encode(wide, level, null));
+  }
+
+  @Property(tries = 500)
+  void textOfFewDifferentBytesComesBack(@ForAll long seed, @ForAll CodingLevel level) {
+    Random random = new Random(seed);
+    int rows = 1 + random.nextInt(400);
+    int length = 1 + random.nextInt(80);
+    int first = random.nextInt(150);
+    int symbols = 1 + random.nextInt(random.nextBoolean() ? 17 : 70);
+    int split = random.nextInt(symbols);
+    int gap = random.nextInt(100);
+    byte[] bytes = new byte[rows * length];
+    for (int i = 0; i < bytes.length; i++) {
+      int code = random.nextInt(symbols);
+      bytes[i] = (byte) (first + code + (code >= split ? gap : 0));
+    }
+    if (random.nextBoolean()) {
+      bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
+    }
+    TextVector text = TextVector.flat(bytes, IntStream.rangeClosed(0, rows).map(row -> row * length).toArray(), null, rows);
+    List<DataType> types = List.of(DataType.BYTEA);
+    BlockCodec codec = new BlockCodec(types);
+    assertThat(codec.decode(codec.encode(Batch.of(rows, text), level)).toRows(types)).isEqualTo(Batch.of(rows, text).toRows(types));
+  }
+
+  @Property(tries = 500) void anyNumbersCanBePredictedFromAnyOthers(@ForAll long seed, @ForAll Prediction.Method method) {
     RandomVectors samples = new RandomVectors(seed);
     List<DataType> numeric = List.of(DataType.BIGINT, DataType.decimal(38, 4), NumericType.PLAIN);
     DataType type = samples.pick(numeric);

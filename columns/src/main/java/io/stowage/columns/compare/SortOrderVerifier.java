@@ -1,21 +1,27 @@
 package io.stowage.columns.compare;
 
+import io.stowage.columns.vector.CodeRange;
+import io.stowage.columns.vector.RowBitmap;
+import java.util.Arrays;
 import io.stowage.columns.vector.Batch;
-import io.stowage.columns.vector.LongVector;
-import io.stowage.columns.vector.Vector;
-import io.stowage.model.type.SortDirection;
 import java.util.List;
+import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.NullMasks;
 import org.jspecify.annotations.Nullable;
+import io.stowage.model.type.SortDirection;
+import io.stowage.columns.vector.TextVector;
+import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.VectorArena;
 
 /** Checks that a stream of batches is sorted, within each batch and from one to the next. */
 public final class SortOrderVerifier {
-  private final RowOrder order;
+  private final List<SortDirection> directions;
+  private final VectorArena scratch = VectorArena.reusing();
   private @Nullable Batch lastRow;
-  private int[] tied = new int[0];
   private int longestTie;
 
   public SortOrderVerifier(List<SortDirection> directions) {
-    order = new RowOrder(directions);
+    this.directions = List.copyOf(directions);
   }
 
   /** Whether these keys are sorted, and none comes before the last row seen so far. */
@@ -23,9 +29,10 @@ public final class SortOrderVerifier {
     if (keys.rows() == 0) {
       return true;
     }
-    boolean follows = lastRow == null || isSorted(Batch.concat(List.of(lastRow, keys.slice(0, 1))));
+    boolean sorted = (lastRow == null || follows(lastRow, keys)) && isSorted(keys);
+    scratch.recycle();
     lastRow = keys.slice(keys.rows() - 1, keys.rows()).compact();
-    return follows && isSorted(keys);
+    return sorted;
   }
 
   /** The memory of the last row's keys, which it keeps between batches. */
@@ -38,62 +45,99 @@ public final class SortOrderVerifier {
     return longestTie;
   }
 
+  private boolean follows(Batch before, Batch keys) {
+    for (int c = 0; c < directions.size(); c++) {
+      int order = RowOrder.between(before.column(c), keys.column(c), directions.get(c)).compare(0, 0);
+      if (order != 0) {
+        return order < 0;
+      }
+      longestTie = Math.max(longestTie, c + 1);
+    }
+    return true;
+  }
+
   /**
-   * Checks one key at a time. Each key is checked only for the rows that tie with their predecessor
-   * on all earlier keys.
+   * Checks one key at a time. Each row has a sign, which is zero while it ties with the row before,
+   * and then says whether the first key in which they differ rises or falls.
    */
   private boolean isSorted(Batch keys) {
-    int count = keys.rows() - 1;
-    if (tied.length < count) {
-      tied = new int[count];
-    }
-    for (int i = 0; i < count; i++) {
-      tied[i] = i + 1;
-    }
-    for (int c = 0; c < order.directions().size() && count > 0; c++) {
+    int rows = keys.rows();
+    int[] signs = scratch.ints(rows);
+    int[] work = scratch.ints(rows + Byte.SIZE);
+    Arrays.fill(signs, 0, rows, 0);
+    signs[0] = 1;
+    for (int c = 0; c < directions.size(); c++) {
       Vector key = NumericOrder.withoutCommonScale(keys.column(c));
-      SortDirection direction = order.directions().get(c);
-      count =
-          key.nulls() == null && key instanceof LongVector longs
-              ? keepTies(longs.values(), direction.descending() ? -1 : 0, count)
-              : keepTies(RowOrder.between(key, key, direction), count);
-      longestTie = Math.max(longestTie, count > 0 ? c + 1 : 0);
+      SortDirection direction = directions.get(c);
+      int[] codes = NullMasks.ifAny(key.nulls(), rows) == null ? codesOf(key) : null;
+      if (codes != null && key instanceof LongVector) {
+        breakTies(signs, steps(codes, rows, direction.descending() ? -1 : 1, work), rows);
+      } else {
+        // Rows with the same entry of text stay tied, and need no comparison.
+        int[] open = codes == null ? signs : stillOpen(signs, steps(codes, rows, 1, work), rows);
+        int count = RowBitmap.within(open, rows, 0, 0).list(work);
+        compare(key, direction, work, count, signs);
+      }
+      int least = CodeRange.of(signs, rows).least();
+      if (least != 0) {
+        return least > 0;
+      }
+      longestTie = Math.max(longestTie, c + 1);
     }
-    return count >= 0;
+    return true;
   }
 
-  /** Returns the number of ties left, or -1 if a row is out of order. */
-  private int keepTies(RowComparator key, int count) {
-    int kept = 0;
-    for (int t = 0; t < count; t++) {
-      int row = tied[t];
-      int sign = key.compare(row - 1, row);
-      if (sign > 0) {
-        return -1;
-      }
-      tied[kept] = row;
-      kept += sign == 0 ? 1 : 0;
-    }
-    return kept;
+  private static int @Nullable [] codesOf(Vector key) {
+    return switch (key) {
+      case LongVector longs -> longs.codes();
+      case TextVector text -> text.codes();
+      default -> null;
+    };
   }
 
-  /**
-   * A faster variant for longs, without a call for each row. A {@code flip} of all ones reverses
-   * the order.
-   */
-  private int keepTies(long[] values, long flip, int count) {
-    int[] rows = tied;
-    int kept = 0;
-    for (int t = 0; t < count; t++) {
-      int row = rows[t];
-      long before = values[row - 1] ^ flip;
-      long here = values[row] ^ flip;
-      if (before > here) {
-        return -1;
-      }
-      rows[kept] = row;
-      kept += before == here ? 1 : 0;
+  private static int[] steps(int[] codes, int rows, int factor, int[] steps) {
+    System.arraycopy(codes, 0, steps, 1, rows - 1);
+    for (int i = 0; i < rows; i++) {
+      steps[i] = (codes[i] - steps[i]) * factor;
     }
-    return kept;
+    return steps;
+  }
+
+  /** No sign is negative yet. */
+  private static void breakTies(int[] signs, int[] steps, int rows) {
+    for (int i = 0; i < rows; i++) {
+      signs[i] |= steps[i] & ((signs[i] - 1) >> 31);
+    }
+  }
+
+  /** Replaces each step with zero if it is not zero and its row is tied, and else with more. */
+  private static int[] stillOpen(int[] signs, int[] steps, int rows) {
+    for (int i = 0; i < rows; i++) {
+      steps[i] = signs[i] | (((steps[i] | -steps[i]) >>> 31) ^ 1);
+    }
+    return steps;
+  }
+
+  private static void compare(Vector key, SortDirection direction, int[] rows, int count, int[] signs) {
+    if (key.nulls() == null && key instanceof LongVector longs) {
+      long[] values = longs.values();
+      int factor = direction.descending() ? -1 : 1;
+      for (int i = 0; i < count; i++) {
+        int row = rows[i];
+        signs[row] = factor * sign(values[row], values[row - 1]);
+      }
+      return;
+    }
+    RowComparator order = RowOrder.between(key, key, direction);
+    for (int i = 0; i < count; i++) {
+      signs[rows[i]] = order.compare(rows[i], rows[i] - 1);
+    }
+  }
+
+  /** As {@link Long#compare}, without a branch. */
+  private static int sign(long a, long b) {
+    long difference = a - b;
+    long less = (difference ^ ((a ^ b) & (difference ^ a))) >> 63;
+    return (int) (less | (difference | -difference) >>> 63);
   }
 }

@@ -1,5 +1,6 @@
 package io.stowage.storage.statistics;
 
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.columns.hash.RowHashes;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.NumericVector;
@@ -44,29 +45,30 @@ public final class ColumnStatisticsCollector {
     this.sample = new HeavyHitterSampler(type);
   }
 
-  /** Takes the values of a page that are not NULL, and their minimum and maximum. */
-  public void page(Vector present, MinMaxStatistics bounds) {
+  /** Takes a page's values without NULLs, their bounds, and their {@linkplain Vector#weight weight}. */
+  public void page(Vector present, MinMaxStatistics bounds, long weight) {
     all = all.plus(bounds);
-    bytes += present.weight(type);
+    bytes += weight;
     if (detailed) {
       sample.add(present);
     }
   }
 
   /** Takes values that may not have been seen. Each distinct value must come at least once. */
-  public void candidates(Vector values) {
-    // Sketches are merged with stored ones, in which a declared scale's values count unscaled.
-    if (!(values instanceof NumericVector numbers)) {
-      distinct.add(values);
-    } else if (numbers.isNarrow()
-        && !type.equals(NumericType.PLAIN)
-        && numbers.scale() == type.scale()) {
-      distinct.add(numbers.unscaled());
-    } else {
-      distinct.add(
-          new LongVector(
-              RowHashes.words(values, Routing.keyTypeWithScale(type)), null, values.size()));
+  public void candidates(Vector values, VectorArena scratch) {
+    if (!distinct.seemsToHave(values, this::asCounted, scratch)) {
+      distinct.add(asCounted(values), scratch);
     }
+  }
+
+  /** Sketches are merged with stored ones, in which a declared scale's values count unscaled. */
+  private Vector asCounted(Vector values) {
+    if (!(values instanceof NumericVector numbers)) {
+      return values;
+    }
+    return numbers.isNarrow() && !type.equals(NumericType.PLAIN) && numbers.scale() == type.scale()
+        ? numbers.unscaled()
+        : new LongVector(RowHashes.words(values, Routing.keyTypeWithScale(type)), null, values.size());
   }
 
   /**

@@ -1,5 +1,10 @@
 package io.stowage.storage.statistics;
 
+import io.stowage.columns.vector.Batch;
+import java.util.stream.IntStream;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.columns.codec.FastTextHash;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.Int128Vector;
@@ -11,74 +16,101 @@ import io.stowage.model.stage.DistinctSketch;
 import io.stowage.model.stage.ImmutableBytes;
 import java.util.Arrays;
 
-/** Builds a {@link DistinctSketch} from a field's values. */
+/**
+ * Builds a {@link DistinctSketch} from a field's values. Most fields have few values, all of which
+ * come early. So after a page without a new one, later pages are only sampled until one turns up.
+ */
 final class DistinctSketchBuilder {
   private static final int LOG_BUCKETS = DistinctSketch.LOG_BUCKETS;
   private static final int BUCKETS = DistinctSketch.BUCKETS;
-  private static final int STRIDE = 1024;
+  /** One row in this many is sampled. */
+  private static final int SAMPLED_SHARE = 17;
+
+  private static final int[] SAMPLED_ROWS = IntStream.range(0, Batch.TARGET_ROWS / SAMPLED_SHARE).map(i -> (i + 1) * SAMPLED_SHARE - 1).toArray();
+
+  /** About 4,000 distinct values change the buckets this often. Then a new one still shows in one of eight cases. */
+  private static final int CHANGES_OF_FEW_VALUES = 1400;
 
   /** For each bucket, its least hash, whose other bits have the most leading zeros. */
   private final long[] least = new long[BUCKETS];
+
+  private int changes;
+  private boolean sampling;
 
   DistinctSketchBuilder() {
     Arrays.fill(least, Long.MAX_VALUE);
   }
 
+  /** Whether a sample says that these values, of which none is NULL, would add nothing. */
+  boolean seemsToHave(Vector present, UnaryOperator<Vector> asCounted, VectorArena arena) {
+    int count = present.size() / SAMPLED_SHARE;
+    if (sampling && count >= SAMPLED_SHARE && count <= SAMPLED_ROWS.length) {
+      add(asCounted.apply(present.gather(SAMPLED_ROWS, count, arena)), arena);
+      return sampling;
+    }
+    return false;
+  }
+
   /** Adds a vector without NULLs. */
-  void add(Vector present) {
-    long[] hashes = new long[Math.min(STRIDE, present.size())];
-    for (int from = 0; from < present.size(); from += STRIDE) {
-      int count = Math.min(STRIDE, present.size() - from);
-
-      fillWords(present, from, count, hashes);
-      mix(hashes, count);
-      register(hashes, count, least);
-    }
-  }
-
-  private static void fillWords(Vector present, int from, int count, long[] words) {
+  void add(Vector present, VectorArena arena) {
+    int count = present.size();
+    long[] hashes = arena.longs(count);
     switch (present) {
-      case LongVector longs -> longs.copyTo(from, words, 0, count);
-      case DoubleVector doubles -> fillWords(doubles.values(), from, count, words);
-      case NumericVector _, Int128Vector _ ->
-          throw new IllegalArgumentException("NUMERICs come as their words");
-      case TextVector text -> fillWords(text, from, count, words);
+      case LongVector longs when longs.codes() != null -> mix(Objects.requireNonNull(longs.codes()), longs.base(), longs.step(), count, hashes);
+      case LongVector longs -> mix(longs.values(), count, hashes);
+      case DoubleVector doubles -> {
+        fillBits(doubles.values(), count, hashes);
+        mix(hashes, count, hashes);
+      }
+      case TextVector text -> {
+        FastTextHash.fill(text, hashes);
+        mix(hashes, count, hashes);
+      }
+      case NumericVector _, Int128Vector _ -> throw new IllegalArgumentException("NUMERICs come as their words");
     }
+    int changed = register(hashes, count, least);
+    changes += changed;
+    sampling = changed == 0 && changes <= CHANGES_OF_FEW_VALUES;
   }
 
-  private static void fillWords(double[] values, int from, int count, long[] words) {
+  private static void fillBits(double[] values, int count, long[] words) {
     for (int i = 0; i < count; i++) {
-      words[i] = Double.doubleToRawLongBits(values[from + i] + 0.0);
+      words[i] = Double.doubleToRawLongBits(values[i] + 0.0);
     }
   }
 
-  private static void fillWords(TextVector text, int from, int count, long[] words) {
-    byte[] bytes = text.bytes();
+  /** Mixing has loops of its own, so that the compiler can use vector instructions. */
+  private static void mix(long[] words, int count, long[] hashes) {
     for (int i = 0; i < count; i++) {
-      words[i] = FastTextHash.of(bytes, text.start(from + i), text.end(from + i));
+      hashes[i] = mix(words[i]);
     }
   }
 
-  /**
-   * Mixes with its own hash function, because the routing hash has the same high bits for all the
-   * rows of a partition. A separate loop lets the compiler use vector instructions.
-   */
-  private static void mix(long[] words, int count) {
+  private static void mix(int[] codes, long base, long step, int count, long[] hashes) {
     for (int i = 0; i < count; i++) {
-      long hash = (words[i] ^ (words[i] >>> 32) ^ 0x5851F42D4C957F2DL) * 0x9E3779B97F4A7C15L;
-      words[i] = (hash ^ (hash >>> 32)) * 0xD6E8FEB86659FD93L;
+      hashes[i] = mix(base + step * codes[i]);
     }
   }
 
-  private static void register(long[] hashes, int count, long[] least) {
+  /** The routing hash would have the same high bits for all the rows of a partition. */
+  private static long mix(long word) {
+    long hash = (word ^ (word >>> 32) ^ 0x5851F42D4C957F2DL) * 0x9E3779B97F4A7C15L;
+    return (hash ^ (hash >>> 32)) * 0xD6E8FEB86659FD93L;
+  }
+
+  /** Returns how often a bucket changed. */
+  private static int register(long[] hashes, int count, long[] least) {
+    int changed = 0;
     for (int i = 0; i < count; i++) {
       long hash = hashes[i];
       // The mask spares a check of the bounds, and the branch is soon never taken.
       int bucket = (int) (hash >>> (Long.SIZE - LOG_BUCKETS)) & (least.length - 1);
       if (hash < least[bucket]) {
         least[bucket] = hash;
+        changed++;
       }
     }
+    return changed;
   }
 
   DistinctSketch sketch() {

@@ -1,5 +1,11 @@
 package io.stowage.storage.statistics;
 
+import java.util.Comparator;
+import io.stowage.model.layout.KeyHash;
+import io.stowage.columns.hash.RowHashes;
+import io.stowage.columns.vector.VectorArena;
+import java.util.stream.IntStream;
+import io.stowage.columns.vector.VectorBuilder;
 import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
@@ -30,25 +36,32 @@ final class HeavyHitterSampler {
   private static final int LEAST_HITS = 4;
   private static final int LONGEST_TEXT = 128;
 
+ private static final int[] EVEN_ROWS = IntStream.range(0, CAPACITY / 2).map(i -> 2 * i).toArray();
+
   private final DataType type;
-  private final List<Value> values = new ArrayList<>();
+  private VectorBuilder values;
   private final SplittableRandom random = new SplittableRandom(0);
   private long meanGap = FIRST_GAP;
   private long untilNext;
 
   HeavyHitterSampler(DataType type) {
     this.type = type;
+ this.values = VectorBuilder.of(type, 0);
   }
 
   /** Adds a vector without NULLs. */
   void add(Vector present) {
-    for (; untilNext < present.size(); untilNext += random.nextLong(1, 2 * meanGap)) {
-      int row = (int) untilNext;
-      boolean tooLong =
-          (present instanceof TextVector text && text.length(row) > LONGEST_TEXT)
-              || (present instanceof NumericVector numbers && numbers.isExceptional(row));
-      Value value = tooLong ? Value.NULL : present.value(row, type);
-      values.add(type.equalValuesMayDiffer() ? Value.canonical(value) : value);
+    if (meanGap == FIRST_GAP && values.size() == 0 && present.size() > CAPACITY * FIRST_GAP / 2) {
+      meanGap *= 2;
+    }
+    while (untilNext < present.size()) {
+      int[] rows = new int[(int) Math.min(CAPACITY - values.size(), 2 + 2L * present.size() / meanGap)];
+      int count = 0;
+      for (; count < rows.length && untilNext < present.size(); count++) {
+        rows[count] = (int) untilNext;
+        untilNext += 1 + (random.nextLong() & (2 * meanGap - 1));
+      }
+      keep(present, rows, count);
       if (values.size() == CAPACITY) {
         halve();
       }
@@ -56,27 +69,61 @@ final class HeavyHitterSampler {
     untilNext -= present.size();
   }
 
-  private void halve() {
-    for (int i = 0; i < CAPACITY / 2; i++) {
-      values.set(i, values.get(2 * i));
+  /** A value that is too long is kept as a NULL. */
+  private void keep(Vector present, int[] rows, int count) {
+    if (!(present instanceof TextVector) && !(present instanceof NumericVector all && all.mayHaveExceptions())) {
+      values.appendRange(present.gather(rows, count, VectorArena.HEAP), 0, count);
+      return;
     }
-    values.subList(CAPACITY / 2, CAPACITY).clear();
+    for (int i = 0; i < count; i++) {
+      if ((present instanceof TextVector text && text.length(rows[i]) > LONGEST_TEXT)
+          || (present instanceof NumericVector numbers && numbers.isExceptional(rows[i]))) {
+        values.appendNull();
+      } else {
+        values.appendRow(present, rows[i]);
+      }
+    }
+  }
+
+  private void halve() {
+    Vector all = values.build();
+    values = VectorBuilder.of(type, CAPACITY);
+    values.appendRows(all, EVEN_ROWS, 0, EVEN_ROWS.length);
     meanGap *= 2;
   }
 
   /** The heavy values among the {@code rows} that were added, heaviest first. */
   List<FieldStatistics.HeavyValue> heavy(long rows) {
-    Map<Value, Integer> hits = new LinkedHashMap<>();
-    values.forEach(value -> hits.merge(value, 1, Integer::sum));
-    hits.remove(Value.NULL);
-    int threshold = Math.max(LEAST_HITS, values.size() / HEAVY_SHARE);
-    return hits.entrySet().stream()
-        .filter(hit -> hit.getValue() >= threshold)
-        .sorted(Map.Entry.<Value, Integer>comparingByValue().reversed())
-        .limit(MAX_HEAVY)
-        .map(
-            hit ->
-                new FieldStatistics.HeavyValue(hit.getKey(), rows * hit.getValue() / values.size()))
-        .toList();
+    Vector sample = values.build();
+    int[] hits = hitsAtFirstRows(sample);
+    int threshold = Math.max(LEAST_HITS, sample.size() / HEAVY_SHARE);
+    List<FieldStatistics.HeavyValue> heavy = new ArrayList<>();
+    for (int row = 0; row < hits.length; row++) {
+      if (hits[row] >= threshold) {
+        Value value = sample.value(row, type);
+        heavy.add(new FieldStatistics.HeavyValue(type.equalValuesMayDiffer() ? Value.canonical(value) : value, rows * hits[row] / sample.size()));
+      }
+    }
+    heavy.sort(Comparator.comparingLong(FieldStatistics.HeavyValue::rows).reversed());
+    return List.copyOf(heavy.subList(0, Math.min(heavy.size(), MAX_HEAVY)));
+  }
+
+  /** Counts each value at its first row. Values with equal 64-bit hashes are taken to be equal. */
+  private static int[] hitsAtFirstRows(Vector sample) {
+    long[] words = RowHashes.words(sample);
+    int[] hits = new int[sample.size()];
+    // An open-addressing hash table of rows plus one.
+    short[] slots = new short[4 * CAPACITY];
+    for (int row = 0; row < hits.length; row++) {
+      if (!sample.isNull(row)) {
+        int slot = (int) KeyHash.combine(0, words[row]) & (slots.length - 1);
+        while (slots[slot] != 0 && words[slots[slot] - 1] != words[row]) {
+          slot = (slot + 1) & (slots.length - 1);
+        }
+        slots[slot] = slots[slot] == 0 ? (short) (row + 1) : slots[slot];
+        hits[slots[slot] - 1]++;
+      }
+    }
+    return hits;
   }
 }

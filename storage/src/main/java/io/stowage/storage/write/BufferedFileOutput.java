@@ -26,6 +26,11 @@ final class BufferedFileOutput {
     return position;
   }
 
+  /** Makes room at once for this many more bytes, or for a whole write. */
+  void expect(long bytes) {
+    buffer.truncate(buffer.claim((int) Math.min(bytes, WRITE_BYTES - buffer.size())));
+  }
+
   void write(byte[] bytes) {
     position += bytes.length;
     for (int from = 0; from < bytes.length; ) {

@@ -1,5 +1,11 @@
 package io.stowage.storage.write;
 
+import io.stowage.columns.vector.CodeRange;
+import io.stowage.columns.vector.DoubleVector;
+import io.stowage.columns.vector.LongVector;
+import java.util.Objects;
+import io.stowage.columns.codec.PageValues;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.columns.codec.CodingLevel;
 import io.stowage.columns.codec.PageCodec;
 import io.stowage.columns.codec.Prediction;
@@ -31,6 +37,9 @@ final class ColumnChunkWriter {
   private final List<MinMaxStatistics> bounds = new ArrayList<>();
   private long bufferedBytes;
 
+ /** The codes whose entries gave the last bounds that are known. */
+ private @Nullable CodeRange lastCodes;
+
   ColumnChunkWriter(DataType type, CodingLevel level, ColumnStatisticsCollector statistics) {
     this.type = type;
     this.level = level;
@@ -44,20 +53,47 @@ final class ColumnChunkWriter {
 
   /** Encodes the pending page, of which {@link PendingPage#finish} has returned {@code stored}. */
   void addPage(Vector stored, @Nullable Predictor predictor, EncodeBuffers buffers) {
-    pages.add(PageCodec.encode(stored, level, predictor));
+    VectorArena scratch = buffers.recycled();
+    PageValues page = PageValues.of(stored.drawingFrom(scratch), level, scratch);
+    pages.add(PageCodec.encode(page, level, predictor));
     bufferedBytes += pages.getLast().length + PAGE_OVERHEAD;
-    Vector present = buffers.withoutNulls(pending.isCoded() ? pending.values() : stored);
-    if (present instanceof NumericVector numbers && !numbers.hasOneScale()) {
-      present = numbers.compact();
-    }
-    Vector distinct = present;
-    if (pending.isCoded()) {
-      distinct = TextDictionary.usedEntries((TextVector) present);
+    int nulls = page.nullCount();
+    int values = stored.size() - nulls;
+    Vector present = page.stored();
+    if (values == 0) {
+      bounds.add(MinMaxStatistics.unknown(nulls, 0));
+    } else if (pending.isCoded()) {
+      int[] codes = Objects.requireNonNull(((LongVector) present).codes());
+      TextVector text = new TextVector(((TextVector) pending.values()).entries(), codes, null, present.size());
+      bounds.add(boundsOfCoded(text, nulls, values));
+      present = text;
     } else {
-      statistics.candidates(present);
+      if (present instanceof NumericVector numbers && !numbers.hasOneScale()) {
+        present = numbers.slice(0, numbers.size());
+      }
+      statistics.candidates(present, scratch);
+      bounds.add(MinMaxFinder.of(type, present, nulls, values));
     }
-    bounds.add(MinMaxFinder.of(type, distinct, stored.size() - present.size(), present.size()));
-    statistics.page(present, bounds.getLast());
+    boolean fixedWidth = present instanceof LongVector || present instanceof DoubleVector;
+    statistics.page(present, bounds.getLast(), fixedWidth ? (long) values * type.width() : pending.values().weight(type));
+  }
+
+  /**
+   * The bounds of all entries from the page's least code to its greatest. They are exact for sorted
+   * text, and other text mostly has the same codes in every page.
+   */
+  private MinMaxStatistics boundsOfCoded(TextVector text, int nulls, int values) {
+    CodeRange range = CodeRange.of(Objects.requireNonNull(text.codes()), text.size());
+    if (range.equals(lastCodes) && bounds.getLast().isKnown()) {
+      return new MinMaxStatistics(nulls, values, bounds.getLast().min(), bounds.getLast().max());
+    }
+    if (range.most() - range.least() >= text.size()) {
+      lastCodes = null;
+      return MinMaxFinder.of(type, text, nulls, values);
+    }
+    lastCodes = range;
+    TextVector entries = new TextVector(text.entries(), null, null, text.entries().count());
+    return MinMaxFinder.of(type, entries.slice(range.least(), range.most() + 1), nulls, values);
   }
 
   /** The statistics of each page. */
@@ -65,7 +101,11 @@ final class ColumnChunkWriter {
     return bounds;
   }
 
-  long retainedBytes() {
+  long encodedBytes() {
+ return bufferedBytes;
+ }
+
+ long retainedBytes() {
     return bufferedBytes + pending.retainedBytes();
   }
 
@@ -73,7 +113,7 @@ final class ColumnChunkWriter {
     Optional<ChunkDescriptor.Dictionary> dictionary = Optional.empty();
     if (pending.codedPages() > 0) {
       TextVector entries = pending.entries();
-      statistics.candidates(entries);
+      statistics.candidates(entries, VectorArena.HEAP);
       ChecksummedRange page = out.writeChecksummed(PageCodec.encode(entries, level, null));
       dictionary =
           Optional.of(new ChunkDescriptor.Dictionary(page, entries.size(), pending.codedPages()));

@@ -1,5 +1,6 @@
 package io.stowage.storage.write;
 
+import io.stowage.columns.vector.CodeRange;
 import io.stowage.columns.codec.FastTextHash;
 import io.stowage.columns.compare.NumericOrder;
 import io.stowage.columns.vector.DoubleVector;
@@ -42,13 +43,8 @@ final class MinMaxFinder {
     int count = longs.size();
     int[] codes = longs.codes();
     if (codes != null) {
-      int first = Integer.MAX_VALUE;
-      int last = 0;
-      for (int i = 0; i < count; i++) {
-        first = Math.min(first, codes[i]);
-        last = Math.max(last, codes[i]);
-      }
-      return LongVector.of(longs.base() + longs.step() * first, longs.base() + longs.step() * last);
+      CodeRange range = CodeRange.of(codes, count);
+ return LongVector.of(longs.base() + longs.step() * range.least(), longs.base() + longs.step() * range.most());
     }
     long[] values = longs.values();
     long min = Long.MAX_VALUE;

@@ -1,5 +1,8 @@
 package io.stowage.storage.write;
 
+import java.util.stream.IntStream;
+import io.stowage.model.layout.Routing;
+import io.stowage.model.layout.SortField;
 import io.stowage.columns.route.PartitionRouter;
 import io.stowage.columns.route.RowsByPartition;
 import io.stowage.columns.vector.Batch;
@@ -19,11 +22,11 @@ import java.util.stream.Stream;
 
 /** Distributes the rows that a task writes among its destinations. */
 sealed interface OutputRowDistributor {
-  static OutputRowDistributor of(
-      TablePartitioning partitioning, List<WriteDestination> destinations) {
+  /** The consumer must verify that the rows of each batch that it gets have the {@code verifiedOrder}. */
+static OutputRowDistributor of(TablePartitioning partitioning, List<SortField> verifiedOrder, List<WriteDestination> destinations) {
     return switch (partitioning) {
       case TablePartitioning.Partitioned partitioned ->
-          new ByPartitionKey(partitioned, destinations);
+          new ByPartitionKey(partitioned, verifiedOrder, destinations);
       case TablePartitioning.Unpartitioned _, TablePartitioning.Replicated _ ->
           new ToSmallestPartition(destinations.size());
     };
@@ -46,7 +49,10 @@ sealed interface OutputRowDistributor {
     private final PartitionRouter router;
     private final int[] destinationOf;
 
-    ByPartitionKey(TablePartitioning.Partitioned spread, List<WriteDestination> destinations) {
+    /** Whether the rows between two of one partition are in it too, or fail the check of their order. */
+    private final boolean ordered;
+
+    ByPartitionKey(TablePartitioning.Partitioned spread, List<SortField> verifiedOrder, List<WriteDestination> destinations) {
       Stream<RoutingPoint> ends =
           destinations.stream()
               .map(WriteDestination::interval)
@@ -54,6 +60,8 @@ sealed interface OutputRowDistributor {
       Scheme cuts = Scheme.through(spread.scheme().routing(), ends);
       keys = spread.keys().stream().mapToInt(Integer::intValue).toArray();
       router = PartitionRouter.of(cuts);
+      ordered = cuts.routing() instanceof Routing.Range range && keys.length <= verifiedOrder.size()
+          && IntStream.range(0, keys.length).allMatch(k -> verifiedOrder.get(k).equals(new SortField(keys[k], range.directions().get(k))));
       destinationOf = new int[cuts.partitions()];
       Arrays.fill(destinationOf, NOWHERE);
       for (int d = 0; d < destinations.size(); d++) {
@@ -67,6 +75,13 @@ sealed interface OutputRowDistributor {
 
     @Override
     public void distribute(Batch batch, ObjIntConsumer<Batch> destination) {
+      if (ordered) {
+        int[] ends = router.partitions(batch.project(keys).select(new int[] {0, batch.rows() - 1}, 2));
+        if (ends[0] == ends[1]) {
+          destination.accept(batch, destinationOf(ends[0]));
+          return;
+        }
+      }
       int[] cuts = router.partitions(batch.project(keys));
       if (Arrays.equals(cuts, 0, cuts.length - 1, cuts, 1, cuts.length)) {
         destination.accept(batch, destinationOf(cuts[0]));

@@ -25,6 +25,8 @@ final class PendingPage {
   /** The dictionary is given up if hardly any of this many leading rows repeats another. */
   private static final int TRIAL_ROWS = 1024;
 
+  private static final int SHORT_ENTRY_BYTES = 5;
+
   private final DataType type;
 
   /** Absent unless the field is text. */
@@ -37,8 +39,10 @@ final class PendingPage {
   private int keptEntries;
 
   private int rows;
-  private int[] codes = new int[0];
-  private boolean @Nullable [] nulls;
+  
+/** Has all the rows or none: positions in the dictionary, or the codes of numbers. */
+private final PendingCodes codes = new PendingCodes();
+
   private @Nullable VectorBuilder builder;
 
   /** A batch's vector that is all of the page, and so need not be copied. */
@@ -61,7 +65,7 @@ final class PendingPage {
       boolean onTrial = codedPages == 0 && rows < TRIAL_ROWS;
       int end = onTrial ? Math.min(to, next + TRIAL_ROWS - rows) : to;
       next = appendCodes((TextVector) source, next, end);
-      if (next < end || (onTrial && rows == TRIAL_ROWS && !repeatsOneIn(64))) {
+      if (next < end || (onTrial && rows == TRIAL_ROWS && !repeatsOneIn(hasShortEntries() ? 4 : 64))) {
         stopCoding();
       }
     }
@@ -70,26 +74,24 @@ final class PendingPage {
     }
     if (last && rows == 0 && next == 0) {
       whole = source.head(to);
-    } else {
-      builder(to - next).appendRange(source, next, to);
+    } else if (codes.rows() < rows || !codes.tryAppend(source, next, to)) {
+ stopCoding();
+ builder(to - next).appendRange(source, next, to);
     }
     rows += to - next;
   }
 
   private int appendCodes(TextVector text, int from, int to) {
-    int needed = rows + to - from;
-    if (codes.length < needed) {
-      codes = Arrays.copyOf(codes, Math.max(needed, Math.min(4 * rows, Batch.TARGET_ROWS)));
-      nulls = nulls == null ? null : Arrays.copyOf(nulls, codes.length);
-    }
-    int end = dictionary().encode(text, from, to, codes, rows);
-    boolean[] given = text.nulls();
-    if (given != null) {
-      nulls = nulls == null ? new boolean[codes.length] : nulls;
-      System.arraycopy(given, from, nulls, rows, end - from);
-    }
+    int end = dictionary().encode(text, from, to, codes.reserve(to - from), rows);
+    codes.advance(text, from, end);
     rows += end - from;
     return end;
+  }
+
+  /** Such text takes little more than the codes of a large dictionary would. */
+  private boolean hasShortEntries() {
+    int entries = dictionary().size();
+    return dictionary().entries(entries).totalLength() <= (long) SHORT_ENTRY_BYTES * entries;
   }
 
   private boolean repeatsOneIn(int count) {
@@ -98,9 +100,7 @@ final class PendingPage {
   }
 
   private void stopCoding() {
-    if (rows > 0) {
-      builder(rows).appendRange(values(), 0, rows);
-    }
+    if (codes.rows() > 0) { builder(rows).appendRange(values(), 0, rows); codes.clear(); }
     coding = false;
   }
 
@@ -116,18 +116,19 @@ final class PendingPage {
   }
 
   private LongVector codeVector() {
-    return LongVector.coded(codes, 0, 1, dictionary().size(), nulls, rows, VectorArena.HEAP);
+    return codes.positions(dictionary().size());
   }
 
   /** The rows so far. */
   Vector values() {
     if (!coding) {
-      return whole == null ? builder(0).build() : whole;
+      return whole != null ? whole : codes.rows() > 0 ? codes.numbers() : builder(0).build();
     }
     int entries = dictionary().size();
-    return entries == 0
+    LongVector positions = codeVector();
+return entries == 0
         ? Vector.allNull(type, rows)
-        : new TextVector(dictionary().entries(entries).entries(), codes, nulls, rows);
+        : new TextVector(dictionary().entries(entries).entries(), positions.codes(), positions.nulls(), rows);
   }
 
   /** Completes the page, and returns what is to be stored: its values, or their codes. */
@@ -144,9 +145,7 @@ final class PendingPage {
   }
 
   void clear() {
-    if (nulls != null) {
-      Arrays.fill(nulls, false);
-    }
+    codes.clear();
     if (builder != null) {
       builder.clear();
     }
@@ -168,7 +167,7 @@ final class PendingPage {
   }
 
   long retainedBytes() {
-    return (Integer.BYTES + 1L) * codes.length
+    return codes.retainedBytes()
         + (builder == null ? 0 : builder.retainedBytes())
         + (dictionary == null ? 0 : dictionary.retainedBytes());
   }

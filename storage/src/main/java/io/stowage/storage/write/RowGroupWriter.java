@@ -138,7 +138,8 @@ final class RowGroupWriter {
               .orElse(null);
       chunks.get(field).addPage(stored.get(field), predictor, buffers);
     }
-    chunks.forEach(chunk -> chunk.pending().clear());
+    var _ = buffers.recycled();
+chunks.forEach(chunk -> chunk.pending().clear());
     pageRows = 0;
     pageBytes = 0;
     measuring = false;
@@ -170,7 +171,8 @@ final class RowGroupWriter {
     if (pageRows > 0) {
       endPage();
     }
-    List<ChunkDescriptor> written = new ArrayList<>();
+    out.expect(chunks.stream().mapToLong(ColumnChunkWriter::encodedBytes).sum());
+List<ChunkDescriptor> written = new ArrayList<>();
     for (int field = 0; field < chunks.size(); field++) {
       written.add(chunks.get(field).writeTo(out, predictions.get(field)));
     }

@@ -56,7 +56,7 @@ public final class TableWriter implements AutoCloseable {
   private final long attempt;
   private final int task;
   private final VerifiedFileLayout stamp;
-  private final OutputRowDistributor distributor;
+  
   private final List<ColumnStatisticsCollector> collectors;
   private final EncodeBuffers buffers = new EncodeBuffers();
   private final Optional<SubpartitionRouter> subpartitions;
@@ -64,7 +64,8 @@ public final class TableWriter implements AutoCloseable {
   private final SortedMap<RunKey, SortedRunWriter> open = new TreeMap<>(RunKey.ORDER);
   private final SortedMap<RunKey, List<WrittenFile>> complete = new TreeMap<>(RunKey.ORDER);
 
-  private FileWritePolicy policy = FileWritePolicy.STANDARD;
+  private OutputRowDistributor distributor;
+private FileWritePolicy policy = FileWritePolicy.STANDARD;
 
   /** If it replays another writer, the files that are still to be completed. */
   private @Nullable Map<RunKey, Queue<WrittenFile>> recorded;
@@ -103,7 +104,7 @@ public final class TableWriter implements AutoCloseable {
     this.attempt = attempt;
     this.task = task;
     this.stamp = VerifiedFileLayout.of(shape);
-    this.distributor = OutputRowDistributor.of(partitioning, this.destinations);
+    this.distributor = OutputRowDistributor.of(partitioning, shape.layout().order(), this.destinations);
     this.subpartitions =
         shape.layout().subpartitioning().map(by -> new SubpartitionRouter(by, stamp.types()));
     this.collectors = ColumnStatisticsCollector.of(stamp.types());
@@ -111,6 +112,10 @@ public final class TableWriter implements AutoCloseable {
 
   public TableWriter following(FileWritePolicy wanted) {
     policy = wanted;
+    if (wanted.mostRows() < Long.MAX_VALUE) {
+      // A batch may then span two files, between which no order is verified.
+      distributor = OutputRowDistributor.of(shape.layout().partitioning(), List.of(), destinations);
+    }
     return this;
   }
 

@@ -1,5 +1,6 @@
 package io.stowage.storage.read;
 
+import java.util.ArrayList;
 import io.stowage.columns.vector.Batch;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
@@ -15,8 +16,17 @@ import java.util.stream.Stream;
 public interface PushdownPredicate {
   /** The conjuncts of a filter and then further predicates, in the order of their evaluation. */
   static List<PushdownPredicate> allOf(Expr filter, List<PushdownPredicate> further) {
-    return Stream.concat(filter.conjuncts().stream().map(ConjunctPredicate::of), further.stream())
-        .toList();
+    List<PushdownPredicate> all = new ArrayList<>();
+    for (Expr conjunct : filter.conjuncts()) {
+      WholeRangePredicate range = WholeRangePredicate.of(conjunct);
+      if (range != null && !all.isEmpty() && all.getLast() instanceof WholeRangePredicate last && last.column().equals(range.column())) {
+        all.set(all.size() - 1, last.and(range));
+      } else {
+        all.add(range == null ? ConjunctPredicate.of(conjunct) : range);
+      }
+    }
+    all.addAll(further);
+    return List.copyOf(all);
   }
 
   /** The scan's columns that it reads. Only a conjunct of the scan's own filter may read none. */

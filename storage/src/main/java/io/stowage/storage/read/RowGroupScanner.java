@@ -117,10 +117,14 @@ final class RowGroupScanner {
 
   private @Nullable Batch filter(VectorArena work, VectorArena output) {
     int rows = pageRows();
-    int[] survivors = spec.buffers().everyRow(rows);
-    int count = deleted.selectLive(starts[page], rows, survivors);
+    // Most pages of many scans lose no row, and so need no list of their rows.
+    boolean listed = deleted.countAmong(starts[page], rows) > 0;
+    int[] survivors = spec.buffers().everyRow(listed ? rows : 0);
+    int count = listed ? deleted.selectLive(starts[page], rows, survivors) : rows;
     for (PushdownPredicate predicate : spec.predicates()) {
       if (count > 0 && !predicate.allPass(this::bounds)) {
+        survivors = listed ? survivors : spec.buffers().everyRow(rows);
+        listed = true;
         count = predicate.narrow(inputsOf(predicate, work), survivors, count);
       }
     }

@@ -30,7 +30,8 @@ final class BitPacker {
 
   /** Packs the low {@code width} bits of each number's distance from {@code base}. */
   static void pack(int[] values, int from, int to, int base, int width, PageOutput out) {
-    if (width == 0 || from == to) { return;
+    if (width == 0 || from == to) {
+      return;
     }
     int length = Math.ceilDiv((to - from) * width, Byte.SIZE);
     byte[] bytes = out.reserve(length);
@@ -99,7 +100,8 @@ final class BitPacker {
   }
 
   static void unpack(int[] values, int from, int to, int base, int width, PageInput in) {
-    if (width == 0 || from == to) { Arrays.fill(values, from, to, base);
+    if (width == 0 || from == to) {
+      Arrays.fill(values, from, to, base);
       return;
     }
     int at = in.take(Math.ceilDiv((to - from) * width, Byte.SIZE));

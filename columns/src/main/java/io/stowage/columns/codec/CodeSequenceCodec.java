@@ -16,7 +16,7 @@ final class CodeSequenceCodec {
   }
 
   static void write(int[] codes, int count, CodeRange range, PageOutput out) {
- FramePlan plan = FramePlan.of(codes, count, range, out);
+    FramePlan plan = FramePlan.of(codes, count, range, out);
     int start = out.position();
     out.writeFlag(false);
     FrameEncoder.write(codes, count, plan, out);
@@ -46,7 +46,7 @@ final class CodeSequenceCodec {
   static int[] read(int count, int maxCode, PageInput in, VectorArena arena) {
     int[] codes = read(count, in, arena);
     CodeRange range = CodeRange.of(codes, count);
- if (range.least() < 0 || range.most() > maxCode) {
+    if (range.least() < 0 || range.most() > maxCode) {
       throw PageInput.corrupt("a code is beyond its bounds");
     }
     return codes;

@@ -7,7 +7,10 @@ import java.util.List;
  * page says how it was encoded, so a decoder needs no level.
  */
 public enum CodingLevel {
-  /** Frames of reference with exceptions, differences, runs and divisors: for spills, and for idle links. */
+  /**
+   * Frames of reference with exceptions, differences, runs and divisors: for spills, and for idle
+   * links.
+   */
   FAST,
 
   /** Adds dictionaries of numbers, and DOUBLEs as decimals: for tables. */

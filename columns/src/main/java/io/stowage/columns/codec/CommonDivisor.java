@@ -1,7 +1,7 @@
 package io.stowage.columns.codec;
 
-import io.stowage.columns.vector.CodeRange;
 import io.stowage.columns.vector.CodeFrame;
+import io.stowage.columns.vector.CodeRange;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.VectorArena;
 

@@ -17,7 +17,9 @@ public final class FastTextHash {
   private static final long LEFT = 0x9E3779B97F4A7C15L;
   private static final long RIGHT = 0xD6E8FEB86659FD93L;
 
-  /** For each length of a short text, the bytes that it has of its first word, and of its second. */
+  /**
+   * For each length of a short text, the bytes that it has of its first word, and of its second.
+   */
   private static final long[] MASKS = new long[4 * SHORT];
 
   static {
@@ -46,9 +48,12 @@ public final class FastTextHash {
     }
   }
 
-  /** The first or second {@link #head} of a short text, after whose start the array has two words. */
+  /**
+   * The first or second {@link #head} of a short text, after whose start the array has two words.
+   */
   static long word(byte[] bytes, int from, int length, int which) {
-    return BitPacker.load(bytes, from + Long.BYTES * which) & MASKS[(2 * length + which) & (MASKS.length - 1)];
+    return BitPacker.load(bytes, from + Long.BYTES * which)
+        & MASKS[(2 * length + which) & (MASKS.length - 1)];
   }
 
   private static long maskOf(int length) {
@@ -76,7 +81,7 @@ public final class FastTextHash {
 
   /** Up to eight bytes from {@code from} on, the first lowest, with zeros from {@code to} on. */
   public static long head(byte[] bytes, int from, int to) {
-    
+
     long word =
         from <= bytes.length - Long.BYTES ? BitPacker.load(bytes, from) : atEnd(bytes, from);
     return word & maskOf(to - from);

@@ -4,7 +4,9 @@ import java.util.Arrays;
 
 /** Reads what a {@link FrameEncoder} wrote. */
 final class FrameDecoder {
-  /** Runs of this mean length are filled in one by one. Shorter ones are summed from their steps. */
+  /**
+   * Runs of this mean length are filled in one by one. Shorter ones are summed from their steps.
+   */
   private static final int SHORTEST_FILLED_RUN = 48;
 
   private FrameDecoder() {}

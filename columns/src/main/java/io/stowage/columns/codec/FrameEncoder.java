@@ -1,8 +1,8 @@
 package io.stowage.columns.codec;
 
+import io.stowage.columns.vector.ArrayGathers;
 import io.stowage.columns.vector.CodeRange;
 import io.stowage.columns.vector.RowBitmap;
-import io.stowage.columns.vector.ArrayGathers;
 import io.stowage.columns.vector.VectorArena;
 
 /**
@@ -63,15 +63,18 @@ final class FrameEncoder {
   }
 
   /** Makes the exceptions that the plan foresees, if they pay. */
-  private static void writeFrame(int[] values, int count, CodeRange range, FramePlan plan, PageOutput out) {
+  private static void writeFrame(
+      int[] values, int count, CodeRange range, FramePlan plan, PageOutput out) {
     int width = plan.width();
     if (width < range.width()) {
       // A sample seldom has the very least value.
-      boolean nearLeast = Integer.compareUnsigned(plan.base() - range.least(), 1 << width >>> 4) <= 0;
+      boolean nearLeast =
+          Integer.compareUnsigned(plan.base() - range.least(), 1 << width >>> 4) <= 0;
       int base = nearLeast ? range.least() : plan.base();
       RowBitmap outliers = RowBitmap.within(values, count, base, (1 << width) - 1).invert();
       int highWidth = range.width() - width;
-if (FramePlan.Charges.of(out).ofMarks(count, outliers.count(), highWidth) < count * highWidth) {
+      if (FramePlan.Charges.of(out).ofMarks(count, outliers.count(), highWidth)
+          < count * highWidth) {
         writePacked(values, count, base, width, HAS_EXCEPTIONS, out);
         writeExceptions(values, outliers, base, width, out);
         return;
@@ -80,7 +83,8 @@ if (FramePlan.Charges.of(out).ofMarks(count, outliers.count(), highWidth) < coun
     writePacked(values, count, range.least(), range.width(), 0, out);
   }
 
-  private static void writeExceptions(int[] values, RowBitmap outliers, int base, int width, PageOutput out) {
+  private static void writeExceptions(
+      int[] values, RowBitmap outliers, int base, int width, PageOutput out) {
     MarkedRows marked = MarkedRows.of(outliers, out.scratch());
     marked.write(outliers, out);
     int[] rows = marked.rows();
@@ -92,7 +96,8 @@ if (FramePlan.Charges.of(out).ofMarks(count, outliers.count(), highWidth) < coun
     writePacked(rows, count, highs.least(), highs.width(), 0, out);
   }
 
-  private static void writePacked(int[] values, int count, int base, int width, int flags, PageOutput out) {
+  private static void writePacked(
+      int[] values, int count, int base, int width, int flags, PageOutput out) {
     out.writeByte(width | flags);
     out.writeNumber(base);
     LanePacker.pack(values, count, base, width, out);

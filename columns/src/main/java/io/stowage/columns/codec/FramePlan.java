@@ -19,7 +19,8 @@ record FramePlan(CodeRange range, CodeTransform transform, int pivot, int base, 
   /**
    * The time of decoding, as the bits that it must save.
    *
-   * @param quartersPerPass quarters of a bit for each code, if a transform or exceptions take another pass
+   * @param quartersPerPass quarters of a bit for each code, if a transform or exceptions take
+   *     another pass
    * @param bitsPerMark for each exception or run
    */
   record Charges(int quartersPerPass, int bitsPerMark) {
@@ -32,7 +33,9 @@ record FramePlan(CodeRange range, CodeTransform transform, int pivot, int base, 
 
     /** The cost of marking some codes, each of which then takes these bits. */
     int ofMarks(int count, int marked, int bitsEach) {
-      return Math.min(ofPass(count), count / 8 + 8 * marked) + Math.min(count, 7 * marked) + marked * (bitsEach + bitsPerMark);
+      return Math.min(ofPass(count), count / 8 + 8 * marked)
+          + Math.min(count, 7 * marked)
+          + marked * (bitsEach + bitsPerMark);
     }
 
     int ofPass(int count) {
@@ -68,7 +71,8 @@ record FramePlan(CodeRange range, CodeTransform transform, int pivot, int base, 
     CodeTransform transform = runBits <= plain.bits ? CodeTransform.RUNS : CodeTransform.NONE;
     Fit stepped = fit(steps, 0, charges);
     if (stepped.bits + charges.ofPass(size) < Math.min(plain.bits, runBits)) {
-      return new FramePlan(range, CodeTransform.DIFFERENCES, pivotOf(steps, out), stepped.base, stepped.width);
+      return new FramePlan(
+          range, CodeTransform.DIFFERENCES, pivotOf(steps, out), stepped.base, stepped.width);
     }
     return new FramePlan(range, transform, pivotOf(values, out), plain.base, plain.width);
   }
@@ -111,11 +115,11 @@ record FramePlan(CodeRange range, CodeTransform transform, int pivot, int base, 
 
   /** Chooses a width from the number of values that need each. */
   private static Fit cheapest(int[] widths, int count, int base, int fullWidth, Charges charges) {
-    int best = count * fullWidth << Byte.SIZE | fullWidth;
+    int best = (count * fullWidth) << Byte.SIZE | fullWidth;
     for (int width = 0, exceptions = count; width < fullWidth; width++) {
       exceptions -= widths[width];
       int bits = count * width + charges.ofMarks(count, exceptions, fullWidth - width);
-best = Math.min(best, bits << Byte.SIZE | width);
+      best = Math.min(best, bits << Byte.SIZE | width);
     }
     return new Fit(base, best & 0xFF, best >>> Byte.SIZE);
   }

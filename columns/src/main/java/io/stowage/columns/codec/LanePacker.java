@@ -1,9 +1,9 @@
 package io.stowage.columns.codec;
 
-import java.util.Arrays;
-import java.nio.ByteOrder;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /**
  * Bit-packs numbers so that the compiler can use vector instructions, which makes it four times as
@@ -19,7 +19,9 @@ import java.lang.invoke.VarHandle;
  * <p>A last row that is not full is packed in its turn, here with 12 bits, so no bit is wasted.
  */
 final class LanePacker {
-  /** Entering and leaving a vectorized loop costs as much as packing half as many numbers singly. */
+  /**
+   * Entering and leaving a vectorized loop costs as much as packing half as many numbers singly.
+   */
   private static final int FEWEST_LANES = 80;
 
   private static final VarHandle INTS =
@@ -119,7 +121,10 @@ final class LanePacker {
       int[] values, int from, int lanes, int base, int shift, int place, byte[] row, int at) {
     for (int lane = 0; lane < lanes; lane++) {
       int word = load(row, at + Integer.BYTES * lane);
-      store(row, at + Integer.BYTES * lane, word | (Integer.rotateLeft(values[from + lane] - base, shift) & place));
+      store(
+          row,
+          at + Integer.BYTES * lane,
+          word | (Integer.rotateLeft(values[from + lane] - base, shift) & place));
     }
   }
 
@@ -130,7 +135,17 @@ final class LanePacker {
     }
   }
 
-  private static void extractAcross(byte[] row, int at, byte[] next, int nextAt, int shift, int mask, int base, int[] values, int from, int lanes) {
+  private static void extractAcross(
+      byte[] row,
+      int at,
+      byte[] next,
+      int nextAt,
+      int shift,
+      int mask,
+      int base,
+      int[] values,
+      int from,
+      int lanes) {
     for (int lane = 0; lane < lanes; lane++) {
       int low = load(row, at + Integer.BYTES * lane) >>> shift;
       int high = load(next, nextAt + Integer.BYTES * lane) << -shift;

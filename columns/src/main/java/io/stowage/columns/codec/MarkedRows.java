@@ -65,7 +65,8 @@ record MarkedRows(int[] rows, int count) {
   static MarkedRows read(int size, boolean mayBeCodes, PageInput in) {
     int form = in.readByte(mayBeCodes ? CODED_GAPS : BITMAP);
     if (form == BITMAP) {
-      return of(RowBitmap.copyOf(in.bytes(), in.take(Math.ceilDiv(size, Byte.SIZE)), size), in.scratch());
+      return of(
+          RowBitmap.copyOf(in.bytes(), in.take(Math.ceilDiv(size, Byte.SIZE)), size), in.scratch());
     }
     int count = in.readCount(size);
     int[] rows;

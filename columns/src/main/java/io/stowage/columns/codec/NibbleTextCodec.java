@@ -83,7 +83,8 @@ record NibbleTextCodec(int first, int split, int gap) {
   }
 
   static byte[] read(int length, PageInput in) {
-    NibbleTextCodec codec = new NibbleTextCodec(in.readByte(127), in.readByte(SYMBOLS), in.readByte(127));
+    NibbleTextCodec codec =
+        new NibbleTextCodec(in.readByte(127), in.readByte(SYMBOLS), in.readByte(127));
     int groups = length / GROUP;
     int at = in.take((long) Long.BYTES * groups + length % GROUP);
     byte[] bytes = in.bytes();

@@ -1,18 +1,20 @@
 package io.stowage.columns.codec;
 
-import io.stowage.columns.vector.RowBitmap;
 import io.stowage.columns.vector.Batch;
-import java.util.Arrays;
-import java.util.stream.IntStream;
-import java.util.List;
 import io.stowage.columns.vector.LongVector;
-import org.jspecify.annotations.Nullable;
 import io.stowage.columns.vector.NumericVector;
-import java.util.Objects;
+import io.stowage.columns.vector.RowBitmap;
 import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.VectorArena;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Which rows of a page are NULL, if some are and some are not, and which rows have stored values. */
+/**
+ * Which rows of a page are NULL, if some are and some are not, and which rows have stored values.
+ */
 final class NullRows {
   /** Runs are used if they have this many rows on average. */
   private static final int SHORTEST_MEAN_RUN = 24;
@@ -174,13 +176,17 @@ final class NullRows {
     return withCodes(stored, spread, rows, arena).withNulls(nulls);
   }
 
-  /** The codes of a vector of numbers without NULLs. Any other has its row numbers moved instead. */
+  /**
+   * The codes of a vector of numbers without NULLs. Any other has its row numbers moved instead.
+   */
   private static int[] codesOf(Vector vector) {
     LongVector coded = codedPartOf(vector);
     if (coded != null) {
       return Objects.requireNonNull(coded.codes());
     }
-    return vector.size() <= COUNTING.length ? COUNTING : IntStream.range(0, vector.size()).toArray();
+    return vector.size() <= COUNTING.length
+        ? COUNTING
+        : IntStream.range(0, vector.size()).toArray();
   }
 
   /** Makes a vector of some of the {@link #codesOf} another. */
@@ -189,12 +195,16 @@ final class NullRows {
     if (coded == null) {
       return like.gather(codes, count, arena);
     }
-    LongVector moved = LongVector.coded(codes, coded.base(), coded.step(), coded.maxCode(), null, count, arena);
+    LongVector moved =
+        LongVector.coded(codes, coded.base(), coded.step(), coded.maxCode(), null, count, arena);
     return like instanceof NumericVector numbers ? NumericVector.of(moved, numbers.scale()) : moved;
   }
 
   private static @Nullable LongVector codedPartOf(Vector vector) {
-    Vector wholes = vector instanceof NumericVector numbers && numbers.isNarrow() ? numbers.unscaled() : vector;
-    return wholes instanceof LongVector longs && longs.codes() != null && longs.nulls() == null ? longs : null;
+    Vector wholes =
+        vector instanceof NumericVector numbers && numbers.isNarrow() ? numbers.unscaled() : vector;
+    return wholes instanceof LongVector longs && longs.codes() != null && longs.nulls() == null
+        ? longs
+        : null;
   }
 }

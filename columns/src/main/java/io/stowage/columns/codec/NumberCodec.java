@@ -20,7 +20,9 @@ final class NumberCodec {
   /** A dictionary is built if it is expected to leave at most this share of the bytes. */
   private static final double DICTIONARY_SHARE = 0.85;
 
-  /** What a dictionary costs each row in time, as the bits that it must save unless cores are idle. */
+  /**
+   * What a dictionary costs each row in time, as the bits that it must save unless cores are idle.
+   */
   private static final int BITS_WORTH_A_LOOKUP = 2;
 
   private NumberCodec() {}
@@ -36,25 +38,31 @@ final class NumberCodec {
     CommonDivisor form = CommonDivisor.of(numbers, out.scratch());
     writeCodes(numbers, form, out);
     int second = out.position();
-    if (!out.allows(CodingLevel.STANDARD) || !dictionaryMayPay(numbers, form, second - start, out)) {
+    if (!out.allows(CodingLevel.STANDARD)
+        || !dictionaryMayPay(numbers, form, second - start, out)) {
       return;
     }
-    NumberDictionary dictionary = NumberDictionary.of(valuesOf(numbers, out.scratch()), count, count / 2, out.scratch());
+    NumberDictionary dictionary =
+        NumberDictionary.of(valuesOf(numbers, out.scratch()), count, count / 2, out.scratch());
     if (dictionary != null) {
       out.writeByte(DICTIONARY);
       out.writeNumber(dictionary.size());
       LongVector entries = new LongVector(dictionary.entries(), null, dictionary.size());
       writeCodes(entries, CommonDivisor.of(entries, out.scratch()), out);
-      CodeSequenceCodec.write(dictionary.codes(), count, new CodeRange(0, dictionary.size() - 1), out);
+      CodeSequenceCodec.write(
+          dictionary.codes(), count, new CodeRange(0, dictionary.size() - 1), out);
       out.keepShorter(start, second);
     }
   }
 
-  private static boolean dictionaryMayPay(LongVector numbers, CommonDivisor form, int bytes, PageOutput out) {
+  private static boolean dictionaryMayPay(
+      LongVector numbers, CommonDivisor form, int bytes, PageOutput out) {
     int count = numbers.size();
     int width = Long.SIZE - Long.numberOfLeadingZeros(form.maxCode());
     double bits = (double) Byte.SIZE * bytes;
-    double allowed = DICTIONARY_SHARE * bits - (out.allows(CodingLevel.ENTROPY) ? 0 : BITS_WORTH_A_LOOKUP * count);
+    double allowed =
+        DICTIONARY_SHARE * bits
+            - (out.allows(CodingLevel.ENTROPY) ? 0 : BITS_WORTH_A_LOOKUP * count);
     if (count < FEWEST_FOR_DICTIONARY || width < 4 || allowed < 1.7 * count) {
       return false;
     }
@@ -74,11 +82,13 @@ final class NumberCodec {
     out.writeNumber(form.maxCode());
     int count = numbers.size();
     if (form.isNarrow()) {
-      CodeSequenceCodec.write(form.codesOf(numbers, out.scratch()), count, new CodeRange(0, (int) form.maxCode()), out);
+      CodeSequenceCodec.write(
+          form.codesOf(numbers, out.scratch()), count, new CodeRange(0, (int) form.maxCode()), out);
       return;
     }
     int lowBits = lowBitsOf(form.maxCode());
-    CodeSequenceCodec.write(form.codesOf(numbers.values(), count, lowBits, out.scratch()), count, out);
+    CodeSequenceCodec.write(
+        form.codesOf(numbers.values(), count, lowBits, out.scratch()), count, out);
     int[] low = form.codesOf(numbers.values(), count, 0, out.scratch());
     int mask = -1 >>> -lowBits;
     for (int i = 0; i < count; i++) {
@@ -145,7 +155,8 @@ final class NumberCodec {
     return CommonDivisor.bounded(values, count, arena);
   }
 
-  private static void join(int[] high, int[] low, int count, int lowBits, long base, long step, long[] values) {
+  private static void join(
+      int[] high, int[] low, int count, int lowBits, long base, long step, long[] values) {
     for (int i = 0; i < count; i++) {
       values[i] = base + step * ((high[i] & 0xFFFFFFFFL) << lowBits | (low[i] & 0xFFFFFFFFL));
     }

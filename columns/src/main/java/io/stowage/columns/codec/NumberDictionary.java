@@ -3,7 +3,6 @@ package io.stowage.columns.codec;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.VectorArena;
 import java.util.Arrays;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**

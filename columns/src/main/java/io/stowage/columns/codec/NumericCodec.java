@@ -32,7 +32,10 @@ final class NumericCodec {
     Vector unscaled =
         numbers.unscaled() instanceof Int128Vector wide ? wide.narrow() : numbers.unscaled();
     int width = unscaled instanceof Int128Vector ? WIDE : 0;
-    LongVector low = unscaled instanceof Int128Vector wide ? new LongVector(wide.low(), null, count) : (LongVector) unscaled;
+    LongVector low =
+        unscaled instanceof Int128Vector wide
+            ? new LongVector(wide.low(), null, count)
+            : (LongVector) unscaled;
     int start = out.position();
     out.writeByte(width);
     Predictor.write(low, predictor, out);

@@ -3,7 +3,6 @@ package io.stowage.columns.codec;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.LongVector;
-import io.stowage.columns.vector.NullMasks;
 import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
@@ -34,9 +33,14 @@ public final class PageCodec {
   /** Encodes at most {@link BlockCodec#MAX_ROWS} rows. The page has no checksum of its own. */
   public static byte[] encode(Vector column, CodingLevel level, @Nullable Predictor predictor) {
     try (PageOutput out = PageOutput.acquire(level)) {
-      write(column, predictor, out); return out.toArray(); } }
+      write(column, predictor, out);
+      return out.toArray();
+    }
+  }
 
-  /** As {@link #encode(Vector, CodingLevel, Predictor)}, for rows that were parted at this level. */
+  /**
+   * As {@link #encode(Vector, CodingLevel, Predictor)}, for rows that were parted at this level.
+   */
   public static byte[] encode(PageValues page, CodingLevel level, @Nullable Predictor predictor) {
     try (PageOutput out = PageOutput.acquire(level)) {
       out.scratch().recycle();
@@ -74,14 +78,14 @@ public final class PageCodec {
     } else {
       out.writeByte(SOME_NULLS);
       nulls.write(out);
-      writeValues(page.stored(), predictor == null ? null : predictor.forStored(nulls, out.scratch()), out);
+      writeValues(
+          page.stored(), predictor == null ? null : predictor.forStored(nulls, out.scratch()), out);
     }
   }
 
   private static void writeValues(Vector values, @Nullable Predictor predictor, PageOutput out) {
     switch (values) {
-      case LongVector longs ->
-          Predictor.write(longs, predictor, out);
+      case LongVector longs -> Predictor.write(longs, predictor, out);
       case NumericVector numbers -> NumericCodec.write(numbers, predictor, out);
       case DoubleVector doubles -> DoubleCodec.write(doubles.values(), doubles.size(), out);
       case TextVector text -> TextCodec.write(text, out);
@@ -103,7 +107,8 @@ public final class PageCodec {
     }
     NullRows nulls = NullRows.read(rows, in);
     Predictor ofStored = predictor == null ? null : predictor.forStored(nulls, scratch);
-    return nulls.spread(readValues(type, nulls.values(), ofStored, in, nulls.areFilled() ? arena : scratch), arena);
+    return nulls.spread(
+        readValues(type, nulls.values(), ofStored, in, nulls.areFilled() ? arena : scratch), arena);
   }
 
   private static Vector readValues(

@@ -16,7 +16,8 @@ final class PageInput {
   private record Scratch(VectorArena arena, byte[] bytes) {}
 
   private static final ThreadLocal<Scratch> SCRATCH =
-      ThreadLocal.withInitial(() -> new Scratch(VectorArena.reusing(), new byte[2 * Batch.TARGET_ROWS]));
+      ThreadLocal.withInitial(
+          () -> new Scratch(VectorArena.reusing(), new byte[2 * Batch.TARGET_ROWS]));
 
   private final Scratch scratch = SCRATCH.get();
   private final byte[] bytes;

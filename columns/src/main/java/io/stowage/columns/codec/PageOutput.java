@@ -41,10 +41,10 @@ final class PageOutput implements AutoCloseable {
   }
 
   CodingLevel level() {
- return level;
- }
+    return level;
+  }
 
- boolean allows(CodingLevel effort) {
+  boolean allows(CodingLevel effort) {
     return level.includes(effort);
   }
 

@@ -1,11 +1,11 @@
 package io.stowage.columns.codec;
 
+import io.stowage.columns.vector.NullMasks;
 import io.stowage.columns.vector.RowBitmap;
 import io.stowage.columns.vector.TextVector;
-import io.stowage.columns.vector.NullMasks;
-import org.jspecify.annotations.Nullable;
 import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.VectorArena;
+import org.jspecify.annotations.Nullable;
 
 /** A page's rows, parted into NULLs and values once for the encoder and for the statistics. */
 public final class PageValues {
@@ -21,7 +21,8 @@ public final class PageValues {
 
   /** The result lasts until the arena is recycled. */
   public static PageValues of(Vector column, CodingLevel level, VectorArena arena) {
-    return of(column, !level.includes(CodingLevel.ENTROPY) && !(column instanceof TextVector), arena);
+    return of(
+        column, !level.includes(CodingLevel.ENTROPY) && !(column instanceof TextVector), arena);
   }
 
   /** As {@link #of(Vector, CodingLevel, VectorArena)}, but no value fills in for a NULL. */
@@ -39,8 +40,8 @@ public final class PageValues {
     if (NullMasks.areAll(flags, rows)) {
       return new PageValues(unflagged.head(0), rows, null);
     }
-    
-NullRows nulls = NullRows.of(RowBitmap.of(flags, rows), mayFill, arena);
+
+    NullRows nulls = NullRows.of(RowBitmap.of(flags, rows), mayFill, arena);
     return new PageValues(nulls.stored(unflagged, arena), nulls.count(), nulls);
   }
 

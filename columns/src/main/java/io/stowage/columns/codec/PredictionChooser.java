@@ -85,7 +85,7 @@ public final class PredictionChooser {
   private static int sizeOf(Vector column, @Nullable Predictor predictor) {
     try (PageOutput out = PageOutput.acquire(CodingLevel.STANDARD)) {
       out.scratch().recycle();
-PageCodec.write(PageValues.unfilled(column, out.scratch()), predictor, out);
+      PageCodec.write(PageValues.unfilled(column, out.scratch()), predictor, out);
       return out.position();
     }
   }

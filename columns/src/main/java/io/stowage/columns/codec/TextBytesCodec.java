@@ -3,7 +3,6 @@ package io.stowage.columns.codec;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import java.util.Arrays;
-import java.util.Optional;
 import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
@@ -40,7 +39,8 @@ final class TextBytesCodec {
     if (LEAST_BYTES_TO_COMPRESS <= length && length <= MOST_BYTES_TO_COMPRESS) {
       int start = out.position();
       out.writeByte(NIBBLES);
-      if (length <= (long) LONGEST_MEAN_TO_PACK * texts && NibbleTextCodec.tryWrite(bytes, from, length, out)) {
+      if (length <= (long) LONGEST_MEAN_TO_PACK * texts
+          && NibbleTextCodec.tryWrite(bytes, from, length, out)) {
         return;
       }
       out.rewind(start);

@@ -52,7 +52,8 @@ final class TextCodec {
     for (int i = 0; i < count; i++) {
       lengths[i] -= offsets[i];
     }
-    NumberCodec.write(LongVector.coded(lengths, 0, 1, Integer.MAX_VALUE, null, count, out.scratch()), out);
+    NumberCodec.write(
+        LongVector.coded(lengths, 0, 1, Integer.MAX_VALUE, null, count, out.scratch()), out);
     TextBytesCodec.write(flat.bytes(), offsets[0], offsets[count] - offsets[0], count, out);
   }
 
@@ -61,7 +62,10 @@ final class TextCodec {
     PageInput.within(stored.min(), 0, Integer.MAX_VALUE);
     PageInput.within(stored.max(), 0, Integer.MAX_VALUE);
     int[] offsets = new int[count + 1];
-    long total = stored.isConstant() ? spaceEvenly((int) stored.min(), offsets) : sum(NumberCodec.valuesOf(stored, in.scratch()), offsets);
+    long total =
+        stored.isConstant()
+            ? spaceEvenly((int) stored.min(), offsets)
+            : sum(NumberCodec.valuesOf(stored, in.scratch()), offsets);
     int length = PageInput.within(total, 0, Integer.MAX_VALUE);
     in.expandBy(length);
     return new TextEntryBuffer(TextBytesCodec.read(length, in), offsets, count);

@@ -43,7 +43,7 @@ public final class TextDictionary {
   public TextDictionary(int mostEntries, int mostBytes) {
     this.mostEntries = mostEntries;
     this.mostBytes = mostBytes;
- keys[1] = LONG_TEXT;
+    keys[1] = LONG_TEXT;
   }
 
   /**
@@ -56,7 +56,10 @@ public final class TextDictionary {
     int[] given = text.codes();
     boolean translating = given != null && translates(text);
     for (int row = from; ; row++) {
-      row = translating ? translateKnown(text, row, to, codes, at - from) : findKnown(text, row, to, codes, at - from);
+      row =
+          translating
+              ? translateKnown(text, row, to, codes, at - from)
+              : findKnown(text, row, to, codes, at - from);
       int code = row == to ? -1 : codeOf(text.bytes(), text.start(row), text.end(row));
       if (code < 0) {
         return row;
@@ -127,23 +130,31 @@ public final class TextDictionary {
     int length = to - from;
     boolean isShort = length < FastTextHash.SHORT;
     long first = isShort ? FastTextHash.head(text, from, to) : FastTextHash.of(text, from, to);
-    long second = isShort ? FastTextHash.head(text, from + Long.BYTES, to) | (long) length << LENGTH_SHIFT : LONG_TEXT;
-    for (int slot = slotOf(first, second); slots[slot] != 0; slot = (slot + 1) & (slots.length - 1)) {
+    long second =
+        isShort
+            ? FastTextHash.head(text, from + Long.BYTES, to) | (long) length << LENGTH_SHIFT
+            : LONG_TEXT;
+    for (int slot = slotOf(first, second);
+        slots[slot] != 0;
+        slot = (slot + 1) & (slots.length - 1)) {
       int found = slots[slot];
       if (keys[2 * found] == first
           && keys[2 * found + 1] == second
-          && (isShort || Arrays.equals(bytes, offsets[found - 1], offsets[found], text, from, to))) {
+          && (isShort
+              || Arrays.equals(bytes, offsets[found - 1], offsets[found], text, from, to))) {
         return found - 1;
       }
     }
-    return size == mostEntries || length > mostBytes - offsets[size] ? -1 : add(first, second, text, from, to);
+    return size == mostEntries || length > mostBytes - offsets[size]
+        ? -1
+        : add(first, second, text, from, to);
   }
 
   private int add(long first, long second, byte[] text, int from, int to) {
     if (size + 1 == offsets.length) {
       offsets = Arrays.copyOf(offsets, 2 * size + 1);
       keys = Arrays.copyOf(keys, 2 * offsets.length);
- slots = new int[Math.max(8 * size, Math.min(32 * size, 4096))];
+      slots = new int[Math.max(8 * size, Math.min(32 * size, 4096))];
       for (int code = 0; code < size; code++) {
         place(code);
       }
@@ -155,8 +166,8 @@ public final class TextDictionary {
     System.arraycopy(text, from, bytes, offsets[size], to - from);
     offsets[size + 1] = end;
     keys[2 * size + 2] = first;
- keys[2 * size + 3] = second;
- place(size);
+    keys[2 * size + 3] = second;
+    place(size);
     return size++;
   }
 

@@ -1,17 +1,17 @@
 package io.stowage.columns.compare;
 
-import io.stowage.columns.vector.CodeRange;
-import io.stowage.columns.vector.RowBitmap;
-import java.util.Arrays;
 import io.stowage.columns.vector.Batch;
-import java.util.List;
+import io.stowage.columns.vector.CodeRange;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.NullMasks;
-import org.jspecify.annotations.Nullable;
-import io.stowage.model.type.SortDirection;
+import io.stowage.columns.vector.RowBitmap;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.VectorArena;
+import io.stowage.model.type.SortDirection;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Checks that a stream of batches is sorted, within each batch and from one to the next. */
 public final class SortOrderVerifier {
@@ -47,7 +47,8 @@ public final class SortOrderVerifier {
 
   private boolean follows(Batch before, Batch keys) {
     for (int c = 0; c < directions.size(); c++) {
-      int order = RowOrder.between(before.column(c), keys.column(c), directions.get(c)).compare(0, 0);
+      int order =
+          RowOrder.between(before.column(c), keys.column(c), directions.get(c)).compare(0, 0);
       if (order != 0) {
         return order < 0;
       }
@@ -118,7 +119,8 @@ public final class SortOrderVerifier {
     return steps;
   }
 
-  private static void compare(Vector key, SortDirection direction, int[] rows, int count, int[] signs) {
+  private static void compare(
+      Vector key, SortDirection direction, int[] rows, int count, int[] signs) {
     if (key.nulls() == null && key instanceof LongVector longs) {
       long[] values = longs.values();
       int factor = direction.descending() ? -1 : 1;

@@ -14,6 +14,7 @@ public record CodeRange(int least, int most) {
   }
 
   /** The bits that a distance from the least code needs. */
-  public int width() { return Integer.SIZE - Integer.numberOfLeadingZeros(most - least);
+  public int width() {
+    return Integer.SIZE - Integer.numberOfLeadingZeros(most - least);
   }
 }

@@ -1,8 +1,8 @@
 package io.stowage.columns.vector;
 
-import java.nio.ByteOrder;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.stream.IntStream;
 
 /**
@@ -21,8 +21,10 @@ public final class RowBitmap {
   private static final ThreadLocal<byte[]> FLAGS =
       ThreadLocal.withInitial(() -> new byte[Integer.BYTES * STRIDE]);
 
-  private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   /** Whole words, without a bit beyond the last row. */
   private final byte[] bytes;
@@ -34,7 +36,10 @@ public final class RowBitmap {
     this.bytes = new byte[Math.ceilDiv(size, Long.SIZE) * Long.BYTES];
   }
 
-  /** The rows whose values are from {@code least} to {@code least + span}, which may wrap around. The span is not negative. */
+  /**
+   * The rows whose values are from {@code least} to {@code least + span}, which may wrap around.
+   * The span is not negative.
+   */
   public static RowBitmap within(int[] values, int size, int least, int span) {
     RowBitmap outside = new RowBitmap(size);
     byte[] flags = FLAGS.get();
@@ -46,7 +51,8 @@ public final class RowBitmap {
     return outside.invert();
   }
 
-  private static void flagOutside(int[] values, int from, int count, int least, int span, byte[] flags) {
+  private static void flagOutside(
+      int[] values, int from, int count, int least, int span, byte[] flags) {
     for (int i = 0; i < count; i++) {
       int distance = values[from + i] - least;
       INTS.set(flags, Integer.BYTES * i, ((distance | (span - distance)) >> 31) & BITS[i]);
@@ -78,7 +84,10 @@ public final class RowBitmap {
   }
 
   private static int fourBits(boolean[] flags, int at) {
-    return (flags[at] ? 1 : 0) + 2 * (flags[at + 1] ? 1 : 0) + 4 * (flags[at + 2] ? 1 : 0) + 8 * (flags[at + 3] ? 1 : 0);
+    return (flags[at] ? 1 : 0)
+        + 2 * (flags[at + 1] ? 1 : 0)
+        + 4 * (flags[at + 2] ? 1 : 0)
+        + 8 * (flags[at + 3] ? 1 : 0);
   }
 
   /** Copies a bitmap from its bytes. */
@@ -105,7 +114,9 @@ public final class RowBitmap {
     return trim();
   }
 
-  /** The rows whose bits differ from the one before. The first row follows a bit that is not set. */
+  /**
+   * The rows whose bits differ from the one before. The first row follows a bit that is not set.
+   */
   public RowBitmap changes() {
     RowBitmap changes = new RowBitmap(size);
     long carry = 0;
@@ -167,7 +178,7 @@ public final class RowBitmap {
     return count;
   }
 
-private static long load(byte[] bytes, int at) {
+  private static long load(byte[] bytes, int at) {
     return (long) WORDS.get(bytes, at);
   }
 

@@ -93,7 +93,10 @@ class BlockCodecTest {
     assertThat(new BlockCodec(types).encode(Batch.ofRows(types, rows))).hasSizeLessThan(1650);
   }
 
-  /** Columns with divisors, runs, steps, outliers and NULLs, of every width and of lengths that fill no lanes. */
+  /**
+   * Columns with divisors, runs, steps, outliers and NULLs, of every width and of lengths that fill
+   * no lanes.
+   */
   @Property(tries = 3000)
   void decodesNumbersOfEveryShape(@ForAll long seed, @ForAll CodingLevel level) {
     Random random = new Random(seed);

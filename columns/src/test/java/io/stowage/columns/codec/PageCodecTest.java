@@ -2,11 +2,11 @@ package io.stowage.columns.codec;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.RandomVectors;
+import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.VectorArena;
 import io.stowage.model.type.DataType;
@@ -53,8 +53,17 @@ class PageCodecTest {
       int value = least + factor * (random.nextInt(rarity) == 0 ? random.nextInt(span) : 0);
       codes[row] = nulls[row] ? random.nextInt(1 << 30) : value;
     }
-    LongVector coded = LongVector.coded(codes, random.nextLong() >> 2, 1 + random.nextInt(1000), 1 << 30, nulls, rows, VectorArena.HEAP);
-    LongVector wide = LongVector.generate(rows, row -> nulls[row] ? -1 : coded.get(row)).withNulls(nulls);
+    LongVector coded =
+        LongVector.coded(
+            codes,
+            random.nextLong() >> 2,
+            1 + random.nextInt(1000),
+            1 << 30,
+            nulls,
+            rows,
+            VectorArena.HEAP);
+    LongVector wide =
+        LongVector.generate(rows, row -> nulls[row] ? -1 : coded.get(row)).withNulls(nulls);
     assertThat(PageCodec.encode(coded, level, null)).isEqualTo(PageCodec.encode(wide, level, null));
   }
 
@@ -75,13 +84,17 @@ class PageCodecTest {
     if (random.nextBoolean()) {
       bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
     }
-    TextVector text = TextVector.flat(bytes, IntStream.rangeClosed(0, rows).map(row -> row * length).toArray(), null, rows);
+    TextVector text =
+        TextVector.flat(
+            bytes, IntStream.rangeClosed(0, rows).map(row -> row * length).toArray(), null, rows);
     List<DataType> types = List.of(DataType.BYTEA);
     BlockCodec codec = new BlockCodec(types);
-    assertThat(codec.decode(codec.encode(Batch.of(rows, text), level)).toRows(types)).isEqualTo(Batch.of(rows, text).toRows(types));
+    assertThat(codec.decode(codec.encode(Batch.of(rows, text), level)).toRows(types))
+        .isEqualTo(Batch.of(rows, text).toRows(types));
   }
 
-  @Property(tries = 500) void anyNumbersCanBePredictedFromAnyOthers(@ForAll long seed, @ForAll Prediction.Method method) {
+  @Property(tries = 500)
+  void anyNumbersCanBePredictedFromAnyOthers(@ForAll long seed, @ForAll Prediction.Method method) {
     RandomVectors samples = new RandomVectors(seed);
     List<DataType> numeric = List.of(DataType.BIGINT, DataType.decimal(38, 4), NumericType.PLAIN);
     DataType type = samples.pick(numeric);

@@ -4,13 +4,17 @@ import io.stowage.columns.codec.FastTextHash;
 import io.stowage.columns.hash.RowHashes;
 import io.stowage.columns.vector.ArrayGathers;
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.NullMasks;
 import io.stowage.columns.vector.NumericVector;
+import io.stowage.columns.vector.RowBitmap;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.VectorArena;
 import io.stowage.model.layout.KeyHash;
 import io.stowage.model.layout.NumericHash;
 import java.util.Arrays;
+import java.util.Objects;
 
 /**
  * A checksum of a task's output that does not depend on the order or batching of the rows: the sum
@@ -52,26 +56,41 @@ final class OutputChecksum {
       return;
     }
     Vector column = given.drawingFrom(arena);
-    long[] words =
-        switch (column) {
-          case NumericVector numbers -> wordsAsWritten(numbers);
-          case TextVector text -> words(text);
-          default -> RowHashes.words(column);
-        };
-    long scale =
-        column instanceof NumericVector numbers && numbers.hasOneScale()
-            ? wordOfScale(numbers.scale())
-            : 0;
-    boolean[] nulls = column.nulls();
-    if (nulls == null) {
-      for (int row = 0; row < rows; row++) {
-        hashes[row] = fold(hashes[row], words[row] + scale);
-      }
-    } else {
-      for (int row = 0; row < rows; row++) {
-        long word = words[row] + scale;
-        hashes[row] = fold(hashes[row], nulls[row] ? KeyHash.NULL_WORD : word);
-      }
+    long scale = 0;
+    if (column instanceof NumericVector numbers && numbers.hasOneScale()) {
+      scale = wordOfScale(numbers.scale());
+      column = numbers.unscaled();
+    }
+    boolean[] nulls = NullMasks.ifAny(column.nulls(), rows);
+    int[] nullRows = arena.ints(nulls == null ? 0 : rows + Byte.SIZE);
+    int nullCount = nulls == null ? 0 : RowBitmap.of(nulls, rows).list(nullRows);
+    long[] beforeNulls = ArrayGathers.gather(hashes, nullRows, nullCount, arena);
+    switch (column) {
+      case LongVector longs when longs.codes() != null ->
+          fold(
+              Objects.requireNonNull(longs.codes()),
+              longs.base() + scale,
+              longs.step(),
+              rows,
+              hashes);
+      case NumericVector numbers -> fold(wordsAsWritten(numbers), 0, rows, hashes);
+      case TextVector text -> fold(words(text), 0, rows, hashes);
+      default -> fold(RowHashes.words(column), scale, rows, hashes);
+    }
+    for (int i = 0; i < nullCount; i++) {
+      hashes[nullRows[i]] = fold(beforeNulls[i], KeyHash.NULL_WORD);
+    }
+  }
+
+  private static void fold(int[] codes, long base, long step, int rows, long[] hashes) {
+    for (int row = 0; row < rows; row++) {
+      hashes[row] = fold(hashes[row], base + step * codes[row]);
+    }
+  }
+
+  private static void fold(long[] words, long base, int rows, long[] hashes) {
+    for (int row = 0; row < rows; row++) {
+      hashes[row] = fold(hashes[row], base + words[row]);
     }
   }
 
@@ -84,20 +103,15 @@ final class OutputChecksum {
           words(new TextVector(text.entries(), null, null, entries)), codes, text.size(), arena);
     }
     long[] words = arena.longs(text.size());
-    for (int row = 0; row < text.size(); row++) {
-      words[row] = FastTextHash.of(text.bytes(), text.start(row), text.end(row));
-    }
+    FastTextHash.fill(text, words);
     return words;
   }
 
-  /** Tells 1.5 from 1.50. A scale that all rows share is left for the caller to add. */
-  private static long[] wordsAsWritten(NumericVector numbers) {
+  /** Tells 1.5 from 1.50. */
+  private long[] wordsAsWritten(NumericVector numbers) {
     long[] unscaled = RowHashes.words(numbers.unscaled());
-    if (numbers.hasOneScale()) {
-      return unscaled;
-    }
-    long[] words = new long[numbers.size()];
-    for (int row = 0; row < words.length; row++) {
+    long[] words = arena.longs(numbers.size());
+    for (int row = 0; row < numbers.size(); row++) {
       long digits =
           numbers.isExceptional(row) ? NumericHash.word(numbers.number(row)) : unscaled[row];
       words[row] = digits + wordOfScale(numbers.places(row));

@@ -13,8 +13,6 @@ import io.stowage.model.type.Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * The keys of evenly spaced rows of a stream whose length is not known: every {@code stride}-th is
@@ -107,9 +105,10 @@ final class PartitionKeySampler {
   }
 
   private List<SampledKey> pick(int count, IntUnaryOperator index) {
-    return IntStream.range(0, count)
-        .map(index)
-        .mapToObj(kept::get)
-        .collect(Collectors.toCollection(ArrayList::new));
+    List<SampledKey> picked = new ArrayList<>(2 * count);
+    for (int i = 0; i < count; i++) {
+      picked.add(kept.get(index.applyAsInt(i)));
+    }
+    return picked;
   }
 }

@@ -28,7 +28,7 @@ final class DecodeBuffers {
   /** Returns a selection of all {@code count} rows, in an array that the caller may change. */
   int[] everyRow(int count) {
     // The room beyond the rows lets a bitmap list them in place.
-selection = selection.length < count + Byte.SIZE ? new int[count + Byte.SIZE] : selection;
+    selection = selection.length < count + Byte.SIZE ? new int[count + Byte.SIZE] : selection;
     System.arraycopy(SelectionVectors.all(count), 0, selection, 0, count);
     return selection;
   }

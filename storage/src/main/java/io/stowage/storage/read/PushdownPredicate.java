@@ -1,13 +1,12 @@
 package io.stowage.storage.read;
 
-import java.util.ArrayList;
 import io.stowage.columns.vector.Batch;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.storage.format.MinMaxStatistics;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /**
  * A predicate that a scan evaluates before it decodes the columns that the predicate does not need.
@@ -19,7 +18,10 @@ public interface PushdownPredicate {
     List<PushdownPredicate> all = new ArrayList<>();
     for (Expr conjunct : filter.conjuncts()) {
       WholeRangePredicate range = WholeRangePredicate.of(conjunct);
-      if (range != null && !all.isEmpty() && all.getLast() instanceof WholeRangePredicate last && last.column().equals(range.column())) {
+      if (range != null
+          && !all.isEmpty()
+          && all.getLast() instanceof WholeRangePredicate last
+          && last.column().equals(range.column())) {
         all.set(all.size() - 1, last.and(range));
       } else {
         all.add(range == null ? ConjunctPredicate.of(conjunct) : range);

@@ -1,18 +1,18 @@
 package io.stowage.storage.read;
 
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.RowBitmap;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
-import java.util.function.Function;
 import io.stowage.model.expr.FunctionCall;
-import java.util.List;
 import io.stowage.model.expr.Literal;
-import io.stowage.columns.vector.LongVector;
-import io.stowage.storage.format.MinMaxStatistics;
-import org.jspecify.annotations.Nullable;
 import io.stowage.model.type.PhysicalForm;
-import io.stowage.columns.vector.RowBitmap;
 import io.stowage.model.type.Value;
+import io.stowage.storage.format.MinMaxStatistics;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Neighbouring conjuncts that keep a column of whole numbers, dates or times from {@code least} to
@@ -21,12 +21,14 @@ import io.stowage.model.type.Value;
 record WholeRangePredicate(Column column, long least, long most) implements PushdownPredicate {
   /** Null unless the conjunct compares such a column with a constant. */
   static @Nullable WholeRangePredicate of(Expr conjunct) {
-    if (!(conjunct instanceof FunctionCall call && call.arguments().size() == 2
+    if (!(conjunct instanceof FunctionCall call
+        && call.arguments().size() == 2
         && call.argument(0) instanceof Column column
         && column.type().form() == PhysicalForm.LONG
         && call.argument(1) instanceof Literal literal
         && literal.value() instanceof Value.Whole(long bound)
-        && bound != Long.MIN_VALUE && bound != Long.MAX_VALUE)) {
+        && bound != Long.MIN_VALUE
+        && bound != Long.MAX_VALUE)) {
       return null;
     }
     return switch (call.function()) {
@@ -40,7 +42,8 @@ record WholeRangePredicate(Column column, long least, long most) implements Push
   }
 
   WholeRangePredicate and(WholeRangePredicate other) {
-    return new WholeRangePredicate(column, Math.max(least, other.least), Math.min(most, other.most));
+    return new WholeRangePredicate(
+        column, Math.max(least, other.least), Math.min(most, other.most));
   }
 
   @Override
@@ -51,7 +54,8 @@ record WholeRangePredicate(Column column, long least, long most) implements Push
   @Override
   public boolean mayPass(Function<Column, MinMaxStatistics> bounds) {
     MinMaxStatistics page = bounds.apply(column);
-    return page.min() instanceof Value.Whole(long min) && page.max() instanceof Value.Whole(long max)
+    return (page.min() instanceof Value.Whole(long min)
+            && page.max() instanceof Value.Whole(long max))
         ? Math.max(min, least) <= Math.min(max, most)
         : page.values() > 0;
   }
@@ -59,7 +63,11 @@ record WholeRangePredicate(Column column, long least, long most) implements Push
   @Override
   public boolean allPass(Function<Column, MinMaxStatistics> bounds) {
     MinMaxStatistics page = bounds.apply(column);
-    return page.nulls() == 0 && page.min() instanceof Value.Whole(long min) && page.max() instanceof Value.Whole(long max) && least <= min && max <= most;
+    return page.nulls() == 0
+        && page.min() instanceof Value.Whole(long min)
+        && page.max() instanceof Value.Whole(long max)
+        && least <= min
+        && max <= most;
   }
 
   @Override
@@ -72,14 +80,24 @@ record WholeRangePredicate(Column column, long least, long most) implements Push
     }
     int[] codes = values.codes();
     if (codes == null) {
-      return withoutNulls(values, rows, keep(misses(values, from, to), values.size(), 0, 0, rows, count));
+      return withoutNulls(
+          values, rows, keep(misses(values, from, to), values.size(), 0, 0, rows, count));
     }
-    long first = from == values.base() ? 0 : Long.divideUnsigned(from - values.base() - 1, values.step()) + 1;
+    long first =
+        from == values.base()
+            ? 0
+            : Long.divideUnsigned(from - values.base() - 1, values.step()) + 1;
     long last = Long.divideUnsigned(to - values.base(), values.step());
-    return first > last ? 0 : withoutNulls(values, rows, keep(codes, values.size(), (int) first, (int) last, rows, count));
+    return first > last
+        ? 0
+        : withoutNulls(
+            values, rows, keep(codes, values.size(), (int) first, (int) last, rows, count));
   }
 
-  /** One for each value outside the range: the borrow of subtracting its distance from the range's length. */
+  /**
+   * One for each value outside the range: the borrow of subtracting its distance from the range's
+   * length.
+   */
   private static int[] misses(LongVector wide, long from, long to) {
     long[] values = wide.values();
     int size = wide.size();

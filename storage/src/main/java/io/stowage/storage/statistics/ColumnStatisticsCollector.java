@@ -1,10 +1,10 @@
 package io.stowage.storage.statistics;
 
-import io.stowage.columns.vector.VectorArena;
 import io.stowage.columns.hash.RowHashes;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.model.layout.Routing;
 import io.stowage.model.stage.DistinctSketch;
 import io.stowage.model.stage.ImmutableBytes;
@@ -45,7 +45,9 @@ public final class ColumnStatisticsCollector {
     this.sample = new HeavyHitterSampler(type);
   }
 
-  /** Takes a page's values without NULLs, their bounds, and their {@linkplain Vector#weight weight}. */
+  /**
+   * Takes a page's values without NULLs, their bounds, and their {@linkplain Vector#weight weight}.
+   */
   public void page(Vector present, MinMaxStatistics bounds, long weight) {
     all = all.plus(bounds);
     bytes += weight;
@@ -68,7 +70,8 @@ public final class ColumnStatisticsCollector {
     }
     return numbers.isNarrow() && !type.equals(NumericType.PLAIN) && numbers.scale() == type.scale()
         ? numbers.unscaled()
-        : new LongVector(RowHashes.words(values, Routing.keyTypeWithScale(type)), null, values.size());
+        : new LongVector(
+            RowHashes.words(values, Routing.keyTypeWithScale(type)), null, values.size());
   }
 
   /**

@@ -1,20 +1,20 @@
 package io.stowage.storage.statistics;
 
-import io.stowage.columns.vector.Batch;
-import java.util.stream.IntStream;
-import java.util.Objects;
-import java.util.function.UnaryOperator;
-import io.stowage.columns.vector.VectorArena;
 import io.stowage.columns.codec.FastTextHash;
+import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.model.stage.DistinctSketch;
 import io.stowage.model.stage.ImmutableBytes;
 import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * Builds a {@link DistinctSketch} from a field's values. Most fields have few values, all of which
@@ -23,12 +23,19 @@ import java.util.Arrays;
 final class DistinctSketchBuilder {
   private static final int LOG_BUCKETS = DistinctSketch.LOG_BUCKETS;
   private static final int BUCKETS = DistinctSketch.BUCKETS;
+
   /** One row in this many is sampled. */
   private static final int SAMPLED_SHARE = 17;
 
-  private static final int[] SAMPLED_ROWS = IntStream.range(0, Batch.TARGET_ROWS / SAMPLED_SHARE).map(i -> (i + 1) * SAMPLED_SHARE - 1).toArray();
+  private static final int[] SAMPLED_ROWS =
+      IntStream.range(0, Batch.TARGET_ROWS / SAMPLED_SHARE)
+          .map(i -> (i + 1) * SAMPLED_SHARE - 1)
+          .toArray();
 
-  /** About 4,000 distinct values change the buckets this often. Then a new one still shows in one of eight cases. */
+  /**
+   * About 4,000 distinct values change the buckets this often. Then a new one still shows in one of
+   * eight cases.
+   */
   private static final int CHANGES_OF_FEW_VALUES = 1400;
 
   /** For each bucket, its least hash, whose other bits have the most leading zeros. */
@@ -56,7 +63,8 @@ final class DistinctSketchBuilder {
     int count = present.size();
     long[] hashes = arena.longs(count);
     switch (present) {
-      case LongVector longs when longs.codes() != null -> mix(Objects.requireNonNull(longs.codes()), longs.base(), longs.step(), count, hashes);
+      case LongVector longs when longs.codes() != null ->
+          mix(Objects.requireNonNull(longs.codes()), longs.base(), longs.step(), count, hashes);
       case LongVector longs -> mix(longs.values(), count, hashes);
       case DoubleVector doubles -> {
         fillBits(doubles.values(), count, hashes);
@@ -66,7 +74,8 @@ final class DistinctSketchBuilder {
         FastTextHash.fill(text, hashes);
         mix(hashes, count, hashes);
       }
-      case NumericVector _, Int128Vector _ -> throw new IllegalArgumentException("NUMERICs come as their words");
+      case NumericVector _, Int128Vector _ ->
+          throw new IllegalArgumentException("NUMERICs come as their words");
     }
     int changed = register(hashes, count, least);
     changes += changed;

@@ -1,22 +1,20 @@
 package io.stowage.storage.statistics;
 
-import java.util.Comparator;
-import io.stowage.model.layout.KeyHash;
 import io.stowage.columns.hash.RowHashes;
-import io.stowage.columns.vector.VectorArena;
-import java.util.stream.IntStream;
-import io.stowage.columns.vector.VectorBuilder;
 import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.VectorArena;
+import io.stowage.columns.vector.VectorBuilder;
+import io.stowage.model.layout.KeyHash;
 import io.stowage.model.table.FieldStatistics;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /**
  * Finds a field's most frequent values from a sample of bounded size. Rows are sampled at random
@@ -36,7 +34,7 @@ final class HeavyHitterSampler {
   private static final int LEAST_HITS = 4;
   private static final int LONGEST_TEXT = 128;
 
- private static final int[] EVEN_ROWS = IntStream.range(0, CAPACITY / 2).map(i -> 2 * i).toArray();
+  private static final int[] EVEN_ROWS = IntStream.range(0, CAPACITY / 2).map(i -> 2 * i).toArray();
 
   private final DataType type;
   private VectorBuilder values;
@@ -46,7 +44,7 @@ final class HeavyHitterSampler {
 
   HeavyHitterSampler(DataType type) {
     this.type = type;
- this.values = VectorBuilder.of(type, 0);
+    this.values = VectorBuilder.of(type, 0);
   }
 
   /** Adds a vector without NULLs. */
@@ -55,7 +53,8 @@ final class HeavyHitterSampler {
       meanGap *= 2;
     }
     while (untilNext < present.size()) {
-      int[] rows = new int[(int) Math.min(CAPACITY - values.size(), 2 + 2L * present.size() / meanGap)];
+      int[] rows =
+          new int[(int) Math.min(CAPACITY - values.size(), 2 + 2L * present.size() / meanGap)];
       int count = 0;
       for (; count < rows.length && untilNext < present.size(); count++) {
         rows[count] = (int) untilNext;
@@ -71,7 +70,8 @@ final class HeavyHitterSampler {
 
   /** A value that is too long is kept as a NULL. */
   private void keep(Vector present, int[] rows, int count) {
-    if (!(present instanceof TextVector) && !(present instanceof NumericVector all && all.mayHaveExceptions())) {
+    if (!(present instanceof TextVector)
+        && !(present instanceof NumericVector all && all.mayHaveExceptions())) {
       values.appendRange(present.gather(rows, count, VectorArena.HEAP), 0, count);
       return;
     }
@@ -101,7 +101,10 @@ final class HeavyHitterSampler {
     for (int row = 0; row < hits.length; row++) {
       if (hits[row] >= threshold) {
         Value value = sample.value(row, type);
-        heavy.add(new FieldStatistics.HeavyValue(type.equalValuesMayDiffer() ? Value.canonical(value) : value, rows * hits[row] / sample.size()));
+        heavy.add(
+            new FieldStatistics.HeavyValue(
+                type.equalValuesMayDiffer() ? Value.canonical(value) : value,
+                rows * hits[row] / sample.size()));
       }
     }
     heavy.sort(Comparator.comparingLong(FieldStatistics.HeavyValue::rows).reversed());

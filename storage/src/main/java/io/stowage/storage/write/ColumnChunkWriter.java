@@ -1,19 +1,17 @@
 package io.stowage.storage.write;
 
+import io.stowage.columns.codec.CodingLevel;
+import io.stowage.columns.codec.PageCodec;
+import io.stowage.columns.codec.PageValues;
+import io.stowage.columns.codec.Prediction;
+import io.stowage.columns.codec.Predictor;
 import io.stowage.columns.vector.CodeRange;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.LongVector;
-import java.util.Objects;
-import io.stowage.columns.codec.PageValues;
-import io.stowage.columns.vector.VectorArena;
-import io.stowage.columns.codec.CodingLevel;
-import io.stowage.columns.codec.PageCodec;
-import io.stowage.columns.codec.Prediction;
-import io.stowage.columns.codec.Predictor;
-import io.stowage.columns.codec.TextDictionary;
 import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.model.type.DataType;
 import io.stowage.storage.format.ChecksummedRange;
 import io.stowage.storage.format.ChunkDescriptor;
@@ -21,6 +19,7 @@ import io.stowage.storage.format.MinMaxStatistics;
 import io.stowage.storage.statistics.ColumnStatisticsCollector;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -37,8 +36,8 @@ final class ColumnChunkWriter {
   private final List<MinMaxStatistics> bounds = new ArrayList<>();
   private long bufferedBytes;
 
- /** The codes whose entries gave the last bounds that are known. */
- private @Nullable CodeRange lastCodes;
+  /** The codes whose entries gave the last bounds that are known. */
+  private @Nullable CodeRange lastCodes;
 
   ColumnChunkWriter(DataType type, CodingLevel level, ColumnStatisticsCollector statistics) {
     this.type = type;
@@ -64,7 +63,8 @@ final class ColumnChunkWriter {
       bounds.add(MinMaxStatistics.unknown(nulls, 0));
     } else if (pending.isCoded()) {
       int[] codes = Objects.requireNonNull(((LongVector) present).codes());
-      TextVector text = new TextVector(((TextVector) pending.values()).entries(), codes, null, present.size());
+      TextVector text =
+          new TextVector(((TextVector) pending.values()).entries(), codes, null, present.size());
       bounds.add(boundsOfCoded(text, nulls, values));
       present = text;
     } else {
@@ -75,7 +75,10 @@ final class ColumnChunkWriter {
       bounds.add(MinMaxFinder.of(type, present, nulls, values));
     }
     boolean fixedWidth = present instanceof LongVector || present instanceof DoubleVector;
-    statistics.page(present, bounds.getLast(), fixedWidth ? (long) values * type.width() : pending.values().weight(type));
+    statistics.page(
+        present,
+        bounds.getLast(),
+        fixedWidth ? (long) values * type.width() : pending.values().weight(type));
   }
 
   /**
@@ -102,10 +105,10 @@ final class ColumnChunkWriter {
   }
 
   long encodedBytes() {
- return bufferedBytes;
- }
+    return bufferedBytes;
+  }
 
- long retainedBytes() {
+  long retainedBytes() {
     return bufferedBytes + pending.retainedBytes();
   }
 

@@ -13,7 +13,6 @@ final class EncodeBuffers {
   final ByteSink output = new ByteSink();
   private final VectorArena arena = VectorArena.reusing();
   private long[] numbers = new long[0];
-  
 
   /** Lends arrays until the next call. */
   VectorArena recycled() {

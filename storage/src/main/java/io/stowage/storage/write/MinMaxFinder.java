@@ -1,8 +1,8 @@
 package io.stowage.storage.write;
 
-import io.stowage.columns.vector.CodeRange;
 import io.stowage.columns.codec.FastTextHash;
 import io.stowage.columns.compare.NumericOrder;
+import io.stowage.columns.vector.CodeRange;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.LongVector;
@@ -44,7 +44,8 @@ final class MinMaxFinder {
     int[] codes = longs.codes();
     if (codes != null) {
       CodeRange range = CodeRange.of(codes, count);
- return LongVector.of(longs.base() + longs.step() * range.least(), longs.base() + longs.step() * range.most());
+      return LongVector.of(
+          longs.base() + longs.step() * range.least(), longs.base() + longs.step() * range.most());
     }
     long[] values = longs.values();
     long min = Long.MAX_VALUE;

@@ -1,15 +1,14 @@
 package io.stowage.storage.write;
 
-import java.util.stream.IntStream;
-import io.stowage.model.layout.Routing;
-import io.stowage.model.layout.SortField;
 import io.stowage.columns.route.PartitionRouter;
 import io.stowage.columns.route.RowsByPartition;
 import io.stowage.columns.vector.Batch;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.RoutingPoint;
 import io.stowage.model.layout.Scheme;
+import io.stowage.model.layout.SortField;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.stage.WriteDestination;
 import java.util.Arrays;
@@ -18,12 +17,19 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Distributes the rows that a task writes among its destinations. */
 sealed interface OutputRowDistributor {
-  /** The consumer must verify that the rows of each batch that it gets have the {@code verifiedOrder}. */
-static OutputRowDistributor of(TablePartitioning partitioning, List<SortField> verifiedOrder, List<WriteDestination> destinations) {
+  /**
+   * The consumer must verify that the rows of each batch that it gets have the {@code
+   * verifiedOrder}.
+   */
+  static OutputRowDistributor of(
+      TablePartitioning partitioning,
+      List<SortField> verifiedOrder,
+      List<WriteDestination> destinations) {
     return switch (partitioning) {
       case TablePartitioning.Partitioned partitioned ->
           new ByPartitionKey(partitioned, verifiedOrder, destinations);
@@ -49,10 +55,16 @@ static OutputRowDistributor of(TablePartitioning partitioning, List<SortField> v
     private final PartitionRouter router;
     private final int[] destinationOf;
 
-    /** Whether the rows between two of one partition are in it too, or fail the check of their order. */
+    /**
+     * Whether the rows between two of one partition are in it too, or fail the check of their
+     * order.
+     */
     private final boolean ordered;
 
-    ByPartitionKey(TablePartitioning.Partitioned spread, List<SortField> verifiedOrder, List<WriteDestination> destinations) {
+    ByPartitionKey(
+        TablePartitioning.Partitioned spread,
+        List<SortField> verifiedOrder,
+        List<WriteDestination> destinations) {
       Stream<RoutingPoint> ends =
           destinations.stream()
               .map(WriteDestination::interval)
@@ -60,8 +72,15 @@ static OutputRowDistributor of(TablePartitioning partitioning, List<SortField> v
       Scheme cuts = Scheme.through(spread.scheme().routing(), ends);
       keys = spread.keys().stream().mapToInt(Integer::intValue).toArray();
       router = PartitionRouter.of(cuts);
-      ordered = cuts.routing() instanceof Routing.Range range && keys.length <= verifiedOrder.size()
-          && IntStream.range(0, keys.length).allMatch(k -> verifiedOrder.get(k).equals(new SortField(keys[k], range.directions().get(k))));
+      ordered =
+          cuts.routing() instanceof Routing.Range range
+              && keys.length <= verifiedOrder.size()
+              && IntStream.range(0, keys.length)
+                  .allMatch(
+                      k ->
+                          verifiedOrder
+                              .get(k)
+                              .equals(new SortField(keys[k], range.directions().get(k))));
       destinationOf = new int[cuts.partitions()];
       Arrays.fill(destinationOf, NOWHERE);
       for (int d = 0; d < destinations.size(); d++) {
@@ -76,7 +95,8 @@ static OutputRowDistributor of(TablePartitioning partitioning, List<SortField> v
     @Override
     public void distribute(Batch batch, ObjIntConsumer<Batch> destination) {
       if (ordered) {
-        int[] ends = router.partitions(batch.project(keys).select(new int[] {0, batch.rows() - 1}, 2));
+        int[] ends =
+            router.partitions(batch.project(keys).select(new int[] {0, batch.rows() - 1}, 2));
         if (ends[0] == ends[1]) {
           destination.accept(batch, destinationOf(ends[0]));
           return;

@@ -1,16 +1,18 @@
 package io.stowage.storage.write;
 
-import java.util.Arrays;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.CodeFrame;
-import java.util.List;
 import io.stowage.columns.vector.LongVector;
-import org.jspecify.annotations.Nullable;
 import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.VectorArena;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Collects numbers that come as codes without widening them, for as long as one frame has them all. */
+/**
+ * Collects numbers that come as codes without widening them, for as long as one frame has them all.
+ */
 final class PendingCodes {
   private int[] codes = new int[0];
   private boolean @Nullable [] nulls;
@@ -23,13 +25,17 @@ final class PendingCodes {
 
   /** Adds the rows from {@code from} up to {@code to}, unless they need another form. */
   boolean tryAppend(Vector source, int from, int to) {
-    int theirScale = source instanceof NumericVector numbers && numbers.isNarrow() ? numbers.scale() : -1;
+    int theirScale =
+        source instanceof NumericVector numbers && numbers.isNarrow() ? numbers.scale() : -1;
     Vector wholes = theirScale < 0 ? source : ((NumericVector) source).unscaled();
-    if (!(wholes instanceof LongVector part) || part.codes() == null || (rows > 0 && theirScale != scale)) {
+    if (!(wholes instanceof LongVector part)
+        || part.codes() == null
+        || (rows > 0 && theirScale != scale)) {
       return false;
     }
     CodeFrame theirs = new CodeFrame(part.base(), part.step(), part.maxCode());
-    CodeFrame both = rows == 0 || theirs.equals(frame) ? theirs : CodeFrame.covering(List.of(wholes(), part));
+    CodeFrame both =
+        rows == 0 || theirs.equals(frame) ? theirs : CodeFrame.covering(List.of(wholes(), part));
     if (both == null) {
       return false;
     }
@@ -61,7 +67,9 @@ final class PendingCodes {
   /** Returns the array, with room for this many more codes. */
   int[] reserve(int count) {
     if (codes.length < rows + count) {
-      codes = Arrays.copyOf(codes, Math.max(rows + count, Math.min(2 * (rows + count), Batch.TARGET_ROWS)));
+      codes =
+          Arrays.copyOf(
+              codes, Math.max(rows + count, Math.min(2 * (rows + count), Batch.TARGET_ROWS)));
       nulls = nulls == null ? null : Arrays.copyOf(nulls, codes.length);
     }
     return codes;

@@ -1,15 +1,12 @@
 package io.stowage.storage.write;
 
 import io.stowage.columns.codec.TextDictionary;
-import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
-import io.stowage.columns.vector.VectorArena;
 import io.stowage.columns.vector.VectorBuilder;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.PhysicalForm;
-import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -39,9 +36,9 @@ final class PendingPage {
   private int keptEntries;
 
   private int rows;
-  
-/** Has all the rows or none: positions in the dictionary, or the codes of numbers. */
-private final PendingCodes codes = new PendingCodes();
+
+  /** Has all the rows or none: positions in the dictionary, or the codes of numbers. */
+  private final PendingCodes codes = new PendingCodes();
 
   private @Nullable VectorBuilder builder;
 
@@ -65,7 +62,8 @@ private final PendingCodes codes = new PendingCodes();
       boolean onTrial = codedPages == 0 && rows < TRIAL_ROWS;
       int end = onTrial ? Math.min(to, next + TRIAL_ROWS - rows) : to;
       next = appendCodes((TextVector) source, next, end);
-      if (next < end || (onTrial && rows == TRIAL_ROWS && !repeatsOneIn(hasShortEntries() ? 4 : 64))) {
+      if (next < end
+          || (onTrial && rows == TRIAL_ROWS && !repeatsOneIn(hasShortEntries() ? 4 : 64))) {
         stopCoding();
       }
     }
@@ -75,8 +73,8 @@ private final PendingCodes codes = new PendingCodes();
     if (last && rows == 0 && next == 0) {
       whole = source.head(to);
     } else if (codes.rows() < rows || !codes.tryAppend(source, next, to)) {
- stopCoding();
- builder(to - next).appendRange(source, next, to);
+      stopCoding();
+      builder(to - next).appendRange(source, next, to);
     }
     rows += to - next;
   }
@@ -100,7 +98,10 @@ private final PendingCodes codes = new PendingCodes();
   }
 
   private void stopCoding() {
-    if (codes.rows() > 0) { builder(rows).appendRange(values(), 0, rows); codes.clear(); }
+    if (codes.rows() > 0) {
+      builder(rows).appendRange(values(), 0, rows);
+      codes.clear();
+    }
     coding = false;
   }
 
@@ -126,9 +127,10 @@ private final PendingCodes codes = new PendingCodes();
     }
     int entries = dictionary().size();
     LongVector positions = codeVector();
-return entries == 0
+    return entries == 0
         ? Vector.allNull(type, rows)
-        : new TextVector(dictionary().entries(entries).entries(), positions.codes(), positions.nulls(), rows);
+        : new TextVector(
+            dictionary().entries(entries).entries(), positions.codes(), positions.nulls(), rows);
   }
 
   /** Completes the page, and returns what is to be stored: its values, or their codes. */

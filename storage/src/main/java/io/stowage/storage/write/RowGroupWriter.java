@@ -139,7 +139,7 @@ final class RowGroupWriter {
       chunks.get(field).addPage(stored.get(field), predictor, buffers);
     }
     var _ = buffers.recycled();
-chunks.forEach(chunk -> chunk.pending().clear());
+    chunks.forEach(chunk -> chunk.pending().clear());
     pageRows = 0;
     pageBytes = 0;
     measuring = false;
@@ -172,7 +172,7 @@ chunks.forEach(chunk -> chunk.pending().clear());
       endPage();
     }
     out.expect(chunks.stream().mapToLong(ColumnChunkWriter::encodedBytes).sum());
-List<ChunkDescriptor> written = new ArrayList<>();
+    List<ChunkDescriptor> written = new ArrayList<>();
     for (int field = 0; field < chunks.size(); field++) {
       written.add(chunks.get(field).writeTo(out, predictions.get(field)));
     }

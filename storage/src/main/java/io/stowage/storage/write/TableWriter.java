@@ -56,7 +56,7 @@ public final class TableWriter implements AutoCloseable {
   private final long attempt;
   private final int task;
   private final VerifiedFileLayout stamp;
-  
+
   private final List<ColumnStatisticsCollector> collectors;
   private final EncodeBuffers buffers = new EncodeBuffers();
   private final Optional<SubpartitionRouter> subpartitions;
@@ -65,7 +65,7 @@ public final class TableWriter implements AutoCloseable {
   private final SortedMap<RunKey, List<WrittenFile>> complete = new TreeMap<>(RunKey.ORDER);
 
   private OutputRowDistributor distributor;
-private FileWritePolicy policy = FileWritePolicy.STANDARD;
+  private FileWritePolicy policy = FileWritePolicy.STANDARD;
 
   /** If it replays another writer, the files that are still to be completed. */
   private @Nullable Map<RunKey, Queue<WrittenFile>> recorded;
@@ -104,7 +104,8 @@ private FileWritePolicy policy = FileWritePolicy.STANDARD;
     this.attempt = attempt;
     this.task = task;
     this.stamp = VerifiedFileLayout.of(shape);
-    this.distributor = OutputRowDistributor.of(partitioning, shape.layout().order(), this.destinations);
+    this.distributor =
+        OutputRowDistributor.of(partitioning, shape.layout().order(), this.destinations);
     this.subpartitions =
         shape.layout().subpartitioning().map(by -> new SubpartitionRouter(by, stamp.types()));
     this.collectors = ColumnStatisticsCollector.of(stamp.types());

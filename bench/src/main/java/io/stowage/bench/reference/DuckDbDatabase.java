@@ -49,6 +49,9 @@ public final class DuckDbDatabase implements AutoCloseable {
     // journal entry covers it.
     settings.setProperty("autoinstall_known_extensions", "false");
     settings.setProperty("threads", Integer.toString(threads));
+    if (onDisk) {
+      settings.setProperty("memory_limit", "30%");
+    }
     settings.setProperty("temp_directory", scratch.folder().resolve("spill").toString());
     String file = onDisk ? scratch.folder().resolve("tables.duckdb").toString() : "";
     database =

@@ -121,6 +121,18 @@ final class StragglerDetector {
     return late;
   }
 
+  /**
+   * Whether a second copy of a straggler is likely to end first. On a busy cluster a batch is
+   * mostly late because it waits behind other jobs, as its copy would on any worker that is as
+   * busy.
+   */
+  boolean mayBeOvertakenBy(WorkerTaskBatch slow, WorkerId other, ClusterLoad load) {
+    double queue = load.tasksPerCore(other);
+    return stalledNanos.containsKey(slow)
+        || queue < 1
+        || TIMES_THE_MEDIAN * queue < load.tasksPerCore(slow.worker());
+  }
+
   /** A worker that is not computing is waiting for a message, unless its disk hangs. */
   private static boolean mayWaitForNetwork(WorkerTaskBatch batch, ClusterLoad load, long now) {
     WorkerId worker = batch.worker();

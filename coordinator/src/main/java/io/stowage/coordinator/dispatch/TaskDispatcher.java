@@ -1,12 +1,8 @@
 package io.stowage.coordinator.dispatch;
 
-import io.stowage.coordinator.taskplanning.AssignedInput;
 import io.stowage.coordinator.taskplanning.ExchangeRelayPlan;
 import io.stowage.coordinator.taskplanning.SliceLeaders;
 import io.stowage.coordinator.taskplanning.TaskPlacement;
-import io.stowage.coordinator.taskplanning.WorkersUnavailableException;
-import io.stowage.model.error.SqlState;
-import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.PhysicalPlan;
@@ -15,18 +11,14 @@ import io.stowage.model.stage.Task;
 import io.stowage.model.stage.TaskCounters;
 import io.stowage.model.stage.TaskOutput;
 import io.stowage.model.stage.TaskReport;
-import io.stowage.model.table.DataFile;
-import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.AttemptExecution;
 import io.stowage.protocol.engine.TaskFault;
 import io.stowage.protocol.engine.TaskOutcome;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -68,6 +60,8 @@ public final class TaskDispatcher {
   private final DispatchListener listener;
   private final TaskMessageBuilder messages;
   private final TaskRouter router;
+  private final LostInputFinder inputs;
+  private final TaskFaultHandler faults;
   private final StragglerDetector stragglers;
   private final TaskStealer stealer;
   private final Set<WorkerTaskBatch> running = new LinkedHashSet<>();
@@ -77,8 +71,6 @@ public final class TaskDispatcher {
 
   /** Holds at most one entry for each running call. */
   private final BlockingQueue<DispatchEvent> ended = new LinkedBlockingQueue<>();
-
-  private WorkersUnavailableException lastRefusal = WorkersUnavailableException.noWorker();
 
   /** The stages that have been started, and not yet been returned as finished. */
   private final List<StageExecution> wave = new ArrayList<>();
@@ -109,6 +101,8 @@ public final class TaskDispatcher {
     this.listener = listener;
     this.messages = new TaskMessageBuilder(attempt, data, firstTask);
     this.stealer = new TaskStealer(execution, data);
+    this.inputs = new LostInputFinder(data);
+    this.faults = new TaskFaultHandler(attempt, execution, data, listener, originals);
     this.router = new TaskRouter(data);
     this.stragglers = new StragglerDetector(attempt);
     data.avoid(execution.clusterLoad().recentlyUnreachable(data::incarnationOf));
@@ -228,7 +222,7 @@ public final class TaskDispatcher {
   public void replaceOutputs(StageExecution stage, int from, WorkerId holder)
       throws InterruptedException {
     data.refresh();
-    giveUp(holder);
+    faults.giveUp(holder);
     complete(stage.runs().subList(from, stage.runs().size()), run -> run.isAvailable(data));
   }
 
@@ -301,7 +295,8 @@ public final class TaskDispatcher {
                           .flatMap(stage -> stage.runs().stream())
                           .filter(run -> !run.isReported()))
                   .toList();
-          if (!launchNeeded(startable(wanted, run -> run.runners() == 0)) || running.isEmpty()) {
+          if (!launchNeeded(inputs.startable(wanted, run -> run.runners() == 0))
+              || running.isEmpty()) {
             nothingNewToStart = false;
             continue;
           }
@@ -317,7 +312,7 @@ public final class TaskDispatcher {
           listener.tasksAdvanced(TaskProgress.of(attempt, wave, running, execution.clusterLoad()));
         }
       }
-      data.links().poorCallers().forEach(this::reportCutOff);
+      faults.reportPoorCallers();
     } catch (InterruptedException | RuntimeException | Error e) {
       stop();
       throw e;
@@ -330,44 +325,6 @@ public final class TaskDispatcher {
   }
 
   /**
-   * The wanted tasks that can start now, plus the earlier tasks that must be run again before the
-   * other wanted ones can start. Only those that are {@code idle} count.
-   */
-  private Set<TaskExecution> startable(List<TaskExecution> wanted, Predicate<TaskExecution> idle) {
-    Set<TaskExecution> startable = new LinkedHashSet<>();
-    Map<Integer, List<TaskExecution>> lostOf = new HashMap<>();
-    Set<TaskExecution> seen = new HashSet<>(wanted);
-    Deque<TaskExecution> open = new ArrayDeque<>(wanted);
-    while (!open.isEmpty()) {
-      TaskExecution run = open.poll();
-      if (idle.test(run)) {
-        List<TaskExecution> missing = missingInputs(run, lostOf);
-        missing.stream().filter(seen::add).forEach(open::add);
-        if (missing.isEmpty()) {
-          startable.add(run);
-        }
-      }
-    }
-    return startable;
-  }
-
-  private List<TaskExecution> missingInputs(
-      TaskExecution run, Map<Integer, List<TaskExecution>> lostOf) {
-    List<TaskExecution> missing = new ArrayList<>();
-    for (AssignedInput assignedInput : run.assignment().inputs().values()) {
-      missing.addAll(
-          assignedInput instanceof AssignedInput.AllSenders(int stageId)
-              ? lostOf.computeIfAbsent(stageId, _ -> lost(data.producersOf(assignedInput)))
-              : lost(data.producersOf(assignedInput)));
-    }
-    return missing;
-  }
-
-  private List<TaskExecution> lost(List<TaskExecution> runs) {
-    return runs.stream().filter(run -> !run.isAvailable(data)).toList();
-  }
-
-  /**
    * Starts tasks that the attempt cannot do without. Returns false if it gave up a worker instead,
    * because no route leads to its outputs.
    */
@@ -377,12 +334,9 @@ public final class TaskDispatcher {
       if (!routes.containsKey(run)) {
         Optional<WorkerId> holder = router.blockingHolder(run).filter(_ -> run.hasLaunchesLeft());
         if (holder.isEmpty()) {
-          // The next attempt may be able to keep its data off the only worker that had it.
-          run.soleDecliner().ifPresent(this::reportUnreachable);
-          data.links().poorCallers().forEach(this::reportCutOff);
-          throw lastRefusal;
+          throw faults.noWorkerFor(run);
         }
-        giveUp(holder.get());
+        faults.giveUp(holder.get());
         return false;
       }
     }
@@ -524,7 +478,7 @@ public final class TaskDispatcher {
               && answer.getValue() instanceof TaskOutcome.Done;
       switch (answer.getValue()) {
         case TaskOutcome.Done(TaskReport report) -> accept(run, report, batch.worker());
-        case TaskOutcome.Failed(TaskFault fault) -> handleFault(fault, run, batch.worker());
+        case TaskOutcome.Failed(TaskFault fault) -> faults.handleFault(fault, run, batch.worker());
       }
     }
     return nothingNewToStart;
@@ -540,58 +494,6 @@ public final class TaskDispatcher {
     } else if (!run.isReported() || (!run.isAvailable(data) && report.files().isEmpty())) {
       run.accept(report, worker);
     }
-  }
-
-  private void handleFault(TaskFault fault, TaskExecution run, WorkerId worker) {
-    switch (fault) {
-      case TaskFault.WorkerLost(WorkerId culprit) when culprit.equals(worker) -> giveUp(worker);
-      case TaskFault.WorkerLost(WorkerId holder) -> {
-        run.metBrokenLink(worker, holder);
-        data.links().add(worker, holder, originals.containsKey(run));
-        listener.tasksRepeated("%s could not fetch rows from %s".formatted(worker, holder));
-        if (data.links().isUnreachable(holder)) {
-          giveUp(holder);
-        }
-      }
-      case TaskFault.OutputDropped(WorkerId holder, int task) -> data.markDropped(holder, task);
-      case TaskFault.Surrendered _ -> run.surrenderedBy(worker);
-      case TaskFault.BadReplica(FileId file, String reason) -> {
-        data.markDamaged(file, worker);
-        listener.tasksRepeated("%s has a bad copy of a file: %s".formatted(worker, reason));
-        lastRefusal = new WorkersUnavailableException(SqlState.DATA_CORRUPTED, reason);
-      }
-      case TaskFault.Declined(SqlState state, String reason) -> {
-        run.declinedBy(worker);
-        refuseCopy(run, worker);
-        listener.tasksRepeated("%s declined them: %s".formatted(worker, reason));
-        lastRefusal = new WorkersUnavailableException(state, reason);
-      }
-      case TaskFault.JobError(SqlState state, String message) ->
-          throw new StowageException(state, message);
-    }
-  }
-
-  /** If the task forwards an output, that output is not sent to this worker again. */
-  private void refuseCopy(TaskExecution run, WorkerId worker) {
-    Optional.ofNullable(originals.get(run)).ifPresent(original -> original.copyRefusedBy(worker));
-  }
-
-  /** The worker is not used again in this attempt, and its outputs are lost. */
-  private void giveUp(WorkerId worker) {
-    if (data.markLost(worker)) {
-      reportCutOff(worker);
-    }
-    listener.tasksRepeated("%s did not answer, or has lost its task outputs".formatted(worker));
-  }
-
-  private void reportCutOff(WorkerId worker) {
-    execution
-        .clusterLoad()
-        .reportCutOff(worker, data.incarnationOf(worker), attempt, data.links().around(worker));
-  }
-
-  private void reportUnreachable(WorkerId worker) {
-    execution.clusterLoad().reportUnreachable(worker, data.incarnationOf(worker), attempt);
   }
 
   private void abandon(WorkerTaskBatch batch) {
@@ -611,71 +513,44 @@ public final class TaskDispatcher {
         listener.tasksRepeated("%s is down, or has restarted".formatted(batch.worker()));
         abandon(batch);
       } else if (stragglers.isHung(batch) && originals.containsKey(batch.tasks().getFirst())) {
-        batch.tasks().forEach(run -> refuseCopy(run, batch.worker()));
+        batch.tasks().forEach(run -> faults.refuseCopy(run, batch.worker()));
         abandon(batch);
       }
     }
-    List<WorkerTaskBatch> slow = stragglers.findStragglers(running);
-    slow.forEach(
-        batch ->
-            listener.tasksRepeated(
-                "%s is much slower than the other workers".formatted(batch.worker())));
-    Map<TaskExecution, TaskRouter.Route> routes = routesOf(repeatable(slow));
-    // Mere slowness is not worth moving rows that the plan reads in place.
-    routes.values().removeIf(route -> !route.forwards().isEmpty());
-    launch(routes);
+    stragglers.findStragglers(running).forEach(this::speculate);
 
     List<WorkerTaskBatch> hung = running.stream().filter(stragglers::isHung).toList();
     for (WorkerTaskBatch batch : hung) {
       listener.tasksRepeated("%s makes no progress".formatted(batch.worker()));
-      reportUnreachable(batch.worker());
+      faults.reportUnreachable(batch.worker());
     }
     List<TaskExecution> stuck = hung.stream().flatMap(batch -> batch.tasks().stream()).toList();
     launch(
         routesOf(
-            startable(
+            inputs.startable(
                 stuck.stream().filter(run -> !run.isAvailable(data)).distinct().toList(),
                 run -> run.runners() == Collections.frequency(stuck, run))));
-    hung.forEach(this::requireNoInputOfItsOwn);
+    hung.forEach(faults::requireNoInputOfItsOwn);
     return false;
   }
 
-  /**
-   * A chunk of a COPY has one holder, and so may the files that a compaction has chosen to merge.
-   * Only another attempt can go round that worker. It must leave it out, which takes two reports.
-   */
-  private void requireNoInputOfItsOwn(WorkerTaskBatch hung) {
-    if (hung.tasks().stream()
-        .filter(run -> !run.isAvailable(data) && run.runners() == 1)
-        .flatMap(run -> run.assignment().inputs().values().stream())
-        .anyMatch(
-            input ->
-                input instanceof AssignedInput.Files own
-                    && (own.files().stream().anyMatch(file -> file.id().attempt() == attempt)
-                        || areOnlyTogetherOn(hung.worker(), own.files())))) {
-      WorkerId worker = hung.worker();
-      execution.clusterLoad().reportUnreachable(worker, data.incarnationOf(worker), -attempt);
-      throw new WorkersUnavailableException(
-          SqlState.INSUFFICIENT_RESOURCES,
-          "%s makes no progress with its part of the input; check its disk".formatted(worker));
+  /** Mere slowness is not worth moving rows that the plan reads in place, nor a busy core. */
+  private void speculate(WorkerTaskBatch slow) {
+    List<TaskExecution> alone =
+        slow.tasks().stream()
+            .filter(
+                run -> run.runners() == 1 && !originals.containsKey(run) && !run.isAvailable(data))
+            .toList();
+    Map<TaskExecution, TaskRouter.Route> routes = routesOf(inputs.withAllInputs(alone));
+    routes
+        .values()
+        .removeIf(
+            route ->
+                !route.forwards().isEmpty()
+                    || !stragglers.mayBeOvertakenBy(slow, route.worker(), execution.clusterLoad()));
+    if (!routes.isEmpty()) {
+      listener.tasksRepeated("%s is much slower than the other workers".formatted(slow.worker()));
+      launch(routes);
     }
-  }
-
-  /** Whether other workers can read each of the files, but none of them can read all. */
-  private boolean areOnlyTogetherOn(WorkerId worker, List<DataFile> files) {
-    List<WorkerId> others = data.usableWorkers().stream().filter(it -> !it.equals(worker)).toList();
-    return !files.isEmpty()
-        && files.stream().noneMatch(file -> Collections.disjoint(file.readers(), others))
-        && others.stream()
-            .noneMatch(other -> files.stream().allMatch(file -> file.readers().contains(other)));
-  }
-
-  private List<TaskExecution> repeatable(List<WorkerTaskBatch> batches) {
-    Map<Integer, List<TaskExecution>> lostOf = new HashMap<>();
-    return batches.stream()
-        .flatMap(batch -> batch.tasks().stream())
-        .filter(run -> run.runners() == 1 && !originals.containsKey(run))
-        .filter(run -> !run.isAvailable(data) && missingInputs(run, lostOf).isEmpty())
-        .toList();
   }
 }

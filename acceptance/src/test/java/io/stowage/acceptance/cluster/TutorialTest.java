@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -29,6 +30,7 @@ final class TutorialTest {
     Path archive = folder.resolve("stowage.tar");
     ExternalProcessRun.run(ROOT.resolve("scripts/release"), archive).succeeded();
     ExternalProcessRun.run("tar", "-xf", archive, "-C", folder, "--strip-components=1").succeeded();
+    assertIsSelfContained(folder);
     List<MatchResult> steps =
         STEP.matcher(Files.readString(folder.resolve("docs/tutorial.md"))).results().toList();
     String script =
@@ -60,5 +62,23 @@ final class TutorialTest {
   /** Three dots stand for anything, and a space for any number of them. */
   private static String pattern(String line) {
     return Pattern.quote(line).replace("...", "\\E.*\\Q").replace(" ", "\\E +\\Q");
+  }
+
+  private static void assertIsSelfContained(Path release) throws IOException {
+    Pattern link = Pattern.compile("]\\(([\\w./-]+)[#)]");
+    try (Stream<Path> files = Files.walk(release)) {
+      for (Path file : files.toList()) {
+        assertThat(file.getFileName().toString()).doesNotStartWith("duckdb");
+        if (file.toString().endsWith(".md")) {
+          link.matcher(Files.readString(file).replaceAll("`[^`\n]*`", ""))
+              .results()
+              .forEach(
+                  target ->
+                      assertThat(file.resolveSibling(target.group(1)))
+                          .as("a link in %s", file)
+                          .exists());
+        }
+      }
+    }
   }
 }

@@ -181,6 +181,8 @@ final class WebConsoleTest {
     try (InputStream metrics = CONSOLE.resolve("/metrics").toURL().openStream()) {
       assertThat(new String(metrics.readAllBytes(), UTF_8))
           .containsPattern("stowage_jobs_total\\{state=\"failed\"} [1-9]")
+          .containsPattern("stowage_job_seconds_bucket\\{phase=\"running\",le=\"\\+Inf\"} [1-9]")
+          .contains("stowage_sent_bytes_total ")
           .contains("stowage_workers_up 3\n");
     }
     assertThat(CLUSTER.folder().resolve("logs/coordinator-0.log"))

@@ -2,7 +2,9 @@ package io.stowage.bench.demo;
 
 import io.stowage.bench.freight.FreightWorkload;
 import io.stowage.bench.reference.TemporaryFolder;
+import io.stowage.bench.runner.AnswerChecker;
 import io.stowage.bench.runner.BenchmarkJobOutcome;
+import io.stowage.bench.runner.ChecksumAnswerChecker;
 import io.stowage.bench.runner.DuckDbAnswerChecker;
 import io.stowage.bench.runner.WorkloadRunner;
 import io.stowage.bench.systems.LocalClusterController;
@@ -14,6 +16,7 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.net.URI;
 import java.nio.file.Path;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Locale;
@@ -60,7 +63,12 @@ public final class DemoCommand implements Callable<Integer> {
             new LocalClusterController(
                 Path.of(System.getProperty("stowage.launcher")),
                 scratch.folder().resolve("cluster"));
-        DuckDbAnswerChecker answers = new DuckDbAnswerChecker(freight.tables(), scratch.folder())) {
+        DuckDbAnswerChecker duckDb =
+            hasDuckDb() ? new DuckDbAnswerChecker(freight.tables(), scratch.folder()) : null) {
+      AnswerChecker answers =
+          duckDb != null
+              ? duckDb
+              : new ChecksumAnswerChecker(scratch.folder().resolve("checksums.json"), "demo");
       say("Starting a cluster: a catalog, a coordinator and three workers");
       cluster.start(List.of("--catalogs", "1", "--workers", "3"));
       DemoSavingsReport savings = compare(freight, cluster.urls(), answers);
@@ -77,8 +85,7 @@ public final class DemoCommand implements Callable<Integer> {
    * Runs the night under both planners. Blind goes second, so that any remaining JIT warm-up
    * favours it.
    */
-  private DemoSavingsReport compare(
-      FreightWorkload freight, List<URI> urls, DuckDbAnswerChecker answers)
+  private DemoSavingsReport compare(FreightWorkload freight, List<URI> urls, AnswerChecker answers)
       throws SQLException, IOException, InterruptedException {
     try (var _ = new NoNaiveFallbackAssertion(urls);
         SystemUnderTest aware =
@@ -95,10 +102,17 @@ public final class DemoCommand implements Callable<Integer> {
       List<BenchmarkJobOutcome> withReuse = first.run(jobList, WorkloadRunner.TimingListener.NONE);
       say("The same night, with the planner blind to that");
       return new DemoSavingsReport(
+          hasDuckDb() ? "DuckDB's" : "the other planner's",
           withReuse,
           new WorkloadRunner(blind, answers, CONCURRENCY, this::say)
               .run(jobList, WorkloadRunner.TimingListener.NONE));
     }
+  }
+
+  /** A release leaves it out, and the two planners then check each other. */
+  private static boolean hasDuckDb() {
+    return DriverManager.drivers()
+        .anyMatch(driver -> driver.getClass().getPackageName().equals("org.duckdb"));
   }
 
   private void say(String line) {

@@ -8,7 +8,8 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
 /** One night's outcomes under both planners, side by side. */
-record DemoSavingsReport(List<BenchmarkJobOutcome> aware, List<BenchmarkJobOutcome> blind) {
+record DemoSavingsReport(
+    String reference, List<BenchmarkJobOutcome> aware, List<BenchmarkJobOutcome> blind) {
   private static final String ROW = "  %-22s %12s %12s %7s";
 
   boolean allRight() {
@@ -23,8 +24,8 @@ record DemoSavingsReport(List<BenchmarkJobOutcome> aware, List<BenchmarkJobOutco
     }
     return List.of(
         "",
-        "All %d answers agree with DuckDB's. What layout reuse saved, as measured just now:"
-            .formatted(aware.size() + blind.size()),
+        "All %d answers agree with %s. What layout reuse saved, as measured just now:"
+            .formatted(aware.size() + blind.size(), reference),
         "",
         ROW.formatted("", "blind", "aware", "saved"),
         row(

@@ -113,6 +113,7 @@ record CoordinatorNodeRunner(CoordinatorNode coordinator, PostgresProtocolServer
         "stowage_job_planning_seconds_total", "Time spent planning.", ended.planningMs() / 1e3);
     metrics.counter(
         "stowage_job_running_seconds_total", "Time spent running.", ended.runningMs() / 1e3);
+    metrics.add(now.jobTimes());
     metrics.counter("stowage_job_retries_total", "Repeated tasks and attempts.", ended.retries());
     metrics.counter(
         "stowage_shuffled_bytes_total", "Bytes through exchanges.", counters.shuffledBytes());

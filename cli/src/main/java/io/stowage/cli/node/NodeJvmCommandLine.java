@@ -85,8 +85,7 @@ public record NodeJvmCommandLine(Path java, Path build) {
         };
     return Stream.concat(
             jars(module).stream(),
-            jars("cli").stream()
-                .filter(jar -> jar.startsWith("stowage-cli") || jar.startsWith("slf4j")))
+            jars("cli").stream().filter(jar -> jar.matches("(stowage-cli|slf4j|prometheus)-.*")))
         .distinct()
         .map(jar -> build.resolve(jar).toString())
         .collect(Collectors.joining(File.pathSeparator));

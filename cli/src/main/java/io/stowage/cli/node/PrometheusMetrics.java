@@ -1,13 +1,25 @@
 package io.stowage.cli.node;
 
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.stowage.protocol.rpc.SentBytesCounter;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 
 /**
  * A node's metrics in Prometheus's text format. Anybody may read them, so they name no user, table
@@ -15,11 +27,12 @@ import java.util.Map;
  */
 final class PrometheusMetrics {
   private static final Path DEVICES = Path.of("/proc/self/net/dev");
+  private static final Pattern SAMPLE_VALUE = Pattern.compile("(?m)(?<= )\\d+\\.\\d+(E\\d+)?$");
   private static final int HEADER_LINES = 2;
   private static final int RECEIVED_BYTES = 1;
   private static final int SENT_BYTES = 9;
 
-  private final StringBuilder text = new StringBuilder();
+  private final List<MetricSnapshot> snapshots = new ArrayList<>();
 
   private PrometheusMetrics() {}
 
@@ -29,34 +42,45 @@ final class PrometheusMetrics {
     metrics.gauge("stowage_up", "Whether the node serves.", node.isUp() ? 1 : 0);
     metrics.addProcess(data);
     node.addMetrics(metrics);
-    return metrics.text.toString();
+    var text = new ByteArrayOutputStream();
+    try {
+      PrometheusTextFormatWriter.create().write(text, new MetricSnapshots(metrics.snapshots));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    // The library writes 1.2345678E7, which neither people nor a shell's arithmetic read well.
+    return SAMPLE_VALUE
+        .matcher(text.toString(StandardCharsets.UTF_8))
+        .replaceAll(value -> new BigDecimal(value.group()).stripTrailingZeros().toPlainString());
+  }
+
+  void add(MetricSnapshot metric) {
+    snapshots.add(metric);
   }
 
   void gauge(String name, String help, Number value) {
-    describe(name, "gauge", help);
-    sample(name, value);
+    var point = GaugeDataPointSnapshot.builder().value(value.doubleValue()).build();
+    add(GaugeSnapshot.builder().name(name).help(help).dataPoint(point).build());
   }
 
   void counter(String name, String help, Number value) {
-    describe(name, "counter", help);
-    sample(name, value);
+    add(counter(name, help).dataPoint(point(Labels.EMPTY, value)).build());
   }
 
-  /** A counter with one label, whose values need no escaping. */
   void counter(String name, String help, String label, Map<?, Long> values) {
-    describe(name, "counter", help);
-    values.forEach((key, value) -> sample("%s{%s=\"%s\"}".formatted(name, label, key), value));
+    CounterSnapshot.Builder counter = counter(name, help);
+    values.forEach(
+        (key, value) -> counter.dataPoint(point(Labels.of(label, key.toString()), value)));
+    add(counter.build());
   }
 
-  private void describe(String name, String type, String help) {
-    text.append("# HELP %s %s\n# TYPE %s %s\n".formatted(name, help, name, type));
+  /** The library adds the suffix again. */
+  private static CounterSnapshot.Builder counter(String name, String help) {
+    return CounterSnapshot.builder().name(name.replaceFirst("_total$", "")).help(help);
   }
 
-  private void sample(String series, Number value) {
-    text.append(series)
-        .append(' ')
-        .append(new BigDecimal(value.toString()).stripTrailingZeros().toPlainString())
-        .append('\n');
+  private static CounterDataPointSnapshot point(Labels labels, Number value) {
+    return CounterDataPointSnapshot.builder().labels(labels).value(value.doubleValue()).build();
   }
 
   private void addProcess(List<Path> data) {

@@ -1,6 +1,8 @@
 package io.stowage.coordinator.activity;
 
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.stowage.catalog.job.JobRecord;
+import io.stowage.catalog.job.JobState;
 import io.stowage.protocol.link.CoordinatorActivityApi;
 import java.time.Duration;
 import java.util.List;
@@ -21,6 +23,7 @@ public final class LocalActivity implements CoordinatorActivityApi {
   private final RecentPlanStore recentPlans = new RecentPlanStore(RECENT_PLAN_BYTES);
   private final RecentPlanStore closedPlans = new RecentPlanStore(CLOSED_PLAN_BYTES);
   private final AtomicReference<EndedJobTotals> totals = new AtomicReference<>(EndedJobTotals.NONE);
+  private final JobTimeHistogram jobTimes = new JobTimeHistogram();
   private volatile Supplier<List<RepairActivity>> repairs = List::of;
 
   public void watch(WatchedJob job) {
@@ -37,6 +40,13 @@ public final class LocalActivity implements CoordinatorActivityApi {
   /** Adds a job that this coordinator has ended to the totals. */
   public void count(JobRecord job) {
     totals.updateAndGet(before -> before.plus(job));
+    if (job.state() == JobState.DONE) {
+      jobTimes.add(job.metrics());
+    }
+  }
+
+  public HistogramSnapshot jobTimes() {
+    return jobTimes.snapshot();
   }
 
   public EndedJobTotals totals() {

@@ -166,6 +166,7 @@ public final class CoordinatorNode implements AutoCloseable {
             queue.runningJobs(),
             queue.queuedJobs(),
             localActivity.totals(),
+            localActivity.jobTimes(),
             membership.topology(),
             localActivity.repairs().size()));
   }

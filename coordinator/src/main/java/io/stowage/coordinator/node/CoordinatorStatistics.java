@@ -1,5 +1,6 @@
 package io.stowage.coordinator.node;
 
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.coordinator.activity.EndedJobTotals;
 
@@ -11,5 +12,6 @@ public record CoordinatorStatistics(
     int runningJobs,
     int queuedJobs,
     EndedJobTotals ended,
+    HistogramSnapshot jobTimes,
     ClusterTopology topology,
     int repairsUnderWay) {}

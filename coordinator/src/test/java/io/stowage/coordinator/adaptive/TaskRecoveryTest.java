@@ -206,6 +206,25 @@ final class TaskRecoveryTest {
   }
 
   @Test
+  void aLateTaskIsNotRepeatedOnWorkersThatAreAsBusy() throws InterruptedException {
+    var busy = new WorkerLoad(NetworkLinkLoad.IDLE, 20, true, false, List.of());
+    fixture.interceptor =
+        (stage, tasks, send) -> {
+          WorkerId worker = tasks.getFirst().worker();
+          fixture.load.report(worker, busy);
+          return stage.id() == 1 && worker.name().equals("w2")
+              ? send.get()
+                  .thenApplyAsync(
+                      done -> done, CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS))
+              : send.get();
+        };
+    PlanRunnerFixture.FinishedJob finished = fixture.run(THREE_STAGES);
+
+    assertThat(finished.rows()).containsExactlyInAnyOrderElementsOf(undisturbed.rows());
+    assertThat(finished.executed().metrics().retries()).isZero();
+  }
+
+  @Test
   @Timeout(120)
   void theOnlyTaskOfAStageIsRunElsewhereForAsLongAsItHangs() throws InterruptedException {
     var _ = makeSmallTableAndHang(2);

@@ -163,7 +163,7 @@ final class UpgradeTest {
         dataFiles(cluster).stream()
             .max(Comparator.comparingLong(UpgradeTest::attemptOf))
             .orElseThrow();
-    cluster.execute("DROP TABLE marker");
+    cluster.execute("DROP TABLE marker PURGE");
     assertThat(
             ConditionPoller.until(
                 PATIENCE,

@@ -20,6 +20,8 @@ public final class SimulationRunner {
 
   private static final BiFunction<Long, Boolean, SimulationResult> MOVES_AND_ERASURE =
       load("MovesAndErasureScenario");
+  private static final BiFunction<Long, Boolean, SimulationResult> HISTORY =
+      load("HistoryScenario");
   private static final BiFunction<Long, Boolean, SimulationResult> REGROUPING =
       load("RegroupingScenario");
 
@@ -34,6 +36,10 @@ public final class SimulationRunner {
 
   static SimulationResult runMovesAndErasure(long seed) {
     return runAlone(MOVES_AND_ERASURE, seed, false);
+  }
+
+  static SimulationResult runHistory(long seed) {
+    return runAlone(HISTORY, seed, false);
   }
 
   static SimulationResult runRegrouping(long seed) {

@@ -192,7 +192,9 @@ public final class LoadScalingCommand implements Callable<Integer> {
       List<Double> seconds = new ArrayList<>();
       double cpuSeconds = 0;
       for (int round = -rounds; round < rounds; round++) {
-        update(connection, "DROP TABLE IF EXISTS bench_load");
+        update(
+            connection,
+            "DROP TABLE IF EXISTS bench_load" + StowageSystemUnderTest.purgeClause(connection));
         CpuTimeByRoleMeter meter = new CpuTimeByRoleMeter(nodes);
         long start = System.nanoTime();
         update(connection, load);
@@ -208,7 +210,7 @@ public final class LoadScalingCommand implements Callable<Integer> {
               value(connection, "SELECT bytes FROM system.tables WHERE name = 'bench_load'"));
       report(layout.getKey(), workers, rows, bytes, seconds.stream().sorted().toList(), cpuSeconds);
     }
-    update(connection, "DROP TABLE bench_load");
+    update(connection, "DROP TABLE bench_load" + StowageSystemUnderTest.purgeClause(connection));
   }
 
   private static void requireAllRows(Connection connection, long rows) throws SQLException {

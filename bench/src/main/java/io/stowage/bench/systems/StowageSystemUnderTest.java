@@ -6,6 +6,7 @@ import com.google.common.collect.Sets;
 import io.stowage.bench.reference.JdbcResultRows;
 import io.stowage.bench.workload.WorkloadJob;
 import io.stowage.bench.workload.WorkloadTable;
+import io.stowage.model.error.SqlState;
 import java.io.BufferedOutputStream;
 import java.io.BufferedWriter;
 import java.io.IOException;
@@ -31,6 +32,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.PGCopyOutputStream;
 
@@ -42,6 +44,7 @@ public final class StowageSystemUnderTest implements SystemUnderTest {
   private final CoordinatorConnectionPool connections;
   private final String planner;
   private long lastCostedJob;
+  private volatile @Nullable String purge;
 
   public StowageSystemUnderTest(List<URI> coordinators, String planner) throws SQLException {
     connections = new CoordinatorConnectionPool(coordinators, "SET planner = '" + planner + "'");
@@ -94,7 +97,29 @@ public final class StowageSystemUnderTest implements SystemUnderTest {
 
   @Override
   public void drop(String table) throws SQLException {
-    connections.submit("DROP TABLE IF EXISTS " + table);
+    connections.submit(dropping(table));
+  }
+
+  private String dropping(String table) throws SQLException {
+    String known = purge;
+    if (known == null) {
+      known = connections.repeatable(StowageSystemUnderTest::purgeClause);
+      purge = known;
+    }
+    return "DROP TABLE IF EXISTS " + table + known;
+  }
+
+  /** What makes a DROP TABLE free the disk. An older release has no history, and needs nothing. */
+  public static String purgeClause(Connection connection) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute("SELECT * FROM system.history_totals");
+      return " PURGE";
+    } catch (SQLException e) {
+      if (SqlState.UNDEFINED_TABLE.code().equals(e.getSQLState())) {
+        return "";
+      }
+      throw e;
+    }
   }
 
   /** Adds the rows of a CSV file to a table, as one job. */

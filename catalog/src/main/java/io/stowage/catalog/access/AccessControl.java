@@ -313,6 +313,31 @@ public final class AccessControl {
     List.copyOf(grantsOn(from)).forEach(grant -> grants.add(grant.on(to)));
   }
 
+  /** The user who took a table's range bounds from other tables, if anybody did. */
+  public Optional<UserIdentity> borrowerOfBounds(String key) {
+    return ownership(key)
+        .boundsKnownTo()
+        .map(name -> find(name).orElse(CatalogUser.ADMIN).principal());
+  }
+
+  public void setBorrowerOfBounds(String key, Optional<UserIdentity> borrower) {
+    owners.put(
+        key,
+        new TableOwnership(
+            key,
+            ownerOf(key),
+            isClaimed(key),
+            borrower.map(user -> find(user).orElse(CatalogUser.ADMIN).name())));
+  }
+
+  public List<TableGrant> grantsOf(String key) {
+    return List.copyOf(grantsOn(key));
+  }
+
+  public void addGrants(List<TableGrant> more) {
+    grants.addAll(more);
+  }
+
   /** For a copy that has been given the layouts of its original again. */
   public void copyKeeperOfBounds(String from, String to) {
     TableOwnership old = ownership(to);

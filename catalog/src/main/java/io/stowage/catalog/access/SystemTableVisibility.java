@@ -1,6 +1,7 @@
 package io.stowage.catalog.access;
 
 import io.stowage.catalog.job.JobRecord;
+import io.stowage.model.schema.PastTableName;
 import java.util.Optional;
 import java.util.Set;
 
@@ -37,7 +38,11 @@ public record SystemTableVisibility(
         || user.superuser()
         || (allJobs
             && readsAll()
-            && job.inputs().stream().allMatch(input -> TableGrant.isAmongAllTables(input.table())));
+            && job.inputs().stream()
+                .allMatch(
+                    input ->
+                        TableGrant.isAmongAllTables(input.table())
+                            && !PastTableName.isOne(input.table())));
   }
 
   public boolean readsAll() {

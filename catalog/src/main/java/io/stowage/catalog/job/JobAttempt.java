@@ -2,6 +2,7 @@ package io.stowage.catalog.job;
 
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.node.CoordinatorId;
+import io.stowage.model.schema.PastTableName;
 import java.util.List;
 import java.util.Optional;
 
@@ -42,12 +43,14 @@ public record JobAttempt(
    */
   public record PinnedInput(String table, long dataVersion, long id) {
     public String key() {
-      return StorageKeys.of(table, id);
+      return PastTableName.isOne(StorageKeys.nameOf(table))
+          ? StorageKeys.ofPast(dataVersion)
+          : StorageKeys.of(table, id);
     }
 
     @Override
     public String toString() {
-      return StorageKeys.nameOf(table) + "@" + dataVersion;
+      return PastTableName.tableOf(StorageKeys.nameOf(table)) + "@" + dataVersion;
     }
   }
 }

@@ -1,6 +1,7 @@
 package io.stowage.catalog.naming;
 
 import io.stowage.model.schema.ObjectIds;
+import java.util.OptionalLong;
 
 /**
  * Spells scoped names, and the keys under which tables, views and schemas are stored. Both say
@@ -36,6 +37,11 @@ public final class StorageKeys {
     return id == ObjectIds.NONE ? scopedName : of(workspaceOf(scopedName), id);
   }
 
+  /** The key under which running jobs pin a version from the history. */
+  public static String ofPast(long dataVersion) {
+    return ".0@" + dataVersion;
+  }
+
   /** How views refer to an object in any workspace: by its id, or by its name if it has none. */
   public static String referenceTo(String name, long id) {
     return id == ObjectIds.NONE ? name : of(0, id);
@@ -59,6 +65,13 @@ public final class StorageKeys {
   /** Whether this is the key of an object with an id, and no scoped name. */
   public static boolean hasId(String key) {
     return key.startsWith(".") && key.charAt(endOfNumber(key)) == '#';
+  }
+
+  /** The id in the key of a published object. */
+  public static OptionalLong publishedId(String key) {
+    return key.startsWith(PUBLISHED)
+        ? OptionalLong.of(Long.parseLong(key.substring(PUBLISHED.length())))
+        : OptionalLong.empty();
   }
 
   private static int endOfNumber(String key) {

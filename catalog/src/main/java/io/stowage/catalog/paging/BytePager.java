@@ -75,12 +75,21 @@ public final class BytePager {
 
   /** Neither this array nor any that the result returns may be modified. */
   Supplier<byte[]> keep(byte[] bytes) {
+    return keep(bytes, budget);
+  }
+
+  /** Likewise, for an array that should leave half of the budget to the others. */
+  Supplier<byte[]> keepRarelyRead(byte[] bytes) {
+    return keep(bytes, budget / 2);
+  }
+
+  private Supplier<byte[]> keep(byte[] bytes, long mostResident) {
     int length = bytes.length;
     if (length <= MOST_UNPAGED_BYTES) {
       return () -> bytes;
     }
     AtomicLong resident = residentBytes;
-    if (resident.get() + length <= budget) {
+    if (resident.get() + length <= mostResident) {
       resident.addAndGet(length);
       CLEANER.register(bytes, () -> resident.addAndGet(-length));
       return () -> bytes;

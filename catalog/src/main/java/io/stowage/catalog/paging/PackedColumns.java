@@ -1,6 +1,7 @@
 package io.stowage.catalog.paging;
 
 import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -46,6 +47,23 @@ public final class PackedColumns {
       }
     }
     packed = BytePager.current().keep(bytes);
+  }
+
+  private PackedColumns(Supplier<byte[]> packed) {
+    this.packed = packed;
+  }
+
+  /**
+   * The tables' history stores these bytes, so their layout must stay readable. Do not modify them.
+   */
+  public byte[] toBytes() {
+    return packed.get();
+  }
+
+  /** They stay in the heap, since most are read only once. */
+  public static PackedColumns fromBytes(ByteString stored) {
+    byte[] bytes = stored.toByteArray();
+    return new PackedColumns(() -> bytes);
   }
 
   /** The caller must know that the column has this row. */

@@ -2,4 +2,8 @@ package io.stowage.catalog.request;
 
 /** A request that may change the catalog. */
 public sealed interface CatalogCommand<R> extends CatalogRequest<R>
-    permits JobCatalogCommand, MembershipCatalogCommand, ReplicaCatalogCommand, WorkspaceCommand {}
+    permits HistoryCatalogCommand,
+        JobCatalogCommand,
+        MembershipCatalogCommand,
+        ReplicaCatalogCommand,
+        WorkspaceCommand {}

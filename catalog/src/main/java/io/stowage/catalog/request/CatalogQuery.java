@@ -14,6 +14,9 @@ import io.stowage.catalog.placement.CopyRoute;
 import io.stowage.catalog.reply.FragmentedTable;
 import io.stowage.catalog.reply.GarbageFileList;
 import io.stowage.catalog.reply.GroupFamily;
+import io.stowage.catalog.reply.HistoryEntry;
+import io.stowage.catalog.reply.HistoryPage;
+import io.stowage.catalog.reply.HistoryStatus;
 import io.stowage.catalog.reply.LiveAttempts;
 import io.stowage.catalog.reply.ManifestPage;
 import io.stowage.catalog.reply.ManifestPosition;
@@ -26,6 +29,7 @@ import io.stowage.catalog.reply.ReplicaRepairList;
 import io.stowage.catalog.reply.SchemaObject;
 import io.stowage.catalog.reply.SecondLayoutSummary;
 import io.stowage.catalog.reply.TableSummary;
+import io.stowage.catalog.reply.VersionDifference;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.schema.NameResolution;
@@ -272,4 +276,23 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
    * others.
    */
   record ListLiveAttempts() implements CatalogQuery<LiveAttempts> {}
+
+  /** A page of the current and kept versions that a user may read, of one name or of all. */
+  record ListTableHistory(UserIdentity user, Optional<String> name, Optional<HistoryEntry> after)
+      implements CatalogQuery<HistoryPage> {}
+
+  /** The size of the tables' history, and when a part of it next expires. */
+  record ReadHistoryStatus() implements CatalogQuery<HistoryStatus> {}
+
+  /**
+   * What differs between two data versions of a table. Empty unless both are current or kept, the
+   * user may read them, and at most {@link #MOST_FILES} data files differ. It pins nothing.
+   */
+  record CompareVersions(UserIdentity user, String table, long before, long after)
+      implements CatalogQuery<Optional<VersionDifference>> {
+    public static final int MOST_FILES = 20_000;
+  }
+
+  /** The files of the kept version whose entry has this serial number, in one piece. */
+  record ReadKeptManifest(long serial) implements CatalogQuery<Optional<TableManifest>> {}
 }

@@ -200,6 +200,7 @@ public final class CatalogMemoryLimit {
     return objects.directory().heapBytes()
         + objects.tables().heapBytes()
         + objects.definitions().heapBytes()
+        + objects.history().retention().heapBytes()
         + (long) MetadataSize.ENTRY * objects.accessControl().countGrants()
         + draftBytes.getAsLong();
   }

@@ -27,6 +27,7 @@ public record CatalogObjects(
     TableMetadataStore tables,
     ObjectDefinitionStore definitions,
     AccessControl accessControl,
+    TableHistory history,
     LongSupplier sequence,
     IntSupplier clusterVersion,
     ObjectTracking trackingWithoutIds) {
@@ -102,6 +103,7 @@ public record CatalogObjects(
     if (directory.has(fromName)) {
       String from = keyOf(fromName);
       String to = directory.put(toName, directory.idOf(fromName));
+      history.beforeChange(to);
       if (tables.table(from).isPresent()) {
         TableGoals replaced = tables.versionsOf(to).goals();
         tables.copy(from, to, sequence.getAsLong());
@@ -121,6 +123,7 @@ public record CatalogObjects(
 
   /** Both scoped names must be in one place. */
   void rename(String from, String to) {
+    history.beforeChange(keyOf(from));
     long id = directory.idOf(from);
     directory.remove(from);
     String key = directory.put(to, id);
@@ -144,6 +147,7 @@ public record CatalogObjects(
   }
 
   public void remove(String key) {
+    history.beforeChange(key);
     if (tables.table(key).isPresent()) {
       tables.drop(key);
     }

@@ -145,7 +145,7 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
   }
 
   /** Throws if the name was taken by a user whom the job's planner has not found entitled. */
-  private void requireUnclaimed(String table, Optional<String> entitled) {
+  void requireUnclaimed(String table, Optional<String> entitled) {
     Optional<String> claimant =
         names.objects().accessControl().claimantAgainst(user.name(), names.keyOf(table));
     if (claimant.isPresent() && !claimant.equals(entitled)) {
@@ -182,6 +182,19 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
         && !access.ownerOf(key).equals(user.name())
         && !access.isClaimed(key)) {
       access.expect(name);
+    }
+  }
+
+  void requireOwned(String name, ObjectKind kind) {
+    requireKind(name, kind);
+    require(name, RequiredPrivilege.Right.OWNERSHIP);
+  }
+
+  void requireKind(String name, ObjectKind kind) {
+    names.requireSchemaOf(name);
+    ObjectKind actual = names.kindOf(name).orElseThrow(() -> kind.missing(name));
+    if (actual != kind) {
+      throw actual.isNot(kind, name);
     }
   }
 
@@ -228,6 +241,13 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
     return ObjectNames.isSchema(name)
         ? names.membersOf(name)
         : names.viewsReading(name).stream().map(View::name).toList();
+  }
+
+  /** Throws before it drops any, if others depend on them and must stay. */
+  void dropAll(List<String> named, boolean cascade) {
+    Set<String> dropped = withDependents(named, cascade);
+    names.requireReserveToChange(dropped);
+    dropped.forEach(this::drop);
   }
 
   void drop(String name) {

@@ -12,6 +12,7 @@ import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.ObjectKind;
 import io.stowage.model.schema.ObjectNames;
+import io.stowage.model.schema.PastTableName;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.View;
@@ -52,7 +53,8 @@ public record NamespaceReader(Namespace names) {
       List<String> closed,
       Map<String, String> claimants,
       List<String> expected,
-      List<String> hiddenBounds) {}
+      List<String> hiddenBounds,
+      List<Table> pastTables) {}
 
   /**
    * Finds what a statement names and, for each view that it reads, what the view names. Throws
@@ -74,7 +76,21 @@ public record NamespaceReader(Namespace names) {
             names.view(need.table()).ifPresent(toExpand::add);
           }
         };
-    needs.forEach(need -> add.accept(user, need));
+    List<Table> pastTables = new ArrayList<>();
+    List<String> hiddenBounds = new ArrayList<>();
+    for (RequiredPrivilege need : needs) {
+      Optional<PastTableReader.ReadableVersion> past =
+          PastTableName.parse(need.table()).map(new PastTableReader(names.objects(), user)::read);
+      if (past.isEmpty()) {
+        add.accept(user, need);
+        continue;
+      }
+      pastTables.add(past.get().version().table().named(need.table()).withSecondLayouts(List.of()));
+      if (!past.get().keeperOfBounds().orElse(user).equals(user)
+          && !accessControl().isSuperuser(user.name())) {
+        hiddenBounds.add(need.table());
+      }
+    }
     while (!toExpand.isEmpty()) {
       View view = toExpand.remove();
       for (View.Input input : view.inputs()) {
@@ -90,6 +106,10 @@ public record NamespaceReader(Namespace names) {
           .filter(_ -> accessControl().isSuperuser(user.name()))
           .ifPresent(claimant -> claimants.put(need.table(), claimant));
     }
+    found.stream()
+        .filter(name -> accessControl().hidesBoundsFrom(user.name(), names.keyOf(name)))
+        .filter(name -> !knowsBoundsAnyway(user, names.keyOf(name)))
+        .forEach(hiddenBounds::add);
     return new RequiredObjects(
         found.stream().map(names::keyOf).toList(),
         views,
@@ -101,10 +121,8 @@ public record NamespaceReader(Namespace names) {
             .toList(),
         claimants,
         claimants.keySet().stream().filter(accessControl()::isExpected).toList(),
-        found.stream()
-            .filter(name -> accessControl().hidesBoundsFrom(user.name(), names.keyOf(name)))
-            .filter(name -> !knowsBoundsAnyway(user, names.keyOf(name)))
-            .toList());
+        hiddenBounds,
+        pastTables);
   }
 
   /**

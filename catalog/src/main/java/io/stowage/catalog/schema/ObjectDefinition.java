@@ -16,7 +16,8 @@ import java.util.stream.Stream;
 
 /**
  * What is stored of an object beside its rows and its rights. Every schema and view has one, and a
- * table has one if it was ever commented on, or has had a column renamed or dropped.
+ * table has one if it was ever commented on, is a clone, has a retention, or has had a column
+ * renamed or dropped.
  *
  * @param comments as in {@link io.stowage.catalog.reply.SchemaObject}
  * @param view with the names that its inputs had when it was created: see {@link ViewResolver}
@@ -30,7 +31,8 @@ public record ObjectDefinition(
     Map<String, String> comments,
     List<InputIds> inputIds,
     ColumnIds columnIds,
-    long firstVersion) {
+    long firstVersion,
+    HistorySettings history) {
 
   /** The id of a view's input, or none if the system provides it, and those of its columns. */
   public record InputIds(long object, List<ColumnIds.ColumnId> columns) {}
@@ -40,19 +42,24 @@ public record ObjectDefinition(
   }
 
   static ObjectDefinition empty(String key) {
-    return new ObjectDefinition(key, Optional.empty(), Map.of(), List.of(), ColumnIds.NONE, 0);
+    return new ObjectDefinition(
+        key, Optional.empty(), Map.of(), List.of(), ColumnIds.NONE, 0, HistorySettings.NONE);
   }
 
   ObjectDefinition withView(View other, List<InputIds> ids) {
-    return new ObjectDefinition(key, Optional.of(other), comments, ids, columnIds, 0);
+    return new ObjectDefinition(key, Optional.of(other), comments, ids, columnIds, 0, history);
   }
 
   public ObjectDefinition firstDefinedAt(long version) {
-    return new ObjectDefinition(key, view, comments, inputIds, columnIds, version);
+    return new ObjectDefinition(key, view, comments, inputIds, columnIds, version, history);
+  }
+
+  ObjectDefinition withHistory(HistorySettings other) {
+    return new ObjectDefinition(key, view, comments, inputIds, columnIds, firstVersion, other);
   }
 
   ObjectDefinition withColumnIds(ColumnIds other) {
-    return new ObjectDefinition(key, view, comments, inputIds, other, firstVersion);
+    return new ObjectDefinition(key, view, comments, inputIds, other, firstVersion, history);
   }
 
   /** What its view reads, as in {@link StorageKeys#referenceTo}. */
@@ -74,7 +81,7 @@ public record ObjectDefinition(
   ObjectDefinition withComment(String column, Optional<String> text) {
     Map<String, String> changed = new TreeMap<>(comments);
     changed.compute(column, (_, _) -> text.orElse(null));
-    return new ObjectDefinition(key, view, changed, inputIds, columnIds, firstVersion);
+    return new ObjectDefinition(key, view, changed, inputIds, columnIds, firstVersion, history);
   }
 
   /** {@code newName} gives a column's name from now on, or empty if it was dropped. */
@@ -82,12 +89,18 @@ public record ObjectDefinition(
     Map<String, String> kept = new TreeMap<>();
     comments.forEach(
         (column, text) -> newName.apply(column).ifPresent(name -> kept.put(name, text)));
-    return new ObjectDefinition(key, view, kept, inputIds, columnIds, firstVersion);
+    return new ObjectDefinition(key, view, kept, inputIds, columnIds, firstVersion, history);
   }
 
   ObjectDefinition copiedTo(String otherKey, String name) {
     return new ObjectDefinition(
-        otherKey, view.map(own -> own.named(name)), comments, inputIds, columnIds, firstVersion);
+        otherKey,
+        view.map(own -> own.named(name)),
+        comments,
+        inputIds,
+        columnIds,
+        firstVersion,
+        history);
   }
 
   /** The heap that it takes, as {@link MetadataSize} counts it. */
@@ -97,6 +110,7 @@ public record ObjectDefinition(
         + view.map(ObjectDefinition::heapBytes).orElse(0L)
         + inputIds.stream().mapToLong(ids -> MetadataSize.ENTRY * (1L + ids.columns().size())).sum()
         + columnIds.heapBytes()
+        + 3L * Long.BYTES * history.origins().size()
         + comments.entrySet().stream()
             .mapToLong(each -> entryBytes(each.getKey(), each.getValue()))
             .sum();

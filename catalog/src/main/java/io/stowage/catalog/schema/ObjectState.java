@@ -31,6 +31,7 @@ public record ObjectState(
             (column, text) ->
                 attributes.putUnencodedChars(
                     " " + SqlIdentifiers.quote(column) + " " + SqlIdentifiers.quote(text)));
+    definition.history().retentionMillis().ifPresent(attributes::putLong);
     return new ObjectState(
         id,
         table.map(Table::layoutVersion).orElseGet(definition::definedAt),

@@ -1,7 +1,6 @@
 package io.stowage.catalog.schema;
 
 import io.stowage.catalog.access.CatalogUser;
-import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.reply.SchemaObject;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
@@ -12,7 +11,7 @@ import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.View;
 import java.util.List;
-import java.util.Set;
+import java.util.function.ObjLongConsumer;
 import java.util.function.UnaryOperator;
 
 /**
@@ -24,8 +23,11 @@ public final class SchemaCommandExecutor {
   private final CatalogObjects objects;
   private final NamespaceEditor editor;
   private final CatalogUser actor;
+  private final ObjLongConsumer<String> quota;
 
-  public SchemaCommandExecutor(Namespace names, UserIdentity user) {
+  /** {@code quota} throws unless the user with a name may own so many more bytes. */
+  public SchemaCommandExecutor(Namespace names, UserIdentity user, ObjLongConsumer<String> quota) {
+    this.quota = quota;
     this.names = names;
     this.objects = names.objects();
     this.editor = new NamespaceEditor(names, user);
@@ -40,6 +42,7 @@ public final class SchemaCommandExecutor {
       case SchemaCommand.DropObjects drop -> drop(drop);
       case SchemaCommand.RenameObject rename -> rename(rename);
       case SchemaCommand.SetComment comment -> comment(comment);
+      case SchemaCommand.OnHistory past -> new HistoryCommandExecutor(editor, quota).execute(past);
       case SchemaCommand.CommitTransaction _ -> new TransactionCommitter(names).commit(editor);
     }
   }
@@ -79,7 +82,7 @@ public final class SchemaCommandExecutor {
     String name = view.name();
     boolean replaces = orReplace && names.kindOf(name).isPresent();
     if (replaces) {
-      requireOwned(name, ObjectKind.VIEW);
+      editor.requireOwned(name, ObjectKind.VIEW);
       requireSameFirstColumns(names.view(name).orElseThrow(), view);
       if (editor.withDependents(List.of(name), true).stream().anyMatch(view::reads)) {
         throw new StowageException(
@@ -125,10 +128,8 @@ public final class SchemaCommandExecutor {
         drop.names().stream()
             .filter(name -> !drop.ifExists() || names.kindOf(name).isPresent())
             .toList();
-    named.forEach(name -> requireOwned(name, drop.kind()));
-    Set<String> dropped = editor.withDependents(named, drop.cascade());
-    names.requireReserveToChange(dropped);
-    dropped.forEach(editor::drop);
+    named.forEach(name -> editor.requireOwned(name, drop.kind()));
+    editor.dropAll(named, drop.cascade());
   }
 
   private void rename(SchemaCommand.RenameObject rename) {
@@ -136,7 +137,8 @@ public final class SchemaCommandExecutor {
     if (rename.ifExists() && names.kindOf(name).isEmpty()) {
       return;
     }
-    requireOwned(name, rename.kind() == ObjectKind.TABLE ? kindOfRelation(name) : rename.kind());
+    editor.requireOwned(
+        name, rename.kind() == ObjectKind.TABLE ? kindOfRelation(name) : rename.kind());
     editor.requireFreeName(rename.newName());
     editor.requireRoomToRename(name, rename.newName());
     editor.rename(name, rename.newName());
@@ -144,7 +146,7 @@ public final class SchemaCommandExecutor {
 
   private void comment(SchemaCommand.SetComment comment) {
     String name = comment.name();
-    requireOwned(name, comment.column().isPresent() ? kindOfRelation(name) : comment.kind());
+    editor.requireOwned(name, comment.column().isPresent() ? kindOfRelation(name) : comment.kind());
     comment.column().ifPresent(column -> requireColumn(name, column));
     UnaryOperator<ObjectDefinition> change =
         old -> old.withComment(comment.column().orElse(SchemaObject.ITSELF), comment.text());
@@ -170,14 +172,5 @@ public final class SchemaCommandExecutor {
   /** For the commands that take a table and a view alike. */
   private ObjectKind kindOfRelation(String name) {
     return names.kindOf(name).orElse(ObjectKind.TABLE);
-  }
-
-  private void requireOwned(String name, ObjectKind kind) {
-    names.requireSchemaOf(name);
-    ObjectKind actual = names.kindOf(name).orElseThrow(() -> kind.missing(name));
-    if (actual != kind) {
-      throw actual.isNot(kind, name);
-    }
-    editor.require(name, RequiredPrivilege.Right.OWNERSHIP);
   }
 }

@@ -63,6 +63,14 @@ final class TrackingById implements ObjectTracking {
     List<String> replaced =
         changed.stream().map(transaction.committedNameOf()).filter(directory::has).toList();
     replaced.forEach(old -> requireNoNewDependent(names, old));
+    for (String name : changed) {
+      String published = StorageKeys.of(0, names.idOf(name));
+      if (directory.hasKey(published)
+          && !transaction.names().contains(directory.nameOf(published))) {
+        throw CatalogTransaction.conflict(
+            "\"%s\" was undropped by another session".formatted(name));
+      }
+    }
     return () -> {
       // All names are freed first, since two objects may have swapped theirs.
       for (String old : replaced) {

@@ -86,6 +86,7 @@ public record TransactionCommitter(Namespace names) {
     Map<String, List<SecondLayout>> layouts = Maps.toMap(changed, names::publishedLayoutsOf);
     changed.forEach(transaction::catchUp);
     publish.run();
+    names.objects().history().noteCommitted(transaction.workspace().number);
     layouts.forEach(names::noteLayoutsLostSince);
   }
 

@@ -184,6 +184,7 @@ public final class WorkspaceRegistry {
     byNumber.remove(workspace.number);
     byToken.remove(workspace.token);
     onClose.accept(workspace.number);
+    objects.history().noteClosed(workspace.number);
     workspace.heldFailure.ifPresent(abandonedFailures::add);
     objects
         .directory()

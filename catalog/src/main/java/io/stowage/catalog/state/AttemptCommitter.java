@@ -14,6 +14,7 @@ import io.stowage.catalog.placement.Copyset;
 import io.stowage.catalog.reply.CommitReply;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.schema.NamespaceEditor;
+import io.stowage.catalog.schema.TableHistory;
 import io.stowage.catalog.schema.TransactionCommitter;
 import io.stowage.catalog.schema.WorkspaceRegistry;
 import io.stowage.catalog.table.CommitConflictDetector;
@@ -129,8 +130,13 @@ final class AttemptCommitter {
     var _ = sequence.next();
     nodes.fixPlacement();
     String key = editor.names().objects().keyForStoring(scopedName);
+    TableHistory history = editor.names().objects().history();
+    history.beforeChange(key);
+    if (change instanceof TableChange.Rewrite) {
+      history.noteRewrite(key, !job.submission().principal().equals(UserIdentity.SYSTEM));
+    }
     accessControl.recordChange(job.submission().user(), key, command.change());
-    next.ifPresentOrElse(versions -> tables.publish(key, versions), () -> tables.drop(key));
+    next.ifPresentOrElse(versions -> tables.publishChange(key, versions), () -> tables.drop(key));
     updateDependents.run();
     if (next.isPresent() && nodes.clusterVersion() >= SoftwareRelease.STRICT_RIGHTS_VERSION) {
       accessControl.recordBounds(

@@ -12,12 +12,16 @@ import io.stowage.catalog.reply.ManifestPosition;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.schema.Namespace;
 import io.stowage.catalog.schema.NamespaceReader;
+import io.stowage.catalog.schema.PastTableReader;
 import io.stowage.catalog.schema.WorkspaceRegistry;
 import io.stowage.catalog.table.ManifestPager;
 import io.stowage.catalog.table.TableMetadataStore;
+import io.stowage.catalog.table.TableVersion;
 import io.stowage.catalog.time.CatalogTime;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.limit.UserLimit;
+import io.stowage.model.schema.ObjectIds;
+import io.stowage.model.schema.PastTableName;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.TableVersionAssumption;
@@ -79,12 +83,7 @@ final class AttemptStarter {
         readWriteSet.assumptions().stream()
             .map(TableVersionAssumption::table)
             .distinct()
-            .map(
-                name ->
-                    new JobAttempt.PinnedInput(
-                        names.scopedNameOf(name),
-                        tables.table(names.keyOf(name)).orElseThrow().dataVersion(),
-                        names.idOf(name)))
+            .map(name -> inputFor(name, names, job.submission().principal()))
             .toList();
     JobAttempt attempt =
         new JobAttempt(
@@ -99,6 +98,23 @@ final class AttemptStarter {
     live.ifPresent(attempts::close);
     jobStore.update(job.running(attempt));
     return begun(job, attempt, readWriteSet);
+  }
+
+  private JobAttempt.PinnedInput inputFor(String name, Namespace names, UserIdentity user) {
+    Optional<TableVersion> past = pastVersion(name, names, user);
+    if (past.isPresent()) {
+      tables.offerForPinning(past.get().withEmptyLayouts(List.of()));
+      return new JobAttempt.PinnedInput(name, past.get().table().dataVersion(), ObjectIds.NONE);
+    }
+    return new JobAttempt.PinnedInput(
+        names.scopedNameOf(name),
+        tables.table(names.keyOf(name)).orElseThrow().dataVersion(),
+        names.idOf(name));
+  }
+
+  private static Optional<TableVersion> pastVersion(
+      String name, Namespace names, UserIdentity user) {
+    return PastTableName.parse(name).flatMap(new PastTableReader(names.objects(), user)::find);
   }
 
   /** The tables and views that are not as the plan assumes, or no longer the user's to read. */
@@ -118,6 +134,12 @@ final class AttemptStarter {
         plan.assumptions().stream()
             .filter(
                 assumption -> {
+                  if (PastTableName.isOne(assumption.table())) {
+                    return pastVersion(assumption.table(), names, user)
+                        .map(TableVersion::table)
+                        .filter(assumption::holdsFor)
+                        .isEmpty();
+                  }
                   Optional<Table> table = tables.table(names.keyForReading(assumption.table()));
                   return table.filter(assumption::holdsFor).isEmpty()
                       || !reader.mayPin(user, assumption.table(), plan);

@@ -18,6 +18,7 @@ import io.stowage.catalog.node.WorkerState;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.schema.ObjectDefinition;
 import io.stowage.catalog.schema.Workspace;
+import io.stowage.catalog.table.HistoryImage;
 import io.stowage.catalog.table.TableVersionSet;
 import io.stowage.catalog.time.CatalogTime;
 import io.stowage.model.error.SqlState;
@@ -57,6 +58,7 @@ public final class CatalogImage {
           List.of(),
           JobHistoryImage.EMPTY,
           Map.of(),
+          HistoryImage.EMPTY,
           new SchemaImage(ObjectDirectory.Image.EMPTY, List.of(), List.of()));
 
   private static final JobFailure FORGOTTEN_OUTCOME =
@@ -113,6 +115,7 @@ public final class CatalogImage {
   final List<JobCatalogCommand.StageFiles> stagedFiles;
   final JobHistoryImage history;
   final Map<String, TableVersionSet> lineages;
+  final HistoryImage tableHistory;
   final SchemaImage schemas;
 
   CatalogImage(
@@ -121,7 +124,9 @@ public final class CatalogImage {
       List<JobCatalogCommand.StageFiles> stagedFiles,
       JobHistoryImage history,
       Map<String, TableVersionSet> versionSets,
+      HistoryImage tableHistory,
       SchemaImage schemas) {
+    this.tableHistory = tableHistory;
     this.schemas = schemas;
     this.head = head;
     this.unfinished = unfinished;
@@ -148,6 +153,7 @@ public final class CatalogImage {
    */
   public CatalogImage restoredAt(long now) {
     CatalogState state = new CatalogState(withoutNodes(now));
+    state.beginHistory(CatalogTime.exactly(now));
     // Running one again could replace newer output, or append its rows twice.
     unfinished.stream()
         .filter(job -> job.submission().writesOutside())
@@ -210,6 +216,8 @@ public final class CatalogImage {
         List.of(),
         history,
         lineages,
+        // A backup keeps the files of current versions only.
+        HistoryImage.EMPTY,
         schemas);
   }
 

@@ -4,6 +4,7 @@ import com.google.common.collect.Iterators;
 import com.google.common.collect.Multimaps;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.UnsafeByteOperations;
 import io.stowage.catalog.access.TableGrant;
 import io.stowage.catalog.codec.CatalogFileSignature;
 import io.stowage.catalog.codec.ImageProto;
@@ -14,9 +15,11 @@ import io.stowage.catalog.codec.RequestsProto;
 import io.stowage.catalog.history.JobHistoryImage;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.naming.ObjectDirectory;
+import io.stowage.catalog.paging.PagedSortedMap;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.schema.ObjectDefinition;
 import io.stowage.catalog.schema.Workspace;
+import io.stowage.catalog.table.HistoryImage;
 import io.stowage.catalog.table.TableVersionSet;
 import io.stowage.catalog.table.TableVersionSetFormat;
 import io.stowage.protocol.version.VersionedMessageCodec;
@@ -50,6 +53,10 @@ final class CatalogImageFormat {
   private static final ProtoCodec<TableGrant, RecordsProto.TableGrant> GRANT =
       new ProtoCodec<>(TableGrant.class, RecordsProto.TableGrant.getDefaultInstance());
 
+  private static final ProtoCodec<HistoryImage.WorkerHoldings, ImageProto.WorkerHoldings> HOLDINGS =
+      new ProtoCodec<>(
+          HistoryImage.WorkerHoldings.class, ImageProto.WorkerHoldings.getDefaultInstance());
+
   private static final int NAMES_PER_PART = 1000;
   private static final int BUFFER_BYTES = 1 << 16;
 
@@ -76,6 +83,7 @@ final class CatalogImageFormat {
       var message = tables.encode(table.getValue()).toBuilder().setKey(table.getKey());
       out.writeMessageNoTag(ImagePart.newBuilder().setVersionSet(message).build());
     }
+    writeTableHistory(image.tableHistory, out);
     writeDirectory(image.schemas.directory(), out);
     for (ObjectDefinition definition : image.schemas.definitions()) {
       out.writeMessageNoTag(
@@ -101,6 +109,20 @@ final class CatalogImageFormat {
     }
   }
 
+  private static void writeTableHistory(HistoryImage history, CodedOutputStream out)
+      throws IOException {
+    for (Iterator<byte[]> pages = history.pages().pages(); pages.hasNext(); ) {
+      out.writeMessageNoTag(
+          ImagePart.newBuilder()
+              .setHistoryPage(UnsafeByteOperations.unsafeWrap(pages.next()))
+              .build());
+    }
+    if (history.pages().bytes() > 0) {
+      out.writeMessageNoTag(
+          ImagePart.newBuilder().setHoldings(HOLDINGS.toMessage(history.holdings())).build());
+    }
+  }
+
   private static void writeDirectory(ObjectDirectory.Image directory, CodedOutputStream out)
       throws IOException {
     Iterator<Map.Entry<String, Long>> names = directory.ids().entrySet().iterator();
@@ -122,6 +144,8 @@ final class CatalogImageFormat {
     var history = new JobHistoryImage.Reader();
     Map<String, TableVersionSet> versionSets = new TreeMap<>();
     var tables = new TableVersionSetFormat.Decoder();
+    var pages = new PagedSortedMap.Loader();
+    HistoryImage.WorkerHoldings holdings = HistoryImage.EMPTY.holdings();
     long lastId = 0;
     Map<String, Long> ids = new TreeMap<>();
     List<ObjectDefinition> definitions = new ArrayList<>();
@@ -147,6 +171,8 @@ final class CatalogImageFormat {
                   : versionSet.versions().getFirst().table().name(),
               versionSet);
         }
+        case HISTORY_PAGE -> pages.add(part.getHistoryPage().toByteArray());
+        case HOLDINGS -> holdings = HOLDINGS.fromMessage(part.getHoldings());
         case DIRECTORY -> {
           lastId = part.getDirectory().getLastId();
           ids.putAll(part.getDirectory().getIdsMap());
@@ -160,7 +186,13 @@ final class CatalogImageFormat {
         new CatalogImage.SchemaImage(
             new ObjectDirectory.Image(lastId, ids), definitions, workspaces);
     return new CatalogImage(
-        head.withGrants(grants), jobs, staged, history.image(), versionSets, schemas);
+        head.withGrants(grants),
+        jobs,
+        staged,
+        history.image(),
+        versionSets,
+        new HistoryImage(pages.build(), holdings),
+        schemas);
   }
 
   private static ImagePart nextPart(CodedInputStream in) throws IOException {

@@ -19,6 +19,7 @@ import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.SnapshotQuery;
 import io.stowage.catalog.schema.Namespace;
 import io.stowage.catalog.schema.NamespaceReader;
+import io.stowage.catalog.schema.PastTableReader;
 import io.stowage.catalog.schema.SearchPathResolver;
 import io.stowage.catalog.schema.TransactionCommitter;
 import io.stowage.catalog.schema.WorkspaceRegistry;
@@ -49,6 +50,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Answers queries. It is called under the state's lock, and returns what finishes the answer
@@ -136,6 +138,14 @@ final class CatalogQueryProcessor {
           ready(tables.versionSets().keySet().stream().mapToLong(tables::bytes).sum());
       case CatalogQuery.FindLayoutsWithSameRouting(Layout layout, Optional<UserIdentity> user) ->
           alike(layout, user.orElse(UserIdentity.ADMIN));
+      case CatalogQuery.ListTableHistory list ->
+          ready(new PastTableReader(names.objects(), list.user()).list(list.name(), list.after()));
+      case CatalogQuery.ReadHistoryStatus() ->
+          ready(names.objects().history().retention().status(workspaces.memory().capacity()));
+      case CatalogQuery.CompareVersions compare ->
+          ready(new PastTableReader(names.objects(), compare.user()).compare(compare));
+      case CatalogQuery.ReadKeptManifest(long serial) ->
+          ready(tables.keptVersions().manifest(serial));
       case CatalogQuery.ReadJob(long id) -> jobStore.show(id);
       case CatalogQuery.FindEndedJobs(List<Long> ids) -> jobStore.endedAmong(ids);
       case CatalogQuery.ListJobs page -> jobStore.page(page);
@@ -179,7 +189,7 @@ final class CatalogQueryProcessor {
       case CatalogQuery.FindMisplacedTables find -> searches.misplacedTables(find);
       case CatalogQuery.FindRepairs find -> inTurn(repairSearch, () -> searches.repairs(find));
       case CatalogQuery.FindGarbage(WorkerId worker, long since, List<FileId> files) ->
-          ready(replicas.garbage(worker, files, garbageHints.since(since, worker)));
+          replicas.garbage(worker, files, garbageHints.since(since, worker));
       case CatalogQuery.ListLiveAttempts() ->
           ready(new LiveAttempts(sequence.last(), new TreeSet<>(attempts.liveAttempts().keySet())));
     };
@@ -190,7 +200,10 @@ final class CatalogQueryProcessor {
     ClusterTopology topology = nodes.topology();
     return () ->
         new ReadTablesReply(
-            found.stream().flatMap(table -> table.forPlanning(topology).stream()).toList(),
+            Stream.concat(
+                    found.stream().flatMap(table -> table.forPlanning(topology).stream()),
+                    required.pastTables().stream())
+                .toList(),
             topology.version(),
             required.views(),
             required.closed(),

@@ -11,6 +11,7 @@ import io.stowage.catalog.request.CatalogCommand;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.CatalogRead;
 import io.stowage.catalog.request.CatalogRequest;
+import io.stowage.catalog.request.HistoryCatalogCommand;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.catalog.request.ReplicaCatalogCommand;
@@ -20,6 +21,7 @@ import io.stowage.catalog.request.WorkspaceCommand;
 import io.stowage.catalog.schema.CatalogMemoryLimit;
 import io.stowage.catalog.schema.CatalogObjects;
 import io.stowage.catalog.schema.ObjectDefinitionStore;
+import io.stowage.catalog.schema.TableHistory;
 import io.stowage.catalog.schema.WorkspaceRegistry;
 import io.stowage.catalog.table.TableMetadataStore;
 import io.stowage.catalog.time.CatalogTime;
@@ -86,7 +88,11 @@ public final class CatalogState {
     directory = image.directory();
     tables =
         new TableMetadataStore(
-            image.lineages, directory::nameOf, garbageHints::add, nodes::clusterVersion);
+            image.lineages,
+            image.tableHistory,
+            directory::nameOf,
+            garbageHints::add,
+            nodes::clusterVersion);
     definitions = new ObjectDefinitionStore(image.schemas.definitions());
     accessControl =
         new AccessControl(
@@ -103,6 +109,7 @@ public final class CatalogState {
             tables,
             definitions,
             accessControl,
+            new TableHistory(directory, tables, definitions, accessControl),
             sequence::next,
             nodes::clusterVersion,
             new TrackingByName());
@@ -159,6 +166,7 @@ public final class CatalogState {
         stagedFiles.image(),
         jobStore.historyImage(),
         tables.allVersionSets(),
+        tables.historyImage(),
         new CatalogImage.SchemaImage(
             directory.image(), List.copyOf(definitions.all().values()), workspaces.image()));
   }
@@ -237,6 +245,9 @@ public final class CatalogState {
           case JobCatalogCommand<?> job -> applyToJobs(job, now);
           case MembershipCatalogCommand<?> node -> applyToNodes(node, now.millis());
           case ReplicaCatalogCommand copy -> applyToReplicas(copy);
+          case HistoryCatalogCommand.ExpireHistory _ -> objects.history().retention().expire(now);
+          case HistoryCatalogCommand.EvictHistory limits ->
+              objects.history().retention().evict(limits, now);
           case WorkspaceCommand workspace -> workspaces.apply(workspace);
         };
     if (founds && nodes.clusterVersion() >= SoftwareRelease.USER_SCHEMAS_VERSION) {
@@ -369,13 +380,13 @@ public final class CatalogState {
       }
       case MembershipCatalogCommand.RaiseClusterVersion(int version) -> {
         RollingUpgrades.requireSupportByLiveNodes(nodes.topology(), version);
-        yield migration().to(version);
+        yield migration(now).to(version);
       }
       case MembershipCatalogCommand.MigrateCluster(int version, List<Location> encrypted) -> {
         if (nodes.clusterVersion() < version) {
           encrypted.forEach(accessControl.locations()::replace);
         }
-        yield migration().to(version);
+        yield migration(now).to(version);
       }
       case MembershipCatalogCommand.RetypeView(String name, long version, List<Field> fields) ->
           definitions.retypeView(directory.keyOf(name), version, fields);
@@ -390,8 +401,13 @@ public final class CatalogState {
     };
   }
 
-  private ClusterMigration migration() {
-    return new ClusterMigration(nodes, attempts, ender, workspaces, replicas, objects);
+  synchronized void beginHistory(CatalogTime now) {
+    objects.history().begin(now);
+  }
+
+  private ClusterMigration migration(long now) {
+    return new ClusterMigration(
+        nodes, attempts, ender, workspaces, replicas, objects, CatalogTime.exactly(now));
   }
 
   private RegisteredWorker admit(MembershipCatalogCommand.ReportInventory inventory, long now) {

@@ -29,6 +29,6 @@ record CatalogStores(
 
   UserQuotaChecker quotas() {
     return new UserQuotaChecker(
-        directory(), accessControl(), tables(), jobStore, nodes::clusterVersion);
+        directory(), accessControl(), tables(), jobStore, objects.history(), nodes::clusterVersion);
   }
 }

@@ -4,6 +4,7 @@ import io.stowage.catalog.replay.TrackingByName;
 import io.stowage.catalog.schema.CatalogObjects;
 import io.stowage.catalog.schema.IdMigration;
 import io.stowage.catalog.schema.WorkspaceRegistry;
+import io.stowage.catalog.time.CatalogTime;
 
 /**
  * Takes the catalog's state from one cluster version to a later one, within one command. The steps
@@ -15,7 +16,8 @@ record ClusterMigration(
     JobEnder ender,
     WorkspaceRegistry workspaces,
     ReplicaTracker replicas,
-    CatalogObjects objects) {
+    CatalogObjects objects,
+    CatalogTime now) {
 
   /** Returns the version that is then in force, which never falls. */
   int to(int target) {
@@ -42,5 +44,6 @@ record ClusterMigration(
     nodes.askForPlacement();
     objects.tables().assumeGoals();
     attempts.pinByIds(IdMigration.apply(objects, workspaces));
+    objects.history().begin(now);
   }
 }

@@ -11,6 +11,7 @@ import io.stowage.catalog.job.KeptResult;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.replay.UnrecordedPublications;
 import io.stowage.catalog.replay.VersionFiveKeys;
+import io.stowage.catalog.schema.TableHistory;
 import io.stowage.catalog.schema.TransactionCommitter;
 import io.stowage.catalog.schema.WorkspaceRegistry;
 import io.stowage.catalog.time.CatalogTime;
@@ -22,6 +23,7 @@ import java.util.Optional;
 /** Records the outcomes of jobs, and frees what they held. */
 final class JobEnder {
   private final NodeRegistry nodes;
+  private final TableHistory history;
   private final JobRecordStore jobStore;
   private final WorkspaceRegistry workspaces;
   private final AttemptRegistry attempts;
@@ -29,6 +31,7 @@ final class JobEnder {
 
   JobEnder(CatalogStores stores, AttemptRegistry attempts) {
     nodes = stores.nodes();
+    history = stores.objects().history();
     jobStore = stores.jobStore();
     workspaces = stores.workspaces();
     this.attempts = attempts;
@@ -48,6 +51,7 @@ final class JobEnder {
     if (state == JobState.FAILED && failsWithLostTransaction(job.submission(), failure)) {
       return end(job, JobState.REFUSED, Optional.of(JobFailure.LOST_TRANSACTION), metrics, now);
     }
+    history.settle(job.id(), now);
     job.liveAttempt().ifPresent(attempts::close);
     if (state == JobState.DONE && job.target().isPresent() && !job.submission().writesOutside()) {
       noteIfPrivate(job);

@@ -201,7 +201,9 @@ final class JobIntake {
                       job,
                       () ->
                           new SchemaCommandExecutor(
-                                  workspaces.namespaceOf(submission), submission.principal())
+                                  workspaces.namespaceOf(submission),
+                                  submission.principal(),
+                                  quotas::requireRoomToShare)
                               .execute(command),
                       now);
               case JobCatalogCommand.RecordFailure(JobSubmission _, JobFailure failure) ->

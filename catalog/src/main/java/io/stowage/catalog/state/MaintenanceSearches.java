@@ -16,12 +16,12 @@ import io.stowage.catalog.table.MisplacedTableFinder;
 import io.stowage.catalog.table.OvergrownTableFinder;
 import io.stowage.catalog.table.RepairObstacles;
 import io.stowage.catalog.table.ReplicaSurvey;
+import io.stowage.catalog.table.SurveyedFiles;
 import io.stowage.catalog.table.TableMetadataStore;
 import io.stowage.catalog.table.TableVersionSet;
 import io.stowage.catalog.table.UnmetGoalFinder;
 import java.lang.ref.SoftReference;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -65,7 +65,7 @@ final class MaintenanceSearches {
       ReplicaSurvey survey =
           Objects.requireNonNullElseGet(replicaSurvey.get(), () -> new ReplicaSurvey(topology));
       replicaSurvey = new SoftReference<>(survey);
-      Map<String, TableVersionSet> versionSets = tables.allVersionSets();
+      var files = new SurveyedFiles(tables, stateLock);
       var obstacles =
           new RepairObstacles(
               replicas.barred(), Set.copyOf(query.failedRoutes()), Set.copyOf(query.unreadable()));
@@ -74,7 +74,7 @@ final class MaintenanceSearches {
           new ReplicaRepairList(
               asOf,
               MetadataSize.firstPage(
-                  survey.find(topology, versionSets, limit, obstacles).stream(),
+                  survey.find(topology, files, limit, obstacles).stream(),
                   repair -> MetadataSize.of(repair.table()) + MetadataSize.of(repair.file())));
     }
   }

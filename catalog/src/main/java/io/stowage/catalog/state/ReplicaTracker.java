@@ -25,6 +25,8 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -182,21 +184,20 @@ final class ReplicaTracker {
     }
   }
 
-  GarbageFileList garbage(WorkerId worker, List<FileId> files, List<Long> suspects) {
+  Supplier<GarbageFileList> garbage(WorkerId worker, List<FileId> files, List<Long> suspects) {
     Map<FileId, RevokedReplica> barred = revokedOn(worker);
-    List<FileId> unlisted = new ArrayList<>();
-    List<FileId> dead = new ArrayList<>();
-    for (FileId file : files) {
-      Optional<List<WorkerId>> holders = tables.holders(file);
-      if (holders.isEmpty()
-          && file.attempt() > Math.max(keptUpTo, upgrade.map(UpgradeBackup::keptUpTo).orElse(0L))
-          && sequence.hasIssued(file.attempt())
-          && !liveAttempts.containsKey(file.attempt())) {
-        dead.add(file);
-      } else if (isUnlisted(worker, holders) && !barred.containsKey(file)) {
-        unlisted.add(file);
-      }
-    }
+    Function<FileId, Optional<List<WorkerId>>> holdersOf = tables.holdersOf(files);
+    List<FileId> mortal =
+        files.stream()
+            .filter(
+                file ->
+                    !suspended
+                        && file.attempt()
+                            > Math.max(keptUpTo, upgrade.map(UpgradeBackup::keptUpTo).orElse(0L))
+                        && sequence.hasIssued(file.attempt())
+                        && !liveAttempts.containsKey(file.attempt()))
+            .toList();
+    List<FileId> unbarred = files.stream().filter(file -> !barred.containsKey(file)).toList();
     Map<String, Long> oldestReader = new HashMap<>();
     liveAttempts
         .values()
@@ -218,9 +219,15 @@ final class ReplicaTracker {
             .filter(this::mayLoseRevokedReplica)
             .limit(MAX_REVOKED)
             .toList();
-    return suspended
-        ? new GarbageFileList(sequence.last(), List.of(), unread, unlisted, List.of())
-        : new GarbageFileList(sequence.last(), dead, unread, unlisted, suspects);
+    long asOf = sequence.last();
+    List<Long> hinted = suspended ? List.of() : suspects;
+    return () ->
+        new GarbageFileList(
+            asOf,
+            mortal.stream().filter(file -> holdersOf.apply(file).isEmpty()).toList(),
+            unread,
+            unbarred.stream().filter(file -> isUnlisted(worker, holdersOf.apply(file))).toList(),
+            hinted);
   }
 
   /**

@@ -8,6 +8,7 @@ import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.naming.ObjectDirectory;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.schema.CatalogMemoryLimit;
+import io.stowage.catalog.schema.TableHistory;
 import io.stowage.catalog.table.TableMetadataStore;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -29,6 +30,7 @@ record UserQuotaChecker(
     AccessControl accessControl,
     TableMetadataStore tables,
     JobRecordStore jobStore,
+    TableHistory history,
     IntSupplier clusterVersion) {
   /**
    * Beyond this many keys in total, only users who have few keys get more, so that a few users
@@ -87,7 +89,8 @@ record UserQuotaChecker(
     long growth =
         switch (change) {
           case TableChange.Create _, TableChange.Append _ -> written;
-          case TableChange.Replace _, TableChange.ConvertFields _ -> written - tables.bytes(table);
+          case TableChange.Replace _, TableChange.ConvertFields _ ->
+              written - (history.isGuaranteed(table) ? 0 : tables.bytes(table));
           case TableChange.BuildLayout build ->
               build.automatic() || build.replaces().isPresent() ? 0 : written;
           case TableChange.ChangeRows rows ->
@@ -101,12 +104,28 @@ record UserQuotaChecker(
               TableChange.DropLayout _ ->
               0;
         };
-    if (growth > 0 && exceeds(name, limit - growth)) {
+    requireRoom(name, growth, "table \"%s\"".formatted(directory.nameOf(table)));
+  }
+
+  /** Likewise, for files that a table takes over. A clone counts in full, as its source may go. */
+  void requireRoomToShare(String owner, long growth) {
+    requireRoom(owner, growth, "this table");
+  }
+
+  private void requireRoom(String name, long growth, String cause) {
+    CatalogUser owner = accessControl.find(name).orElseThrow();
+    long limit = owner.limit(UserLimit.MAX_STORED_BYTES);
+    long retained = history.retention().bytesPaidBy(owner.principal());
+    if (growth > 0 && limit != UserLimit.UNLIMITED && exceeds(name, limit - growth - retained)) {
       throw new StowageException(
           SqlState.CONFIGURATION_LIMIT_EXCEEDED,
-          "with table \"%s\", user \"%s\" would own more than %,d bytes; drop some tables; %s"
+          "with %s, user \"%s\" would own more than %,d bytes; drop some tables%s; %s"
               .formatted(
-                  directory.nameOf(table), name, limit, UserLimit.MAX_STORED_BYTES.advice(name)));
+                  cause,
+                  name,
+                  limit,
+                  retained > 0 ? " with PURGE, or shorten their retention" : "",
+                  UserLimit.MAX_STORED_BYTES.advice(name)));
     }
   }
 

@@ -11,6 +11,7 @@ import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
 import io.stowage.model.type.Value;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -40,7 +41,7 @@ public final class AttemptFileGroup {
     /** A position among the group's distinct subpartitions. */
     SUBPARTITION;
 
-    @SuppressWarnings("EnumOrdinal") // The columns never leave the process.
+    @SuppressWarnings("EnumOrdinal") // The history stores the columns, so add new ones at the end.
     int column() {
       return ordinal();
     }
@@ -86,11 +87,11 @@ public final class AttemptFileGroup {
 
   final long attempt;
   final Optional<Scheme> edges;
-  private final PackedColumns attributes;
-  private final List<Value> subpartitions;
+  final PackedColumns attributes;
+  final List<Value> subpartitions;
   private final FileHolderLists holders;
 
-  private AttemptFileGroup(
+  AttemptFileGroup(
       long attempt,
       Optional<Scheme> edges,
       PackedColumns attributes,
@@ -273,12 +274,28 @@ public final class AttemptFileGroup {
         changes.isEmpty() ? holders : holders.with(changes));
   }
 
+  /** The same files, of which only those at these positions keep their holders. */
+  AttemptFileGroup heldOnlyAt(BitSet positions) {
+    if (positions.cardinality() < size() / 2) {
+      Map<Integer, List<WorkerId>> held = new HashMap<>();
+      positions.stream().forEach(i -> held.put(i, holders(i)));
+      return new AttemptFileGroup(
+          attempt, edges, attributes, subpartitions, FileHolderLists.empty(size()).with(held));
+    }
+    Map<Integer, List<WorkerId>> unheld = new HashMap<>();
+    for (int i = positions.nextClearBit(0); i < size(); i = positions.nextClearBit(i + 1)) {
+      if (!holders(i).isEmpty()) {
+        unheld.put(i, List.of());
+      }
+    }
+    // Any group with a gap is made anew, which the store takes for a hint of garbage.
+    return positions.nextClearBit(0) >= size() ? this : withHolders(unheld);
+  }
+
   /** The same files. Those without holders here get them from another table's group. */
   AttemptFileGroup withMissingHoldersFrom(AttemptFileGroup other) {
     Map<Integer, List<WorkerId>> missing = new HashMap<>();
-    holders.changedSince(other.holders).stream()
-        .filter(i -> holders(i).isEmpty())
-        .forEach(i -> missing.put(i, other.holders(i)));
+    other.holders.heldBeyond(holders).stream().forEach(i -> missing.put(i, other.holders(i)));
     return withHolders(missing);
   }
 

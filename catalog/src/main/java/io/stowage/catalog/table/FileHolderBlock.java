@@ -103,6 +103,19 @@ final class FileHolderBlock {
     return positions;
   }
 
+  /** The positions of the files that have any holder. */
+  BitSet held() {
+    BitSet held = new BitSet();
+    long replicas = lists.get(STARTS, files);
+    long start = 0;
+    for (int i = 0; start < replicas; i++) {
+      long end = lists.get(STARTS, i + 1);
+      held.set(i, end > start);
+      start = end;
+    }
+    return held;
+  }
+
   /** The positions of the files whose holders were different in an earlier state. */
   BitSet changedSince(FileHolderBlock earlier) {
     int[] starts = starts();

@@ -5,6 +5,7 @@ import io.stowage.model.table.WorkerId;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,31 @@ final class FileHolderLists extends AbstractList<List<WorkerId>> implements Rand
     return new FileHolderLists(
         holders.size(),
         Lists.transform(Lists.partition(holders, FILES_PER_BLOCK), FileHolderBlock::of));
+  }
+
+  /** For so many files that nobody holds. */
+  static FileHolderLists empty(int files) {
+    Map<Integer, FileHolderBlock> bySize = new HashMap<>();
+    return new FileHolderLists(
+        files,
+        Lists.transform(
+            Lists.partition(Collections.nCopies(files, List.<WorkerId>of()), FILES_PER_BLOCK),
+            block -> bySize.computeIfAbsent(block.size(), _ -> FileHolderBlock.of(block))));
+  }
+
+  /** The positions of the files that have holders here, and none in the other lists. */
+  BitSet heldBeyond(FileHolderLists other) {
+    return positions(
+        block -> {
+          BitSet held =
+              blocks.get(block).equals(other.blocks.get(block))
+                  ? new BitSet()
+                  : blocks.get(block).held();
+          if (!held.isEmpty()) {
+            held.andNot(other.blocks.get(block).held());
+          }
+          return held;
+        });
   }
 
   /** The same lists, with new ones at some positions. */

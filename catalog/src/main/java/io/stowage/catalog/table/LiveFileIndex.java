@@ -1,11 +1,20 @@
 package io.stowage.catalog.table;
 
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Maps;
+import io.stowage.catalog.naming.StorageKeys;
+import io.stowage.catalog.paging.PagedSortedMap;
+import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.FileIdRange;
 import io.stowage.model.table.WorkerId;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -14,6 +23,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -21,7 +31,8 @@ import java.util.stream.Stream;
  *
  * <p>A file usually belongs to one table. It belongs to two while a transaction works on a private
  * copy of the table. Each of the two has its own {@link AttemptFileGroup}, in which only the files
- * that it needs have holders.
+ * that it needs have holders. Clones share files in the same way, and so does the {@link
+ * KeptFileStore}.
  */
 final class LiveFileIndex {
   /** How many live files a worker holds, and their size. */
@@ -32,24 +43,58 @@ final class LiveFileIndex {
 
   private final NavigableMap<Long, List<String>> keysOfAttempt = new TreeMap<>();
   private final Map<WorkerId, Holdings> holdings = new HashMap<>();
+  private final Set<Long> cloned = new HashSet<>();
   private final Function<String, TableVersionSet> versionsOf;
+  private KeptFileStore kept = new KeptFileStore(new PagedSortedMap());
 
   LiveFileIndex(Function<String, TableVersionSet> versionsOf) {
     this.versionsOf = versionsOf;
   }
 
-  /** The attempts that wrote any live file. */
-  Set<Long> attempts() {
-    return keysOfAttempt.keySet();
+  /** Adds the kept files of a snapshot, which says what workers hold so that none need be read. */
+  void load(PagedSortedMap pages, HistoryImage image) {
+    kept = new KeptFileStore(pages);
+    image
+        .holdings()
+        .files()
+        .forEach(
+            (worker, files) -> {
+              Holdings held = holdings.computeIfAbsent(worker, _ -> new Holdings());
+              held.files = files;
+              held.bytes = image.holdings().bytes().getOrDefault(worker, 0L);
+            });
   }
 
-  /** Those of them that may have files in this range, in order. */
-  Set<Long> attemptsIn(FileIdRange range) {
-    return keysOfAttempt
-        .subMap(
-            range.from().map(FileId::attempt).orElse(Long.MIN_VALUE), true,
-            range.before().map(FileId::attempt).orElse(Long.MAX_VALUE), true)
-        .keySet();
+  KeptFileStore kept() {
+    return kept;
+  }
+
+  /** Whether an attempt wrote any live file. */
+  boolean has(long attempt) {
+    return keysOfAttempt.containsKey(attempt) || kept.has(attempt);
+  }
+
+  /** The attempts that may have live files in this range, in order. */
+  Iterable<Long> attemptsIn(FileIdRange range) {
+    Iterator<Long> onlyKept =
+        Iterators.filter(
+            kept.attempts(firstOf(range), lastOf(range)).iterator(),
+            attempt -> !keysOfAttempt.containsKey(attempt));
+    return () ->
+        Iterators.mergeSorted(
+            List.of(ofTablesIn(range).iterator(), onlyKept), Comparator.naturalOrder());
+  }
+
+  private Set<Long> ofTablesIn(FileIdRange range) {
+    return keysOfAttempt.subMap(firstOf(range), true, lastOf(range), true).keySet();
+  }
+
+  private static long firstOf(FileIdRange range) {
+    return range.from().map(FileId::attempt).orElse(Long.MIN_VALUE);
+  }
+
+  private static long lastOf(FileIdRange range) {
+    return range.before().map(FileId::attempt).orElse(Long.MAX_VALUE);
   }
 
   /** The tables that have any of an attempt's files, in order. */
@@ -63,10 +108,14 @@ final class LiveFileIndex {
         Maps.filterValues(holdings, held -> held.files > 0), figure::applyAsLong);
   }
 
-  /** The attempts of a range in which a worker holds any file. It never reads the disk. */
+  /** The attempts of a range in which a worker holds any file, and perhaps a few more. */
   Stream<Long> attemptsOf(WorkerId worker, FileIdRange range) {
     BitSet number = WorkerNumbers.of(List.of(worker));
-    return attemptsIn(range).stream().filter(attempt -> isHeldByAny(attempt, number));
+    return Stream.concat(
+            ofTablesIn(range).stream().filter(attempt -> isHeldByAny(attempt, number)),
+            kept.attemptsOf(List.of(worker), firstOf(range), lastOf(range)))
+        .sorted()
+        .distinct();
   }
 
   private boolean isHeldByAny(long attempt, BitSet workers) {
@@ -80,6 +129,12 @@ final class LiveFileIndex {
 
   /** Empty unless the file is live. */
   Optional<List<WorkerId>> holders(FileId file) {
+    return holdersInTables(file)
+        .or(() -> kept.get(file.attempt()).flatMap(group -> group.holders(file)));
+  }
+
+  /** Empty unless a current or pinned version has the file. */
+  Optional<List<WorkerId>> holdersInTables(FileId file) {
     for (String key : keysOf(file.attempt())) {
       Optional<List<WorkerId>> holders = versionsOf.apply(key).holders(file);
       if (holders.isPresent()) {
@@ -91,8 +146,9 @@ final class LiveFileIndex {
 
   /** An attempt's files, with the holders of all that are live in any table. */
   Optional<AttemptFileGroup> group(long attempt) {
-    return keysOf(attempt).stream()
-        .map(key -> versionsOf.apply(key).group(attempt))
+    return Stream.concat(
+            keysOf(attempt).stream().map(key -> versionsOf.apply(key).group(attempt)),
+            kept.get(attempt).map(KeptFileGroup::files).stream())
         .reduce(AttemptFileGroup::withMissingHoldersFrom);
   }
 
@@ -105,6 +161,35 @@ final class LiveFileIndex {
             .sorted()
             .toList();
     keysOfAttempt.compute(attempt, (_, _) -> keys.isEmpty() ? null : List.copyOf(keys));
+    if (keys.stream().filter(other -> !StorageKeys.isPrivate(other)).count() > 1) {
+      cloned.add(attempt);
+    } else {
+      cloned.remove(attempt);
+    }
+    kept.noteChanged(attempt);
+  }
+
+  /** The attempts whose files belong to published tables that want them on different workers. */
+  Set<Long> contestedAttempts() {
+    return cloned.stream()
+        .filter(
+            attempt ->
+                keysOf(attempt).stream()
+                        .filter(key -> !StorageKeys.isPrivate(key))
+                        .flatMap(key -> versionsOf.apply(key).current().stream())
+                        .map(version -> placeOf(version, attempt))
+                        .distinct()
+                        .count()
+                    > 1)
+        .collect(Collectors.toSet());
+  }
+
+  /** Files without a declared place follow the first of their run that the table has. */
+  private static Object placeOf(TableVersion version, long attempt) {
+    TablePartitioning partitioning = version.table().layout().partitioning();
+    return partitioning instanceof TablePartitioning.Partitioned partitioned
+        ? partitioned.slices()
+        : List.of(partitioning, version.files().positions().getOrDefault(attempt, new BitSet()));
   }
 
   /** Updates the counts of replicas after an attempt's {@link #group} has changed. */
@@ -137,5 +222,50 @@ final class LiveFileIndex {
       held.files += files;
       held.bytes += files * size;
     }
+  }
+
+  /**
+   * The files of a range that a worker is listed for but does not have.
+   *
+   * @param present the files that it has, and is listed for if they are live
+   */
+  List<FileId> missingFrom(WorkerId worker, Set<FileId> present, FileIdRange range) {
+    BitSet number = WorkerNumbers.of(List.of(worker));
+    List<FileId> missing = new ArrayList<>();
+    for (long attempt : attemptsOf(worker, range).toList()) {
+      AttemptFileGroup group = group(attempt).orElseThrow();
+      group.holderLists().positionsOf(number).stream()
+          .mapToObj(group::id)
+          .filter(file -> range.contains(file) && !present.contains(file))
+          .forEach(missing::add);
+    }
+    return missing;
+  }
+
+  /**
+   * The live files after an id, in order, with their holders. It ends after the file with which
+   * they come to so many replicas.
+   */
+  List<DataFile> filesAfter(Optional<FileId> after, int replicas) {
+    List<DataFile> files = new ArrayList<>();
+    int room = replicas;
+    for (long attempt : attemptsIn(new FileIdRange(after, Optional.empty()))) {
+      AttemptFileGroup group = group(attempt).orElseThrow();
+      int start =
+          after
+              .filter(id -> id.attempt() == attempt)
+              .map(id -> Math.abs(group.indexOf(id) + 1))
+              .orElse(0);
+      for (int i = start; i < group.size(); i++) {
+        if (!group.holders(i).isEmpty()) {
+          files.add(group.file(i).forCopying());
+          room -= group.holders(i).size();
+          if (room <= 0) {
+            return files;
+          }
+        }
+      }
+    }
+    return files;
   }
 }

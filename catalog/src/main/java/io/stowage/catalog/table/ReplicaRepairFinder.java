@@ -95,6 +95,8 @@ final class ReplicaRepairFinder {
   private final Map<List<?>, UsualGoal> goals = new ConcurrentHashMap<>();
   private final Map<List<WorkerId>, List<WorkerId>> servingHolders = new ConcurrentHashMap<>();
 
+  private Set<Long> contested = Set.of();
+
   ReplicaRepairFinder(ClusterTopology topology) {
     this.topology = topology;
     this.placed = topology.placement().members();
@@ -104,6 +106,11 @@ final class ReplicaRepairFinder {
 
   ClusterTopology topology() {
     return topology;
+  }
+
+  /** The files of these attempts get a replica wherever a table wants one, and give none up. */
+  void setContested(Set<Long> attempts) {
+    contested = attempts;
   }
 
   Set<WorkerId> placed() {
@@ -297,7 +304,10 @@ final class ReplicaRepairFinder {
             : Optional.empty();
     // A file of an old version stays where it is. It may be current under another name, and the
     // two must not pull it to and fro. So does one of a transaction, which may follow another file.
-    boolean stays = !kept.current() || (StorageKeys.isPrivate(kept.key()) && declared.isEmpty());
+    boolean stays =
+        !kept.current()
+            || contested.contains(data.group().attempt)
+            || (StorageKeys.isPrivate(kept.key()) && declared.isEmpty());
     return goals.computeIfAbsent(
         List.of(holders, sources, declared, kept.derived(), stays),
         _ -> {

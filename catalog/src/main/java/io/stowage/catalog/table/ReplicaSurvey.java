@@ -1,5 +1,6 @@
 package io.stowage.catalog.table;
 
+import com.google.common.collect.Sets;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.reply.ReplicaRepairList;
 import io.stowage.catalog.table.ReplicaRepairFinder.RankedRepair;
@@ -9,6 +10,7 @@ import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -62,8 +64,10 @@ public final class ReplicaSurvey {
 
   private final Map<String, SurveyedTable> tables = new LinkedHashMap<>();
   private final TopologyChangeTracker changes;
+  private final KeptFileSurvey keptFiles = new KeptFileSurvey();
   private ReplicaRepairFinder finder;
   private long turns;
+  private Set<Long> contested = Set.of();
 
   public ReplicaSurvey(ClusterTopology topology) {
     finder = new ReplicaRepairFinder(topology);
@@ -76,15 +80,15 @@ public final class ReplicaSurvey {
    * idles.
    */
   public List<ReplicaRepairList.FileRepair> find(
-      ClusterTopology topology,
-      Map<String, TableVersionSet> versionSets,
-      int limit,
-      RepairObstacles obstacles) {
+      ClusterTopology topology, SurveyedFiles surveyed, int limit, RepairObstacles obstacles) {
     if (topology.version() != finder.topology().version()) {
       var next = new ReplicaRepairFinder(topology);
       changes.advance(finder, next);
       finder = next;
     }
+    noteContested(surveyed.contestedAttempts);
+    Map<String, TableVersionSet> versionSets = surveyed.versionSets;
+    versionSets.putAll(keptFiles.find(surveyed, finder, changes));
     versionSets.forEach(
         (key, files) ->
             update(
@@ -94,6 +98,19 @@ public final class ReplicaSurvey {
     }
     completeSome();
     return limit == 0 ? List.of() : mostUrgent(limit, obstacles);
+  }
+
+  private void noteContested(Set<Long> attempts) {
+    Set<Long> changed = Set.copyOf(Sets.symmetricDifference(contested, attempts));
+    contested = attempts;
+    finder.setContested(attempts);
+    if (!changed.isEmpty()) {
+      tables
+          .values()
+          .forEach(
+              table ->
+                  table.complete &= Collections.disjoint(changed, table.files.groups().keySet()));
+    }
   }
 
   /** Examines the files that may have been unsettled since the table was last seen. */
@@ -150,7 +167,7 @@ public final class ReplicaSurvey {
     }
   }
 
-  private static StoredFileSet allOf(TableVersionSet files) {
+  static StoredFileSet allOf(TableVersionSet files) {
     SortedMap<Long, BitSet> all = new TreeMap<>();
     files
         .groups()

@@ -173,20 +173,27 @@ final class SecondLayoutChanges {
 
   /** Keeps a layout's definition, but none of its files. */
   static TableManifest emptied(TableManifest manifest, SecondLayout layout, long version) {
-    SecondLayout empty =
-        new SecondLayout(
-            layout.name(),
-            layout.fields(),
-            layout.layout(),
-            version,
-            TableStatistics.empty(layout.fields().size()),
-            layout.omittedKeys(),
-            0,
-            0,
-            layout.automatic(),
-            layout.storedIds(),
-            layout.join());
-    return put(manifest, empty, List.of(), ids(manifest.files()));
+    return put(
+        manifest,
+        withoutFiles(layout, manifest.table(), version),
+        List.of(),
+        ids(manifest.files()));
+  }
+
+  /** The same layout with no rows, so that all the table's files are its remainder. */
+  static SecondLayout withoutFiles(SecondLayout layout, Table table, long version) {
+    return new SecondLayout(
+        layout.name(),
+        layout.fields(),
+        layout.layout(),
+        version,
+        TableStatistics.empty(layout.fields().size()),
+        layout.omittedKeys(),
+        table.statistics().rows(),
+        table.statistics().files(),
+        layout.automatic(),
+        layout.storedIds(),
+        layout.join());
   }
 
   static TableManifest dropped(TableManifest manifest, String name) {

@@ -57,6 +57,34 @@ record StoredFileSet(SortedMap<Long, BitSet> positions) {
     return new StoredFileSet(next);
   }
 
+  /** These files without the others. */
+  StoredFileSet minus(StoredFileSet others) {
+    SortedMap<Long, BitSet> rest = new TreeMap<>();
+    positions.forEach(
+        (attempt, own) -> {
+          if (!own.equals(others.positions.get(attempt))) {
+            BitSet files = (BitSet) own.clone();
+            files.andNot(others.of(attempt));
+            rest.compute(attempt, (_, _) -> files.isEmpty() ? null : files);
+          }
+        });
+    return new StoredFileSet(rest);
+  }
+
+  StoredFileSet plus(StoredFileSet others) {
+    return replacing(EMPTY, others);
+  }
+
+  long bytes(LongFunction<AttemptFileGroup> groups) {
+    return map(groups, (group, index) -> group.get(index, AttemptFileGroup.Attribute.SIZE))
+        .mapToLong(Long::longValue)
+        .sum();
+  }
+
+  boolean isEmpty() {
+    return positions.values().stream().allMatch(BitSet::isEmpty);
+  }
+
   /** Those of a few other files that are in this set too. */
   StoredFileSet among(StoredFileSet others) {
     SortedMap<Long, BitSet> common = new TreeMap<>();

@@ -9,6 +9,7 @@ import com.google.common.collect.Sets;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.job.TableGoals;
 import io.stowage.catalog.naming.StorageKeys;
+import io.stowage.catalog.paging.PagedSortedMap;
 import io.stowage.catalog.placement.Copyset;
 import io.stowage.catalog.reply.ManifestPage;
 import io.stowage.model.table.DataFile;
@@ -21,7 +22,6 @@ import io.stowage.model.table.TablePart;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.version.SoftwareRelease;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -36,6 +36,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -46,7 +47,7 @@ import java.util.stream.Stream;
 
 /**
  * Stores the tables, the pins on their versions, and the holders of their files. A file is
- * <em>live</em> while a current or pinned version includes it.
+ * <em>live</em> while a current, pinned or kept version includes it.
  *
  * <p>A table is found by its {@linkplain StorageKeys key}.
  */
@@ -70,6 +71,8 @@ public final class TableMetadataStore {
   private final UnaryOperator<String> nameOf;
   private final BiConsumer<Long, Set<WorkerId>> onLoss;
   private final IntSupplier clusterVersion;
+  private final PagedSortedMap historyPages;
+  private final KeptVersionStore keptVersions;
   private long heapBytes;
   private long pageableBytes;
 
@@ -79,6 +82,7 @@ public final class TableMetadataStore {
    */
   public TableMetadataStore(
       Map<String, TableVersionSet> stored,
+      HistoryImage history,
       UnaryOperator<String> nameOf,
       BiConsumer<Long, Set<WorkerId>> onLoss,
       IntSupplier clusterVersion) {
@@ -86,6 +90,27 @@ public final class TableMetadataStore {
     this.onLoss = onLoss;
     this.clusterVersion = clusterVersion;
     stored.forEach(this::store);
+    historyPages = history.pages().copy();
+    liveFiles.load(historyPages, history);
+    keptVersions = new KeptVersionStore(historyPages, liveFiles, this::changeFiles);
+  }
+
+  /** Where all parts of the tables' history are stored. */
+  public PagedSortedMap historyPages() {
+    return historyPages;
+  }
+
+  public HistoryImage historyImage() {
+    return new HistoryImage(
+        historyPages.copy(), new HistoryImage.WorkerHoldings(replicaCounts(), replicaBytes()));
+  }
+
+  public KeptVersionStore keptVersions() {
+    return keptVersions;
+  }
+
+  LiveFileIndex liveFiles() {
+    return liveFiles;
   }
 
   /** A view of the published tables, by key. */
@@ -172,6 +197,50 @@ public final class TableMetadataStore {
     pins.add(versionsOf(name).pinnedBy(attempt).number());
   }
 
+  /**
+   * Stores a version from the history under {@link StorageKeys#ofPast}, for an attempt that is
+   * about to pin it. It stays there, whatever becomes of the history, until the last such attempt
+   * ends.
+   */
+  public void offerForPinning(TableVersion past) {
+    long dataVersion = past.table().dataVersion();
+    String key = StorageKeys.ofPast(dataVersion);
+    if (versionsOf(key).versions().isEmpty()) {
+      // Pins go by number, and the table may still have a version with the positive one.
+      TableVersion version = past.copiedAs(past.table().name(), -dataVersion);
+      store(
+          key,
+          new TableVersionSet(Optional.empty(), List.of(version), Map.of(), TableGoals.NONE)
+              .with(liveGroupsOf(version))
+              .trimmed());
+    }
+  }
+
+  /** What would be stored under the key if it got the files of a version, which are all live. */
+  public TableVersionSet withFilesOf(String key, TableVersion version, long columnsDroppedAt) {
+    TableGoals goals = versionsOf(key).goals();
+    return withCurrent(versionsOf(key).with(liveGroupsOf(version)), version, true)
+        .with(new TableGoals(columnsDroppedAt, goals.erasedThrough(), false));
+  }
+
+  private List<AttemptFileGroup> liveGroupsOf(TableVersion version) {
+    return version
+        .attempts()
+        .distinct()
+        .map(attempt -> liveFiles.group(attempt).orElseThrow())
+        .toList();
+  }
+
+  /** Keeps the files of a table's current version live until the result is run. */
+  public Runnable pinCurrent(String key) {
+    long number = versionsOf(key).current().orElseThrow().number();
+    pins.add(number);
+    return () -> {
+      pins.remove(number);
+      store(key, versionsOf(key).pruned(this::isPinned));
+    };
+  }
+
   public void unpin(String name, long attempt) {
     pins.remove(versionsOf(name).pinnedBy(attempt).number());
     store(name, versionsOf(name).pruned(this::isPinned));
@@ -209,7 +278,20 @@ public final class TableMetadataStore {
     publish(key, withPublished(key, manifest, number));
   }
 
-  /** Stores what {@link #withChange} has just returned. */
+  /**
+   * Stores what {@link #withChange} has returned, although the table may have been pinned since.
+   */
+  public void publishChange(String key, TableVersionSet next) {
+    TableVersionSet old = versionsOf(key);
+    publish(
+        key,
+        old.current().filter(this::isPinned).isEmpty()
+            ? next
+            : new TableVersionSet(next.current(), old.versions(), next.groups(), next.goals())
+                .with(old.groups().values()));
+  }
+
+  /** Stores what has just been made of the table. */
   public void publish(String key, TableVersionSet next) {
     sizes.remove(key);
     store(key, next);
@@ -426,7 +508,7 @@ public final class TableMetadataStore {
   }
 
   public boolean hasFilesOf(long attempt) {
-    return liveFiles.attempts().contains(attempt);
+    return liveFiles.has(attempt);
   }
 
   /** The tables that a file is live in. */
@@ -438,6 +520,19 @@ public final class TableMetadataStore {
   /** Empty unless the file is live. */
   public Optional<List<WorkerId>> holders(FileId file) {
     return liveFiles.holders(file);
+  }
+
+  /**
+   * The present {@link #holders} of these files. Call it without the lock, as kept files are slow.
+   */
+  public Function<FileId, Optional<List<WorkerId>>> holdersOf(List<FileId> files) {
+    Map<FileId, List<WorkerId>> inTables = new HashMap<>();
+    files.forEach(
+        file -> liveFiles.holdersInTables(file).ifPresent(holders -> inTables.put(file, holders)));
+    KeptFileStore kept = liveFiles.kept().snapshot();
+    return file ->
+        Optional.ofNullable(inTables.get(file))
+            .or(() -> kept.get(file.attempt()).flatMap(group -> group.holders(file)));
   }
 
   /** The deletion vectors that a data file has in any version of any table. */
@@ -502,52 +597,20 @@ public final class TableMetadataStore {
             .put(key, versionSet.with(List.of(versionSet.group(group.attempt).withHolders(own))));
       }
     }
+    if (!changes.isEmpty()) {
+      liveFiles.kept().changeHolders(group.attempt, changes);
+    }
     return changes.keySet().stream().map(group::id).toList();
   }
 
-  /**
-   * The files of a range that a worker is listed for but does not have.
-   *
-   * @param present the files that it has, and is listed for if they are live
-   */
+  /** See {@link LiveFileIndex#missingFrom}. */
   public List<FileId> missingFrom(WorkerId worker, Set<FileId> present, FileIdRange range) {
-    BitSet number = WorkerNumbers.of(List.of(worker));
-    List<FileId> missing = new ArrayList<>();
-    for (long attempt : attemptsOf(worker, range)) {
-      AttemptFileGroup group = liveFiles.group(attempt).orElseThrow();
-      group.holderLists().positionsOf(number).stream()
-          .mapToObj(group::id)
-          .filter(file -> range.contains(file) && !present.contains(file))
-          .forEach(missing::add);
-    }
-    return missing;
+    return liveFiles.missingFrom(worker, present, range);
   }
 
-  /**
-   * The live files after an id, in order, with their holders. It ends after the file with which
-   * they come to so many replicas.
-   */
+  /** See {@link LiveFileIndex#filesAfter}. */
   public List<DataFile> filesAfter(Optional<FileId> after, int replicas) {
-    List<DataFile> files = new ArrayList<>();
-    int room = replicas;
-    for (long attempt : liveFiles.attemptsIn(new FileIdRange(after, Optional.empty()))) {
-      AttemptFileGroup group = liveFiles.group(attempt).orElseThrow();
-      int start =
-          after
-              .filter(id -> id.attempt() == attempt)
-              .map(id -> Math.abs(group.indexOf(id) + 1))
-              .orElse(0);
-      for (int i = start; i < group.size(); i++) {
-        if (!group.holders(i).isEmpty()) {
-          files.add(group.file(i).forCopying());
-          room -= group.holders(i).size();
-          if (room <= 0) {
-            return files;
-          }
-        }
-      }
-    }
-    return files;
+    return liveFiles.filesAfter(after, replicas);
   }
 
   private boolean isPinned(TableVersion version) {
@@ -570,19 +633,34 @@ public final class TableMetadataStore {
     setsFor(key).compute(key, (_, _) -> next.versions().isEmpty() ? null : next);
     changed.forEach(
         (attempt, before) -> {
-          boolean shared = liveFiles.keysOf(attempt).size() > 1;
+          boolean shared = liveFiles.keysOf(attempt).size() > 1 || liveFiles.kept().has(attempt);
           liveFiles.setHas(key, attempt, next.groups().containsKey(attempt));
-          Optional<AttemptFileGroup> after = liveFiles.group(attempt);
-          liveFiles.recount(before, after);
-          boolean keptElsewhere =
-              shared
-                  && before
-                      .map(AttemptFileGroup::holderLists)
-                      .equals(after.map(AttemptFileGroup::holderLists));
-          if (old.containsKey(attempt) && !keptElsewhere) {
-            onLoss.accept(attempt, fewHoldersOf(before.orElseThrow()));
-          }
+          noteChange(attempt, before, old.containsKey(attempt), shared);
         });
+  }
+
+  /** Runs a change by which some of an attempt's kept files may die. */
+  private void changeFiles(long attempt, Runnable change) {
+    Optional<AttemptFileGroup> before = liveFiles.group(attempt);
+    change.run();
+    noteChange(attempt, before, true, true);
+  }
+
+  private void noteChange(
+      long attempt, Optional<AttemptFileGroup> before, boolean mayLose, boolean shared) {
+    Optional<AttemptFileGroup> after = liveFiles.group(attempt);
+    liveFiles.recount(before, after);
+    if (mayLose
+        && !(shared
+            && after
+                .filter(
+                    left ->
+                        left.holderLists()
+                            .changedSince(before.orElseThrow().holderLists())
+                            .isEmpty())
+                .isPresent())) {
+      onLoss.accept(attempt, fewHoldersOf(before.orElseThrow()));
+    }
   }
 
   /**

@@ -1,6 +1,8 @@
 package io.stowage.catalog.table;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import io.stowage.catalog.job.TableGoals;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.table.DataFile;
@@ -106,6 +108,64 @@ public final class TableVersion {
   TableVersion copiedAs(String name, long newNumber) {
     return new TableVersion(
         table.named(name), newNumber, files, deletionVectors, layouts, formerCuts);
+  }
+
+  /** The same rows and layout as a version that nothing has had, without second layouts. */
+  public TableVersion republished(String name, long newNumber) {
+    return new TableVersion(
+        table.named(name).withSecondLayouts(List.of()).atVersion(newNumber),
+        newNumber,
+        files,
+        deletionVectors,
+        Map.of(),
+        formerCuts);
+  }
+
+  /** The same, with only these second layouts, which have no files until they are refreshed. */
+  public TableVersion withEmptyLayouts(List<SecondLayout> wanted) {
+    return new TableVersion(
+        table.withSecondLayouts(
+            wanted.stream()
+                .map(layout -> SecondLayoutChanges.withoutFiles(layout, table, number))
+                .toList()),
+        number,
+        files,
+        deletionVectors,
+        Maps.toMap(
+            Lists.transform(wanted, SecondLayout::name),
+            _ -> new LayoutFileSets(StoredFileSet.EMPTY, files)),
+        formerCuts);
+  }
+
+  /** The second layouts of its own rows that users have added. */
+  public List<SecondLayout> declaredLayouts() {
+    return table.secondLayouts().stream()
+        .filter(layout -> !layout.automatic() && !layout.isJoin())
+        .toList();
+  }
+
+  /**
+   * Whether it still has all the files of an earlier version, and no more of their rows deleted.
+   */
+  public boolean onlyAddsTo(TableVersion earlier) {
+    return earlier.ownFilesNotIn(this).isEmpty()
+        && deletionVectors.files().minus(earlier.deletionVectors.files()).isEmpty();
+  }
+
+  /** Whether its files may have deleted rows, or the values of a dropped column. */
+  public boolean hasErasableData(TableGoals goals) {
+    return UnmetGoalFinder.leftIn(goals.erasingThrough(Long.MAX_VALUE), this).erasing();
+  }
+
+  /** Its data files and deletion vectors. */
+  StoredFileSet ownFiles() {
+    return files.plus(deletionVectors.files());
+  }
+
+  StoredFileSet ownFilesNotIn(TableVersion other) {
+    return files
+        .minus(other.files)
+        .plus(deletionVectors.files().minus(other.deletionVectors.files()));
   }
 
   /**

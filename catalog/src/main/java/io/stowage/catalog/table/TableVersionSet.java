@@ -113,10 +113,7 @@ public final class TableVersionSet {
   }
 
   long bytes(StoredFileSet files) {
-    return files
-        .map(this::group, (group, index) -> group.get(index, AttemptFileGroup.Attribute.SIZE))
-        .mapToLong(Long::longValue)
-        .sum();
+    return files.bytes(this::group);
   }
 
   /** The distinct lists of workers that hold these files. */
@@ -245,20 +242,7 @@ public final class TableVersionSet {
                             needed.computeIfAbsent(attempt, _ -> new BitSet()).or(positions)));
     Map<Long, AttemptFileGroup> remaining = new HashMap<>();
     needed.forEach(
-        (attempt, positions) -> {
-          AttemptFileGroup group = group(attempt);
-          Map<Integer, List<WorkerId>> unheld = new HashMap<>();
-          for (int i = positions.nextClearBit(0);
-              i < group.size();
-              i = positions.nextClearBit(i + 1)) {
-            if (!group.holders(i).isEmpty()) {
-              unheld.put(i, List.of());
-            }
-          }
-          // Any group with a gap is made anew, which the store takes for a hint of garbage.
-          boolean isWhole = positions.nextClearBit(0) >= group.size();
-          remaining.put(attempt, isWhole ? group : group.withHolders(unheld));
-        });
+        (attempt, positions) -> remaining.put(attempt, group(attempt).heldOnlyAt(positions)));
     return new TableVersionSet(current, retired, remaining, goals);
   }
 }

@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 
 /**
  * Encodes and decodes the tables of a snapshot. A scheme or a list of holders is written in full
@@ -57,7 +58,7 @@ public final class TableVersionSetFormat {
       return message.build();
     }
 
-    private static ImageProto.TableVersionSet.TableVersion version(TableVersion version) {
+    static ImageProto.TableVersionSet.TableVersion version(TableVersion version) {
       var message =
           ImageProto.TableVersionSet.TableVersion.newBuilder()
               .setTable(TableMessageCodec.encode(version.table()))
@@ -87,7 +88,7 @@ public final class TableVersionSetFormat {
       return message.build();
     }
 
-    private static Map<Long, ByteString> bits(StoredFileSet files) {
+    static Map<Long, ByteString> bits(StoredFileSet files) {
       return Maps.transformValues(
           files.positions(), bits -> ByteString.copyFrom(bits.toByteArray()));
     }
@@ -146,17 +147,18 @@ public final class TableVersionSetFormat {
       }
       Map<Long, AttemptFileGroup> groups = new HashMap<>();
       message.getGroupsList().forEach(group -> groups.put(group.getAttempt(), group(group)));
+      LongFunction<AttemptFileGroup> known = attempt -> Objects.requireNonNull(groups.get(attempt));
       return new TableVersionSet(
           message.hasCurrent()
-              ? Optional.of(version(message.getCurrent(), groups))
+              ? Optional.of(version(message.getCurrent(), known))
               : Optional.empty(),
-          message.getRetiredList().stream().map(retired -> version(retired, groups)).toList(),
+          message.getRetiredList().stream().map(retired -> version(retired, known)).toList(),
           groups,
           GOALS.fromMessage(message.getGoals()));
     }
 
-    private static TableVersion version(
-        ImageProto.TableVersionSet.TableVersion message, Map<Long, AttemptFileGroup> groups) {
+    static TableVersion version(
+        ImageProto.TableVersionSet.TableVersion message, LongFunction<AttemptFileGroup> groups) {
       Map<FileId, FileId> vectors = new LinkedHashMap<>();
       for (var each : message.getDeletionVectorsList()) {
         vectors.put(
@@ -174,14 +176,14 @@ public final class TableVersionSetFormat {
           table,
           message.hasNumber() ? message.getNumber() : table.dataVersion(),
           files(message.getMembersMap()),
-          DeletionVectorIndex.of(vectors, attempt -> Objects.requireNonNull(groups.get(attempt))),
+          DeletionVectorIndex.of(vectors, groups),
           layouts,
           message.hasFormerCuts()
               ? Optional.of(LayoutMessageCodec.decode(message.getFormerCuts()))
               : Optional.empty());
     }
 
-    private static StoredFileSet files(Map<Long, ByteString> bits) {
+    static StoredFileSet files(Map<Long, ByteString> bits) {
       return new StoredFileSet(
           new TreeMap<>(Maps.transformValues(bits, bytes -> BitSet.valueOf(bytes.toByteArray()))));
     }

@@ -19,6 +19,7 @@ import io.stowage.catalog.reply.BeginReply;
 import io.stowage.catalog.reply.CommitReply;
 import io.stowage.catalog.reply.SubmitReply;
 import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.request.HistoryCatalogCommand;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.request.JobCatalogCommand.Begin;
 import io.stowage.catalog.request.MembershipCatalogCommand;
@@ -74,6 +75,12 @@ public final class CatalogTestDriver {
     this.release = release;
     coordinator = coordinator("c0");
     IntStream.range(0, workers).forEach(i -> join(spec(i, "m" + i), List.of()));
+  }
+
+  /** Evicts all kept versions, so that only tables and pins keep files. Returns its argument. */
+  public static Catalog withoutHistory(Catalog catalog) {
+    catalog.call(new HistoryCatalogCommand.EvictHistory(Map.of(), 0));
+    return catalog;
   }
 
   public static WorkerId w(int number) {

@@ -168,7 +168,8 @@ class CatalogRollbackTest {
         group.start(0);
         FileId next = new CatalogTestDriver(coordinator(group), 0).write("t", w(0), w(1));
         var query = new CatalogQuery.FindGarbage(w(0), next.attempt(), List.of(replaced, next));
-        assertThat(coordinator(group).call(query).dead()).containsExactly(replaced);
+        assertThat(CatalogTestDriver.withoutHistory(coordinator(group)).call(query).dead())
+            .containsExactly(replaced);
         replaced = next;
       }
     }

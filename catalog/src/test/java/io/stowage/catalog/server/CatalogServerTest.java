@@ -455,13 +455,15 @@ class CatalogServerTest {
       FileId between = s.write("t", w(0), w(1));
       FileId second = s.write("t", w(0), w(1));
       var question = new CatalogQuery.FindGarbage(w(0), 0, List.of(first, between, second));
-      assertThat(group.catalog.call(question).dead()).containsExactly(between);
+      assertThat(CatalogTestDriver.withoutHistory(group.catalog).call(question).dead())
+          .containsExactly(between);
 
       group.catalog.backUp(root.resolve("backup"));
       s.commit(s.start("t"), new TableChange.Drop());
-      assertThat(group.catalog.call(question).dead()).containsExactly(first, between);
+      assertThat(CatalogTestDriver.withoutHistory(group.catalog).call(question).dead())
+          .containsExactly(first, between);
       group.catalog.call(new ReplicaCatalogCommand.ReleaseBackups(OptionalLong.empty()));
-      assertThat(group.catalog.call(question).dead()).hasSize(3);
+      assertThat(CatalogTestDriver.withoutHistory(group.catalog).call(question).dead()).hasSize(3);
     }
   }
 
@@ -475,7 +477,8 @@ class CatalogServerTest {
           .hasMessageContaining("cannot write the backup");
       s.write("t", w(0), w(1));
       var question = new CatalogQuery.FindGarbage(w(0), 0, List.of(replaced));
-      assertThat(group.catalog.call(question).dead()).containsExactly(replaced);
+      assertThat(CatalogTestDriver.withoutHistory(group.catalog).call(question).dead())
+          .containsExactly(replaced);
     }
   }
 

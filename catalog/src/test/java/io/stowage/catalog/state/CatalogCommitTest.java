@@ -172,7 +172,7 @@ class CatalogCommitTest {
         .extracting(PartitionSummary::index, PartitionSummary::rows)
         .containsExactly(tuple(1, 10L), tuple(2, 10L));
     assertThat(
-            catalog
+            CatalogTestDriver.withoutHistory(catalog)
                 .call(
                     new CatalogQuery.FindGarbage(w(0), 0, old.stream().map(DataFile::id).toList()))
                 .dead())

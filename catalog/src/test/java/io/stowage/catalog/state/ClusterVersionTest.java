@@ -104,7 +104,9 @@ class ClusterVersionTest {
   }
 
   private static List<FileId> dead(CatalogTestDriver s, FileId... files) {
-    return s.catalog.call(new CatalogQuery.FindGarbage(w(0), 0, List.of(files))).dead();
+    return CatalogTestDriver.withoutHistory(s.catalog)
+        .call(new CatalogQuery.FindGarbage(w(0), 0, List.of(files)))
+        .dead();
   }
 
   private void startCoordinator(SoftwareRelease release) {

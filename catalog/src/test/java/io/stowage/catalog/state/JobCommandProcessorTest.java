@@ -167,7 +167,13 @@ class JobCommandProcessorTest {
     catalog.state =
         new CatalogState(
             new CatalogImage(
-                image.head, image.unfinished, List.of(), onlyKeys, image.lineages, image.schemas));
+                image.head,
+                image.unfinished,
+                List.of(),
+                onlyKeys,
+                image.lineages,
+                image.tableHistory,
+                image.schemas));
 
     assertThat(catalog.allJobs()).isEmpty();
     JobRecord first = ((SubmitReply.Repeated) submit("a", "k")).job();

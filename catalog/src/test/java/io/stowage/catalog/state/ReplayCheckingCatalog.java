@@ -7,6 +7,7 @@ import io.stowage.catalog.codec.CatalogRequestCodec;
 import io.stowage.catalog.request.CatalogCommand;
 import io.stowage.catalog.request.CatalogRead;
 import io.stowage.catalog.request.CatalogRequest;
+import io.stowage.catalog.request.HistoryCatalogCommand;
 import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.catalog.time.CatalogTime;
 import java.io.ByteArrayInputStream;
@@ -47,7 +48,7 @@ final class ReplayCheckingCatalog implements Catalog {
     assertThat(bytes(replica.image())).as("a replica's state").isEqualTo(after);
     R again = run(state, request);
     assertThat(bytes(state.image())).as("the state after a repeat").isEqualTo(after);
-    if (!(request instanceof ReplicaCatalogCommand)) {
+    if (!(request instanceof ReplicaCatalogCommand || request instanceof HistoryCatalogCommand)) {
       assertThat(again).isEqualTo(reply);
     }
     assertThat(

@@ -75,15 +75,16 @@ class ReplicaTrackerTest {
   void workersArePointedToTheFilesThatHaveJustDied() {
     s.write("old", w(0), w(1));
     s.write("old", w(0), w(1));
+    CatalogTestDriver.withoutHistory(catalog);
     FileId replaced = s.write("t", w(0), w(1));
     CatalogTestDriver.RunningJob reader = s.start("out", "t");
     s.write("t", w(0), w(1));
     var question = new CatalogQuery.FindGarbage(w(0), garbage(w(0), List.of()).asOf(), List.of());
-    assertThat(catalog.call(question).suspects()).isEmpty();
+    assertThat(CatalogTestDriver.withoutHistory(catalog).call(question).suspects()).isEmpty();
 
     s.cancel(reader.job());
 
-    assertThat(catalog.call(question).suspects())
+    assertThat(CatalogTestDriver.withoutHistory(catalog).call(question).suspects())
         .containsExactly(replaced.attempt(), reader.attempt());
   }
 
@@ -461,7 +462,8 @@ class ReplicaTrackerTest {
   }
 
   private GarbageFileList garbage(WorkerId worker, List<FileId> files) {
-    return catalog.call(new CatalogQuery.FindGarbage(worker, 0, files));
+    return CatalogTestDriver.withoutHistory(catalog)
+        .call(new CatalogQuery.FindGarbage(worker, 0, files));
   }
 
   private List<WorkerId> holders(String table) {

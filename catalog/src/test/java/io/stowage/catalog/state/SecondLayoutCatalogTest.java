@@ -314,7 +314,9 @@ class SecondLayoutCatalogTest {
   }
 
   private List<FileId> dead(FileId... files) {
-    return catalog.call(new CatalogQuery.FindGarbage(w(0), 0, List.of(files))).dead();
+    return CatalogTestDriver.withoutHistory(catalog)
+        .call(new CatalogQuery.FindGarbage(w(0), 0, List.of(files)))
+        .dead();
   }
 
   private List<ReplicaRepairList.FileRepair> repairsOf(FileId file) {

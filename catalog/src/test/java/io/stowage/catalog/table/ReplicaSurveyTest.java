@@ -144,9 +144,15 @@ class ReplicaSurveyTest {
     long since = catalog.call(new CatalogQuery.ListLiveAttempts()).asOf() + 1;
     s.write("t", w(0), w(1), w(2));
 
-    assertThat(catalog.call(new CatalogQuery.FindGarbage(w(2), since, List.of())).suspects())
+    assertThat(
+            CatalogTestDriver.withoutHistory(catalog)
+                .call(new CatalogQuery.FindGarbage(w(2), since, List.of()))
+                .suspects())
         .contains(file.attempt());
-    assertThat(catalog.call(new CatalogQuery.FindGarbage(w(3), since, List.of())).suspects())
+    assertThat(
+            CatalogTestDriver.withoutHistory(catalog)
+                .call(new CatalogQuery.FindGarbage(w(3), since, List.of()))
+                .suspects())
         .isEmpty();
   }
 

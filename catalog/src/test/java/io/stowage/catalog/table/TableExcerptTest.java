@@ -41,9 +41,15 @@ class TableExcerptTest {
   private final List<Long> losses = new ArrayList<>();
   private final List<Long> expectedLosses = new ArrayList<>();
   private TableMetadataStore tables =
-      new TableMetadataStore(Map.of(), name -> name, (lost, _) -> losses.add(lost), NEWEST);
+      new TableMetadataStore(
+          Map.of(), HistoryImage.EMPTY, name -> name, (lost, _) -> losses.add(lost), NEWEST);
   private final TableMetadataStore expected =
-      new TableMetadataStore(Map.of(), name -> name, (lost, _) -> expectedLosses.add(lost), NEWEST);
+      new TableMetadataStore(
+          Map.of(),
+          HistoryImage.EMPTY,
+          name -> name,
+          (lost, _) -> expectedLosses.add(lost),
+          NEWEST);
   private long attempt = 1;
   private int task;
 
@@ -80,6 +86,7 @@ class TableExcerptTest {
           tables =
               new TableMetadataStore(
                   Map.of("t", new TableVersionSetFormat.Decoder().decode(saved)),
+                  HistoryImage.EMPTY,
                   name -> name,
                   (lost, _) -> losses.add(lost),
                   NEWEST);

@@ -31,10 +31,17 @@ enum StatementEffect {
       case SqlStatement.ChangeRows change -> changing(change.syntax());
       case SqlStatement.AlterColumns _, SqlStatement.ReplaceSubpartition _ -> EDITS;
       case SqlStatement.ChangeSchema change ->
-          change.command() instanceof SchemaCommand.DropObjects
-                  || change.command() instanceof SchemaCommand.RenameObject
-              ? REMOVES
-              : KEEPS;
+          switch (change.command()) {
+            case SchemaCommand.DropObjects _,
+                SchemaCommand.PurgeTables _,
+                SchemaCommand.RenameObject _ ->
+                REMOVES;
+            case SchemaCommand.CloneTable clone ->
+                clone.orReplace() ? REPLACES : clone.ifNotExists() ? MAY_CREATE : CREATES;
+            case SchemaCommand.UndropTable _ -> CREATES;
+            case SchemaCommand.RestoreTable _ -> EDITS;
+            default -> KEEPS;
+          };
       default -> KEEPS;
     };
   }

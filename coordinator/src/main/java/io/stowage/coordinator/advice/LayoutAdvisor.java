@@ -24,6 +24,7 @@ import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.TableScan;
 import io.stowage.model.plan.TableWrite;
+import io.stowage.model.schema.PastTableName;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.SqlIdentifiers;
 import io.stowage.model.table.Table;
@@ -135,6 +136,7 @@ public final class LayoutAdvisor {
   private static boolean reusesLayouts(JobRecord job) {
     return job.state() == JobState.DONE
         && !job.inputs().isEmpty()
+        && job.inputs().stream().noneMatch(input -> PastTableName.isOne(input.table()))
         && !job.submission().principal().equals(UserIdentity.SYSTEM)
         && "aware".equals(job.submission().settings().get(JobSubmissionCodec.PLANNER));
   }

@@ -102,7 +102,8 @@ final class JobLifecycle {
                   context.patience(),
                   monitor,
                   cancellation,
-                  jobClient::isBehindOlderWriter)
+                  jobClient::isBehindOlderWriter,
+                  new EvictionAwaiter(context.catalog(), cancellation)::isRoomComing)
               .run(settings -> attempt(settings, ticket));
       if (outcome instanceof AttemptOutcome.Recorded recorded) {
         count(recorded.job());

@@ -35,6 +35,7 @@ final class JobRetryLoop {
   private final JobMetricsCollector metrics;
   private final StatementCancellation cancellation;
   private final BooleanSupplier isBehindOlderWriter;
+  private final BooleanSupplier isRoomComing;
   private final RetryBackoff outage;
   private OptimizerSettings settings;
   private int lostRaces;
@@ -45,7 +46,9 @@ final class JobRetryLoop {
       Duration patience,
       JobMonitor monitor,
       StatementCancellation cancellation,
-      BooleanSupplier isBehindOlderWriter) {
+      BooleanSupplier isBehindOlderWriter,
+      BooleanSupplier isRoomComing) {
+    this.isRoomComing = isRoomComing;
     this.isBehindOlderWriter = isBehindOlderWriter;
     this.request = request;
     this.monitor = monitor;
@@ -93,6 +96,11 @@ final class JobRetryLoop {
           metrics.replanned();
         } else if (e.state() == SqlState.INTERNAL_ERROR) {
           fallBack(e);
+        } else if (e.state() == SqlState.DISK_FULL
+            && isRoomComing.getAsBoolean()
+            && outage.pauseUnlessExhausted(cancellation)) {
+          monitor.log("is tried again, since history has been evicted: " + e.getMessage());
+          metrics.retried();
         } else {
           throw e;
         }

@@ -35,7 +35,8 @@ record SystemTableQuery(
     JobMonitor monitor) {
   AttemptOutcome.Final run() {
     try {
-      return new JobRetryLoop(request, context.patience(), monitor, cancellation, () -> false)
+      return new JobRetryLoop(
+              request, context.patience(), monitor, cancellation, () -> false, () -> false)
           .run(this::attempt);
     } catch (CatalogUnreachableException e) {
       throw e;

@@ -11,9 +11,9 @@ import java.util.List;
 import java.util.function.Function;
 
 /**
- * Runs repair and scrubbing in the background. Every coordinator has one of these, but only the
- * longest-serving coordinator does the work. If two briefly do it at once, work is repeated and
- * nothing is harmed.
+ * Runs repair, scrubbing and the trimming of history in the background. Every coordinator has one
+ * of these, but only the longest-serving coordinator does the work. If two briefly do it at once,
+ * work is repeated and nothing is harmed.
  */
 public final class ReplicaMaintenance implements AutoCloseable {
   private static final Duration OFF_DUTY = Duration.ofSeconds(1);
@@ -22,6 +22,7 @@ public final class ReplicaMaintenance implements AutoCloseable {
   private final ReplicaRepairer repairer;
   private final PeriodicTask repairing;
   private final PeriodicTask scrubbing;
+  private final PeriodicTask trimming;
 
   /** Starts at once, so the membership must have started. */
   public ReplicaMaintenance(
@@ -38,6 +39,11 @@ public final class ReplicaMaintenance implements AutoCloseable {
     repairing =
         onDuty("repair", topology -> repairer.round(topology, Instant.now()), repairer::standBy);
     scrubbing = onDuty("the scrub", scrubber::step, () -> {});
+    var trimmer =
+        new HistoryTrimmer(
+            catalog, worker -> membership.loadMonitor().activity(worker).spareDiskBytes());
+    trimming = onDuty("the trimming of history", _ -> trimmer.step(Instant.now()), () -> {});
+    trimming.start();
     repairing.start();
     scrubbing.start();
   }
@@ -66,5 +72,6 @@ public final class ReplicaMaintenance implements AutoCloseable {
   public void close() {
     repairing.close();
     scrubbing.close();
+    trimming.close();
   }
 }

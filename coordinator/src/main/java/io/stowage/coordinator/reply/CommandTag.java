@@ -85,6 +85,11 @@ public record CommandTag(String command, OptionalLong rows) {
       case SchemaCommand.CreateView _ -> "CREATE VIEW";
       case SchemaCommand.DropObjects drop -> "DROP " + drop.kind();
       case SchemaCommand.RenameObject rename -> "ALTER " + rename.kind();
+      case SchemaCommand.CloneTable _ -> "CREATE TABLE";
+      case SchemaCommand.RestoreTable _, SchemaCommand.SetRetention _ -> "ALTER TABLE";
+      case SchemaCommand.PurgeDropped _ -> "PURGE TABLE";
+      case SchemaCommand.UndropTable _ -> "UNDROP TABLE";
+      case SchemaCommand.PurgeTables _ -> "DROP TABLE";
       case SchemaCommand.SetComment _ -> "COMMENT";
       case SchemaCommand.CommitTransaction _ -> "COMMIT";
     };

@@ -41,7 +41,10 @@ record ReplayedTemporaryWrites(TransactionWorkspace workspace) {
   /** A DROP of published objects still drops the temporary ones that it names beside them. */
   Optional<StatementReply> dropAmong(StatementRequest request) {
     if (request.statement() instanceof SqlStatement.ChangeSchema change
-        && change.command() instanceof SchemaCommand.DropObjects drop) {
+        && (change.command() instanceof SchemaCommand.PurgeTables purge
+                ? purge.asDrop()
+                : change.command())
+            instanceof SchemaCommand.DropObjects drop) {
       List<String> own = drop.names().stream().filter(ObjectNames::isTemporary).toList();
       var rest = new SchemaCommand.DropObjects(drop.kind(), own, true, drop.cascade());
       if (!own.isEmpty()) {
@@ -59,6 +62,8 @@ record ReplayedTemporaryWrites(TransactionWorkspace workspace) {
               Optional.of(
                   MissedWritePlaceholder.creation(
                       rename.newName(), rename.kind() == ObjectKind.VIEW));
+          case SqlStatement.ChangeSchema(String _, SchemaCommand.CloneTable clone) ->
+              Optional.of(MissedWritePlaceholder.creation(clone.name(), false));
           case SqlStatement.ChangeSchema _, SqlStatement.DropTable _ -> Optional.empty();
           case SqlStatement other ->
               other

@@ -43,7 +43,8 @@ final class SessionNameResolver {
   ResolvedStatement resolve(
       SqlStatement statement, JobSettings settings, List<String> searchPath, long transaction) {
     NameResolution resolution = resolution(statement, settings.user(), searchPath, transaction);
-    SqlStatement resolved = StatementParser.resolve(statement, resolution);
+    SqlStatement resolved =
+        settings.timeZone().apply(() -> StatementParser.resolve(statement, resolution));
     if (resolved.changes().stream().anyMatch(ObjectNames::isTemporary)) {
       temporaryTables.open();
     }

@@ -37,6 +37,8 @@ public final class SystemTableScanInliner {
               SecondLayoutsSystemTable.TABLE,
               AdviceSystemTable.TABLE,
               LocationsSystemTable.TABLE,
+              HistorySystemTables.TABLE_HISTORY,
+              HistorySystemTables.TOTALS,
               SchemaSystemTables.SCHEMAS,
               SchemaSystemTables.VIEWS,
               SchemaSystemTables.VIEW_INPUTS,

@@ -15,6 +15,7 @@ import io.stowage.model.plan.StreamAggregate;
 import io.stowage.model.plan.TableScan;
 import io.stowage.model.plan.UnionAll;
 import io.stowage.model.property.Distribution;
+import io.stowage.model.schema.PastTableName;
 import io.stowage.model.stage.NaiveShuffleMeteringPoints;
 import io.stowage.model.table.NamedStoredJoin;
 import io.stowage.model.table.Table;
@@ -66,6 +67,16 @@ public final class LayoutUsageRecorder {
   /** Empty if the job exchanged no table scan and read no second layout. */
   public static Optional<LayoutUsage> of(
       ExecutedPlan executed, Optional<LogicalQuery> query, TableLookup tables, int slices) {
+    if (executed
+        .plan()
+        .nodes()
+        .anyMatch(
+            node ->
+                node.operator() instanceof TableScan scan
+                    && PastTableName.isOne(scan.scan().table()))) {
+      // No layout can be given to the past.
+      return Optional.empty();
+    }
     LayoutUsageRecorder recorder = new LayoutUsageRecorder(executed, tables, slices);
     return Optional.of(
             new LayoutUsage(recorder.exchanges(query), recorder.reads(), recorder.crossings()))

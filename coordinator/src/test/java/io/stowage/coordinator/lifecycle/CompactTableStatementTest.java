@@ -223,7 +223,10 @@ class CompactTableStatementTest extends InMemoryClusterTestBase {
     List<FileId> old = cluster.manifest("t").files().stream().map(DataFile::id).toList();
     Supplier<List<FileId>> dead =
         () ->
-            cluster.catalog().call(new CatalogQuery.FindGarbage(new WorkerId("w0"), 0, old)).dead();
+            cluster
+                .catalogWithoutHistory()
+                .call(new CatalogQuery.FindGarbage(new WorkerId("w0"), 0, old))
+                .dead();
     SessionTestClient other = elsewhere();
     cluster
         .first()

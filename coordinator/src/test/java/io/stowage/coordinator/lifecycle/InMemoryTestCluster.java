@@ -9,6 +9,7 @@ import io.stowage.catalog.node.WorkerSpec;
 import io.stowage.catalog.reply.ReplicaRepairList;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.CatalogRequest;
+import io.stowage.catalog.request.HistoryCatalogCommand;
 import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.catalog.request.ReplicaReport;
@@ -381,5 +382,11 @@ public final class InMemoryTestCluster implements AutoCloseable {
   public void close() {
     coordinators.forEach(node -> node.jobs.close());
     engine.close();
+  }
+
+  /** Evicts all kept versions first, so that only tables and pins keep files. */
+  Catalog catalogWithoutHistory() {
+    catalog().call(new HistoryCatalogCommand.EvictHistory(Map.of(), 0));
+    return catalog();
   }
 }

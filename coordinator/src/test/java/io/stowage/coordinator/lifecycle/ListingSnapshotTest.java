@@ -151,7 +151,7 @@ class ListingSnapshotTest extends InMemoryClusterTestBase {
     Supplier<List<FileId>> dead =
         () ->
             cluster
-                .catalog()
+                .catalogWithoutHistory()
                 .call(new CatalogQuery.FindGarbage(new WorkerId("w0"), 0, files))
                 .dead();
     cluster

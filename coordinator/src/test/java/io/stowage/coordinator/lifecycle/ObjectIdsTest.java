@@ -96,7 +96,7 @@ class ObjectIdsTest extends InMemoryClusterTestBase {
     try (InMemoryTestCluster.PausePoint hold = cluster.holdTasks()) {
       job = client.start("CREATE TABLE copied AS SELECT a FROM t");
       hold.awaitArrival();
-      other.run("ALTER TABLE t RENAME TO x; ALTER TABLE u RENAME TO t; DROP TABLE x");
+      other.run("ALTER TABLE t RENAME TO x; ALTER TABLE u RENAME TO t; DROP TABLE x PURGE");
     }
     job.join();
 

@@ -342,7 +342,7 @@ class SchemasAndViewsTest extends InMemoryClusterTestBase {
     other.run("CREATE TEMP TABLE t (k INTEGER)");
     other.run("DISCARD TEMP");
     client.session().close();
-    other.run("DROP TABLE t");
+    other.run("DROP TABLE t PURGE");
     assertThat(cluster.catalog().call(new CatalogQuery.CountReplicasByWorker())).isEmpty();
   }
 

@@ -141,7 +141,7 @@ class TransactionsTest extends InMemoryClusterTestBase {
     assertThat(client.run("SELECT count(*) FROM system.grants")).isEqualTo("0");
     assertThat(client.run("SHOW planner")).isEqualTo("aware");
     assertThat(files).allMatch(this::isLive);
-    client.run("DROP TABLE t");
+    client.run("DROP TABLE t PURGE");
     assertThat(replicas()).isEmpty();
   }
 
@@ -468,7 +468,7 @@ class TransactionsTest extends InMemoryClusterTestBase {
 
   @Test
   void aClientThatLeavesRollsBack() {
-    other.run("DROP TABLE t");
+    other.run("DROP TABLE t PURGE");
     client.run("BEGIN; CREATE TABLE u AS SELECT 1");
     assertThat(replicas()).isNotEmpty();
 

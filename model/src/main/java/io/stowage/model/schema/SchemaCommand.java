@@ -3,6 +3,7 @@ package io.stowage.model.schema;
 import io.stowage.model.table.View;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * A statement that the catalog executes atomically without workers, because it reads and writes no
@@ -31,6 +32,41 @@ public sealed interface SchemaCommand {
   /** Publishes all that the session's transaction has written, or nothing. */
   record CommitTransaction() implements SchemaCommand {}
 
+  /** The commands that use or change the history of tables. */
+  sealed interface OnHistory extends SchemaCommand {}
+
+  /** Makes a table that shares the files of a source, which may be a {@link PastTableName}. */
+  record CloneTable(String name, String source, boolean orReplace, boolean ifNotExists)
+      implements OnHistory {}
+
+  /** Gives a table the definition and rows of a {@link PastTableName}, as a new version. */
+  record RestoreTable(String name, String source, boolean ifExists) implements OnHistory {}
+
+  /** Brings back the table that was last dropped under this name. */
+  record UndropTable(String name) implements OnHistory {}
+
+  /** Without a time, the table has the default retention again. */
+  record SetRetention(String name, OptionalLong millis, boolean ifExists) implements OnHistory {}
+
+  /** Drops tables with their history. A free name means the tables that were dropped under it. */
+  record PurgeTables(List<String> names, boolean ifExists, boolean cascade) implements OnHistory {
+    public DropObjects asDrop() {
+      return new DropObjects(ObjectKind.TABLE, names, ifExists, cascade);
+    }
+  }
+
+  /** Ends the history of the tables that were dropped under a name, whatever has that now. */
+  record PurgeDropped(String name) implements OnHistory {}
+
+  /** The table whose rows the command passes on. */
+  default Optional<String> reads() {
+    return switch (this) {
+      case CloneTable clone -> Optional.of(clone.source());
+      case RestoreTable restore -> Optional.of(restore.source());
+      default -> Optional.empty();
+    };
+  }
+
   /** The objects that the command names. */
   default List<String> objects() {
     return switch (this) {
@@ -40,6 +76,12 @@ public sealed interface SchemaCommand {
       case RenameObject rename -> List.of(rename.name(), rename.newName());
       case SetComment comment -> List.of(comment.name());
       case CommitTransaction _ -> List.of();
+      case CloneTable clone -> List.of(clone.name());
+      case RestoreTable restore -> List.of(restore.name());
+      case UndropTable undrop -> List.of(undrop.name());
+      case SetRetention retention -> List.of(retention.name());
+      case PurgeDropped purge -> List.of(purge.name());
+      case PurgeTables purge -> purge.names();
     };
   }
 }

@@ -78,6 +78,12 @@ public record Table(
         constraints);
   }
 
+  /** The same definition and rows, as a new layout version and data version. */
+  public Table atVersion(long version) {
+    return new Table(
+        name, fields, layout, version, version, uniqueKeys, statistics, secondLayouts, constraints);
+  }
+
   public Table withStatistics(TableStatistics other) {
     return new Table(
         name,

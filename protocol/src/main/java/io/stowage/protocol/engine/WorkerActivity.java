@@ -9,13 +9,19 @@ import java.util.List;
  * @param sentBytes all that its process has sent to other nodes since it started
  * @param stages how far it has come with the task batches that it has started and not yet answered
  * @param process a number that is new whenever the worker restarts, or zero if it is not known
+ * @param spareDiskBytes its free space, and what its temporary files take
  */
 public record WorkerActivity(
-    int busyCores, long sentBytes, List<StageProgress> stages, long process) {
+    int busyCores, long sentBytes, List<StageProgress> stages, long process, long spareDiskBytes) {
   public static final WorkerActivity NONE = new WorkerActivity(0, 0, List.of(), 0);
 
   public WorkerActivity {
     stages = List.copyOf(stages);
+  }
+
+  /** For a worker whose disks are not known to be short of room. */
+  public WorkerActivity(int busyCores, long sentBytes, List<StageProgress> stages, long process) {
+    this(busyCores, sentBytes, stages, process, Long.MAX_VALUE);
   }
 
   /**

@@ -16,6 +16,7 @@ public final class ActivityMessageCodec {
         MembershipProto.WorkerActivity.newBuilder()
             .setBusyCores(activity.busyCores())
             .setSentBytes(activity.sentBytes())
+            .setSpareDiskBytes(activity.spareDiskBytes())
             .setProcess(activity.process());
     for (WorkerActivity.StageProgress stage : activity.stages()) {
       message
@@ -45,7 +46,8 @@ public final class ActivityMessageCodec {
                         it.getStalled(),
                         it.getDiskWaitMillis()))
             .toList(),
-        message.getProcess());
+        message.getProcess(),
+        message.getSpareDiskBytes());
   }
 
   public static ActivityProto.JobActivities encodeJobs(List<JobActivity> jobs) {

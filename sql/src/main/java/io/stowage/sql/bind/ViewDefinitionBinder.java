@@ -7,6 +7,7 @@ import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.schema.ObjectNames;
+import io.stowage.model.schema.PastTableName;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.View;
 import io.stowage.model.type.DataType;
@@ -99,6 +100,11 @@ public record ViewDefinitionBinder(StatementBinder binder) {
   }
 
   private static void requireStorable(SqlStatement.CreateView create) {
+    if (create.reads().stream().anyMatch(PastTableName::isOne)) {
+      throw new StowageException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "a view cannot read a table FOR ... AS OF, since that version will expire; CLONE it instead");
+    }
     if (create.query().text().length() > MOST_CHARS) {
       throw new StowageException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,

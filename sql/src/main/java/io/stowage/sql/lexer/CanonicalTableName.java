@@ -3,6 +3,7 @@ package io.stowage.sql.lexer;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.ObjectNames;
+import io.stowage.model.schema.PastTableName;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
@@ -14,9 +15,16 @@ import java.util.stream.Collectors;
 public final class CanonicalTableName {
   private CanonicalTableName() {}
 
+  /** A name that stands for a table FOR ... AS OF. No text can spell it, since it is a string. */
+  public static List<SqlToken> standingFor(PastTableName past, SqlToken at) {
+    return List.of(at.synthetic(SqlToken.Kind.STRING, past.toString()));
+  }
+
   /** The name of something that exists. Without a schema, it is found on the search path. */
   public static String of(List<SqlToken> parts) {
-    return of(parts, NameResolution::existing);
+    return parts.getFirst().kind() == SqlToken.Kind.STRING
+        ? parts.getFirst().value()
+        : of(parts, NameResolution::existing);
   }
 
   /** The parts as they were written, joined by dots. */

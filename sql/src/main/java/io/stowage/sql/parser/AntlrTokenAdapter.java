@@ -55,7 +55,10 @@ final class AntlrTokenAdapter {
     List<CommonToken> typed = new ArrayList<>(tokens.size());
     for (SqlToken token : tokens.subList(0, tokens.size() - 1)) {
       boolean aroundQuery = aroundQueries.get(typed.size());
-      int type = isOnlyName(typed.size()) ? QueryGrammarParser.NAME : type(token);
+      int type =
+          isOnlyName(typed.size())
+              ? QueryGrammarParser.NAME
+              : startsPastPoint(typed.size()) ? QueryGrammarParser.FOR_PAST : type(token);
       typed.add(new CommonToken(aroundQuery ? QueryGrammarParser.QUERY_PARENTHESIS : type, ""));
     }
     typed.add(new CommonToken(QueryGrammarParser.EOF, ""));
@@ -100,6 +103,13 @@ final class AntlrTokenAdapter {
           .anyMatch(token -> !token.isName() && !token.is(","));
     }
     return next.kind() != SqlToken.Kind.SYMBOL && !next.isOneOf(AFTER_NAME);
+  }
+
+  private boolean startsPastPoint(int position) {
+    return tokens.get(position).is("for")
+        && position + 3 < tokens.size()
+        && tokens.get(position + 2).is("as")
+        && tokens.get(position + 3).is("of");
   }
 
   /** ASOF is not reserved. It is a keyword only between a complete source and the word JOIN. */

@@ -2,10 +2,13 @@ package io.stowage.sql.parser;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.plan.JoinKind;
+import io.stowage.model.schema.PastTableName;
 import io.stowage.model.table.Field;
+import io.stowage.sql.lexer.AsOfClause;
 import io.stowage.sql.lexer.CanonicalTableName;
 import io.stowage.sql.lexer.IcebergTableReference;
 import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.AliasContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.AllColumnsContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.DerivedSourceContext;
@@ -268,6 +271,7 @@ final class QueryAstBuilder {
 
   private FromClauseItem source(SourceContext source) {
     return switch (source) {
+      case NamedSourceContext table when table.pastPoint() != null -> past(table);
       case NamedSourceContext table -> named(table.qualifiedName(), table.alias());
       case DerivedSourceContext derived ->
           new FromClauseItem.DerivedTable(
@@ -320,6 +324,26 @@ final class QueryAstBuilder {
         .map(expressions::label)
         .or(() -> Optional.ofNullable(alias.table).map(tokens::first))
         .map(name -> new Alias(name, List.of()));
+  }
+
+  private FromClauseItem past(NamedSourceContext source) {
+    List<SqlToken> written = expressions.parts(source.qualifiedName());
+    if (IcebergTableReference.of(written).isPresent()) {
+      throw written
+          .getFirst()
+          .unsupported(
+              "FOR ... AS OF on an Iceberg table", "use read_iceberg with as_of or snapshot_id");
+    }
+    if (written.size() == 1 && withNames.contains(written.getFirst().value())) {
+      throw written.getFirst().unsupported("FOR ... AS OF on a WITH query");
+    }
+    TokenCursor clause = tokens.cursor(source.pastPoint());
+    PastTableName past = AsOfClause.parse(clause, CanonicalTableName.of(written));
+    clause.expectEnd();
+    tables.put(past.toString(), past.toString());
+    return new FromClauseItem.NamedTable(
+        CanonicalTableName.standingFor(past, written.getFirst()),
+        alias(source.alias()).or(() -> Optional.of(new Alias(written.getLast(), List.of()))));
   }
 
   private FromClauseItem named(QualifiedNameContext written, @Nullable AliasContext alias) {

@@ -1,5 +1,6 @@
 package io.stowage.sql.statement;
 
+import io.stowage.model.type.SqlTimeZone;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.parser.ParsedQuery;
 import io.stowage.sql.syntax.QueryExpression;
@@ -11,6 +12,10 @@ import org.jspecify.annotations.Nullable;
 /** A query, kept as tokens until it is first used, and then parsed once. */
 public final class LazilyParsedQuery {
   private final List<SqlToken> tokens;
+
+  /** A time after AS OF is read in this zone. */
+  private final SqlTimeZone zone = SqlTimeZone.current();
+
   private volatile @Nullable ParsedQuery parsed;
 
   /** The last token only marks the end. */
@@ -60,7 +65,7 @@ public final class LazilyParsedQuery {
   private ParsedQuery parsed() {
     ParsedQuery query = parsed;
     if (query == null) {
-      query = ParsedQuery.parse(tokens);
+      query = zone.apply(() -> ParsedQuery.parse(tokens));
       parsed = query;
     }
     return query;

@@ -1,5 +1,6 @@
 package io.stowage.sql.statement;
 
+import io.stowage.model.type.SqlTimeZone;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.parser.ParsedRowChange;
 import java.util.List;
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** A DELETE, UPDATE or MERGE, kept as tokens until it is first used, and then parsed once. */
 public final class LazilyParsedRowChange {
   private final List<SqlToken> tokens;
+  private final SqlTimeZone zone = SqlTimeZone.current();
   private volatile @Nullable ParsedRowChange parsed;
 
   LazilyParsedRowChange(List<SqlToken> statement) {
@@ -23,7 +25,7 @@ public final class LazilyParsedRowChange {
   public ParsedRowChange parsed() {
     ParsedRowChange change = parsed;
     if (change == null) {
-      change = ParsedRowChange.parse(tokens);
+      change = zone.apply(() -> ParsedRowChange.parse(tokens));
       parsed = change;
     }
     return change;

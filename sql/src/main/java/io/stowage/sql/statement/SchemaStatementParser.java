@@ -38,9 +38,13 @@ record SchemaStatementParser(TokenCursor tokens, String text) {
     do {
       names.add(existing(kind));
     } while (tokens.accept(","));
+    boolean purge = kind == ObjectKind.TABLE && tokens.accept("purge");
     boolean cascade = tokens.accept("cascade");
     if (!cascade) {
       tokens.accept("restrict");
+    }
+    if (purge || (kind == ObjectKind.TABLE && tokens.accept("purge"))) {
+      return statement(new SchemaCommand.PurgeTables(List.copyOf(names), ifExists, cascade));
     }
     return kind == ObjectKind.TABLE && names.size() == 1
         ? new SqlStatement.DropTable(text, names.iterator().next(), ifExists, cascade)
@@ -70,7 +74,9 @@ record SchemaStatementParser(TokenCursor tokens, String text) {
     if (kind != ObjectKind.TABLE) {
       throw tokens.peek().syntaxError("RENAME TO or OWNER TO");
     }
-    return ofTable.apply(name, ifExists);
+    return new HistoryStatementParser(tokens, text)
+        .alter(name, ifExists)
+        .orElseGet(() -> ofTable.apply(name, ifExists));
   }
 
   /** What follows COMMENT. An empty text removes the comment, as NULL does. */

@@ -2,6 +2,7 @@ package io.stowage.sql.statement;
 
 import com.google.common.collect.Sets;
 import io.stowage.model.access.AccessCommand;
+import io.stowage.model.schema.PastTableName;
 import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.SqlIdentifiers;
@@ -330,7 +331,8 @@ public sealed interface SqlStatement {
       case Truncate _ -> Set.of();
       case CopyToLocation copy -> copy.query().tables();
       case CreateView create -> create.query().tables();
-      case ChangeSchema _, Savepoint _ -> Set.of();
+      case ChangeSchema change -> change.command().reads().map(Set::of).orElse(Set.of());
+      case Savepoint _ -> Set.of();
       case WriteToIceberg iceberg -> iceberg.write().reads();
       case SetLayout alter -> Set.of(alter.table());
       case AlterColumns alter -> alter.changesTypes() ? Set.of(alter.table()) : Set.of();
@@ -364,6 +366,7 @@ public sealed interface SqlStatement {
   /** All the tables, views and schemas that it names. */
   default Stream<String> names() {
     SqlStatement subject = this instanceof Explain explain ? explain.statement() : this;
-    return Stream.concat(subject.changes().stream(), subject.reads().stream());
+    return Stream.concat(
+        subject.changes().stream(), subject.reads().stream().map(PastTableName::tableOf));
   }
 }

@@ -3,7 +3,9 @@ package io.stowage.sql.statement;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.NameResolution;
+import io.stowage.model.schema.PastTableName;
 import io.stowage.model.table.Field;
+import io.stowage.sql.lexer.AsOfClause;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.statement.SqlStatement.IfExists;
@@ -70,7 +72,10 @@ public final class StatementParser {
    * makes of them. Errors then give line and column within the statement's own text.
    */
   public static SqlStatement resolve(SqlStatement statement, NameResolution resolution) {
-    if (resolution.isAllPublic()) {
+    boolean needsZone =
+        AsOfClause.mayBeIn(statement.text())
+            && statement.reads().stream().anyMatch(PastTableName::isOne);
+    if (resolution.isAllPublic() && !needsZone) {
       return statement;
     }
     List<SqlToken> tokens = TokenCursor.of(statement.text()).takeUntil(_ -> false);
@@ -118,6 +123,8 @@ public final class StatementParser {
       case "drop" -> new SchemaStatementParser(tokens, text).drop();
       case "alter" -> new SchemaStatementParser(tokens, text).alter(this::alter);
       case "comment" -> new SchemaStatementParser(tokens, text).comment();
+      case "purge" -> new HistoryStatementParser(tokens, text).purge();
+      case "undrop" -> new HistoryStatementParser(tokens, text).undrop();
       case "explain" -> explain();
       default ->
           new SessionStatementParser(tokens, text).statement(verb).orElseThrow(verb::syntaxError);
@@ -161,6 +168,9 @@ public final class StatementParser {
                         tokens,
                         temporary,
                         orReplace ? NameResolution::replaced : NameResolution::created));
+    if (tokens.accept("clone")) {
+      return new HistoryStatementParser(tokens, text).cloneInto(table, ifExists);
+    }
     if (tokens.peek().is("(") && tokens.peek(2).isName()) {
       Set<String> taken = new HashSet<>();
       List<ColumnDefinition> fields =

@@ -8,14 +8,24 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** One of a worker's data folders, which stands for the disk that it is on. */
 public final class Disk {
+  /** More than any disk has, and small enough to be added up. */
+  private static final long UNMEASURED = 1L << 52;
+
   private final Path folder;
   private final DiskScheduler scheduler = new DiskScheduler();
   private final AtomicBoolean suspected = new AtomicBoolean();
   private volatile long freeBytes;
+  private final LongAdder tempBytes = new LongAdder();
+
+  /** Free space and temporary files together: at the last check, and at a recent error. */
+  private volatile long spareBytes = UNMEASURED;
+
+  private volatile long spareAtError = UNMEASURED;
 
   /** What the file system called the folder at the first check. */
   private volatile @Nullable Object identity;
@@ -31,6 +41,21 @@ public final class Disk {
   /** Notes an error that may be the whole disk's, so that its next check is thorough. */
   public void suspect() {
     suspected.set(true);
+    try {
+      // A write that has failed is about to free what it took.
+      spareAtError = Files.getFileStore(folder).getUsableSpace() + tempBytes.sum();
+    } catch (IOException | UnsupportedOperationException _) {
+      spareAtError = UNMEASURED;
+    }
+  }
+
+  /** The least room that tables have lately had to grow, if temporary files made way. */
+  long spareBytes() {
+    return Math.min(spareBytes, spareAtError);
+  }
+
+  void addTempBytes(long more) {
+    tempBytes.add(more);
   }
 
   DiskScheduler scheduler() {
@@ -49,7 +74,10 @@ public final class Disk {
   void check() throws IOException {
     requireSameFolder();
     freeBytes = Files.getFileStore(folder).getUsableSpace();
-    if (suspected.getAndSet(false)) {
+    spareBytes = freeBytes + tempBytes.sum();
+    if (!suspected.getAndSet(false)) {
+      spareAtError = UNMEASURED;
+    } else {
       try (FileChannel probe =
           FileChannel.open(
               folder.resolve("probe"),

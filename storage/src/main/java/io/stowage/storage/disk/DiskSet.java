@@ -55,6 +55,11 @@ public final class DiskSet {
     return least;
   }
 
+  /** See {@link Disk#spareBytes}. It never waits for a disk. */
+  public long spareBytes() {
+    return working.stream().mapToLong(Disk::spareBytes).sum();
+  }
+
   /** How many disks have been given up. */
   public int failures() {
     return count - working.size();
@@ -110,10 +115,7 @@ public final class DiskSet {
   public CompletableFuture<Void> check() {
     List<Disk> disks = working;
     return CompletableFuture.allOf(
-        disks.stream()
-            .filter(_ -> disks.size() > 1)
-            .map(this::check)
-            .toArray(CompletableFuture<?>[]::new));
+        disks.stream().map(this::check).toArray(CompletableFuture<?>[]::new));
   }
 
   private CompletableFuture<Boolean> check(Disk disk) {

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * A file that is gone when it is closed or the process ends. Reads that follow on from each other
@@ -14,6 +15,7 @@ public final class TempFile implements Closeable {
   private final FileChannel channel;
   private final Disk disk;
   private final ReadAheadFile reader;
+  private final AtomicLong counted = new AtomicLong();
   private volatile long size;
   private volatile long lastReadEnd;
 
@@ -36,6 +38,11 @@ public final class TempFile implements Closeable {
       throw e;
     }
     size = end;
+    counted.addAndGet(end - start);
+    disk.addTempBytes(end - start);
+    if (!channel.isOpen()) {
+      uncount();
+    }
     return start;
   }
 
@@ -60,6 +67,14 @@ public final class TempFile implements Closeable {
 
   @Override
   public void close() throws IOException {
-    channel.close();
+    try {
+      channel.close();
+    } finally {
+      uncount();
+    }
+  }
+
+  private void uncount() {
+    disk.addTempBytes(-counted.getAndSet(0));
   }
 }

@@ -217,7 +217,8 @@ public final class Worker implements WorkerApi, AutoCloseable {
                 .sorted(Comparator.comparing(stage -> !stage.stalled()))
                 .limit(MOST_STAGES_IN_A_HEARTBEAT)
                 .toList(),
-            process));
+            process,
+            store.disks().spareBytes()));
   }
 
   public MemoryPool memory() {

@@ -73,13 +73,12 @@ public final class MovesAndErasureScenario implements BiFunction<Long, Boolean, 
     private void prepare() throws InterruptedException {
       var admin =
           new SimulatedSqlClient(simulation, cluster, BuiltInUsers.ADMIN, PlannerMode.AWARE);
-      insist(admin, "CREATE USER " + USER);
-      insist(admin, "GRANT CREATE ON SCHEMA public TO " + USER);
-      insist(
-          clerk,
+      admin.insist("CREATE USER " + USER);
+      admin.insist("GRANT CREATE ON SCHEMA public TO " + USER);
+      clerk.insist(
           "CREATE TABLE t PARTITIONED BY HASH (k) AS SELECT k FROM generate_series(1::bigint, %d) g(k)"
               .formatted(rows));
-      insist(clerk, "CREATE VIEW total AS SELECT count(k) AS n FROM t");
+      clerk.insist("CREATE VIEW total AS SELECT count(k) AS n FROM t");
     }
 
     private void move() throws InterruptedException {
@@ -103,12 +102,11 @@ public final class MovesAndErasureScenario implements BiFunction<Long, Boolean, 
 
     private void erase() throws InterruptedException {
       String value = "zq8secret4kx" + erased.size();
-      insist(clerk, "ALTER TABLE t ADD COLUMN note TEXT");
-      insist(clerk, "UPDATE t SET note = '%s' WHERE k = 7".formatted(value));
+      clerk.insist("ALTER TABLE t ADD COLUMN note TEXT");
+      clerk.insist("UPDATE t SET note = '%s' WHERE k = 7".formatted(value));
       simulation.check(isOnDisk(value), "a value cannot be found on the disks", value);
-      insist(clerk, "ALTER TABLE t DROP COLUMN note");
-      insist(
-          clerk,
+      clerk.insist("ALTER TABLE t DROP COLUMN note");
+      clerk.insist(
           simulation.chance(0.5)
               ? "ALTER TABLE t COMPACT"
               : "BEGIN; ALTER TABLE t COMPACT; COMMIT");
@@ -142,12 +140,6 @@ public final class MovesAndErasureScenario implements BiFunction<Long, Boolean, 
 
     private Future<?> repeat(int steps, SimulationScenario.ClientTask step) {
       return SimulationScenario.start(process, () -> SimulationScenario.repeat(steps, clerk, step));
-    }
-
-    private static void insist(SimulatedSqlClient client, String sql) throws InterruptedException {
-      while (!client.write(sql)) {
-        client.pause();
-      }
     }
   }
 }

@@ -105,6 +105,13 @@ final class SimulatedSqlClient {
     return outcome instanceof SimulatedClientAnswer.Done;
   }
 
+  /** Sends a write under new keys until it succeeds. */
+  void insist(String sql) throws InterruptedException {
+    while (!write(sql)) {
+      pause();
+    }
+  }
+
   /** Sends a statement once, without a key. */
   SimulatedClientAnswer ask(String sql) throws InterruptedException {
     long since = simulation.nanos();

@@ -1,5 +1,6 @@
 package io.stowage.acceptance.simulation.scenario;
 
+import com.google.common.base.Suppliers;
 import com.google.common.hash.Hashing;
 import io.stowage.acceptance.simulation.catalog.SimulatedCatalogGroup;
 import io.stowage.acceptance.simulation.machine.SimulatedDisk;
@@ -19,6 +20,7 @@ import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.catalog.request.ReplicaCatalogCommand;
+import io.stowage.model.access.UserIdentity;
 import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.TableManifest;
@@ -31,6 +33,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -54,6 +57,9 @@ final class SimulationInvariantChecker implements SimulatedCatalogGroup.CommandO
 
   private List<DataFile> backedUp = List.of();
 
+  /** The kept versions as of the last command. */
+  private Supplier<List<TableManifest>> kept = List::of;
+
   SimulationInvariantChecker(SimulationEventLoop simulation, SimulatedCluster cluster) {
     this.simulation = simulation;
     this.cluster = cluster;
@@ -65,6 +71,7 @@ final class SimulationInvariantChecker implements SimulatedCatalogGroup.CommandO
   @Override
   public void applied(CatalogCommand<?> command, Object reply) {
     simulation.note(() -> CatalogCommandSummary.of(command, reply));
+    kept = Suppliers.memoize(() -> keptManifests().toList());
     checkNoFallback(command);
     switch (command) {
       case JobCatalogCommand.Submit submit when reply instanceof SubmitReply.Recorded recorded -> {
@@ -142,7 +149,8 @@ final class SimulationInvariantChecker implements SimulatedCatalogGroup.CommandO
       return Optional.empty();
     }
     List<DataFile> own = files.stream().filter(file -> file.holders().contains(host.id())).toList();
-    List<String> names = own.stream().map(SimulationInvariantChecker::nameOf).sorted().toList();
+    List<String> names =
+        own.stream().map(SimulationInvariantChecker::nameOf).sorted().distinct().toList();
     if (!names.equals(host.disk().names())) {
       return Optional.of(
           "a disk has garbage, or lacks a file: %s has %s in place of %s"
@@ -314,10 +322,32 @@ final class SimulationInvariantChecker implements SimulatedCatalogGroup.CommandO
   }
 
   private List<DataFile> currentFiles() {
-    return currentManifests().flatMap(TableManifest::allFiles).toList();
+    return currentManifests().flatMap(TableManifest::allFiles).distinct().toList();
   }
 
+  /** The versions that the history lists are held to all the same rules as the tables. */
   private Stream<TableManifest> currentManifests() {
+    return Stream.concat(tableManifests(), kept.get().stream());
+  }
+
+  private Stream<TableManifest> keptManifests() {
+    return cluster
+        .catalog
+        .peek(
+            new CatalogQuery.ListTableHistory(
+                UserIdentity.ADMIN, Optional.empty(), Optional.empty()))
+        .entries()
+        .stream()
+        .filter(entry -> entry.ending().isPresent())
+        .map(
+            entry ->
+                cluster
+                    .catalog
+                    .peek(new CatalogQuery.ReadKeptManifest(entry.serial()))
+                    .orElseThrow());
+  }
+
+  private Stream<TableManifest> tableManifests() {
     return cluster.catalog.peek(new CatalogQuery.ListTables("", CatalogQuery.MAX_PAGE)).stream()
         .flatMap(
             summary ->

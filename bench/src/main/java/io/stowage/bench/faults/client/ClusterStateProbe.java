@@ -1,5 +1,6 @@
 package io.stowage.bench.faults.client;
 
+import com.google.common.collect.Lists;
 import io.stowage.bench.faults.history.FaultHistoryEvent;
 import io.stowage.bench.faults.history.RecordedReply;
 import io.stowage.bench.faults.history.WriteEffect;
@@ -8,6 +9,7 @@ import java.io.StringReader;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -90,6 +92,25 @@ public final class ClusterStateProbe implements AutoCloseable {
       SELECT (SELECT sum(bytes * CASE WHEN layout LIKE 'REPLICATED%%' THEN %d ELSE %d END) FROM system.tables)
         + (SELECT coalesce(sum(bytes), 0) * %d FROM system.layouts)"""
             .formatted(workers, COPIES, LAYOUT_COPIES));
+  }
+
+  /** Ends the history of all tables, after which none of its files may stay. */
+  public void endHistory() throws IOException, InterruptedException {
+    String names = "SELECT DISTINCT name FROM system.table_history WHERE kept_until IS NOT NULL";
+    List<String> statements = new ArrayList<>();
+    for (List<@Nullable Object> row : client.lookUp(names).values()) {
+      statements.add("PURGE TABLE " + row.getFirst());
+    }
+    for (List<@Nullable Object> row : client.lookUp("SELECT name FROM system.tables").values()) {
+      statements.add("ALTER TABLE %s SET RETENTION '0'".formatted(row.getFirst()));
+    }
+    for (List<String> some : Lists.partition(statements, 100)) {
+      var _ =
+          client.submit(
+              "probe",
+              new WriteEffect.Unread(),
+              "BEGIN; %s; COMMIT".formatted(String.join("; ", some)));
+    }
   }
 
   /** Sends a small job, which leaves a key and a time in the catalog. */

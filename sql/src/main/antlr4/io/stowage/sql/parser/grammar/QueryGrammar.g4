@@ -5,7 +5,7 @@
 // EXISTS, is not a function's name.
 grammar QueryGrammar;
 
-tokens { NAME, STRING, NUMBER, PARAMETER, QUERY_PARENTHESIS, OPERATOR, UNKNOWN_SYMBOL }
+tokens { FOR_PAST, NAME, STRING, NUMBER, PARAMETER, QUERY_PARENTHESIS, OPERATOR, UNKNOWN_SYMBOL }
 
 singleQuery : query EOF ;
 
@@ -97,7 +97,7 @@ join
 joinKind : 'inner' | ('left' | 'right' | 'full') 'outer'? ;
 
 source
-  : 'only'? qualifiedName alias?                                           # namedSource
+  : 'only'? qualifiedName pastPoint? alias?                                # namedSource
   | lateral='lateral'? subquery alias?                                     # derivedSource
   | 'lateral'? functionName open
     (sourceArgument (',' sourceArgument)*)? ')'
@@ -110,6 +110,9 @@ typedAlias : ('as' label? | table=name) '(' typedName (',' typedName)* ')' ;
 typedName : name type ;
 
 sourceArgument : ((name | 'null') '=>')? expression ;
+
+// FOR_PAST is a FOR before TIMESTAMP AS OF or VERSION AS OF. AsOfClause reads the rest.
+pastPoint : FOR_PAST . 'as' . operand ;
 
 // As in PostgreSQL, a source that has no other alias takes ASOF for one.
 alias : ('as' label | name) names? | asof='asof' ;

@@ -1,0 +1,85 @@
+package io.stowage.catalog.reply;
+
+import io.stowage.catalog.job.TableGoals;
+import io.stowage.model.access.UserIdentity;
+import java.util.Optional;
+
+/**
+ * The time during which one name meant one version of one table. A compaction does not end it.
+ *
+ * @param serial rises with each entry of any table
+ * @param version the table's data version
+ * @param jobId the job that began it, or 0 if that was before the history
+ * @param bytes of one replica of its data files and deletion vectors
+ * @param ending empty while it is current
+ */
+public record HistoryEntry(
+    long serial,
+    long tableId,
+    String name,
+    long version,
+    long publishedAt,
+    long jobId,
+    long rows,
+    long bytes,
+    Optional<Ending> ending) {
+
+  /**
+   * How a version was replaced, renamed or dropped, and what is kept of it.
+   *
+   * @param latest the latest that {@code at} may have been, from which the retention counts
+   * @param payer for a retention that was set by hand, the owner against whose limit it counts
+   * @param heldBytes of the files that are kept on its account
+   * @param hasRemovedData whether its files have rows or columns that the next version does not
+   *     show
+   * @param columnsDroppedAt as in {@link TableGoals}
+   * @param keeperOfBounds who may know its range bounds, if they were taken from other tables
+   */
+  public record Ending(
+      long at,
+      long latest,
+      long retentionMillis,
+      Optional<UserIdentity> payer,
+      long heldBytes,
+      boolean hasRemovedData,
+      long columnsDroppedAt,
+      Optional<UserIdentity> keeperOfBounds) {
+    public long keptUntil() {
+      return latest + retentionMillis;
+    }
+
+    public Ending retained(long millis, Optional<UserIdentity> newPayer) {
+      return new Ending(
+          at,
+          latest,
+          millis,
+          newPayer,
+          heldBytes,
+          hasRemovedData,
+          columnsDroppedAt,
+          keeperOfBounds);
+    }
+
+    public Ending holdingMore(long moreBytes) {
+      return new Ending(
+          at,
+          latest,
+          retentionMillis,
+          payer,
+          heldBytes + moreBytes,
+          hasRemovedData,
+          columnsDroppedAt,
+          keeperOfBounds);
+    }
+  }
+
+  public HistoryEntry with(Ending other) {
+    return new HistoryEntry(
+        serial, tableId, name, version, publishedAt, jobId, rows, bytes, Optional.of(other));
+  }
+
+  public HistoryEntry withBytes(long other) {
+    return new HistoryEntry(
+        serial, tableId, name, version, publishedAt, jobId, rows, other, ending);
+  }
+}

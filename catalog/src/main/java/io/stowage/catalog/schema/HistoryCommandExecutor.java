@@ -1,0 +1,254 @@
+package io.stowage.catalog.schema;
+
+import io.stowage.catalog.access.AccessControl;
+import io.stowage.catalog.access.CatalogUser;
+import io.stowage.catalog.access.RequiredPrivilege;
+import io.stowage.catalog.job.TableGoals;
+import io.stowage.catalog.naming.StorageKeys;
+import io.stowage.catalog.reply.HistoryEntry;
+import io.stowage.catalog.table.TableMetadataStore;
+import io.stowage.catalog.table.TableVersion;
+import io.stowage.model.access.UserIdentity;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.ObjectKind;
+import io.stowage.model.schema.ObjectNames;
+import io.stowage.model.schema.PastTableName;
+import io.stowage.model.schema.SchemaCommand;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.ObjLongConsumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+
+/**
+ * Executes CLONE, RESTORE, UNDROP, SET RETENTION and DROP ... PURGE with one user's rights. The
+ * first three publish a new version that has the files of another. Every check comes before the
+ * first change.
+ *
+ * @param quota throws unless the user with this name may own so many more bytes
+ */
+record HistoryCommandExecutor(NamespaceEditor editor, ObjLongConsumer<String> quota) {
+  void execute(SchemaCommand.OnHistory command) {
+    switch (command) {
+      case SchemaCommand.CloneTable clone -> cloneTable(clone);
+      case SchemaCommand.RestoreTable(String name, String source, boolean ifExists) -> {
+        if (!ifExists || names().has(name)) {
+          replace(name, source, true);
+        }
+      }
+      case SchemaCommand.UndropTable(String name) -> undrop(name);
+      case SchemaCommand.SetRetention(String name, OptionalLong millis, boolean ifExists) -> {
+        if (!ifExists || names().has(name)) {
+          setRetention(name, millis);
+        }
+      }
+      case SchemaCommand.PurgeTables purge -> purge(purge);
+      case SchemaCommand.PurgeDropped(String name) ->
+          reader().droppedAs(name).map(HistoryEntry::tableId).forEach(this::endHistory);
+    }
+  }
+
+  private void cloneTable(SchemaCommand.CloneTable clone) {
+    String name = clone.name();
+    if (names().has(name) && clone.orReplace()) {
+      replace(name, clone.source(), false);
+    } else if (!names().has(name) || !clone.ifNotExists()) {
+      editor.requireFreeName(name);
+      PastTableReader.ReadableVersion source = read(clone.source());
+      requireRoom(editor.user().name(), name, source);
+      String key = names().keyForStoring(name);
+      objects().history().beforeChange(key);
+      access().setOwner(key, editor.user().name());
+      publish(name, source, false);
+      editor.noteNamed(name);
+    }
+  }
+
+  private void replace(String name, String sourceName, boolean withLayouts) {
+    editor.requireOwned(name, ObjectKind.TABLE);
+    PastTableReader.ReadableVersion source = read(sourceName);
+    if (source.tableId() != names().idOf(name)) {
+      editor.requireUnclaimed(name, Optional.empty());
+    }
+    requireRoom(access().ownerOf(names().keyOf(name)), name, source);
+    objects().history().beforeChange(names().keyForChange(name));
+    publish(name, source, withLayouts);
+  }
+
+  private void undrop(String name) {
+    editor.requireFreeName(name);
+    if (names().published().has(name)
+        && names().nameOfId(names().published().idOf(name)).isEmpty()) {
+      throw new StowageException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "\"%s\" was dropped by this transaction; ROLLBACK brings it back".formatted(name));
+    }
+    HistoryEntry last =
+        reader()
+            .droppedAs(name)
+            .filter(entry -> names().nameOfId(entry.tableId()).isEmpty())
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new StowageException(
+                        SqlState.UNDEFINED_TABLE,
+                        "no table of yours that was dropped as \"%s\" is kept; system.table_history lists what is"
+                            .formatted(name)));
+    DroppedTable dropped = objects().history().index().dropped(last.tableId()).orElseThrow();
+    PastTableReader.ReadableVersion source = reader().read(last);
+    String owner = (stillExists(dropped.owner()) ? dropped.owner() : editor.user()).name();
+    Set<String> gone =
+        dropped.grantees().stream()
+            .filter(grantee -> !stillExists(grantee))
+            .map(UserIdentity::name)
+            .collect(Collectors.toSet());
+    requireRoom(owner, name, source);
+    names().memory().requireRoomForGrants(owner, dropped.grants().size());
+    names().memory().requireRoomFor(owner, dropped.definition());
+
+    String key = objects().directory().put(names().scopedNameForChange(name), last.tableId());
+    objects().history().beforeChange(key);
+    access().setOwner(key, owner);
+    access()
+        .addGrants(
+            dropped.grants().stream()
+                .filter(grant -> !gone.contains(grant.grantee()))
+                .map(grant -> grant.on(key))
+                .toList());
+    if (!dropped.definition().equals(ObjectDefinition.empty(dropped.definition().key()))) {
+      objects().definitions().put(dropped.definition().copiedTo(key, name));
+    }
+    publish(name, source, true);
+    if (dropped.claimed()) {
+      access().noteNamedBy(owner, key);
+    }
+    editor.noteNamed(name);
+  }
+
+  private boolean stillExists(UserIdentity user) {
+    return access().find(user.name()).map(CatalogUser::principal).equals(Optional.of(user))
+        && names()
+            .transaction()
+            .filter(own -> own.workspace().successors.containsKey(user.name()))
+            .isEmpty();
+  }
+
+  private void setRetention(String name, OptionalLong millis) {
+    editor.requireOwned(name, ObjectKind.TABLE);
+    if (ObjectNames.isTemporary(name)) {
+      throw new StowageException(
+          SqlState.FEATURE_NOT_SUPPORTED, "a temporary table has no history");
+    }
+    names().requireRoomToChange(editor.user().name(), List.of(name));
+    names()
+        .memory()
+        .requireRoomFor(editor.user().name(), objects().definitions().of(names().keyOf(name)));
+    String key = names().keyForChange(name);
+    objects().history().beforeChange(key);
+    changeSettings(key, old -> new HistorySettings(millis, old.origins()));
+  }
+
+  private void purge(SchemaCommand.PurgeTables purge) {
+    List<Long> ids = new ArrayList<>();
+    for (String name : purge.names()) {
+      List<Long> meant =
+          names().has(name)
+              ? List.of(names().idOf(name))
+              : reader().droppedAs(name).map(HistoryEntry::tableId).toList();
+      if (names().has(name) || (meant.isEmpty() && !purge.ifExists())) {
+        editor.requireOwned(name, ObjectKind.TABLE);
+      }
+      ids.addAll(meant);
+    }
+    editor.dropAll(purge.names().stream().filter(names()::has).toList(), purge.cascade());
+    ids.forEach(this::endHistory);
+  }
+
+  private void endHistory(long id) {
+    objects().history().purge(id, names().transaction().map(own -> own.workspace().number));
+  }
+
+  private PastTableReader.ReadableVersion read(String source) {
+    return PastTableName.parse(source)
+        .map(reader()::read)
+        .orElseGet(
+            () -> {
+              editor.requireKind(source, ObjectKind.TABLE);
+              editor.require(source, RequiredPrivilege.Right.SELECT);
+              return reader().current(names().keyForReading(source), names().idOf(source));
+            });
+  }
+
+  private void requireRoom(String owner, String name, PastTableReader.ReadableVersion source) {
+    TableMetadataStore tables = objects().tables();
+    String key = names().keyOf(name);
+    quota.accept(
+        owner, source.bytes() - (objects().history().isGuaranteed(key) ? 0 : tables.bytes(key)));
+    names().requireRoomToChange(owner, List.of(name));
+    names()
+        .memory()
+        .requireRoom(
+            owner,
+            tables.heapBytesOf(tables.withFilesOf(key, source.version().republished(name, 0), 0))
+                - tables.heapBytesOf(tables.versionsOf(key)));
+  }
+
+  private void publish(String name, PastTableReader.ReadableVersion source, boolean withLayouts) {
+    String key = names().keyOf(name);
+    TableVersion version =
+        source
+            .version()
+            .republished(name, objects().sequence().getAsLong())
+            .withEmptyLayouts(withLayouts ? source.version().declaredLayouts() : List.of());
+    objects()
+        .tables()
+        .publish(key, objects().tables().withFilesOf(key, version, source.columnsDroppedAt()));
+    access().setBorrowerOfBounds(key, source.keeperOfBounds());
+    if (source.tableId() != names().idOf(name)) {
+      TableGoals goals = objects().tables().versionsOf(StorageKeys.of(0, source.tableId())).goals();
+      var origin =
+          new HistorySettings.Origin(
+              source.tableId(),
+              goals.erasing()
+                      || names()
+                          .transaction()
+                          .filter(own -> own.hasCopyOf(source.tableId()))
+                          .isPresent()
+                  ? 0
+                  : goals.erasedThrough());
+      changeSettings(key, old -> old.clonedFrom(origin, source.settings()));
+    }
+    names()
+        .transaction()
+        .ifPresent(
+            own -> {
+              own.noteDrop(name);
+              own.noteRights(name, editor.user());
+            });
+  }
+
+  private void changeSettings(String key, UnaryOperator<HistorySettings> change) {
+    ObjectDefinition old = objects().definitions().of(key);
+    objects().definitions().put(old.withHistory(change.apply(old.history())));
+  }
+
+  private PastTableReader reader() {
+    return new PastTableReader(objects(), editor.user());
+  }
+
+  private Namespace names() {
+    return editor.names();
+  }
+
+  private CatalogObjects objects() {
+    return names().objects();
+  }
+
+  private AccessControl access() {
+    return objects().accessControl();
+  }
+}

@@ -1,0 +1,176 @@
+package io.stowage.catalog.schema;
+
+import io.stowage.catalog.access.AccessControl;
+import io.stowage.catalog.naming.StorageKeys;
+import io.stowage.catalog.reply.HistoryEntry;
+import io.stowage.catalog.reply.HistoryPage;
+import io.stowage.catalog.reply.VersionDifference;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.table.TableVersion;
+import io.stowage.catalog.table.TableVersionSet;
+import io.stowage.model.access.UserIdentity;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.ObjectNames;
+import io.stowage.model.schema.PastTableName;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Finds versions in the history for one user. Reading one takes the right to read that same table
+ * now, under whatever name. If it has been dropped, only its last owner and superusers may.
+ */
+public record PastTableReader(CatalogObjects objects, UserIdentity user) {
+  private static final int ENTRIES_PER_PAGE = 2_000;
+
+  /**
+   * A version whose files are live, with what a table that takes them over must inherit.
+   *
+   * @param keeperOfBounds as in {@link HistoryEntry.Ending}, and so is {@code columnsDroppedAt}
+   */
+  public record ReadableVersion(
+      long tableId,
+      TableVersion version,
+      long bytes,
+      long columnsDroppedAt,
+      Optional<UserIdentity> keeperOfBounds,
+      HistorySettings settings) {}
+
+  /** Throws unless that version is kept, and the user may read it. */
+  public ReadableVersion read(PastTableName name) {
+    HistoryEntry entry = entryOf(name).orElseThrow(() -> missing(name));
+    if (!mayRead(entry)) {
+      throw new StowageException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied for \"%s\" as of %s; that takes SELECT on the table which had this name then or, if it has been dropped, to have owned it"
+              .formatted(name.table(), name.point()));
+    }
+    return read(entry);
+  }
+
+  /** Empty where {@link #read} would throw. */
+  public Optional<TableVersion> find(PastTableName name) {
+    return entryOf(name).filter(this::mayRead).map(entry -> read(entry).version());
+  }
+
+  public Optional<VersionDifference> compare(CatalogQuery.CompareVersions query) {
+    return find(new PastTableName(query.table(), true, query.before()))
+        .flatMap(
+            before ->
+                find(new PastTableName(query.table(), true, query.after()))
+                    .flatMap(
+                        after ->
+                            objects
+                                .tables()
+                                .keptVersions()
+                                .difference(
+                                    before, after, CatalogQuery.CompareVersions.MOST_FILES)));
+  }
+
+  /** The entries that the user may read, of one name or of all. */
+  public HistoryPage list(Optional<String> name, Optional<HistoryEntry> after) {
+    List<HistoryEntry> page = index().list(name, after).limit(ENTRIES_PER_PAGE).toList();
+    return new HistoryPage(
+        page.stream().filter(this::mayRead).toList(),
+        page.stream().skip(ENTRIES_PER_PAGE - 1).findAny());
+  }
+
+  /** The current version of a table in any workspace. It checks no right. */
+  ReadableVersion current(String key, long id) {
+    TableVersionSet versions = objects.tables().versionsOf(key);
+    return new ReadableVersion(
+        id,
+        versions.current().orElseThrow(),
+        objects.tables().bytes(key),
+        versions.goals().columnsDroppedAt(),
+        objects.accessControl().borrowerOfBounds(key),
+        objects.definitions().of(key).history());
+  }
+
+  ReadableVersion read(HistoryEntry entry) {
+    long id = entry.tableId();
+    String key = StorageKeys.of(0, id);
+    return entry
+        .ending()
+        .map(
+            ending ->
+                new ReadableVersion(
+                    id,
+                    objects.tables().keptVersions().version(entry.serial()),
+                    entry.bytes(),
+                    ending.columnsDroppedAt(),
+                    ending.keeperOfBounds(),
+                    index()
+                        .dropped(id)
+                        .map(DroppedTable::definition)
+                        .orElseGet(() -> objects.definitions().of(key))
+                        .history()))
+        .orElseGet(() -> current(key, id));
+  }
+
+  /** The last entries of the user's tables that were dropped under a name, newest first. */
+  Stream<HistoryEntry> droppedAs(String name) {
+    Set<Long> seen = new HashSet<>();
+    return index()
+        .newestFirst(name)
+        .filter(
+            entry ->
+                seen.add(entry.tableId())
+                    && index().dropped(entry.tableId()).isPresent()
+                    && index().newestFirst(entry.tableId()).findFirst().equals(Optional.of(entry))
+                    && mayRead(entry));
+  }
+
+  boolean mayRead(HistoryEntry entry) {
+    AccessControl access = objects.accessControl();
+    String key = StorageKeys.of(0, entry.tableId());
+    if (objects.directory().hasKey(key)) {
+      return access.mayRead(user, key);
+    }
+    return access.requireUser(user).superuser()
+        || (index()
+                .dropped(entry.tableId())
+                .filter(dropped -> dropped.owner().equals(user))
+                .isPresent()
+            && ObjectNames.requiredSchema(entry.name()).filter(objects.directory()::has).stream()
+                .allMatch(schema -> access.mayUse(user, objects.keyOf(schema))));
+  }
+
+  /** A version's number is unique, so it is also found under the name that its table has now. */
+  private Optional<HistoryEntry> entryOf(PastTableName name) {
+    if (name.byVersion()) {
+      Predicate<HistoryEntry> isWanted = entry -> entry.version() == name.value();
+      return index()
+          .newestFirst(name.table())
+          .filter(isWanted)
+          .findFirst()
+          .or(
+              () ->
+                  index()
+                      .newestFirst(objects.directory().idOf(name.table()))
+                      .filter(isWanted)
+                      .findFirst());
+    }
+    long millis = Math.floorDiv(name.value(), 1000);
+    return index()
+        .newestFirst(name.table())
+        .filter(entry -> entry.publishedAt() <= millis)
+        .findFirst()
+        .filter(entry -> entry.ending().stream().allMatch(ending -> millis < ending.at()));
+  }
+
+  private static StowageException missing(PastTableName name) {
+    return new StowageException(
+        SqlState.UNDEFINED_TABLE,
+        "no table \"%s\" is kept as of %s%s: there was none, or it has expired, or was erased, purged or evicted for room; system.table_history lists what is kept"
+            .formatted(name.table(), name.byVersion() ? "version " : "", name.point()));
+  }
+
+  private HistoryIndex index() {
+    return objects.history().index();
+  }
+}

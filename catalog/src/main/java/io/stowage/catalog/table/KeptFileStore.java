@@ -1,0 +1,187 @@
+package io.stowage.catalog.table;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Maps;
+import io.stowage.catalog.codec.ImageProto;
+import io.stowage.catalog.paging.PageKey;
+import io.stowage.catalog.paging.PagedSortedMap;
+import io.stowage.model.table.FileId;
+import io.stowage.model.table.WorkerId;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * The files that have left their tables, but belong to versions that are still kept. They are
+ * stored by attempt, compressed and outside the heap, and each counts the versions that hold it.
+ *
+ * <p>The {@link LiveFileIndex} treats this store as one more table that has files.
+ */
+final class KeptFileStore {
+  private static final PageKey GROUPS = PageKey.section('f');
+  private static final PageKey ATTRIBUTES = PageKey.section('a');
+
+  /** For each attempt, two bytes of the hash of each holder's name, or nothing if they are many. */
+  private static final PageKey HOLDERS = PageKey.section('w');
+
+  /** An attempt that wrote data files, and one that wrote kept deletion vectors for them. */
+  private static final PageKey VECTOR_ATTEMPTS = PageKey.section('v');
+
+  private static final int MOST_INDEXED_HOLDERS = 256;
+  private static final int MOST_DECODED_FILES = 200_000;
+  private static final int FILES_PER_OBJECT = MetadataSize.OBJECT / MetadataSize.FILE;
+  private static final int MOST_UNSURVEYED = 20_000;
+
+  private final PagedSortedMap pages;
+  private final Cache<Long, KeptFileGroup> decoded =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumWeight(MOST_DECODED_FILES)
+          .<Long, KeptFileGroup>weigher((_, kept) -> FILES_PER_OBJECT + kept.files().size())
+          .build();
+
+  /** The attempts that repair should look at again. It is no part of the replicated state. */
+  private Optional<Set<Long>> unsurveyed = Optional.empty();
+
+  KeptFileStore(PagedSortedMap pages) {
+    this.pages = pages;
+  }
+
+  /** The store as it is now, for use without the catalog's lock. */
+  KeptFileStore snapshot() {
+    return new KeptFileStore(pages.copy());
+  }
+
+  boolean has(long attempt) {
+    return pages.get(HOLDERS.and(attempt)).isPresent();
+  }
+
+  Optional<KeptFileGroup> get(long attempt) {
+    return Optional.ofNullable(decoded.getIfPresent(attempt))
+        .or(() -> has(attempt) ? Optional.of(decode(attempt)) : Optional.empty());
+  }
+
+  /** The attempts from one to another, in order. */
+  Stream<Long> attempts(long first, long last) {
+    return index(first, last).map(entry -> entry.key().lastNumber());
+  }
+
+  /** Those of them in which one of these workers may hold a file. */
+  Stream<Long> attemptsOf(Collection<WorkerId> workers, long first, long last) {
+    BitSet wanted = new BitSet();
+    workers.forEach(worker -> wanted.set(hashOf(worker)));
+    return index(first, last)
+        .filter(
+            entry ->
+                entry.value().isEmpty()
+                    || entry
+                        .value()
+                        .asReadOnlyByteBuffer()
+                        .asCharBuffer()
+                        .chars()
+                        .anyMatch(wanted::get))
+        .map(entry -> entry.key().lastNumber());
+  }
+
+  /** The attempts that wrote kept deletion vectors for this one's files. */
+  Stream<Long> vectorAttemptsOf(long attempt) {
+    return pages.under(VECTOR_ATTEMPTS.and(attempt)).map(entry -> entry.key().lastNumber());
+  }
+
+  /** See {@link KeptFileGroup#holding}. */
+  void hold(AttemptFileGroup live, BitSet positions, Map<FileId, FileId> dataFileOf) {
+    KeptFileGroup old = get(live.attempt).orElseGet(() -> KeptFileGroup.noneOf(live));
+    replace(old, old.holding(positions, live, dataFileOf));
+  }
+
+  void release(long attempt, BitSet positions) {
+    KeptFileGroup old = get(attempt).orElseThrow();
+    replace(old, old.releasing(positions));
+  }
+
+  /** Gives new holders to those of an attempt's files that are kept. */
+  void changeHolders(long attempt, Map<Integer, List<WorkerId>> changes) {
+    get(attempt)
+        .ifPresent(
+            old -> {
+              var own = Maps.filterKeys(changes, old::keeps);
+              if (!own.isEmpty()) {
+                store(
+                    new KeptFileGroup(
+                        old.files().withHolders(own), old.references(), old.dataFiles()));
+              }
+            });
+    noteChanged(attempt);
+  }
+
+  /** Notes that an attempt's files have other holders, or belong to other tables. */
+  void noteChanged(long attempt) {
+    unsurveyed.ifPresent(attempts -> attempts.add(attempt));
+    unsurveyed = unsurveyed.filter(attempts -> attempts.size() <= MOST_UNSURVEYED);
+  }
+
+  /** The attempts that have changed since the last call. Empty if any may have. */
+  Optional<Set<Long>> takeChanged() {
+    Optional<Set<Long>> taken = unsurveyed;
+    unsurveyed = Optional.of(new TreeSet<>());
+    return taken;
+  }
+
+  private void replace(KeptFileGroup old, KeptFileGroup next) {
+    long attempt = next.files().attempt;
+    old.dataAttempts().forEach(data -> pages.remove(VECTOR_ATTEMPTS.and(data).and(attempt)));
+    next.dataAttempts().forEach(data -> pages.add(VECTOR_ATTEMPTS.and(data).and(attempt)));
+    if (old.references().isEmpty()) {
+      pages.put(ATTRIBUTES.and(attempt), next.files().attributes.toBytes());
+    }
+    if (next.references().isEmpty()) {
+      pages.remove(GROUPS.and(attempt));
+      pages.remove(ATTRIBUTES.and(attempt));
+      pages.remove(HOLDERS.and(attempt));
+      decoded.invalidate(attempt);
+    } else {
+      store(next);
+    }
+    noteChanged(attempt);
+  }
+
+  private void store(KeptFileGroup kept) {
+    long attempt = kept.files().attempt;
+    ImageProto.KeptFileGroup message = kept.toMessage();
+    List<String> indexed =
+        message.getWorkersCount() > MOST_INDEXED_HOLDERS ? List.of() : message.getWorkersList();
+    byte[] hashes = new byte[Character.BYTES * indexed.size()];
+    ByteBuffer out = ByteBuffer.wrap(hashes);
+    indexed.forEach(name -> out.putChar((char) hashOf(new WorkerId(name))));
+    pages.put(GROUPS.and(attempt), CompressedMessages.pack(message));
+    pages.put(HOLDERS.and(attempt), hashes);
+    decoded.put(attempt, kept);
+  }
+
+  private KeptFileGroup decode(long attempt) {
+    var kept =
+        KeptFileGroup.fromMessage(
+            attempt,
+            CompressedMessages.unpack(
+                pages.get(GROUPS.and(attempt)).orElseThrow(),
+                ImageProto.KeptFileGroup.getDefaultInstance()),
+            pages.get(ATTRIBUTES.and(attempt)).orElseThrow());
+    decoded.put(attempt, kept);
+    return kept;
+  }
+
+  private static int hashOf(WorkerId worker) {
+    return (char) worker.name().hashCode();
+  }
+
+  private Stream<PagedSortedMap.Entry> index(long first, long last) {
+    return pages.between(HOLDERS.and(Math.max(0, first)), HOLDERS.and(Math.max(0, last)).end());
+  }
+}

@@ -1,0 +1,178 @@
+package io.stowage.coordinator.lifecycle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.coordinator.repair.HistoryTrimmer;
+import java.time.Instant;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Mistakes are undone with one statement, by those who could read the table anyway. */
+class TableHistoryTest extends InMemoryClusterTestBase {
+  private static final String HASHED = "PARTITIONED BY HASH (k) SORTED BY (k)";
+  private static final String ALL = "1000|500500";
+
+  private String version(String table) {
+    return client.run("SELECT max(version) FROM system.table_history WHERE name = '" + table + "'");
+  }
+
+  private String totals(String source) {
+    return client.run("SELECT count(*), sum(k) FROM " + source);
+  }
+
+  private String kept() {
+    return client.run("SELECT kept_versions FROM system.history_totals");
+  }
+
+  private long liveFiles() {
+    return cluster.first().call(new CatalogQuery.ListLiveFiles(Optional.empty())).size();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO t VALUES (5000, 1)",
+        "DELETE FROM t WHERE v = 3",
+        "UPDATE t SET k = k + 1",
+        "TRUNCATE t",
+        "CREATE OR REPLACE TABLE t AS SELECT 'x' AS other",
+        "ALTER TABLE t DROP COLUMN k",
+        "ALTER TABLE t ALTER COLUMN k TYPE TEXT",
+        "ALTER TABLE t SET PARTITIONED BY HASH (v)",
+        "ALTER TABLE t SPLIT PARTITION 0",
+        "BEGIN; DELETE FROM t WHERE k < 9; INSERT INTO t VALUES (1, 1); COMMIT",
+        "INSERT INTO t SELECT * FROM t; ALTER TABLE t COMPACT",
+        "DELETE FROM t WHERE v < 6; DELETE FROM t WHERE v < 8; ALTER TABLE t COMPACT MINOR"
+      })
+  void anyChangeIsUndoneWithItsLayout(String change) {
+    makeT(HASHED);
+    String past = " FOR VERSION AS OF " + version("t");
+    client.run(change);
+
+    assertThat(totals("t" + past)).isEqualTo(ALL);
+    assertThat(rowsInPlace("t" + past)).isEqualTo("1000");
+    long files = liveFiles();
+    client.run("CREATE TABLE c CLONE t" + past + "; ALTER TABLE t RESTORE" + past);
+    assertThat(liveFiles()).isEqualTo(files);
+    assertThat(totals("t")).isEqualTo(ALL);
+    client.run("DROP TABLE t PURGE");
+    assertThat(rowsInPlace("c")).isEqualTo("1000");
+    client.run("DROP TABLE c, probe PURGE");
+    assertThat(liveFiles()).isZero();
+    assertThat(cluster.first().call(new CatalogQuery.CountReplicasByWorker())).isEmpty();
+    assertThat(client.run("SELECT kept_versions, kept_bytes FROM system.history_totals"))
+        .isEqualTo("0|0");
+  }
+
+  @Test
+  void oneJobReadsAndWritesSeveralVersions() {
+    client.run("CREATE SCHEMA s; SET search_path = s");
+    makeT(HASHED);
+    String past = "t FOR VERSION AS OF " + version("s.t");
+    client.run("DELETE FROM t WHERE v = 3");
+    assertThat(
+            client.run(
+                "INSERT INTO t SELECT old.* FROM %s old LEFT JOIN t USING (k) WHERE t.v IS NULL"
+                    .formatted(past)))
+        .isEqualTo("INSERT 0 100");
+    assertThat(client.run("UPDATE t SET v = o.v FROM %s AS o WHERE o.k = t.k".formatted(past)))
+        .isEqualTo("UPDATE 1000");
+    assertThat(
+            client.run(
+                "SELECT row_count, kept_until IS NULL FROM system.table_history ORDER BY version"))
+        .isEqualTo("1000|f\n900|f\n1000|f\n1000|t");
+    assertThat(client.error("CREATE VIEW w AS SELECT * FROM " + past)).startsWith("0A000");
+  }
+
+  @Test
+  void aTimeMeansTheTableThatHadTheNameInTheSessionsZone() {
+    makeT(HASHED);
+    String zone = "SET timezone = 'America/New_York'; ";
+    String then = client.run(zone + "SELECT published_at::timestamp FROM system.table_history");
+    client.run("RESET timezone; CREATE TABLE fresh AS SELECT 1 AS k");
+    client.run(
+        "BEGIN; ALTER TABLE t RENAME TO old; ALTER TABLE fresh RENAME TO t; DROP TABLE old; COMMIT");
+
+    String query = "SELECT count(t.k) FROM t FOR TIMESTAMP AS OF '%s'".formatted(then);
+    assertThat(client.error(query)).startsWith("42P01").contains("system.table_history");
+    assertThat(client.run(zone + query)).isEqualTo("1000");
+    client.run("ALTER TABLE t RESTORE FOR TIMESTAMP AS OF '%s'::timestamp".formatted(then));
+    assertThat(totals("t")).isEqualTo(ALL);
+  }
+
+  @Test
+  void aCloneAndItsSourceChangeApart() {
+    makeT(HASHED);
+    client.run("DELETE FROM t WHERE k > 900; CREATE TABLE c CLONE t");
+    client.run("DELETE FROM t WHERE k > 2; DELETE FROM c WHERE k < 900; ALTER TABLE t COMPACT");
+    assertThat(totals("t")).isEqualTo("2|3");
+    assertThat(totals("c")).isEqualTo("1|900");
+    assertThat(client.error("CREATE TABLE c CLONE t")).startsWith("42P07");
+    client.run("BEGIN; INSERT INTO t VALUES (3, 3); CREATE OR REPLACE TABLE c CLONE t; COMMIT");
+    assertThat(totals("c")).isEqualTo("3|6");
+  }
+
+  @Test
+  void undropBringsBackGrantsAndOnlyForTheOwner() {
+
+    SessionTestClient admin = cluster.first().connect("admin");
+    admin.run(
+        "REVOKE ALL ON ALL TABLES IN SCHEMA public FROM PUBLIC; CREATE USER eve PASSWORD 'a long secret'");
+    SessionTestClient eve = cluster.first().connect("eve");
+    eve.run("SET search_path = public");
+    client.run(MAKE_T.formatted(HASHED));
+    String past = "t FOR VERSION AS OF " + client.run("SELECT version FROM system.table_history");
+    assertThat(eve.error("SELECT * FROM " + past)).startsWith("42501");
+    assertThat(eve.error("CREATE TABLE mine CLONE t")).startsWith("42501");
+    client.run("GRANT SELECT ON t TO eve; DROP TABLE t");
+
+    assertThat(eve.error("UNDROP TABLE t")).startsWith("42P01");
+    assertThat(eve.error("DROP TABLE t PURGE")).startsWith("42P01");
+    eve.run("CREATE TABLE t (k BIGINT)");
+    assertThat(eve.run("SELECT count(*) FROM system.table_history")).isEqualTo("1");
+    assertThat(eve.error("SELECT * FROM " + past)).startsWith("42501");
+    assertThat(eve.error("CREATE TABLE mine CLONE " + past)).startsWith("42501");
+    assertThat(client.error("UNDROP TABLE t")).startsWith("42P07");
+    eve.run("DROP TABLE t");
+    client.run("UNDROP TABLE t");
+    assertThat(eve.run("SELECT count(*) FROM t JOIN %s o USING (k)".formatted(past)))
+        .isEqualTo("1000");
+  }
+
+  @Test
+  void transactionsPurgeAndUndropOnlyWhenTheyCommit() {
+    makeT(HASHED);
+    client.run("INSERT INTO t VALUES (0, 0); BEGIN; DROP TABLE t PURGE; ROLLBACK; DROP TABLE t");
+    assertThat(kept()).isEqualTo("2");
+    client.run("BEGIN; UNDROP TABLE t");
+    elsewhere().run("UNDROP TABLE t; ALTER TABLE t RENAME TO u");
+    assertThat(client.error("COMMIT")).startsWith("40001");
+    client.run("DROP TABLE u; BEGIN; UNDROP TABLE u; COMMIT");
+    assertThat(totals("u")).isEqualTo("1001|500500");
+    client.run("DROP TABLE u; BEGIN; DROP TABLE u PURGE; COMMIT");
+    assertThat(liveFiles()).isZero();
+  }
+
+  @Test
+  void fullDisksEvictTheOldestHistoryButNoneThatWasAskedFor() {
+    makeT(HASHED);
+    String promised = "t FOR VERSION AS OF " + version("t");
+    client.run("CREATE TABLE a AS TABLE t; ALTER TABLE t SET RETENTION '7 days'; TRUNCATE t");
+    String evictable = "a FOR VERSION AS OF " + version("a");
+    client.run("DROP TABLE a");
+
+    new HistoryTrimmer(cluster.first(), _ -> 1L << 30).step(Instant.now());
+    assertThat(totals(evictable)).isEqualTo(ALL);
+    new HistoryTrimmer(cluster.first(), _ -> 0).step(Instant.now());
+    new HistoryTrimmer(cluster.first(), _ -> 0).step(Instant.now());
+
+    assertThat(client.error("SELECT * FROM " + evictable)).contains("evicted");
+    assertThat(totals(promised)).isEqualTo(ALL);
+    assertThat(client.run("SELECT evicted_versions FROM system.history_totals")).isEqualTo("1");
+    client.run("ALTER TABLE t SET RETENTION '0'");
+    assertThat(liveFiles()).isZero();
+  }
+}

@@ -113,7 +113,9 @@ final class PartialAggregationTrial {
     return committed;
   }
 
-  long rows() {
+  long keyWeight() { return keyWeight; }
+
+long rows() {
     return input.rows();
   }
 

@@ -3,7 +3,7 @@ package io.stowage.execution.hash;
 import java.util.Arrays;
 
 /**
- * A hash table with linear probing. A slot is only an id, and the keys lie densely under their ids,
+ * A hash table for keys of one or two words. A slot is only an id, and the keys lie densely under their ids,
  * so the table of a bucket is sparse and still fits the cache.
  *
  * <p>Whether a key is new cannot be predicted, so no branch depends on it. The probe stops at a
@@ -38,15 +38,7 @@ final class CachedKeyIndex implements PackedKeyIndex {
   public int insert(long[][] words, int rows, int[] ids, long[][] stored, int size) {
     HashMixer.mix(words, 0, rows, slots.length - 1, ids);
     int after =
-        switch (words.length) {
-          case 1 ->
-              oftenNew
-                  ? insertOneWord(words[0], rows, ids, stored[0], size)
-                  : insertFewNew(words[0], rows, ids, stored[0], size);
-          case 2 -> insertTwoWords(words, rows, ids, stored, size);
-          case 3, 4 -> insertFourWords(words, rows, ids, stored, size);
-          default -> insertWords(words, rows, ids, stored, size);
-        };
+        words.length == 2 ? insertTwoWords(words, rows, ids, stored, size) : oftenNew ? insertOneWord(words[0], rows, ids, stored[0], size) : insertFewNew(words[0], rows, ids, stored[0], size);
     oftenNew = after - size > rows / 32;
     return after;
   }
@@ -117,76 +109,6 @@ final class CachedKeyIndex implements PackedKeyIndex {
       ids[row] = id;
     }
     return size;
-  }
-
-  /** A key of three words has its last one twice. */
-  private int insertFourWords(long[][] words, int rows, int[] ids, long[][] stored, int size) {
-    long[] as = words[0];
-    long[] bs = words[1];
-    long[] cs = words[2];
-    long[] ds = words[words.length - 1];
-    long[] knownAs = stored[0];
-    long[] knownBs = stored[1];
-    long[] knownCs = stored[2];
-    long[] knownDs = stored[words.length - 1];
-    char[] table = slots;
-    int mask = table.length - 1;
-    for (int row = 0; row < rows; row++) {
-      long a = as[row];
-      long b = bs[row];
-      long c = cs[row];
-      long d = ds[row];
-      int slot = ids[row] - 1;
-      int id;
-      int empty;
-      do {
-        slot = (slot + 1) & mask;
-        empty = (table[slot] - 1) >> 31;
-        id = table[slot] - 1 - empty;
-      } while ((((knownAs[id] ^ a) | (knownBs[id] ^ b) | (knownCs[id] ^ c) | (knownDs[id] ^ d))
-              & ~empty)
-          != 0);
-      knownAs[size] = a;
-      knownBs[size] = b;
-      knownCs[size] = c;
-      knownDs[size] = d;
-      id |= size & empty;
-      size -= empty;
-      table[slot] = (char) (id + 1);
-      ids[row] = id;
-    }
-    return size;
-  }
-
-  private int insertWords(long[][] words, int rows, int[] ids, long[][] stored, int size) {
-    char[] table = slots;
-    int mask = table.length - 1;
-    for (int row = 0; row < rows; row++) {
-      int slot = ids[row] - 1;
-      int id;
-      int empty;
-      do {
-        slot = (slot + 1) & mask;
-        empty = (table[slot] - 1) >> 31;
-        id = table[slot] - 1 - empty;
-      } while ((difference(stored, id, words, row) & ~empty) != 0);
-      for (int word = 0; word < words.length; word++) {
-        stored[word][size] = words[word][row];
-      }
-      id |= size & empty;
-      size -= empty;
-      table[slot] = (char) (id + 1);
-      ids[row] = id;
-    }
-    return size;
-  }
-
-  private static long difference(long[][] stored, int id, long[][] words, int row) {
-    long bits = (stored[0][id] ^ words[0][row]) | (stored[1][id] ^ words[1][row]);
-    for (int word = 2; word < words.length; word++) {
-      bits |= stored[word][id] ^ words[word][row];
-    }
-    return bits;
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.stowage.execution.hash;
 
+import java.util.Arrays;
+
 /**
  * The hash function used inside hash tables. It is independent of the routing hash, because all the
  * rows of one task agree in the top bits of that.
@@ -16,8 +18,8 @@ final class HashMixer {
     return mixed ^ (mixed >>> 32);
   }
 
-  /** Writes the masked hash of all the words of each row in a range. */
-  static void mix(long[][] words, int from, int to, int mask, int[] hashes) {
+  /** Writes the masked hash of the one or two words of each row in a range. */
+static void mix(long[][] words, int from, int to, int mask, int[] hashes) {
     long[] first = words[0];
     if (words.length == 1) {
       for (int row = from; row < to; row++) {
@@ -27,27 +29,11 @@ final class HashMixer {
     }
     long[] second = words[1];
     for (int row = from; row < to; row++) {
-      hashes[row] = (int) mix(Long.rotateLeft(first[row] * ODD, 31) + second[row]);
-    }
-    for (int word = 2; word < words.length; word++) {
-      long[] more = words[word];
-      for (int row = from; row < to; row++) {
-        hashes[row] = (int) mix(hashes[row] * ODD + more[row]);
-      }
-    }
-    for (int row = from; row < to; row++) {
-      hashes[row] &= mask;
-    }
-  }
+      hashes[row] = (int) mix(Long.rotateLeft(first[row] * ODD, 31) + second[row]) & mask; } }
 
-  /** A hash of all the words of each row in a range. */
-  static long[] mix(long[][] words, int from, int to) {
-    long[] hashes = new long[to - from];
-    for (long[] word : words) {
-      for (int i = 0; i < hashes.length; i++) {
-        hashes[i] = mix(hashes[i] + word[from + i]);
-      }
-    }
-    return hashes;
-  }
+/** Writes a hash of all the words of each of the first rows, and returns {@code hashes}. */
+static long[] mix(long[][] words, int rows, long[] hashes) {
+ Arrays.fill(hashes, 0, rows, 0);
+ for (long[] word : words) { for (int row = 0; row < rows; row++) { hashes[row] = mix(hashes[row] + word[row]); } }
+ return hashes; }
 }

@@ -1,5 +1,6 @@
 package io.stowage.execution.hash;
 
+import io.stowage.columns.vector.VectorArena;
 import java.util.Arrays;
 
 /**
@@ -14,7 +15,7 @@ final class JoinKeyBloomFilter {
   /** A filter that lets these packed keys pass. */
   JoinKeyBloomFilter(long[][] words, int keys) {
     filter = new long[Integer.highestOneBit(keys / KEYS_PER_WORD + 1) * 2];
-    for (long hash : HashMixer.mix(words, 0, keys)) {
+    for (long hash : HashMixer.mix(words, keys, new long[keys])) {
       filter[wordOf(hash)] |= bitsOf(hash);
     }
   }
@@ -23,9 +24,9 @@ final class JoinKeyBloomFilter {
    * Does {@link PackedKeyIndex.Searchable#find} on the index that this filter was built for,
    * skipping the rejected keys. It overwrites {@code words}.
    */
-  void find(PackedKeyIndex.Searchable index, long[][] words, int rows, int[] ids) {
-    long[] hashes = HashMixer.mix(words, 0, rows);
-    int[] passed = new int[rows];
+  void find(PackedKeyIndex.Searchable index, long[][] words, int rows, int[] ids, VectorArena scratch) {
+    long[] hashes = HashMixer.mix(words, rows, scratch.longs(rows));
+    int[] passed = scratch.ints(rows);
     for (int row = 0; row < rows; row++) {
       ids[row] = wordOf(hashes[row]);
     }
@@ -41,7 +42,7 @@ final class JoinKeyBloomFilter {
         word[i] = word[passed[i]];
       }
     }
-    int[] found = new int[count];
+    int[] found = scratch.ints(count);
     index.find(words, count, found);
     Arrays.fill(ids, 0, rows, PackedKeyIndex.ABSENT);
     for (int i = 0; i < count; i++) {

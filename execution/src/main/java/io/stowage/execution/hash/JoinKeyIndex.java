@@ -31,7 +31,7 @@ public final class JoinKeyIndex {
   private final KeyBitPacker packer;
   private final PackedKeyIndex.Searchable index;
   private final @Nullable JoinKeyBloomFilter filter;
-  private final int size;
+  private final int size; private final long storedBytes;
 
   /**
    * Indexes at least one row.
@@ -57,8 +57,9 @@ public final class JoinKeyIndex {
     packer.pack(values, rows, words, VectorArena.HEAP);
     index = indexFor(KeyBitPacker.bitsOf(ranges), words, rows, inOrder);
     size = index.insert(words, rows, ids, words, 0);
+storedBytes = index instanceof WideKeyHashIndex ? (long) Long.BYTES * words.length * rows : 0;
     filter =
-        index instanceof LinearProbingIndex && !inOrder
+        (index instanceof LinearProbingIndex && !inOrder)
             ? new JoinKeyBloomFilter(words, size)
             : null;
   }
@@ -91,7 +92,7 @@ public final class JoinKeyIndex {
   }
 
   public long bytes() {
-    return index.bytes() + lanes.bytes() + (filter == null ? 0 : filter.bytes());
+    return storedBytes + index.bytes() + lanes.bytes() + (filter == null ? 0 : filter.bytes());
   }
 
   public Lookup lookup() {
@@ -128,7 +129,7 @@ public final class JoinKeyIndex {
       words = packer.allocateWords(words, rows);
       boolean allFit = packer.pack(values, rows, words, scratch);
       if (filter != null && mostlyAbsent) {
-        filter.find(index, words, rows, ids);
+        filter.find(index, words, rows, ids, scratch);
       } else {
         index.find(words, rows, ids);
       }

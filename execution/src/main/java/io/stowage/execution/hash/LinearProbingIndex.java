@@ -8,7 +8,7 @@ import java.util.Arrays;
  * hashed, then their first slots are prefetched, and then they probe.
  */
 abstract sealed class LinearProbingIndex implements PackedKeyIndex.Searchable
-    permits NarrowKeyHashIndex, SingleWordHashIndex, MultiWordHashIndex {
+    permits NarrowKeyHashIndex, SingleWordHashIndex, TwoWordHashIndex {
   /** Few enough rows that their slots stay cached until they are probed. */
   static final int STRIDE = 512;
 
@@ -31,9 +31,9 @@ abstract sealed class LinearProbingIndex implements PackedKeyIndex.Searchable
     return Integer.highestOneBit(Math.max(2 * keys - 1, 1)) * 2;
   }
 
-  static LinearProbingIndex of(int keys, KeyBitPacker packer, HomeSlots homes) {
+  static Searchable of(int keys, KeyBitPacker packer, HomeSlots homes) {
     if (packer.words() > 1) {
-      return new MultiWordHashIndex(keys, packer.words(), homes);
+      return packer.words() == 2 ? new TwoWordHashIndex(keys, homes) : new WideKeyHashIndex(keys);
     }
     return packer.bitsOfFirstWord() + NarrowKeyHashIndex.idBitsFor(keys) <= Long.SIZE
         ? new NarrowKeyHashIndex(keys, homes)

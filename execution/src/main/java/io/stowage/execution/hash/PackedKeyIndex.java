@@ -9,7 +9,7 @@ sealed interface PackedKeyIndex permits CachedKeyIndex, PackedKeyIndex.Searchabl
 
   /** An index that can also serve a join. */
   sealed interface Searchable extends PackedKeyIndex
-      permits DirectArrayKeyIndex, BitmapKeyIndex, LinearProbingIndex {
+      permits DirectArrayKeyIndex, BitmapKeyIndex, LinearProbingIndex, WideKeyHashIndex {
     /** Looks keys up without changing anything, and so may run on several threads at once. */
     void find(long[][] words, int rows, int[] ids);
   }

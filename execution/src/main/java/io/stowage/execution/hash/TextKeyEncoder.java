@@ -1,5 +1,6 @@
 package io.stowage.execution.hash;
 
+import java.util.BitSet;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.TextEntryBuffer;
 import io.stowage.columns.vector.TextVector;
@@ -62,7 +63,7 @@ final class TextKeyEncoder implements KeyColumnEncoder {
           text.entries().count() <= (text.codes() == null ? FEWEST_ROWS : SMALL_DICTIONARY);
       boolean mostlyLong =
           text.totalLength() >= (long) ShortTextLanes.FIRST_ID * (rows - text.nullCount());
-      mode = (few || mostlyLong) ? Mode.IDS : Mode.BYTES;
+      mode = (few || mostlyLong || repeatsEntries(text)) ? Mode.IDS : Mode.BYTES;
     }
     if (mode == Mode.BYTES) {
       ShortTextLanes.encode(text, tooLong -> ids(tooLong, arena), lanes, arena);
@@ -75,7 +76,16 @@ final class TextKeyEncoder implements KeyColumnEncoder {
     lanes.addAll(Collections.nCopies(ShortTextLanes.CHUNKS, LongVector.constant(0, rows)));
   }
 
-  /** A NULL, and a text that a reader does not find, get an id that no text has. */
+  /** As the columns of a join's smaller side do, however many entries they have. */
+private static boolean repeatsEntries(TextVector text) {
+ int[] codes = text.codes();
+ if (codes == null || text.entries().count() > LARGEST_DICTIONARY) { return false; }
+ BitSet used = new BitSet(text.entries().count());
+ Arrays.stream(codes, 0, text.size()).forEach(used::set);
+ return used.cardinality() <= text.size() / 2;
+}
+
+/** A NULL, and a text that a reader does not find, get an id that no text has. */
   private int[] ids(TextVector text, VectorArena arena) {
     int[] codes = text.codes();
     int[] ids = arena.ints(text.size());

@@ -149,7 +149,7 @@ public final class GroupIdHashTable {
   private PackedKeyIndex hashIndex(int keys) {
     return keys <= CachedKeyIndex.MOST_KEYS && packer.words() <= 2
         ? new CachedKeyIndex(keys)
-        : LinearProbingIndex.of(keys, packer, HomeSlots.ANYWHERE);
+        : LinearProbingIndex.of(keys, packer);
   }
 
   private boolean suitsArray(int keys) {

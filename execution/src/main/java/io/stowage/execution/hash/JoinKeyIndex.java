@@ -39,11 +39,7 @@ public final class JoinKeyIndex {
    * @param ids receives the id of each row's key; they count from 0 in order of first appearance
    */
   public JoinKeyIndex(List<DataType> types, Batch keys, int[] ids) {
-    this(types, keys, ids, false);
-  }
-
-  /** With {@code inOrder}, it expects these keys and the lookups about in the first key's order. */
-  public JoinKeyIndex(List<DataType> types, Batch keys, int[] ids, boolean inOrder) {
+    
     int rows = keys.rows();
     lanes = HashKeyEncoder.of(types);
     List<LongVector> values = lanes.encode(keys, VectorArena.HEAP);
@@ -55,16 +51,16 @@ public final class JoinKeyIndex {
     packer = new KeyBitPacker(ranges, false);
     long[][] words = new long[packer.words()][rows];
     packer.pack(values, rows, words, VectorArena.HEAP);
-    index = indexFor(KeyBitPacker.bitsOf(ranges), words, rows, inOrder);
+    index = indexFor(KeyBitPacker.bitsOf(ranges), words, rows);
     size = index.insert(words, rows, ids, words, 0);
 storedBytes = index instanceof WideKeyHashIndex ? (long) Long.BYTES * words.length * rows : 0;
     filter =
-        (index instanceof LinearProbingIndex && !inOrder)
+        index instanceof LinearProbingIndex
             ? new JoinKeyBloomFilter(words, size)
             : null;
   }
 
-  private PackedKeyIndex.Searchable indexFor(int bits, long[][] words, int rows, boolean inOrder) {
+  private PackedKeyIndex.Searchable indexFor(int bits, long[][] words, int rows) {
     double slotsPerRow = Math.scalb(1.0, bits) / Math.max(rows, LEAST_ROWS);
     if (slotsPerRow <= DIRECT_SLOTS_PER_ROW) {
       return new DirectArrayKeyIndex(bits);
@@ -73,8 +69,7 @@ storedBytes = index instanceof WideKeyHashIndex ? (long) Long.BYTES * words.leng
         ? new BitmapKeyIndex(bits, words[0], rows)
         : LinearProbingIndex.of(
             Math.max(rows, Math.min(4 * rows, 16 * LEAST_ROWS)),
-            packer,
-            inOrder ? new HomeSlots.ByRange(packer.firstField(), words, rows) : HomeSlots.ANYWHERE);
+            packer);
   }
 
   /** About how much memory it takes to index these keys. */

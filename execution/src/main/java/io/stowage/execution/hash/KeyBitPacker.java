@@ -62,10 +62,6 @@ final class KeyBitPacker {
     return bitsOfFirstWord;
   }
 
-  KeyField firstField() {
-    return fields[0];
-  }
-
   int words() {
     return words;
   }

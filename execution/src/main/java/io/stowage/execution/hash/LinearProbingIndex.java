@@ -18,11 +18,11 @@ abstract sealed class LinearProbingIndex implements PackedKeyIndex.Searchable
   final int mask;
 
   private final int wordsPerSlot;
-  private final HomeSlots homes;
+  
 
-  LinearProbingIndex(int keys, int wordsPerSlot, HomeSlots homes) {
+  LinearProbingIndex(int keys, int wordsPerSlot) {
     this.wordsPerSlot = wordsPerSlot;
-    this.homes = homes;
+    
     slots = new long[Math.multiplyExact(slotsFor(keys), wordsPerSlot)];
     mask = slotsFor(keys) - 1;
   }
@@ -31,13 +31,13 @@ abstract sealed class LinearProbingIndex implements PackedKeyIndex.Searchable
     return Integer.highestOneBit(Math.max(2 * keys - 1, 1)) * 2;
   }
 
-  static Searchable of(int keys, KeyBitPacker packer, HomeSlots homes) {
+  static Searchable of(int keys, KeyBitPacker packer) {
     if (packer.words() > 1) {
-      return packer.words() == 2 ? new TwoWordHashIndex(keys, homes) : new WideKeyHashIndex(keys);
+      return packer.words() == 2 ? new TwoWordHashIndex(keys) : new WideKeyHashIndex(keys);
     }
     return packer.bitsOfFirstWord() + NarrowKeyHashIndex.idBitsFor(keys) <= Long.SIZE
-        ? new NarrowKeyHashIndex(keys, homes)
-        : new SingleWordHashIndex(keys, homes);
+        ? new NarrowKeyHashIndex(keys)
+        : new SingleWordHashIndex(keys);
   }
 
   @Override
@@ -63,7 +63,7 @@ abstract sealed class LinearProbingIndex implements PackedKeyIndex.Searchable
 
   /** Writes where in {@link #slots} each row starts to probe. */
   private void hash(long[][] words, int from, int to, int[] offsets) {
-    homes.find(words, from, to, mask, offsets);
+    HashMixer.mix(words, from, to, mask, offsets);
     for (int row = from; row < to; row++) {
       offsets[row] *= wordsPerSlot;
     }

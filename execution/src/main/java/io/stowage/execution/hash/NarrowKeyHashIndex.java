@@ -4,8 +4,8 @@ package io.stowage.execution.hash;
 final class NarrowKeyHashIndex extends LinearProbingIndex {
   private final int idBits;
 
-  NarrowKeyHashIndex(int keys, HomeSlots homes) {
-    super(keys, 1, homes);
+  NarrowKeyHashIndex(int keys) {
+    super(keys, 1);
     idBits = idBitsFor(keys);
   }
 

@@ -2,8 +2,8 @@ package io.stowage.execution.hash;
 
 /** A hash table for keys that pack into one word. */
 final class SingleWordHashIndex extends LinearProbingIndex {
-  SingleWordHashIndex(int keys, HomeSlots homes) {
-    super(keys, 2, homes);
+  SingleWordHashIndex(int keys) {
+    super(keys, 2);
   }
 
   @Override

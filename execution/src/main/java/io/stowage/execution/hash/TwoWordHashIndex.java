@@ -4,8 +4,8 @@ package io.stowage.execution.hash;
 final class TwoWordHashIndex extends LinearProbingIndex {
   private static final int WIDTH = 3;
 
-  TwoWordHashIndex(int keys, HomeSlots homes) {
-    super(keys, WIDTH, homes);
+  TwoWordHashIndex(int keys) {
+    super(keys, WIDTH);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.stowage.execution.join;
 
+import io.stowage.model.type.SortDirection;
 import io.stowage.columns.vector.Batch;
 import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.operator.BucketCursor;
@@ -31,7 +32,7 @@ public final class HashJoinOperator implements BatchOperator {
   private final List<CloseableResource> resources = new ArrayList<>();
   private @Nullable BatchOperator running;
   private boolean reuseAllowed;
-  private boolean sortedProbe;
+  private @Nullable SortDirection probeOrder;
 
   /**
    * A join that loads its own build side.
@@ -56,7 +57,7 @@ public final class HashJoinOperator implements BatchOperator {
     this.roles =
         new ProbeBuildJoinSpec(plan.join(), plan.build(), probe.columns(), build.columns());
     this.keepOrder = keepOrder;
-    this.start = () -> loader.load() ? inMemory(loader.table(sortedProbe)) : onDisk(loader);
+    this.start = () -> load(loader);
     Collections.addAll(resources, loader, probe);
   }
 
@@ -73,7 +74,7 @@ public final class HashJoinOperator implements BatchOperator {
         new ProbeBuildJoinSpec(plan.join(), plan.build(), this.probe.columns(), build.columns());
     this.keepOrder = keepOrder;
     this.start =
-        () -> build.table().map(this::inMemory).orElseGet(() -> onDisk(build.readSpilled()));
+        () -> build.table().map(this::inMemory).orElseGet(() -> onDisk(build.readSpilled(), this.probe));
     resources.add(this.probe);
   }
 
@@ -91,9 +92,8 @@ public final class HashJoinOperator implements BatchOperator {
     }
   }
 
-  /** Says that the probe side is sorted by the first key. Only the speed depends on it. */
-  public void expectSortedProbe() {
-    sortedProbe = true;
+  /** Says that the probe side is sorted by the first key. */
+public void expectSortedProbe(SortDirection direction) { probeOrder = direction;
   }
 
   /** A table in memory returns the rows of one probe batch at a time, and so keeps its buckets. */
@@ -136,11 +136,13 @@ public final class HashJoinOperator implements BatchOperator {
     return new HashJoinProbe(context, roles, table, probe);
   }
 
-  private BatchOperator onDisk(BatchOperator build) {
-    boolean returnsProbeRows = roles.returnsPairs() || roles.build() == JoinSide.RIGHT;
-    return keepOrder && returnsProbeRows
-        ? new OrderPreservingGraceJoin(context, roles, build, probe)
-        : new GraceHashJoin(context, roles, build, probe);
+  private BatchOperator load(JoinBuildLoader build) {
+ boolean complete = build.load();
+ if (probeOrder != null && SortedProbeJoin.suits(build.loaded(), complete, probeOrder)) { return new SortedProbeJoin(context, roles, probeOrder, build, probe, this::onDisk); }
+ return complete ? inMemory(build.table()) : onDisk(build, probe);
+}
+
+private BatchOperator onDisk(BatchOperator build, BatchOperator probeRows) { boolean returnsProbeRows = roles.returnsPairs() || roles.build() == JoinSide.RIGHT; return keepOrder && returnsProbeRows ? new OrderPreservingGraceJoin(context, roles, build, probeRows) : new GraceHashJoin(context, roles, build, probeRows);
   }
 
   @Override

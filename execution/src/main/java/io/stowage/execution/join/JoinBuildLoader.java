@@ -26,7 +26,9 @@ final class JoinBuildLoader implements BatchOperator {
   private final long searchBytesPerRow;
   private final Deque<Batch> loaded = new ArrayDeque<>();
 
-  /** The batch for which memory was refused. */
+  private long heldBytes;
+
+/** The batch for which memory was refused. */
   private @Nullable Batch refused;
 
   /** Reads the batches of a {@link JoinInputProjection}. */
@@ -42,8 +44,7 @@ final class JoinBuildLoader implements BatchOperator {
    * Releases the previous table's memory and loads at least one batch. Returns true if the whole
    * input has been loaded.
    */
-  boolean load() {
-    memory.close();
+  boolean load() { memory.close(); heldBytes = 0;
     for (Batch batch = read(); batch != null; batch = read()) {
       Batch compact = batch.compact();
       long total = memory.bytes() + bytesToBuild(compact);
@@ -53,21 +54,18 @@ final class JoinBuildLoader implements BatchOperator {
         refused = compact;
         return false;
       }
-      loaded.add(compact);
+      loaded.add(compact); heldBytes += compact.retainedBytes();
     }
     input.close();
     return true;
   }
 
-  /** Makes a table of what has been loaded. */
-  JoinHashTable table() {
-    return table(false);
-  }
+  /** The batches that have been loaded, and are in no table yet. */
+List<Batch> loaded() { return List.copyOf(loaded); }
 
-  /** Likewise, for probe rows that may be sorted by the first key. */
-  JoinHashTable table(boolean sortedProbe) {
-    JoinHashTable table =
-        new JoinHashTable(columns(), join.keys().size(), List.copyOf(loaded), sortedProbe);
+/** Makes a table of what has been loaded. */
+  JoinHashTable table() {
+    JoinHashTable table = new JoinHashTable(columns(), join.keys().size(), loaded());
     loaded.clear();
     memory.resize(table.bytes() + searchBytesPerRow * table.rows().rows());
     return table;
@@ -85,7 +83,8 @@ final class JoinBuildLoader implements BatchOperator {
   @Override
   public @Nullable Batch next() {
     if (!loaded.isEmpty()) {
-      return loaded.removeFirst();
+      // No table will be made, so only the batches themselves need their memory.
+heldBytes -= loaded.getFirst().retainedBytes(); memory.resize(heldBytes); return loaded.removeFirst();
     }
     memory.close();
     return read();

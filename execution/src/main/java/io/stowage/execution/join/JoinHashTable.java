@@ -28,11 +28,6 @@ final class JoinHashTable {
 
   /** Indexes batches of a {@link JoinInputProjection}. */
   JoinHashTable(List<Column> columns, int keyCount, List<Batch> batches) {
-    this(columns, keyCount, batches, false);
-  }
-
-  /** {@code sortedProbe} says that probe rows will come in the order of the first key. */
-  JoinHashTable(List<Column> columns, int keyCount, List<Batch> batches, boolean sortedProbe) {
     this.keyCount = keyCount;
     List<DataType> types = ColumnPositions.types(columns);
     if (batches.isEmpty()) {
@@ -42,12 +37,10 @@ final class JoinHashTable {
       bytes = 0;
       return;
     }
-    boolean inOrder = sortedProbe && BuildRowClustering.suits(batches);
-    Batch all = inOrder ? BuildRowClustering.concat(types, batches) : Batch.concat(batches);
+    Batch all = Batch.concat(batches);
     int[] ids = new int[all.rows()];
     index =
-        new JoinKeyIndex(
-            types.subList(0, keyCount), JoinInputProjection.keys(all, keyCount), ids, inOrder);
+        new JoinKeyIndex(types.subList(0, keyCount), JoinInputProjection.keys(all, keyCount), ids);
     if (index.size() == all.rows()) {
       rows = all;
       starts = new int[0];

@@ -235,7 +235,7 @@ final class OperatorTreeBuilder {
           new HashJoinOperator(context, join, inputs.getFirst(), inputs.getLast(), keepOrder);
       List<Column> keys = join.join().keysOn(join.build().other());
       if (!probe.order().isEmpty() && keys.indexOf(probe.order().getFirst().column()) == 0) {
-        operator.expectSortedProbe();
+        operator.expectSortedProbe(probe.order().getFirst().direction());
       }
       return operator;
     }

@@ -1,9 +1,6 @@
 package io.stowage.execution.aggregate;
 
 import io.stowage.columns.vector.ArrayGathers;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.LinkedHashMap;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.VectorArena;
@@ -14,8 +11,11 @@ import io.stowage.model.expr.Column;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.plan.Aggregate;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -28,19 +28,29 @@ final class AggregateAccumulatorSet {
   private final List<AggregateAccumulator> accumulators;
   private final List<AggregateArgumentReader> inputs;
   private final VectorArena scratch = VectorArena.reusing();
-  
-/** Calls with one filter share the rows that it accepts. */
-private final List<List<Integer>> callsByFilter;
 
-private final int marker;
+  /** Calls with one filter share the rows that it accepts. */
+  private final List<List<Integer>> callsByFilter;
+
+  private final int marker;
   private final int[] statePositions;
 
   AggregateAccumulatorSet(Aggregate aggregate, List<Column> columns) {
     accumulators = aggregate.calls().stream().map(AggregateAccumulator::of).toList();
     inputs =
         aggregate.calls().stream().map(call -> new AggregateArgumentReader(call, columns)).toList();
-    callsByFilter = List.copyOf(IntStream.range(0, inputs.size()).boxed().collect(Collectors.groupingBy(c -> aggregate.calls().get(c).filter(), LinkedHashMap::new, Collectors.toList())).values());
-marker = aggregate
+    callsByFilter =
+        List.copyOf(
+            IntStream.range(0, inputs.size())
+                .boxed()
+                .collect(
+                    Collectors.groupingBy(
+                        c -> aggregate.calls().get(c).filter(),
+                        LinkedHashMap::new,
+                        Collectors.toList()))
+                .values());
+    marker =
+        aggregate
             .states()
             .map(states -> ColumnPositions.position(states.marker(), columns))
             .orElse(NO_MARKER);
@@ -91,33 +101,52 @@ marker = aggregate
       stateRows = present(batch.column(marker));
     }
     if (stateRows != null) {
- for (int c = 0; c < inputs.size(); c++) { accumulators.get(c).add(AggregateArgumentReader.without(inputs.get(c).read(batch), stateRows), groups); }
- return; }
-for (List<Integer> calls : callsByFilter) {
- AggregateArgumentReader first = inputs.get(calls.getFirst());
- if (!first.isFiltered()) { addUnfiltered(calls, batch, groups);
- } else if (calls.size() == 1 && accumulators.get(calls.getFirst()) instanceof CountAccumulator counts) {
-   counts.addCounted(Objects.requireNonNull(first.counted(batch, scratch)), batch.rows(), groups);
- } else {
-   int[] accepted = scratch.ints(batch.rows());
-   int count = first.listAccepted(batch, accepted);
-   addUnfiltered(calls, batch.drawingFrom(scratch).select(accepted, count), ArrayGathers.gather(groups, accepted, count, scratch));
- }
- scratch.recycle();
-} }
+      for (int c = 0; c < inputs.size(); c++) {
+        accumulators
+            .get(c)
+            .add(AggregateArgumentReader.without(inputs.get(c).read(batch), stateRows), groups);
+      }
+      return;
+    }
+    for (List<Integer> calls : callsByFilter) {
+      AggregateArgumentReader first = inputs.get(calls.getFirst());
+      if (!first.isFiltered()) {
+        addUnfiltered(calls, batch, groups);
+      } else if (calls.size() == 1
+          && accumulators.get(calls.getFirst()) instanceof CountAccumulator counts) {
+        counts.addCounted(
+            Objects.requireNonNull(first.counted(batch, scratch)), batch.rows(), groups);
+      } else {
+        int[] accepted = scratch.ints(batch.rows());
+        int count = first.listAccepted(batch, accepted);
+        addUnfiltered(
+            calls,
+            batch.drawingFrom(scratch).select(accepted, count),
+            ArrayGathers.gather(groups, accepted, count, scratch));
+      }
+      scratch.recycle();
+    }
+  }
 
-private void addUnfiltered(List<Integer> calls, Batch rows, int[] groups) {
- for (int c : calls) { accumulators.get(c).add(inputs.get(c).unfiltered(rows), groups); }
-}
+  private void addUnfiltered(List<Integer> calls, Batch rows, int[] groups) {
+    for (int c : calls) {
+      accumulators.get(c).add(inputs.get(c).unfiltered(rows), groups);
+    }
+  }
 
-private void addToOnlyGroup(Batch batch) {
- for (List<Integer> calls : callsByFilter) {
-  AggregateArgumentReader first = inputs.get(calls.getFirst());
-  Batch rows = batch;
-  if (first.isFiltered()) { int[] accepted = scratch.ints(batch.rows()); rows = batch.drawingFrom(scratch).select(accepted, first.listAccepted(batch, accepted)); }
-  for (int c : calls) { accumulators.get(c).addRange(inputs.get(c).unfiltered(rows), 0, rows.rows(), 0); }
-  scratch.recycle();
- }
+  private void addToOnlyGroup(Batch batch) {
+    for (List<Integer> calls : callsByFilter) {
+      AggregateArgumentReader first = inputs.get(calls.getFirst());
+      Batch rows = batch;
+      if (first.isFiltered()) {
+        int[] accepted = scratch.ints(batch.rows());
+        rows = batch.drawingFrom(scratch).select(accepted, first.listAccepted(batch, accepted));
+      }
+      for (int c : calls) {
+        accumulators.get(c).addRange(inputs.get(c).unfiltered(rows), 0, rows.rows(), 0);
+      }
+      scratch.recycle();
+    }
   }
 
   /** As {@link #add}, where group {@code g} has the rows from {@code starts[g]} up to the next. */
@@ -127,8 +156,13 @@ private void addToOnlyGroup(Batch batch) {
       for (int run = 0; run < runs; run++) {
         Arrays.fill(groups, starts[run], starts[run + 1], run);
       }
-      add(batch, groups); return; }
-if (runs == 1 && starts[1] - starts[0] == batch.rows()) { addToOnlyGroup(batch); return; }
+      add(batch, groups);
+      return;
+    }
+    if (runs == 1 && starts[1] - starts[0] == batch.rows()) {
+      addToOnlyGroup(batch);
+      return;
+    }
     for (int c = 0; c < inputs.size(); c++) {
       AggregateAccumulator accumulator = accumulators.get(c);
       Vector values = inputs.get(c).read(batch);

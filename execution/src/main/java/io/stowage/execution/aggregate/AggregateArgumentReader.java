@@ -37,14 +37,19 @@ public final class AggregateArgumentReader {
   }
 
   /** Writes the rows that the filter accepts, and returns their number. */
-int listAccepted(Batch batch, int[] accepted) {
- LongVector truths = (LongVector) batch.column(filter);
- int[] values = truths.ints(); boolean[] nulls = truths.nulls(); int count = 0;
- for (int row = 0, rows = batch.rows(); row < rows; row++) { accepted[count] = row; count += values[row] & (nulls != null && nulls[row] ? 0 : 1); }
- return count;
-}
+  int listAccepted(Batch batch, int[] accepted) {
+    LongVector truths = (LongVector) batch.column(filter);
+    int[] values = truths.ints();
+    boolean[] nulls = truths.nulls();
+    int count = 0;
+    for (int row = 0, rows = batch.rows(); row < rows; row++) {
+      accepted[count] = row;
+      count += values[row] & (nulls != null && nulls[row] ? 0 : 1);
+    }
+    return count;
+  }
 
-/** The argument of every row. That of COUNT(*) is a constant. */
+  /** The argument of every row. That of COUNT(*) is a constant. */
   Vector unfiltered(Batch batch) {
     return argument == NONE ? LongVector.constant(0, batch.rows()) : batch.column(argument);
   }

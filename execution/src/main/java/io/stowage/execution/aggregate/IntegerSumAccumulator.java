@@ -24,7 +24,7 @@ final class IntegerSumAccumulator extends FixedWidthAccumulator {
   private static final long PRESENT = 1;
 
   private static final int FEWEST_ROWS_BY_CODES = 64;
-private static final int COUNT_BITS = 13;
+  private static final int COUNT_BITS = 13;
   private static final long ROWS_PER_SUBTOTAL = 8;
 
   private final DataType type;
@@ -123,8 +123,14 @@ private static final int COUNT_BITS = 13;
     LongVector longs = (LongVector) values;
     boolean[] nulls = values.nulls();
     int[] codes = longs.codes();
-if (codes != null && to - from >= FEWEST_ROWS_BY_CODES && longs.step() == 1 && longs.base() == (int) longs.base()) { addCodes(codes, longs.base(), nulls, from, to, group); return; }
-long wrapped = 0;
+    if (codes != null
+        && to - from >= FEWEST_ROWS_BY_CODES
+        && longs.step() == 1
+        && longs.base() == (int) longs.base()) {
+      addCodes(codes, longs.base(), nulls, from, to, group);
+      return;
+    }
+    long wrapped = 0;
     long highHalves = 0;
     int present = 0;
     for (int row = from; row < to; row++) {
@@ -145,14 +151,24 @@ long wrapped = 0;
   }
 
   /** Under 2^31 rows of 32 bits each cannot overflow. */
-private void addCodes(int[] codes, long base, boolean @Nullable [] nulls, int from, int to, int group) {
- long sum = 0; int present = to - from;
- for (int row = from; row < to; row++) { sum += base + codes[row]; }
- for (int row = from; nulls != null && row < to; row++) { int absent = nulls[row] ? 1 : 0; sum -= (base + codes[row]) & -absent; present -= absent; }
- if (present > 0) { addTo(cells, group, sum); }
-}
+  private void addCodes(
+      int[] codes, long base, boolean @Nullable [] nulls, int from, int to, int group) {
+    long sum = 0;
+    int present = to - from;
+    for (int row = from; row < to; row++) {
+      sum += base + codes[row];
+    }
+    for (int row = from; nulls != null && row < to; row++) {
+      int absent = nulls[row] ? 1 : 0;
+      sum -= (base + codes[row]) & -absent;
+      present -= absent;
+    }
+    if (present > 0) {
+      addTo(cells, group, sum);
+    }
+  }
 
-private static void addTo(long[] sums, int group, long value) {
+  private static void addTo(long[] sums, int group, long value) {
     addTo(sums, group, value, PRESENT);
   }
 

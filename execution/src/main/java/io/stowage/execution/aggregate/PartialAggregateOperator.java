@@ -34,9 +34,9 @@ public final class PartialAggregateOperator extends SingleInputOperator {
   private static final int ROWS_BEFORE_FIRST_CHECK = 1 << 16;
 
   /** Wide keys cost more, and so are given up sooner. */
-private static final int KEY_BYTES_BEFORE_FIRST_CHECK = 1 << 20;
+  private static final int KEY_BYTES_BEFORE_FIRST_CHECK = 1 << 20;
 
-private static final int HOPELESS_KEYS = 300_000;
+  private static final int HOPELESS_KEYS = 300_000;
   private static final int MOST_HELD_ROWS = 1 << 20;
   private static final int FIRST_PAUSE_IN_TRIALS = 8;
   private static final int LONGEST_PAUSE_IN_TRIALS = 128;
@@ -111,8 +111,13 @@ private static final int HOPELESS_KEYS = 300_000;
   }
 
   private static boolean isHopeless(PartialAggregationTrial trial) {
-    boolean longEnough = trial.rows() >= ROWS_BEFORE_FIRST_CHECK || (trial.rows() >= 2 * Batch.TARGET_ROWS && trial.keyWeight() >= KEY_BYTES_BEFORE_FIRST_CHECK);
-return !trial.isCommitted() && (trial.rows() >= MOST_HELD_ROWS || (longEnough && trial.estimatedKeys() > HOPELESS_KEYS));
+    boolean longEnough =
+        trial.rows() >= ROWS_BEFORE_FIRST_CHECK
+            || (trial.rows() >= 2 * Batch.TARGET_ROWS
+                && trial.keyWeight() >= KEY_BYTES_BEFORE_FIRST_CHECK);
+    return !trial.isCommitted()
+        && (trial.rows() >= MOST_HELD_ROWS
+            || (longEnough && trial.estimatedKeys() > HOPELESS_KEYS));
   }
 
   private Iterator<Batch> outputOf(PartialAggregationTrial trial) {

@@ -113,9 +113,11 @@ final class PartialAggregationTrial {
     return committed;
   }
 
-  long keyWeight() { return keyWeight; }
+  long keyWeight() {
+    return keyWeight;
+  }
 
-long rows() {
+  long rows() {
     return input.rows();
   }
 

@@ -39,6 +39,16 @@ public final class CachePrefetcher {
     }
   }
 
+  static void of(int[] array, int[] indexes, int from, int to) {
+    if (array.length >= LEAST_BYTES / Integer.BYTES) {
+      long sum = 0;
+      for (int i = from; i < to; i++) {
+        sum += array[indexes[i]];
+      }
+      keep(sum);
+    }
+  }
+
   static void of(byte[] array, int[] indexes, int from, int to) {
     if (array.length >= LEAST_BYTES) {
       long sum = 0;

@@ -3,8 +3,8 @@ package io.stowage.execution.hash;
 import java.util.Arrays;
 
 /**
- * A hash table for keys of one or two words. A slot is only an id, and the keys lie densely under their ids,
- * so the table of a bucket is sparse and still fits the cache.
+ * A hash table for keys of one or two words. A slot is only an id, and the keys lie densely under
+ * their ids, so the table of a bucket is sparse and still fits the cache.
  *
  * <p>Whether a key is new cannot be predicted, so no branch depends on it. The probe stops at a
  * slot that is empty or has an equal key, in one test. The key is then written where a new one
@@ -38,7 +38,11 @@ final class CachedKeyIndex implements PackedKeyIndex {
   public int insert(long[][] words, int rows, int[] ids, long[][] stored, int size) {
     HashMixer.mix(words, 0, rows, slots.length - 1, ids);
     int after =
-        words.length == 2 ? insertTwoWords(words, rows, ids, stored, size) : oftenNew ? insertOneWord(words[0], rows, ids, stored[0], size) : insertFewNew(words[0], rows, ids, stored[0], size);
+        words.length == 2
+            ? insertTwoWords(words, rows, ids, stored, size)
+            : oftenNew
+                ? insertOneWord(words[0], rows, ids, stored[0], size)
+                : insertFewNew(words[0], rows, ids, stored[0], size);
     oftenNew = after - size > rows / 32;
     return after;
   }

@@ -39,6 +39,10 @@ final class DirectArrayKeyIndex implements PackedKeyIndex.Searchable {
   private int insertWithoutBranches(long[] keys, int rows, int[] ids, long[] known, int size) {
     int mask = slots.length - 1;
     for (int row = 0; row < rows; row++) {
+      ids[row] = (int) keys[row] & mask;
+    }
+    CachePrefetcher.of(slots, ids, 0, rows);
+    for (int row = 0; row < rows; row++) {
       int slot = (int) keys[row] & mask;
       int id = slots[slot] - 1;
       int isNew = id >>> 31;

@@ -19,7 +19,7 @@ final class HashMixer {
   }
 
   /** Writes the masked hash of the one or two words of each row in a range. */
-static void mix(long[][] words, int from, int to, int mask, int[] hashes) {
+  static void mix(long[][] words, int from, int to, int mask, int[] hashes) {
     long[] first = words[0];
     if (words.length == 1) {
       for (int row = from; row < to; row++) {
@@ -29,11 +29,18 @@ static void mix(long[][] words, int from, int to, int mask, int[] hashes) {
     }
     long[] second = words[1];
     for (int row = from; row < to; row++) {
-      hashes[row] = (int) mix(Long.rotateLeft(first[row] * ODD, 31) + second[row]) & mask; } }
+      hashes[row] = (int) mix(Long.rotateLeft(first[row] * ODD, 31) + second[row]) & mask;
+    }
+  }
 
-/** Writes a hash of all the words of each of the first rows, and returns {@code hashes}. */
-static long[] mix(long[][] words, int rows, long[] hashes) {
- Arrays.fill(hashes, 0, rows, 0);
- for (long[] word : words) { for (int row = 0; row < rows; row++) { hashes[row] = mix(hashes[row] + word[row]); } }
- return hashes; }
+  /** Writes a hash of all the words of each of the first rows, and returns {@code hashes}. */
+  static long[] mix(long[][] words, int rows, long[] hashes) {
+    Arrays.fill(hashes, 0, rows, 0);
+    for (long[] word : words) {
+      for (int row = 0; row < rows; row++) {
+        hashes[row] = mix(hashes[row] + word[row]);
+      }
+    }
+    return hashes;
+  }
 }

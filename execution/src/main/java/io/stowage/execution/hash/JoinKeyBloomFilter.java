@@ -24,7 +24,8 @@ final class JoinKeyBloomFilter {
    * Does {@link PackedKeyIndex.Searchable#find} on the index that this filter was built for,
    * skipping the rejected keys. It overwrites {@code words}.
    */
-  void find(PackedKeyIndex.Searchable index, long[][] words, int rows, int[] ids, VectorArena scratch) {
+  void find(
+      PackedKeyIndex.Searchable index, long[][] words, int rows, int[] ids, VectorArena scratch) {
     long[] hashes = HashMixer.mix(words, rows, scratch.longs(rows));
     int[] passed = scratch.ints(rows);
     for (int row = 0; row < rows; row++) {

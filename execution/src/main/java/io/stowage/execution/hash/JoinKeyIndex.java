@@ -31,7 +31,8 @@ public final class JoinKeyIndex {
   private final KeyBitPacker packer;
   private final PackedKeyIndex.Searchable index;
   private final @Nullable JoinKeyBloomFilter filter;
-  private final int size; private final long storedBytes;
+  private final int size;
+  private final long storedBytes;
 
   /**
    * Indexes at least one row.
@@ -39,7 +40,7 @@ public final class JoinKeyIndex {
    * @param ids receives the id of each row's key; they count from 0 in order of first appearance
    */
   public JoinKeyIndex(List<DataType> types, Batch keys, int[] ids) {
-    
+
     int rows = keys.rows();
     lanes = HashKeyEncoder.of(types);
     List<LongVector> values = lanes.encode(keys, VectorArena.HEAP);
@@ -53,11 +54,8 @@ public final class JoinKeyIndex {
     packer.pack(values, rows, words, VectorArena.HEAP);
     index = indexFor(KeyBitPacker.bitsOf(ranges), words, rows);
     size = index.insert(words, rows, ids, words, 0);
-storedBytes = index instanceof WideKeyHashIndex ? (long) Long.BYTES * words.length * rows : 0;
-    filter =
-        index instanceof LinearProbingIndex
-            ? new JoinKeyBloomFilter(words, size)
-            : null;
+    storedBytes = index instanceof WideKeyHashIndex ? (long) Long.BYTES * words.length * rows : 0;
+    filter = index instanceof LinearProbingIndex ? new JoinKeyBloomFilter(words, size) : null;
   }
 
   private PackedKeyIndex.Searchable indexFor(int bits, long[][] words, int rows) {
@@ -67,9 +65,7 @@ storedBytes = index instanceof WideKeyHashIndex ? (long) Long.BYTES * words.leng
     }
     return slotsPerRow <= BITMAP_BITS_PER_ROW
         ? new BitmapKeyIndex(bits, words[0], rows)
-        : LinearProbingIndex.of(
-            Math.max(rows, Math.min(4 * rows, 16 * LEAST_ROWS)),
-            packer);
+        : LinearProbingIndex.of(Math.max(rows, Math.min(4 * rows, 16 * LEAST_ROWS)), packer);
   }
 
   /** About how much memory it takes to index these keys. */

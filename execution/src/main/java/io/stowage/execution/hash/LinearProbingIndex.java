@@ -18,11 +18,10 @@ abstract sealed class LinearProbingIndex implements PackedKeyIndex.Searchable
   final int mask;
 
   private final int wordsPerSlot;
-  
 
   LinearProbingIndex(int keys, int wordsPerSlot) {
     this.wordsPerSlot = wordsPerSlot;
-    
+
     slots = new long[Math.multiplyExact(slotsFor(keys), wordsPerSlot)];
     mask = slotsFor(keys) - 1;
   }

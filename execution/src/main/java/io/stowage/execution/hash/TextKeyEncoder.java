@@ -1,12 +1,12 @@
 package io.stowage.execution.hash;
 
-import java.util.BitSet;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.TextEntryBuffer;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.VectorArena;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -77,15 +77,17 @@ final class TextKeyEncoder implements KeyColumnEncoder {
   }
 
   /** As the columns of a join's smaller side do, however many entries they have. */
-private static boolean repeatsEntries(TextVector text) {
- int[] codes = text.codes();
- if (codes == null || text.entries().count() > LARGEST_DICTIONARY) { return false; }
- BitSet used = new BitSet(text.entries().count());
- Arrays.stream(codes, 0, text.size()).forEach(used::set);
- return used.cardinality() <= text.size() / 2;
-}
+  private static boolean repeatsEntries(TextVector text) {
+    int[] codes = text.codes();
+    if (codes == null || text.entries().count() > LARGEST_DICTIONARY) {
+      return false;
+    }
+    BitSet used = new BitSet(text.entries().count());
+    Arrays.stream(codes, 0, text.size()).forEach(used::set);
+    return used.cardinality() <= text.size() / 2;
+  }
 
-/** A NULL, and a text that a reader does not find, get an id that no text has. */
+  /** A NULL, and a text that a reader does not find, get an id that no text has. */
   private int[] ids(TextVector text, VectorArena arena) {
     int[] codes = text.codes();
     int[] ids = arena.ints(text.size());

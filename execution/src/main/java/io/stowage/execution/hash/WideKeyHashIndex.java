@@ -1,8 +1,8 @@
 package io.stowage.execution.hash;
 
+import io.stowage.columns.vector.VectorArena;
 import java.util.Arrays;
 import java.util.stream.IntStream;
-import io.stowage.columns.vector.VectorArena;
 
 /**
  * A hash table for keys of many words. A slot holds only an id and 32 more bits of its key's hash,

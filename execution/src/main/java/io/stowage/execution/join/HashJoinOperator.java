@@ -1,6 +1,5 @@
 package io.stowage.execution.join;
 
-import io.stowage.model.type.SortDirection;
 import io.stowage.columns.vector.Batch;
 import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.operator.BucketCursor;
@@ -10,6 +9,7 @@ import io.stowage.model.expr.Column;
 import io.stowage.model.plan.HashJoin;
 import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.JoinSide;
+import io.stowage.model.type.SortDirection;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -74,7 +74,11 @@ public final class HashJoinOperator implements BatchOperator {
         new ProbeBuildJoinSpec(plan.join(), plan.build(), this.probe.columns(), build.columns());
     this.keepOrder = keepOrder;
     this.start =
-        () -> build.table().map(this::inMemory).orElseGet(() -> onDisk(build.readSpilled(), this.probe));
+        () ->
+            build
+                .table()
+                .map(this::inMemory)
+                .orElseGet(() -> onDisk(build.readSpilled(), this.probe));
     resources.add(this.probe);
   }
 
@@ -93,7 +97,8 @@ public final class HashJoinOperator implements BatchOperator {
   }
 
   /** Says that the probe side is sorted by the first key. */
-public void expectSortedProbe(SortDirection direction) { probeOrder = direction;
+  public void expectSortedProbe(SortDirection direction) {
+    probeOrder = direction;
   }
 
   /** A table in memory returns the rows of one probe batch at a time, and so keeps its buckets. */
@@ -137,12 +142,18 @@ public void expectSortedProbe(SortDirection direction) { probeOrder = direction;
   }
 
   private BatchOperator load(JoinBuildLoader build) {
- boolean complete = build.load();
- if (probeOrder != null && SortedProbeJoin.suits(build.loaded(), complete, probeOrder)) { return new SortedProbeJoin(context, roles, probeOrder, build, probe, this::onDisk); }
- return complete ? inMemory(build.table()) : onDisk(build, probe);
-}
+    boolean complete = build.load();
+    if (probeOrder != null && SortedProbeJoin.suits(build.loaded(), complete, probeOrder)) {
+      return new SortedProbeJoin(context, roles, probeOrder, build, probe, this::onDisk);
+    }
+    return complete ? inMemory(build.table()) : onDisk(build, probe);
+  }
 
-private BatchOperator onDisk(BatchOperator build, BatchOperator probeRows) { boolean returnsProbeRows = roles.returnsPairs() || roles.build() == JoinSide.RIGHT; return keepOrder && returnsProbeRows ? new OrderPreservingGraceJoin(context, roles, build, probeRows) : new GraceHashJoin(context, roles, build, probeRows);
+  private BatchOperator onDisk(BatchOperator build, BatchOperator probeRows) {
+    boolean returnsProbeRows = roles.returnsPairs() || roles.build() == JoinSide.RIGHT;
+    return keepOrder && returnsProbeRows
+        ? new OrderPreservingGraceJoin(context, roles, build, probeRows)
+        : new GraceHashJoin(context, roles, build, probeRows);
   }
 
   @Override

@@ -28,7 +28,7 @@ final class JoinBuildLoader implements BatchOperator {
 
   private long heldBytes;
 
-/** The batch for which memory was refused. */
+  /** The batch for which memory was refused. */
   private @Nullable Batch refused;
 
   /** Reads the batches of a {@link JoinInputProjection}. */
@@ -44,7 +44,9 @@ final class JoinBuildLoader implements BatchOperator {
    * Releases the previous table's memory and loads at least one batch. Returns true if the whole
    * input has been loaded.
    */
-  boolean load() { memory.close(); heldBytes = 0;
+  boolean load() {
+    memory.close();
+    heldBytes = 0;
     for (Batch batch = read(); batch != null; batch = read()) {
       Batch compact = batch.compact();
       long total = memory.bytes() + bytesToBuild(compact);
@@ -54,16 +56,19 @@ final class JoinBuildLoader implements BatchOperator {
         refused = compact;
         return false;
       }
-      loaded.add(compact); heldBytes += compact.retainedBytes();
+      loaded.add(compact);
+      heldBytes += compact.retainedBytes();
     }
     input.close();
     return true;
   }
 
   /** The batches that have been loaded, and are in no table yet. */
-List<Batch> loaded() { return List.copyOf(loaded); }
+  List<Batch> loaded() {
+    return List.copyOf(loaded);
+  }
 
-/** Makes a table of what has been loaded. */
+  /** Makes a table of what has been loaded. */
   JoinHashTable table() {
     JoinHashTable table = new JoinHashTable(columns(), join.keys().size(), loaded());
     loaded.clear();
@@ -84,7 +89,9 @@ List<Batch> loaded() { return List.copyOf(loaded); }
   public @Nullable Batch next() {
     if (!loaded.isEmpty()) {
       // No table will be made, so only the batches themselves need their memory.
-heldBytes -= loaded.getFirst().retainedBytes(); memory.resize(heldBytes); return loaded.removeFirst();
+      heldBytes -= loaded.getFirst().retainedBytes();
+      memory.resize(heldBytes);
+      return loaded.removeFirst();
     }
     memory.close();
     return read();

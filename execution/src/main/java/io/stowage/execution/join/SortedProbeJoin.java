@@ -1,22 +1,22 @@
 package io.stowage.execution.join;
 
-import java.util.Arrays;
-import io.stowage.columns.vector.Batch;
-import io.stowage.execution.operator.BatchOperator;
-import java.util.function.BinaryOperator;
-import io.stowage.execution.spill.BucketedRows;
-import io.stowage.execution.operator.CloseableResource;
-import io.stowage.model.expr.Column;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.stowage.execution.memory.MemoryReservation;
-import org.jspecify.annotations.Nullable;
-import io.stowage.columns.route.PartitionBoundIndex;
-import io.stowage.execution.operator.SingleInputOperator;
-import io.stowage.model.type.SortDirection;
 import io.stowage.columns.compare.SortKeyPrefixes;
-import io.stowage.execution.operator.TaskContext;
+import io.stowage.columns.route.PartitionBoundIndex;
+import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.VectorArena;
+import io.stowage.execution.memory.MemoryReservation;
+import io.stowage.execution.operator.BatchOperator;
+import io.stowage.execution.operator.CloseableResource;
+import io.stowage.execution.operator.SingleInputOperator;
+import io.stowage.execution.operator.TaskContext;
+import io.stowage.execution.spill.BucketedRows;
+import io.stowage.model.expr.Column;
+import io.stowage.model.type.SortDirection;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BinaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A hash join of a large build side with a probe side that is sorted by the first key. The build
@@ -62,18 +62,28 @@ final class SortedProbeJoin implements BatchOperator {
    *
    * @param onDisk joins a build input that does not fit with a probe input
    */
-  SortedProbeJoin(TaskContext context, ProbeBuildJoinSpec roles, SortDirection direction, JoinBuildLoader build, BatchOperator probe, BinaryOperator<BatchOperator> onDisk) {
+  SortedProbeJoin(
+      TaskContext context,
+      ProbeBuildJoinSpec roles,
+      SortDirection direction,
+      JoinBuildLoader build,
+      BatchOperator probe,
+      BinaryOperator<BatchOperator> onDisk) {
     this.context = context;
     this.roles = roles;
     this.order = new SortKeyPrefixes(direction);
     this.probe = probe;
     this.onDisk = onDisk;
     this.memory = context.reserve();
-    this.builds = new BucketedRows(context, roles.buildColumns(), BucketedRows.bucketBitsFor(context));
+    this.builds =
+        new BucketedRows(context, roles.buildColumns(), BucketedRows.bucketBitsFor(context));
     this.current = BatchOperator.of(columns(), List.of());
     long[] sample = sample(build.loaded(), order, SAMPLES_PER_RANGE * builds.buckets());
     Arrays.sort(sample);
-    this.bounds = IntStream.range(1, builds.buckets()).mapToLong(range -> sample[(int) ((long) range * sample.length / builds.buckets())]).toArray();
+    this.bounds =
+        IntStream.range(1, builds.buckets())
+            .mapToLong(range -> sample[(int) ((long) range * sample.length / builds.buckets())])
+            .toArray();
     pack(build);
   }
 
@@ -83,7 +93,13 @@ final class SortedProbeJoin implements BatchOperator {
       return false;
     }
     long[] sample = sample(loaded, new SortKeyPrefixes(direction), Batch.TARGET_ROWS);
-    return IntStream.range(1, sample.length).filter(i -> sample[i] < sample[i - 1]).count() > sample.length / 8;
+    int late = 0;
+    long greatest = Long.MIN_VALUE;
+    for (long prefix : sample) {
+      late += prefix < greatest ? 1 : 0;
+      greatest = Math.max(greatest, prefix);
+    }
+    return late > sample.length / 4;
   }
 
   /** The prefixes of at least so many evenly spaced rows. */
@@ -143,7 +159,8 @@ final class SortedProbeJoin implements BatchOperator {
     while (nextRange < builds.buckets() && builds.rows(from, nextRange + 1) <= ROWS_PER_TABLE) {
       nextRange++;
     }
-    JoinBuildLoader build = new JoinBuildLoader(roles.join(), roles.build(), builds.read(from, nextRange), memory);
+    JoinBuildLoader build =
+        new JoinBuildLoader(roles.join(), roles.build(), builds.read(from, nextRange), memory);
     BatchOperator rows =
         new SingleInputOperator(BatchOperator.of(roles.probeColumns(), List.of())) {
           @Override
@@ -151,7 +168,9 @@ final class SortedProbeJoin implements BatchOperator {
             return nextProbeRows();
           }
         };
-    return build.load() ? new HashJoinProbe(context, roles, build.table(), rows) : onDisk.apply(build, rows);
+    return build.load()
+        ? new HashJoinProbe(context, roles, build.table(), rows)
+        : onDisk.apply(build, rows);
   }
 
   /** The next probe rows, or null if they belong to {@link #nextRange} or a later one. */

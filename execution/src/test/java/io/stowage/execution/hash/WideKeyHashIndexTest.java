@@ -1,9 +1,9 @@
 package io.stowage.execution.hash;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
 
 class WideKeyHashIndexTest {
   @Test

@@ -47,21 +47,32 @@ class JoinOperatorsTest {
   }
 
   @Property(tries = 400)
-void hashJoinOfASortedProbeAgreesWithNestedLoops(@ForAll long seed) {
- RandomVectors samples = new RandomVectors(seed);
- List<SortDirection> direction = samples.directions(1);
- JoinSide build = samples.pick(List.of(JoinSide.values()));
- RandomJoinCase unsorted = RandomJoinCase.draw(samples, 1);
- RandomJoinCase job = new RandomJoinCase(unsorted.join(), unsorted.columns(), build.pair(build.of(unsorted.rows()), build.other().of(unsorted.sorted(direction).rows())));
- boolean keepOrder = !job.join().kind().tracksMatchesOf(build);
- try (TestTaskContext scratch = new TestTaskContext(samples.pick(List.of(2000L, 15_000L)))) {
-  HashJoinOperator join = new HashJoinOperator(scratch.context(), new HashJoin(job.join(), build), job.source(samples, JoinSide.LEFT), job.source(samples, JoinSide.RIGHT), keepOrder);
-  join.expectSortedProbe(direction.getFirst());
-  check(job, TestOperatorStreams.rows(join), build.other(), keepOrder);
- }
-}
+  void hashJoinOfASortedProbeAgreesWithNestedLoops(@ForAll long seed) {
+    RandomVectors samples = new RandomVectors(seed);
+    List<SortDirection> direction = samples.directions(1);
+    JoinSide build = samples.pick(List.of(JoinSide.values()));
+    RandomJoinCase unsorted = RandomJoinCase.draw(samples, 1);
+    RandomJoinCase job =
+        new RandomJoinCase(
+            unsorted.join(),
+            unsorted.columns(),
+            build.pair(
+                build.of(unsorted.rows()), build.other().of(unsorted.sorted(direction).rows())));
+    boolean keepOrder = !job.join().kind().tracksMatchesOf(build);
+    try (TestTaskContext scratch = new TestTaskContext(samples.pick(List.of(2000L, 15_000L)))) {
+      HashJoinOperator join =
+          new HashJoinOperator(
+              scratch.context(),
+              new HashJoin(job.join(), build),
+              job.source(samples, JoinSide.LEFT),
+              job.source(samples, JoinSide.RIGHT),
+              keepOrder);
+      join.expectSortedProbe(direction.getFirst());
+      check(job, TestOperatorStreams.rows(join), build.other(), keepOrder);
+    }
+  }
 
-@Property(tries = 600)
+  @Property(tries = 600)
   void mergeJoinAgreesWithNestedLoops(@ForAll long seed) {
     RandomVectors samples = new RandomVectors(seed);
     RandomJoinCase unsorted = RandomJoinCase.draw(samples, 1);

@@ -61,19 +61,25 @@ class LargeJoinTest {
   }
 
   @Test
-void aSortedProbeIsNotSortedAgainThoughTheBuildSideDoesNotFit() {
- try (TestTaskContext scratch = new TestTaskContext(16 << 20)) {
-  BatchOperator left = TestOperatorStreams.series(LEFT, ROWS, i -> i, i -> i);
-  BatchOperator right = TestOperatorStreams.series(RIGHT, ROWS, i -> i * 432_631 % ROWS, i -> i * 432_631 % ROWS);
-  HashJoinOperator join = new HashJoinOperator(scratch.context(), new HashJoin(JOIN, JoinSide.RIGHT), left, right, true);
-  join.expectSortedProbe(SortDirection.ASC);
+  void aSortedProbeIsNotSortedAgainThoughTheBuildSideDoesNotFit() {
+    try (TestTaskContext scratch = new TestTaskContext(16 << 20)) {
+      BatchOperator left = TestOperatorStreams.series(LEFT, ROWS, i -> i, i -> i);
+      BatchOperator right =
+          TestOperatorStreams.series(RIGHT, ROWS, i -> i * 432_631 % ROWS, i -> i * 432_631 % ROWS);
+      HashJoinOperator join =
+          new HashJoinOperator(
+              scratch.context(), new HashJoin(JOIN, JoinSide.RIGHT), left, right, true);
+      join.expectSortedProbe(SortDirection.ASC);
 
-  for (long[] column : read(join)) { assertThat(Arrays.mismatch(column, LongStream.range(0, ROWS).toArray())).isNegative(); }
-  assertThat(scratch.context().counters().sortedRows()).isZero();
- }
-}
+      for (long[] column : read(join)) {
+        assertThat(Arrays.mismatch(column, LongStream.range(0, ROWS).toArray())).isNegative();
+      }
+      assertThat(scratch.context().counters().sortedRows()).isZero();
+    }
+  }
 
-@Test void aTableThatJustDoesNotFitSpillsLittleOfALargeProbe() {
+  @Test
+  void aTableThatJustDoesNotFitSpillsLittleOfALargeProbe() {
     int probeRows = 8 * ROWS;
     try (TestTaskContext scratch = new TestTaskContext(64 << 20)) {
       BatchOperator left =

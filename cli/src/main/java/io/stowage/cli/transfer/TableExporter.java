@@ -1,5 +1,7 @@
 package io.stowage.cli.transfer;
 
+import io.stowage.model.type.ArrayType;
+
 import io.stowage.cli.client.SqlQuoting;
 import io.stowage.columns.codec.BlockCodec;
 import io.stowage.model.error.SqlState;
@@ -89,36 +91,15 @@ public final class TableExporter {
   }
 
   private static DataType typeOf(ResultSetMetaData columns, int column) throws SQLException {
-    return switch (columns.getColumnType(column)) {
-      case Types.BIT, Types.BOOLEAN -> DataType.BOOLEAN;
-      case Types.SMALLINT -> DataType.SMALLINT;
-      case Types.INTEGER -> DataType.INTEGER;
-      case Types.BIGINT -> DataType.BIGINT;
-      case Types.DOUBLE -> DataType.DOUBLE;
-      case Types.NUMERIC ->
-          // The driver reads the eleven bits of a scale as unsigned.
-          DataType.of(
-              DataType.Kind.DECIMAL,
-              columns.getPrecision(column),
-              (columns.getScale(column) << 21) >> 21);
-      case Types.DATE -> DataType.DATE;
-      case Types.TIMESTAMP ->
-          columns.getColumnTypeName(column).equals("timestamptz")
-              ? DataType.TIMESTAMPTZ
-              : DataType.TIMESTAMP;
-      case Types.REAL -> DataType.REAL;
-      case Types.BINARY -> DataType.BYTEA;
-      case Types.TIME -> DataType.TIME;
-      case Types.OTHER ->
-          switch (columns.getColumnTypeName(column)) {
-            case "interval" -> DataType.INTERVAL;
-            case "json" -> DataType.JSON;
-            case "jsonb" -> DataType.JSONB;
-            default -> DataType.UUID;
-          };
-      default -> DataType.TEXT;
-    };
-  }
+    String name = columns.getColumnTypeName(column);
+DataType scalar = switch (name.replace("_", "")) {
+case "bool" -> DataType.BOOLEAN; case "int2" -> DataType.SMALLINT; case "int4" -> DataType.INTEGER; case "int8" -> DataType.BIGINT; case "float4" -> DataType.REAL; case "float8" -> DataType.DOUBLE;
+case "numeric" ->
+// The driver reads the eleven bits of a scale as unsigned.
+DataType.of(DataType.Kind.DECIMAL, columns.getPrecision(column), (columns.getScale(column) << 21) >> 21);
+case "date" -> DataType.DATE; case "time" -> DataType.TIME; case "timestamp" -> DataType.TIMESTAMP; case "timestamptz" -> DataType.TIMESTAMPTZ; case "interval" -> DataType.INTERVAL;
+case "bytea" -> DataType.BYTEA; case "uuid" -> DataType.UUID; case "json" -> DataType.JSON; case "jsonb" -> DataType.JSONB; default -> DataType.TEXT; };
+return name.startsWith("_") ? new ArrayType(scalar) : scalar; }
 
   /** Has the workers write the table as a folder of files. Returns the number of rows. */
   public static long exportOnWorkers(

@@ -1,5 +1,7 @@
 package io.stowage.columns.function;
 
+import io.stowage.columns.text.JsonScalarWriter;
+
 import static io.stowage.columns.function.FunctionDefinition.define;
 import static io.stowage.columns.function.RuntimeErrorRisk.ERROR;
 import static io.stowage.columns.function.RuntimeErrorRisk.NEGLIGIBLE;
@@ -54,7 +56,7 @@ public final class JsonFunctions {
           ScalarFunction.JSONB_ELEMENT,
           ScalarFunction.JSON_PATH,
           ScalarFunction.JSON_PATH_STEP,
-          ScalarFunction.JSON_QUOTE,
+          ScalarFunction.TO_JSON,
           ScalarFunction.JSON_CONCAT,
           ScalarFunction.JSON_WITHOUT,
           ScalarFunction.JSON_EDIT,
@@ -130,16 +132,7 @@ public final class JsonFunctions {
             .kernel(_ -> returningLong((in, row) -> required("array", json(in, 0, row)).size())),
         define(ScalarFunction.JSON_TYPEOF, JsonFunctions::riskOfLookup)
             .kernel(_ -> returningText((in, row) -> Utf8Slice.of(json(in, 0, row).typeName()))),
-        define(ScalarFunction.JSON_QUOTE, NEGLIGIBLE)
-            .kernel(
-                _ ->
-                    writing(
-                        (in, row, out) ->
-                            JsonbWriter.quote(
-                                in.texts(0).bytes(),
-                                in.texts(0).start(row),
-                                in.texts(0).end(row),
-                                out))),
+        define(ScalarFunction.TO_JSON, NEGLIGIBLE).kernel(call -> new TimeZoneKernels().inZone(in -> toJson(in, call.argument(0).type()))),
         define(ScalarFunction.JSON_ELEMENTS, ERROR)
             .kernel(_ -> listing("array", JsonMembers::value)),
         define(ScalarFunction.JSON_OBJECT_KEYS, ERROR)
@@ -310,4 +303,8 @@ public final class JsonFunctions {
     TextVector texts = in.texts(0);
     return json.isNull() ? null : new JsonSpan(texts.bytes(), texts.start(row), texts.end(row));
   }
+
+private static Vector toJson(KernelArguments arguments, DataType type) {
+var scalars = new JsonScalarWriter(type.heldAs(), arguments.wholes(1).get(0) != 0);
+return writing((in, row, out) -> scalars.write(in.vector(0), row, out)).apply(arguments); }
 }

@@ -275,8 +275,8 @@ public enum ScalarFunction {
   JSON_EDIT,
   JSON_STRIP_NULLS,
   JSON_PRETTY,
-  /** A TEXT: the JSON string that spells it. */
-  JSON_QUOTE,
+  /** A scalar, whether it is for a jsonb, and the name of a zone: its JSON text. */
+TO_JSON,
 
   /** One or more values, which may be NULL: the array of them. */
   ARRAY_OF,

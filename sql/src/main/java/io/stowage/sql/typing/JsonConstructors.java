@@ -1,5 +1,7 @@
 package io.stowage.sql.typing;
 
+import io.stowage.model.type.SqlTimeZone;
+
 import static io.stowage.sql.typing.JsonFunctionSignatures.call;
 
 import io.stowage.model.error.SqlState;
@@ -69,22 +71,8 @@ public final class JsonConstructors {
     if (value.type() instanceof ArrayType) {
       return ofArray(value, json, json.equals(DataType.JSON) ? "," : ", ");
     }
-    Expr text = TypeCoercion.to(PaddedText.shown(BoundExpression.of(value)), DataType.TEXT);
-    return switch (value.type().kind()) {
-      case BOOLEAN, SMALLINT, INTEGER, BIGINT -> text;
-      case DECIMAL -> quotedUnlessFinite(text);
-      case DOUBLE, REAL -> normalizedFor(json, quotedUnlessFinite(text));
-      case TIMESTAMP -> quoted(inIsoForm(text));
-      case TIMESTAMPTZ ->
-          quoted(
-              call(
-                  ScalarFunction.REGEXP_REPLACE,
-                  inIsoForm(text),
-                  Literal.text("(T.*[+-]\\d\\d)($| )"),
-                  Literal.text("\\1:00\\2"),
-                  Literal.text("")));
-      default -> quoted(text);
-    };
+    SqlTimeZone zone = value.type().kind() == DataType.Kind.TIMESTAMPTZ ? SqlTimeZone.current() : SqlTimeZone.UTC;
+return call(ScalarFunction.TO_JSON, PaddedText.shown(BoundExpression.of(value)).value(), json.equals(DataType.JSONB) ? Literal.TRUE : Literal.FALSE, Literal.text(zone.name()));
   }
 
   static Expr ofArray(Expr array, DataType json, String separator) {
@@ -108,9 +96,7 @@ public final class JsonConstructors {
         ConditionalFunctionResolver.unless(
             ConditionalFunctionResolver.isNull(key),
             "the key of a JSON object must not be NULL",
-            key.type().isByteString() || key.type().isDateOrTime()
-                ? textOf(key, json)
-                : quoted(TypeCoercion.to(key, DataType.TEXT)));
+            textOf(key.type().isByteString() || key.type().isDateOrTime() ? key : TypeCoercion.to(key, DataType.TEXT), json));
     return call(
         ScalarFunction.CONCAT,
         call(ScalarFunction.CONCAT, name, Literal.text(colon)),
@@ -164,26 +150,5 @@ public final class JsonConstructors {
     return ConditionalFunctionResolver.coalesce(textOf(value, json), Literal.text("null"));
   }
 
-  private static Expr quoted(Expr text) {
-    return call(ScalarFunction.JSON_QUOTE, text);
-  }
-
-  private static Expr quotedUnlessFinite(Expr number) {
-    Expr isWord =
-        FunctionCall.predicate(
-            ScalarFunction.IN,
-            number,
-            Literal.text("NaN"),
-            Literal.text("Infinity"),
-            Literal.text("-Infinity"));
-    return call(ScalarFunction.CASE, isWord, quoted(number), number);
-  }
-
-  private static Expr inIsoForm(Expr timestamp) {
-    return call(
-        ScalarFunction.REPLACE,
-        call(ScalarFunction.REPLACE, timestamp, Literal.text(" "), Literal.text("T")),
-        Literal.text("TBC"),
-        Literal.text(" BC"));
-  }
+  
 }

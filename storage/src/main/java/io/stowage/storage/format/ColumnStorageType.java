@@ -41,11 +41,7 @@ public record ColumnStorageType(DataType sqlType, boolean narrow, int scale) {
 
   /** The form that other programs read. Only that of an INTERVAL is not the full one. */
   public static ColumnStorageType exported(DataType type) {
-    if (type instanceof ArrayType) {
-      throw new StowageException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "an array cannot be written as Parquet; cast the column to TEXT");
-    }
+    
     return type.equals(DataType.INTERVAL) ? new ColumnStorageType(type, true, 0) : full(type);
   }
 

@@ -20,12 +20,13 @@ public final class PortableParquetFooter {
    * A column's part of a row group.
    *
    * @param start the position of its dictionary, if it has one, or else {@code firstDataPage}
+   * @param slots how many values it has, with the NULLs
    */
   public record Chunk(
       long start,
       long firstDataPage,
       long storedBytes,
-      long rawBytes,
+      long rawBytes, long slots,
       Set<Encoding> encodings,
       MinMaxStatistics bounds) {}
 
@@ -36,7 +37,7 @@ public final class PortableParquetFooter {
   public PortableParquetFooter(List<PortableParquetColumn> columns) {
     this.columns = columns;
     schema.add(new SchemaElement("table").setNum_children(columns.size()));
-    columns.forEach(column -> schema.add(column.schemaElement()));
+    columns.forEach(column -> schema.addAll(column.schemaPath()));
   }
 
   /** The first bytes of a file, and its last. */
@@ -48,14 +49,12 @@ public final class PortableParquetFooter {
     List<ColumnChunk> described = new ArrayList<>();
     for (int c = 0; c < chunks.size(); c++) {
       Chunk chunk = chunks.get(c);
-      SchemaElement element = schema.get(c + 1);
+      List<SchemaElement> path = columns.get(c).schemaPath();
       ColumnMetaData column =
           new ColumnMetaData(
-                  element.type,
+                  path.getLast().type,
                   List.copyOf(chunk.encodings()),
-                  List.of(element.name),
-                  CompressionCodec.ZSTD,
-                  rows,
+                  path.stream().map(SchemaElement::getName).toList(), CompressionCodec.ZSTD, chunk.slots(),
                   chunk.rawBytes(),
                   chunk.storedBytes(),
                   chunk.firstDataPage())

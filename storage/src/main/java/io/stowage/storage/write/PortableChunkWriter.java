@@ -1,5 +1,8 @@
 package io.stowage.storage.write;
 
+import io.stowage.columns.vector.TextVector;
+import java.util.function.Consumer;
+
 import com.github.luben.zstd.Zstd;
 import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.NumericVector;
@@ -39,7 +42,7 @@ final class PortableChunkWriter {
   private MinMaxStatistics bounds = MinMaxStatistics.EMPTY;
   private boolean dictionarySavesSpace = true;
   private long storedBytes;
-  private long rawBytes;
+  private long rawBytes; private long slots;
 
   PortableChunkWriter(PortableParquetColumn column, EncodeBuffers buffers) {
     this.column = column;
@@ -48,14 +51,15 @@ final class PortableChunkWriter {
   }
 
   void addPage(Vector vector) {
+if (column.isList()) { new ParquetListPages(column.leaf(), this::addPage).write((TextVector) vector); return; }
+addPage(vector, body -> { body.putInt(0); RleBitPackingHybrid.encodeLevels(vector.nullCount() == 0 ? null : vector.nulls(), vector.size(), body); LittleEndianBytes.putInt(body.array(), 0, body.size() - Integer.BYTES); }); }
+
+private void addPage(Vector vector, Consumer<ByteSink> levels) { slots += vector.size();
     Vector present = buffers.withoutNulls(vector);
     int count = present.size();
     int nulls = vector.size() - count;
     ByteSink body = buffers.values;
-    body.truncate(0);
-    body.putInt(0);
-    RleBitPackingHybrid.encodeLevels(nulls == 0 ? null : vector.nulls(), vector.size(), body);
-    LittleEndianBytes.putInt(body.array(), 0, body.size() - Integer.BYTES);
+    body.truncate(0); levels.accept(body);
 
     Encoding encoding = Encoding.PLAIN;
     long[] codes = buffers.numbers(count);
@@ -129,7 +133,7 @@ final class PortableChunkWriter {
     long firstDataPage = out.position();
     pages.forEach(out::write);
     return new PortableParquetFooter.Chunk(
-        start, firstDataPage, storedBytes, rawBytes, encodings, bounds);
+        start, firstDataPage, storedBytes, rawBytes, slots, encodings, bounds);
   }
 
   private void writeDictionary(DictionaryEncoder used, BufferedFileOutput out) {

@@ -55,8 +55,9 @@ public final class PortableParquetWriter {
   }
 
   public void write(Batch batch) {
-    pageAssembler.add(ParquetInterval.exported(ParquetDecimals.conform(batch, fields), fields));
-  }
+    pageAssembler.add(inParquetForms(batch, fields)); }
+
+static Batch inParquetForms(Batch batch, List<Field> fields) { return ParquetInterval.exported(ParquetDecimals.conform(batch, fields), fields); }
 
   /** Writes the rest of the rows and the footer. */
   public void finish() {

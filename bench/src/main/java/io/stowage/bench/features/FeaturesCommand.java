@@ -120,7 +120,7 @@ public final class FeaturesCommand implements Callable<Integer> {
           var stowage = new StowageSystemUnderTest(status.urls(), "aware")) {
         Path files = Files.createDirectory(scratch.folder().resolve("files"));
         stowage.submit("CREATE LOCATION files '%s'".formatted(files.toUri()));
-        for (long rows : sizes) {
+        duckDb.execute("CREATE TYPE JSONB AS JSON"); for (long rows : sizes) {
           String query =
               Feature.resource("table.sql")
                   .replace("SEED", Integer.toString(seed))

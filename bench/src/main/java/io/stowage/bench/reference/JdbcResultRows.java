@@ -1,5 +1,7 @@
 package io.stowage.bench.reference;
 
+import java.util.Arrays;
+
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Types;
@@ -11,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A result that fits in memory. A value is null, a Boolean, a Number of any class, a String, a
- * LocalDate or a LocalDateTime.
+ * LocalDate or a LocalDateTime. An array is the String that lists its elements.
  */
 public record JdbcResultRows(List<List<@Nullable Object>> values) {
   /** Reads the rest of a result, from DuckDB's driver or PostgreSQL's. */
@@ -37,7 +39,7 @@ public record JdbcResultRows(List<List<@Nullable Object>> values) {
     return switch (type) {
       case Types.DATE -> result.getObject(column, LocalDate.class);
       case Types.TIMESTAMP -> result.getObject(column, LocalDateTime.class);
-      default -> result.getObject(column);
+      case Types.ARRAY -> result.getArray(column) instanceof java.sql.Array array ? Arrays.toString((Object[]) array.getArray()) : null; default -> result.getObject(column);
     };
   }
 }

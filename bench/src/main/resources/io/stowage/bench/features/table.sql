@@ -1,4 +1,5 @@
-SELECT *, CAST(at_time AS VARCHAR) AS time_text, CAST(price AS VARCHAR) AS price_text, CAST(price AS NUMERIC(38, 10)) AS wide_price
+SELECT *, CAST(at_time AS VARCHAR) AS time_text, CAST(price AS VARCHAR) AS price_text, CAST(price AS NUMERIC(38, 10)) AS wide_price,
+  CAST(doc AS JSONB) AS body, ARRAY[lane, depot % 11, depot, depot % 5] AS stops
 FROM (
   SELECT i AS id,
     CAST(h % 1000 AS INTEGER) AS depot,

@@ -1,5 +1,7 @@
 package io.stowage.acceptance.sqlfuzz.generate;
 
+import java.util.function.BiFunction;
+
 import static io.stowage.acceptance.sqlfuzz.choice.RecordedChoices.option;
 import static io.stowage.acceptance.sqlfuzz.generate.SqlGrammarGenerator.list;
 import static io.stowage.acceptance.sqlfuzz.generate.SqlGrammarGenerator.names;
@@ -93,7 +95,7 @@ final class FromClauseGenerator {
                     SqlFeature.LATERAL,
                     when(!preceding.readable().isEmpty(), grammar.ifRoom(25)),
                     () -> derived("LATERAL ", outer.enter(preceding))),
-                option(1, this::series)));
+                grammar.using(SqlFeature.NESTED_DATA, preceding.readable().isEmpty() ? 3 : 15, () -> rowFunction(outer.enter(preceding))), option(1, this::series)));
   }
 
   private FromItem table() {
@@ -113,7 +115,20 @@ final class FromClauseGenerator {
     return aliased("%s(%s)".formatted(keyword, query.asTable()), alias, query.outputs(), false);
   }
 
-  private FromItem series() {
+  private FromItem rowFunction(GeneratorScope scope) {
+String alias = alias(choices.among(ALIASES));
+NestedValueGenerator calls = new NestedValueGenerator(grammar, scope);
+GeneratedExpression call = calls.rows();
+BiFunction<String, List<GeneratedSqlType>, FromItem> item = (source, types) -> {
+  List<GeneratedOutputColumn> outputs = grammar.named(types);
+  return aliased("%s %s(%s)".formatted(source, alias, list(names(outputs))), alias, outputs, true);
+};
+return choices.oneOf(
+  option(3, () -> item.apply(call.sql(), List.of(call.type()))),
+  option(2, () -> item.apply(call.sql() + " WITH ORDINALITY", List.of(call.type(), GeneratedSqlType.BIGINT))),
+  option(2, () -> { GeneratedExpression other = calls.rows(); return item.apply("LATERAL (SELECT %s, %s)".formatted(call.sql(), other.sql()), List.of(call.type(), other.type())); })); }
+
+private FromItem series() {
     String alias = alias(choices.among(ALIASES));
     GeneratedOutputColumn output =
         new GeneratedOutputColumn(grammar.columnName(List.of()), GeneratedSqlType.INTEGER);

@@ -54,7 +54,9 @@ enum GeneratedSqlType {
       "'10'::jsonb",
       "'9'::jsonb",
       "'{\"a\":[1]}'::jsonb",
-      "'null'::jsonb");
+      "'null'::jsonb"),
+INTEGERS("integer[]", "ARRAY[1]", "ARRAY[2, 1]", "'{}'::integer[]", "ARRAY[1, NULL, 1]", "ARRAY[0, 3]"),
+TEXTS("text[]", "ARRAY['a']", "ARRAY['a', 'b']", "'{}'::text[]", "ARRAY['ab', NULL]", "ARRAY['']");
 
   private final String sql;
 
@@ -93,7 +95,12 @@ enum GeneratedSqlType {
     return this != BOOLEAN && this != UUID && this != JSONB;
   }
 
-  boolean isWhole() {
+  boolean isArray() { return this == INTEGERS || this == TEXTS; }
+
+/** That of an array's elements. */
+GeneratedSqlType element() { return this == INTEGERS ? INTEGER : TEXT; }
+
+boolean isWhole() {
     return compareTo(BIGINT) <= 0;
   }
 

@@ -503,7 +503,8 @@ final class SqlClientsTest {
       }
     }
     assertThat(CLUSTER.stowage("import", "calls", write("calls.json", "[{\"id\": 1}]")).failed())
-        .contains("calls.json is JSON");
+        .contains("each line must be one whole JSON object");
+CLUSTER.stowage("import", "lines", write("calls.jsonl", "{\"id\": 1, \"at\": [2]}")).succeeded();
   }
 
   private Path write(String name, String text) throws IOException {

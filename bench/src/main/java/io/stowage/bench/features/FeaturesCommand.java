@@ -136,7 +136,7 @@ public final class FeaturesCommand implements Callable<Integer> {
                 "COPY (SELECT id, depot, buyer, price, weight, at_time, code, note FROM parcels) TO "
                     + DuckDbDatabase.literal(files.resolve(file)));
           }
-          compare(
+          for (String file : List.of("nested.json", "nested.parquet")) { duckDb.execute("COPY (SELECT id, code, stops, {'buyer': buyer, 'depot': depot, 'note': note} AS consignee FROM parcels) TO " + DuckDbDatabase.literal(files.resolve(file))); } compare(
               rows,
               Feature.all(files.toUri().toString()),
               new Database(

@@ -22,7 +22,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "import",
     description = {
-      "Loads Parquet or CSV files into a table, atomically.",
+      "Loads files of Parquet, CSV or JSON Lines into a table, atomically.",
       "Files under a location are read by all workers at once. Any others are sent from here."
     })
 public final class ImportTableCommand extends CliSubcommand {

@@ -260,7 +260,7 @@ public final class ExternalFilesImport {
     return callForFormat(options);
   }
 
-  /** Files are CSV if they are neither Parquet nor called so. */
+  /** Files are CSV unless they are Parquet, or called so, or the reader of CSV finds JSON. */
   private ExternalTableName callForFormat(Map<String, String> common) throws SQLException {
     var parquet = new ExternalTableName(ExternalTableName.READ_PARQUET, urls, common);
     if (isParquet(parquet)) {
@@ -268,8 +268,12 @@ public final class ExternalFilesImport {
     }
     Map<String, String> options = new TreeMap<>(common);
     options.putAll(csvOptions);
-    return new ExternalTableName(ExternalTableName.READ_CSV, urls, options);
-  }
+    var csv = new ExternalTableName(ExternalTableName.READ_CSV, urls, options);
+return csvOptions.isEmpty() && holdsJson(csv) ? new ExternalTableName(ExternalTableName.READ_JSON, urls, common) : csv; }
+
+/** Any other error is left for the load to report. */
+private boolean holdsJson(ExternalTableName csv) {
+try { var _ = local.isPresent() ? local.get().openQuickly(csv) : fieldsOf(csv); return false; } catch (SQLException | StowageException e) { return String.valueOf(e.getMessage()).contains("; use " + ExternalTableName.READ_JSON); } }
 
   private boolean isParquet(ExternalTableName call) throws SQLException {
     if (local.isPresent()) {

@@ -22,7 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * The options of {@code read_parquet} and {@code read_csv}.
+ * The options of {@code read_parquet}, {@code read_csv} and {@code read_json}.
  *
  * @param columns the columns to return, in order; all if there are none
  * @param types the types that the user gave, in {@code columns} or in {@code types}
@@ -37,7 +37,7 @@ record ExternalReadOptions(
     Set<String> excluded,
     boolean hivePartitioning) {
   static ExternalReadOptions of(ExternalTableName call) {
-    boolean isCsv = call.function().equals(ExternalTableName.READ_CSV);
+    
     call.requireKnownOptions();
     Map<String, DataType> types = new LinkedHashMap<>();
     List<String> columns = namesIn(call, "columns", types);
@@ -51,7 +51,7 @@ record ExternalReadOptions(
       throw CsvReadOptions.invalid("unrounded", "columns that are given a DECIMAL type");
     }
     return new ExternalReadOptions(
-        isCsv ? csv(call, columns) : ExternalFileFormat.PARQUET,
+        switch (call.function()) { case ExternalTableName.READ_CSV -> csv(call, columns); case ExternalTableName.READ_JSON -> ExternalFileFormat.JSON_LINES; default -> ExternalFileFormat.PARQUET; },
         columns,
         types,
         unrounded,
@@ -77,7 +77,9 @@ record ExternalReadOptions(
     return !columns.isEmpty() && types.keySet().containsAll(columns);
   }
 
-  Optional<CsvReadOptions> csv() {
+  boolean isJson() { return format instanceof ExternalFileFormat.JsonLines; }
+
+Optional<CsvReadOptions> csv() {
     return format instanceof CsvReadOptions csv ? Optional.of(csv) : Optional.empty();
   }
 

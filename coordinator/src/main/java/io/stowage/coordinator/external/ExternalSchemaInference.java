@@ -1,5 +1,7 @@
 package io.stowage.coordinator.external;
 
+import io.stowage.storage.external.JsonLineTypes;
+
 import com.google.common.base.Suppliers;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -152,7 +154,7 @@ final class ExternalSchemaInference {
     this.location = location;
     this.all = all;
     this.options = options;
-    this.isText = options.csv().isPresent();
+    this.isText = options.csv().isPresent() || options.isJson();
   }
 
   /** Looks at all files, or at as few as it takes to find the columns that were declared. */
@@ -160,7 +162,7 @@ final class ExternalSchemaInference {
     boolean declared = options.declaresAllColumns();
     int least = declared ? Math.min(SAMPLED_FILES, all.size()) : all.size();
     boolean sampled = all.stream().mapToLong(StoredObject::size).sum() > SAMPLE_BYTES;
-    long someText = declared ? 0 : sampled ? SAMPLE_BYTES / least : SAMPLE_BYTES;
+    long someText = (declared && !options.isJson()) ? 0 : sampled ? SAMPLE_BYTES / least : SAMPLE_BYTES;
     long sampleBytes = !isText ? 0 : readsAllText ? Long.MAX_VALUE : someText;
     boolean mustBeQuick = !declared && !nanos.equals(ListingLimit.UNTIMED);
     read(spread(least), sampleBytes, () -> mustBeQuick && areTooMany());
@@ -290,9 +292,9 @@ final class ExternalSchemaInference {
     }
   }
 
-  private static void widen(InferredColumn column, DataType own, StoredObject file) {
+  private void widen(InferredColumn column, DataType own, StoredObject file) {
     DataType before = column.type.orElse(own);
-    Optional<DataType> both = FileTypeUnion.of(before, own);
+    Optional<DataType> both = options.isJson() ? Optional.of(JsonLineTypes.union(before, own)) : FileTypeUnion.of(before, own);
     column.type = both.or(() -> Optional.of(before));
     if (both.isEmpty() && column.conflict.isEmpty()) {
       column.conflict =

@@ -87,7 +87,7 @@ final class ListedFilesTable implements ExternalTable {
         options.hivePartitioning()
             ? Optional.of(HivePartitionColumns.ofPaths(paths))
             : Optional.empty();
-    schema.readUntil(() -> unknownName().isEmpty(), trust == CsvTrust.NOTHING);
+    schema.readUntil(() -> unknownName().isEmpty(), trust == CsvTrust.NOTHING || (options.isJson() && (trust != CsvTrust.SAMPLE_AND_CUTS || ExternalReadOptions.allowsSlowPlanning(call))));
     this.sawAllFiles = schema.filesSeen() == paths.size();
     chooseColumns(call);
     this.maySplit = trust == CsvTrust.SAMPLE_AND_CUTS || options.csv().isEmpty();
@@ -177,6 +177,9 @@ final class ListedFilesTable implements ExternalTable {
       options.columns().forEach(name -> available.put(name, name));
     }
     folderFields().forEach(field -> available.putIfAbsent(field.name(), field.name()));
+if (options.isJson() && !schema.sawAllRows()) {
+// A key may first appear after the sample.
+new FileColumnNames(available.keySet()).respell(List.copyOf(options.types().keySet())).forEach(name -> available.putIfAbsent(name, name)); }
     Iterator<String> asInOptions =
         new FileColumnNames(namesInOptions().distinct().toList())
             .respell(List.copyOf(available.keySet()))
@@ -240,7 +243,7 @@ final class ListedFilesTable implements ExternalTable {
     boolean guessed =
         isInferred
             && inFolders.isEmpty()
-            && (options.csv().isPresent() ? needsChecks(stored, inFiles) : !sawAllFiles);
+            && (options.csv().isPresent() ? needsChecks(stored, inFiles) : isSampled());
     inferred(stored).ifPresent(column -> noteReading(name, stored, column, type));
     fields.add(new Field(name, type));
     columns.add(
@@ -353,8 +356,7 @@ final class ListedFilesTable implements ExternalTable {
     for (ExternalColumn column : columns) {
       int field = statistics.size();
       double text =
-          column.type().isText()
-              ? Math.max(LEAST_TEXT_BYTES, schema.bytesPerRow(column.name()))
+          column.type().isByteString() ? Math.max(LEAST_TEXT_BYTES, schema.bytesPerRow(column.name()))
               : 0;
       long distinct =
           files.getFirst().constants().containsKey(field)
@@ -373,10 +375,13 @@ final class ListedFilesTable implements ExternalTable {
 
   @Override
   public boolean makesClaims() {
-    return (!sawAllFiles && !options.declaresAllColumns()) || cutsText(files);
+    return (isSampled() && !options.declaresAllColumns()) || cutsText(files);
   }
 
-  boolean cutsText(List<ExternalFile> read) {
+  /** Whether a file, or a line of JSON, may have a column or a type that planning has not seen. */
+private boolean isSampled() { return !sawAllFiles || (options.isJson() && !schema.sawAllRows()); }
+
+boolean cutsText(List<ExternalFile> read) {
     return options.csv().isPresent()
         && read.stream()
             .anyMatch(file -> file.splittable() && file.object().size() > SMALLEST_PIECE);
@@ -390,7 +395,7 @@ final class ListedFilesTable implements ExternalTable {
         columns,
         List.copyOf(schema.columns().keySet()),
         conventions,
-        !sawAllFiles && options.columns().isEmpty());
+        isSampled() && options.columns().isEmpty());
   }
 
   @Override

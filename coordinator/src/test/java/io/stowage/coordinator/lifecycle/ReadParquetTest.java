@@ -128,7 +128,7 @@ class ReadParquetTest extends ExternalFilesTestBase {
   void namesAnUnsupportedColumnAndHowToLeaveItOut() throws IOException {
     writeWithDuckDb(
         "n.parquet",
-        "SELECT {'id': 7, 'b': [1]} AS nested, 1 AS id, INTERVAL 1 DAY AS span, 'z' AS z",
+        "SELECT 1::VARIANT AS nested, 1 AS id, INTERVAL 1 DAY AS span, 'z' AS z",
         "");
     assertThat(error("CREATE TABLE n AS SELECT * FROM read_parquet('@/n.parquet')"))
         .startsWith("0A000")

@@ -118,7 +118,7 @@ final class EqualityDeleteFilter {
   private BatchOperator keysIn(List<StoredObject> files, List<ExternalColumn> keys) {
     List<Column> output = keys.stream().map(this::newColumn).toList();
     List<Integer> all = IntStream.range(0, keys.size()).boxed().toList();
-    PreparedPredicates none = new PreparedPredicates(output, List.of());
+    PreparedPredicates none = new PreparedPredicates(output, List.of(), List.of());
     return new ConcatOperator(
         output,
         files.stream()

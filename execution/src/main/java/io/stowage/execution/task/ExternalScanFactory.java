@@ -53,7 +53,7 @@ final class ExternalScanFactory {
     }
     // A run-time filter knows only this task's keys, and so would hide the rows that have strayed.
     PreparedPredicates afterwards =
-        PreparedPredicates.of(scan.withFilter(Literal.TRUE), runtimeFilters);
+        PreparedPredicates.of(scan.withFilter(Literal.TRUE), runtimeFilters, List.of());
     List<FileClaimVerifier> files = verified(context, node, scan, input);
     return IntStream.range(0, files.size())
         .<BatchOperator>mapToObj(
@@ -64,12 +64,12 @@ final class ExternalScanFactory {
         .toList();
   }
 
-  private static List<BatchOperator> scans(
+  private List<BatchOperator> scans(
       TaskContext context,
       Scan scan,
       TaskInput.External input,
       List<PushdownPredicate> runtimeFilters) {
-    PreparedPredicates predicates = PreparedPredicates.of(scan, runtimeFilters);
+    PreparedPredicates predicates = PreparedPredicates.of(scan, runtimeFilters, NamedFieldFinder.of(stage.plan(), scan));
     SplitPrefetcher files =
         new SplitPrefetcher(input.source(), input.splits(), !scan.fields().isEmpty());
     context.own(files::close);

@@ -1,5 +1,7 @@
 package io.stowage.execution.task;
 
+import io.stowage.model.external.FieldSelection;
+
 import io.stowage.columns.vector.Batch;
 import io.stowage.execution.memory.MemoryReservation;
 import io.stowage.execution.operator.BatchOperator;
@@ -32,12 +34,12 @@ final class ExternalScanOperator implements BatchOperator {
   private @Nullable ExternalSplitReader open;
   private boolean closed;
 
-  /** A scan's own conjuncts and its run-time filters, which all its splits in a task share. */
-  record PreparedPredicates(List<Column> columns, List<PushdownPredicate> predicates) {
-    static PreparedPredicates of(Scan scan, List<PushdownPredicate> runtimeFilters) {
-      return new PreparedPredicates(
-          scan.columns(), PushdownPredicate.allOf(scan.filter(), runtimeFilters));
-    }
+  /** A scan's own conjuncts and its run-time filters, and the nested fields that are read. All its splits in a task share them. */
+record PreparedPredicates(List<Column> columns, List<PushdownPredicate> predicates, List<FieldSelection> selections) {
+static PreparedPredicates of(Scan scan, List<PushdownPredicate> runtimeFilters, List<FieldSelection> selections) { return new PreparedPredicates(scan.columns(), PushdownPredicate.allOf(scan.filter(), runtimeFilters), selections); }
+
+/** Columns that are read only to find deleted rows come after the scan's own. */
+FieldSelection selectionAt(int position) { return position < selections.size() ? selections.get(position) : FieldSelection.WHOLE; }
 
     boolean mayPass(IntFunction<MinMaxStatistics> bounds) {
       return predicates.stream()
@@ -85,7 +87,7 @@ final class ExternalScanOperator implements BatchOperator {
     while (!closed) {
       context.checkCancelled();
       if (open == null) {
-        open = ExternalSplitReader.open(source, split, scan.fields(), predicates::mayPass, file);
+        open = ExternalSplitReader.open(source, split, scan.fields(), predicates::mayPass, predicates::selectionAt, file);
         context.own(this);
       }
       Batch batch = open.next();

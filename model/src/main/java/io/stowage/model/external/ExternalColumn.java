@@ -29,17 +29,19 @@ public record ExternalColumn(
    * @param mappedNames the names that it has in files without field ids, if not just its own
    * @param initialValue what it is in a file that lacks it, in place of NULL
    * @param instant whether its timestamps are instants, which we hold in UTC
+   * @param parts all that is nested in it, each after its parent
    */
-  public record IcebergDetails(List<String> mappedNames, Value initialValue, boolean instant) {
-    public static final IcebergDetails NONE = new IcebergDetails(List.of(), Value.NULL, false);
+  public record IcebergDetails(List<String> mappedNames, Value initialValue, boolean instant, List<StructField> parts) {
+    public static final IcebergDetails NONE = new IcebergDetails(List.of(), Value.NULL, false, List.of());
 
     /** For a column that no such file has, since its name there means another. */
     public static final List<String> NO_NAME = List.of("");
 
     public IcebergDetails {
-      mappedNames = List.copyOf(mappedNames);
-    }
-  }
+      mappedNames = List.copyOf(mappedNames); parts = List.copyOf(parts); } }
+
+/** A field of a struct in Iceberg, the element of a list, or the key or the value of a map. */
+public record StructField(int id, int parentId, String name) {}
 
   public ExternalColumn(String name, DataType type, OptionalInt fieldId) {
     this(name, type, fieldId, false, false, IcebergDetails.NONE);

@@ -2,10 +2,15 @@ package io.stowage.model.external;
 
 /** The format of external files. CSV is read by {@link CsvReadOptions}. */
 public sealed interface ExternalFileFormat
-    permits ExternalFileFormat.Parquet, ExternalFileFormat.Csv, CsvReadOptions {
+    permits ExternalFileFormat.Parquet, ExternalFileFormat.Csv, ExternalFileFormat.JsonLines, CsvReadOptions {
   ExternalFileFormat PARQUET = new Parquet();
 
-  record Parquet() implements ExternalFileFormat {}
+  ExternalFileFormat JSON_LINES = new JsonLines();
+
+/** One JSON object on each line. It is only read. */
+record JsonLines() implements ExternalFileFormat {}
+
+record Parquet() implements ExternalFileFormat {}
 
   /**
    * CSV as PostgreSQL's COPY writes it.

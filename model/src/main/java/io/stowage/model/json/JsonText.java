@@ -72,7 +72,7 @@ public final class JsonText {
   }
 
   /** A step of a path, as the index of an element. */
-  static OptionalLong index(String step) {
+  public static OptionalLong index(String step) {
     return INDEX.matcher(step).matches()
         ? OptionalLong.of(Long.parseLong(step.strip()))
         : OptionalLong.empty();
@@ -84,7 +84,7 @@ public final class JsonText {
   }
 
   /** Functions can nest values more deeply than a text may be. Whatever recurses calls this. */
-  static int deeper(int depth) {
+  public static int deeper(int depth) {
     if (depth >= MOST_LEVELS) {
       throw new StowageException(
           SqlState.STATEMENT_TOO_COMPLEX,

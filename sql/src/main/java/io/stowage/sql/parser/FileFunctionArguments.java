@@ -36,7 +36,7 @@ final class FileFunctionArguments {
       if (first.kind() == SqlToken.Kind.STRING && first.value().contains("://")) {
         throw function.error(
             SqlState.UNDEFINED_FUNCTION,
-            "only read_parquet and read_csv read a URL; credentials belong in CREATE LOCATION");
+            "only read_parquet, read_csv and read_json read a URL; credentials belong in CREATE LOCATION");
       }
     } else if (function.value().equals(ExternalTableName.READ_ICEBERG)) {
       if (position >= 2) {

@@ -1,5 +1,7 @@
 package io.stowage.sql.rewrite;
 
+import io.stowage.sql.rewrite.column.ExtractFieldsAtScans;
+
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.sql.rewrite.column.DropDuplicateKeys;
 import io.stowage.sql.rewrite.column.DropUnusedColumns;
@@ -68,7 +70,7 @@ public final class PlanNormalizer {
         everywhere(DropDuplicateKeys::apply),
         everywhere(new GroupByTimeDifference(fresh)::apply),
         MergeAndReorderWindows::apply,
-        everywhere(new FlattenUnions(fresh)::apply),
+        everywhere(new FlattenUnions(fresh)::apply), root -> ExtractFieldsAtScans.apply(root, fresh),
         everywhere(MergeProjects::apply),
         RemoveColumnAliases::apply,
         DropUnusedColumns::apply,

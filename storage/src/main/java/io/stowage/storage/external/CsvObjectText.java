@@ -21,7 +21,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * The text of an external CSV file, as UTF-8 without a byte order mark. The file may have another
+ * The text of an external file of CSV or JSON Lines, as UTF-8 without a byte order mark. The file may have another
  * encoding, and may be compressed with gzip or zstd.
  */
 final class CsvObjectText {
@@ -84,12 +84,10 @@ final class CsvObjectText {
                 && "\n".getBytes(encoding)[0] == '\n'));
   }
 
-  CsvLayout layout() {
-    if (!isCompressed()
-        && (url().endsWith(".gz") || url().endsWith(".zst"))
-        && (GZIP_MAGIC.startsWith(magic) || ZSTD_MAGIC.startsWith(magic))) {
-      throw damaged(new EOFException("it has been cut off"));
-    }
+  /** Throws for a file that is named as compressed, but ends before its magic does. */
+void requireWholeMagic() { if (!isCompressed() && (url().endsWith(".gz") || url().endsWith(".zst")) && (GZIP_MAGIC.startsWith(magic) || ZSTD_MAGIC.startsWith(magic))) { throw damaged(new EOFException("it has been cut off")); } }
+
+CsvLayout layout() { requireWholeMagic();
     if (magic.startsWith(BYTE_ORDER_MARK) && !options.encoding().equals(StandardCharsets.UTF_8)) {
       throw CsvErrors.format(url(), 1, "its byte order mark is that of UTF-8; name no encoding");
     }
@@ -173,7 +171,7 @@ final class CsvObjectText {
     }
   }
 
-  private InputStream textOf(long from, long to) {
+  InputStream textOf(long from, long to) {
     if (from > 0) {
       return decoded(object.stream(from, to));
     }
@@ -217,7 +215,7 @@ final class CsvObjectText {
   }
 
   /** The store throws no IOException, so one can only come from a decompressor. */
-  private StowageException damaged(IOException cause) {
+  StowageException damaged(IOException cause) {
     return new StowageException(
         SqlState.BAD_COPY_FILE_FORMAT,
         "%s cannot be decompressed: %s".formatted(url(), cause.getMessage()),

@@ -1,5 +1,12 @@
 package io.stowage.storage.external;
 
+import io.stowage.model.error.SqlState;
+import io.stowage.model.json.JsonMembers;
+import io.stowage.model.json.JsonSpan;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
 import dev.hardwood.metadata.RowGroup;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.external.CsvReadOptions;
@@ -34,6 +41,8 @@ public record ExternalFileSummary(
   /** Text is taken to be compressed to this fraction, where only its start has been seen. */
   private static final int COMPRESSION_RATIO = 4;
 
+private static final int MOST_JSON_KEYS = 10_000;
+
   /**
    * A column of the file.
    *
@@ -52,7 +61,7 @@ public record ExternalFileSummary(
       ObjectStore store, StoredObject file, ExternalFileFormat format, long sampleBytes) {
     try (ObjectReader object = store.open(file)) {
       return switch (format) {
-        case ExternalFileFormat.Parquet _ -> ofParquet(object);
+        case ExternalFileFormat.JsonLines _ -> ofJsonLines(JsonLineReader.textOf(object), sampleBytes); case ExternalFileFormat.Parquet _ -> ofParquet(object);
         case CsvReadOptions csv -> ofCsv(new CsvObjectText(object, csv), sampleBytes);
         case ExternalFileFormat.Csv _ -> throw new IllegalArgumentException("a format for writing");
       };
@@ -62,15 +71,12 @@ public record ExternalFileSummary(
   private static ExternalFileSummary ofParquet(ObjectReader object) {
     try (ParquetFileColumns file = new ParquetFileColumns(object, false)) {
       try {
-        List<ParquetFileColumns.TopLevelColumn> columns = file.columns();
+        List<ParquetSchemaNode> columns = file.columns();
         long rows = file.reader().getFileMetaData().numRows();
         float[] bytesPerRow = new float[columns.size()];
         for (RowGroup group : file.reader().getFileMetaData().rowGroups()) {
           for (int c = 0; c < columns.size(); c++) {
-            int leaf = columns.get(c).leaf().columnIndex();
-            bytesPerRow[c] +=
-                (float) group.columns().get(leaf).metaData().totalUncompressedSize()
-                    / Math.max(1, rows);
+            long bytes = columns.get(c).leaves().mapToLong(leaf -> group.columns().get(leaf.columnIndex()).metaData().totalUncompressedSize()).sum(); bytesPerRow[c] += (float) bytes / Math.max(1, rows);
           }
         }
         return new ExternalFileSummary(
@@ -87,10 +93,10 @@ public record ExternalFileSummary(
     }
   }
 
-  private static FoundColumn found(ParquetFileColumns.TopLevelColumn column) {
+  private static FoundColumn found(ParquetSchemaNode column) {
     try {
       Optional<DataType> type =
-          column.isUntyped() ? Optional.empty() : Optional.of(column.mapping().type());
+          column.isUntyped() ? Optional.empty() : Optional.of(column.type());
       return new FoundColumn(column.name(), type, Optional.empty(), Optional.empty());
     } catch (StowageException e) {
       return new FoundColumn(
@@ -135,10 +141,10 @@ public record ExternalFileSummary(
                 Optional.of(tallies.get(c)),
                 Optional.empty()));
       }
-      double textBytes = (double) text.size() * (text.isCompressed() ? COMPRESSION_RATIO : 1);
+      
       return new ExternalFileSummary(
           columns,
-          lines.hasEnded() ? rows : Math.max(rows, Math.round(rows * textBytes / lines.offset())),
+          lines.hasEnded() ? rows : rowsOfAll(text, rows, lines.offset()),
           boxed(bytesPerRow),
           lines.hasEnded(),
           !lines.hasSeenBreakInRow() && text.isSplittable(),
@@ -147,7 +153,37 @@ public record ExternalFileSummary(
     }
   }
 
-  private static List<Float> boxed(float[] values) {
+  /** Each key of the sampled lines is a column. */
+private static ExternalFileSummary ofJsonLines(CsvObjectText text, long sampleBytes) {
+  Map<String, Optional<DataType>> types = new LinkedHashMap<>();
+  Map<String, Long> bytes = new HashMap<>();
+  long rows = 0;
+  try (JsonLineReader lines = new JsonLineReader(text, 0, text.size())) {
+    List<JsonSpan> objects;
+    while (!(objects = lines.next()).isEmpty()) {
+      for (JsonSpan object : objects) {
+        for (JsonMembers fields = object.members(); fields.next(); ) {
+          String key = fields.key().unquoted().toString();
+          types.merge(key, JsonLineTypes.of(fields.value()), (a, b) -> a.isEmpty() ? b : a.map(one -> JsonLineTypes.union(one, b.orElse(one))));
+          bytes.merge(key, (long) fields.value().to() - fields.value().from(), Long::sum);
+          if (types.size() > MOST_JSON_KEYS) { throw new StowageException(SqlState.TOO_MANY_COLUMNS, "%s has more than %,d different keys, and each would be a column".formatted(text.url(), MOST_JSON_KEYS)); }
+        }
+      }
+      rows += objects.size();
+      if (lines.offset() > sampleBytes) { break; }
+    }
+    float seen = (float) Math.max(1, rows);
+    return new ExternalFileSummary(
+      types.entrySet().stream().map(key -> new FoundColumn(key.getKey(), key.getValue(), Optional.empty(), Optional.empty())).toList(),
+      objects.isEmpty() ? rows : rowsOfAll(text, rows, lines.offset()), types.keySet().stream().map(key -> bytes.getOrDefault(key, 0L) / seen).toList(), objects.isEmpty(), text.isSplittable(), true, List.of());
+  }
+}
+
+private static long rowsOfAll(CsvObjectText text, long sampledRows, long sampledBytes) {
+double textBytes = (double) text.size() * (text.isCompressed() ? COMPRESSION_RATIO : 1);
+return Math.max(sampledRows, Math.round(sampledRows * textBytes / sampledBytes)); }
+
+private static List<Float> boxed(float[] values) {
     return IntStream.range(0, values.length).mapToObj(i -> values[i]).toList();
   }
 }

@@ -1,5 +1,10 @@
 package io.stowage.storage.external;
 
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.external.FieldSelection;
+import io.stowage.model.type.ArrayType;
+
 import io.stowage.columns.expression.CompiledProjection;
 import io.stowage.columns.function.DeclaredTypeFitter;
 import io.stowage.columns.vector.Batch;
@@ -77,17 +82,18 @@ public final class ExternalSplitReader implements AutoCloseable {
         source,
         split,
         fields,
-        mayMatch,
-        () -> ObjectStore.of(source.location()).open(split.file().object()));
+        mayMatch, _ -> FieldSelection.WHOLE, () -> ObjectStore.of(source.location()).open(split.file().object()));
   }
 
-  /** As the other, for a file that {@code opener} may have begun to fetch. */
+  /** As the other, for a file that {@code opener} may have begun to fetch.
+ *
+ * @param selections what is needed of each nested field, by its position in {@code fields}
+ */
   public static ExternalSplitReader open(
       ExternalSource source,
       ExternalSplit split,
       List<Integer> fields,
-      Predicate<IntFunction<MinMaxStatistics>> mayMatch,
-      Supplier<ObjectReader> opener) {
+      Predicate<IntFunction<MinMaxStatistics>> mayMatch, IntFunction<FieldSelection> selections, Supplier<ObjectReader> opener) {
     boolean ofBadLines =
         source.format() instanceof CsvReadOptions options && options.returnsBadLines();
     List<ExternalColumn> all =
@@ -110,7 +116,7 @@ public final class ExternalSplitReader implements AutoCloseable {
       FileColumnReader file =
           switch (source.format()) {
             case ExternalFileFormat.Parquet _ ->
-                new ParquetSplitReader(object, split, source, columns, mayMatch);
+                new ParquetSplitReader(object, split, source, columns, selections, mayMatch); case ExternalFileFormat.JsonLines _ -> new JsonLinesSplitReader(object, split, source, columns);
             case CsvReadOptions csv when ofBadLines ->
                 new CsvBadLineReader(object, split, source, csv, fields);
             case CsvReadOptions csv -> new CsvSplitReader(object, split, source, csv, columns);
@@ -173,7 +179,9 @@ public final class ExternalSplitReader implements AutoCloseable {
           storedType.heldAs().equals(column.type().heldAs())
               ? stored.column(0)
               : cast(c, storedType, stored);
-      Vector values = DeclaredTypeFitter.fit(typed, column.type());
+      // A reader gives a jsonb only if it has written that itself.
+boolean isFitted = storedType.equals(column.type()) && (storedType instanceof ArrayType(DataType element) ? element : storedType).equals(DataType.JSONB);
+Vector values = isFitted ? typed : DeclaredTypeFitter.fit(typed, column.type());
       constants.get(c).ifPresent(constant -> requireOnly(constant, values, column.type()));
       return values;
     } catch (StowageException e) {
@@ -194,7 +202,7 @@ public final class ExternalSplitReader implements AutoCloseable {
             c,
             _ ->
                 CompiledProjection.compile(
-                    List.of(FunctionCall.of(function, columns.get(c).type().heldAs(), input)),
+                    List.of(conversion(function, input, columns.get(c).type().heldAs())),
                     List.of(input)));
     List<Vector> parts = new ArrayList<>();
     for (int done = 0; done < stored.rows(); done += parts.getLast().size()) {
@@ -203,7 +211,13 @@ public final class ExternalSplitReader implements AutoCloseable {
     return parts.size() == 1 ? parts.getFirst() : Vector.concat(parts);
   }
 
-  /** Files are skipped by their constants, so a file that stores such a field too must agree. */
+  private static Expr conversion(ScalarFunction cast, Column input, DataType to) {
+if (input.type() instanceof ArrayType(DataType stored) && to instanceof ArrayType(DataType wanted)) {
+ Expr element = FunctionCall.of(ScalarFunction.LAMBDA_ARGUMENT, stored, Literal.bigint(0));
+ return FunctionCall.of(ScalarFunction.ARRAY_MAP, to, input, stored.equals(DataType.BYTEA) && wanted.isText() ? FunctionCall.of(ScalarFunction.ENCODE, wanted, element, Literal.text("utf8")) : FunctionCall.of(cast, wanted, element)); }
+return FunctionCall.of(cast, to, input); }
+
+/** Files are skipped by their constants, so a file that stores such a field too must agree. */
   private static void requireOnly(Value constant, Vector values, DataType type) {
     for (int row = 0; row < values.size(); row++) {
       if (Value.compare(values.value(row, type), constant) != 0) {

@@ -35,7 +35,7 @@ public enum ImportFileFormat {
 
   private static final List<Unsupported> UNSUPPORTED =
       List.of(
-          new Unsupported("JSON", LEAD + JSON, CONVERT),
+          new Unsupported("JSON", LEAD + JSON, "use read_json"),
           new Unsupported("XML or HTML", LEAD + "<(?i:\\?xml|!doctype|html)", CONVERT),
           new Unsupported("Parquet", PARQUET_START.pattern(), "use read_parquet"),
           new Unsupported("ORC", "ORC.*\\x00", CONVERT),

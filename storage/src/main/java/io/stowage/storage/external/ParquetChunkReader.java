@@ -23,7 +23,7 @@ import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the pages of one flat column chunk. The library only decodes them, because its own reader
+ * Reads the pages of one column chunk. The library only decodes them, because its own reader
  * believes every size in a page's header: it allocates what one asks for, and loops for ever on a
  * page that reaches beyond its chunk. Here each is first checked against the footer.
  */
@@ -61,7 +61,9 @@ final class ParquetChunkReader {
     this.ahead = startNextPage();
   }
 
-  /** How many values the next {@link #take} can give; at least one. */
+  boolean hasMore() { return ahead != null || (page != null && taken < page.size()); }
+
+/** How many values the next {@link #take} can give; at least one. */
   int available() {
     while (page == null || taken == page.size()) {
       require(ahead != null, "has fewer values than its row group has rows");

@@ -40,29 +40,7 @@ final class ParquetFileColumns implements AutoCloseable {
   /** The bytes of all footers that this process is parsing. */
   private static final Semaphore FOOTER_BYTES = new Semaphore(MOST_FOOTER_BYTES, true);
 
-  /**
-   * A top-level column.
-   *
-   * @param leaf its only leaf, or the first of a list, map or struct
-   */
-  record TopLevelColumn(String name, OptionalInt fieldId, ColumnSchema leaf) {
-    /** Whether the writer knew no type for it, because it has only NULLs. */
-    boolean isUntyped() {
-      return leaf.logicalType() instanceof LogicalType.NullType && isFlat();
-    }
-
-    private boolean isFlat() {
-      return leaf.maxRepetitionLevel() == 0 && leaf.fieldPath().elements().size() == 1;
-    }
-
-    /** Throws if we have no type for it. */
-    ParquetColumnMapping mapping() {
-      if (!isFlat()) {
-        throw ParquetColumnMapping.unsupportedType(name, "a list, map or struct");
-      }
-      return ParquetColumnMapping.of(leaf);
-    }
-  }
+  
 
   private final String url;
   private final ObjectReader object;
@@ -143,27 +121,8 @@ final class ParquetFileColumns implements AutoCloseable {
     return reader;
   }
 
-  /** The schema is a tree in preorder, whose leaves are the file's columns in their order. */
-  List<TopLevelColumn> columns() {
-    List<SchemaElement> elements = reader.getFileMetaData().schema();
-    List<TopLevelColumn> columns = new ArrayList<>();
-    int leaves = 0;
-    int descendantsLeft = 0;
-    for (SchemaElement element : elements.subList(1, elements.size())) {
-      if (descendantsLeft > 0) {
-        descendantsLeft--;
-      } else {
-        Integer id = element.fieldId();
-        columns.add(
-            new TopLevelColumn(
-                element.name(),
-                id == null ? OptionalInt.empty() : OptionalInt.of(id),
-                reader.getFileSchema().getColumn(leaves)));
-      }
-      descendantsLeft += Objects.requireNonNullElse(element.numChildren(), 0);
-      leaves += element.isPrimitive() ? 1 : 0;
-    }
-    if (columns.stream().map(TopLevelColumn::name).distinct().count() < columns.size()) {
+  List<ParquetSchemaNode> columns() { List<ParquetSchemaNode> columns = ParquetSchemaNode.topLevel(reader.getFileMetaData().schema(), reader.getFileSchema());
+    if (columns.stream().map(ParquetSchemaNode::name).distinct().count() < columns.size()) {
       throw new StowageException(SqlState.DUPLICATE_COLUMN, "it has two columns of one name");
     }
     return columns;

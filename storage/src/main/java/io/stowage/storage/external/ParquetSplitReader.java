@@ -1,5 +1,10 @@
 package io.stowage.storage.external;
 
+import io.stowage.model.external.FieldSelection;
+import java.util.Iterator;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
 import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.ColumnMetaData;
 import dev.hardwood.metadata.LogicalType;
@@ -16,7 +21,6 @@ import io.stowage.model.external.ExternalSplit;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.storage.encoding.LittleEndianBytes;
-import io.stowage.storage.external.ParquetFileColumns.TopLevelColumn;
 import io.stowage.storage.format.MinMaxStatistics;
 import io.stowage.storage.objectstore.ObjectReader;
 import java.util.ArrayDeque;
@@ -38,11 +42,7 @@ import org.jspecify.annotations.Nullable;
 final class ParquetSplitReader implements FileColumnReader {
   private static final int COLUMNS_AT_ONCE = 8;
 
-  private record StoredColumn(TopLevelColumn column, ParquetColumnMapping mapping) {
-    ColumnMetaData chunkIn(RowGroup group) {
-      return group.columns().get(column.leaf().columnIndex()).metaData();
-    }
-  }
+  private record StoredColumn(String name, ParquetColumnReader reader) {}
 
   private record PositionedRowGroup(RowGroup group, long firstRow) {}
 
@@ -53,7 +53,7 @@ final class ParquetSplitReader implements FileColumnReader {
   private final List<Optional<StoredColumn>> stored;
   private final List<StoredColumn> present;
   private final Deque<PositionedRowGroup> groups = new ArrayDeque<>();
-  private final List<ParquetChunkReader> readers = new ArrayList<>();
+  private final List<ColumnSchema> leaves; private final List<ParquetColumnReader.ColumnRows> readers = new ArrayList<>();
   private int batchRows;
   private long position;
   private long nextPosition;
@@ -64,20 +64,19 @@ final class ParquetSplitReader implements FileColumnReader {
       ObjectReader object,
       ExternalSplit split,
       ExternalSource source,
-      List<ExternalColumn> wanted,
-      Predicate<IntFunction<MinMaxStatistics>> mayMatch) {
+      List<ExternalColumn> wanted, IntFunction<FieldSelection> selections, Predicate<IntFunction<MinMaxStatistics>> mayMatch) {
     this.file = new ParquetFileColumns(object, !wanted.isEmpty());
     this.object = file.object();
     this.wanted = wanted;
     try {
-      List<TopLevelColumn> columns = file.columns();
+      List<ParquetSchemaNode> columns = file.columns();
       List<String> names =
           source.respell(
-              object.object().url(), columns.stream().map(TopLevelColumn::name).toList());
+              object.object().url(), columns.stream().map(ParquetSchemaNode::name).toList());
       this.calendar = SparkLegacyCalendar.of(file.reader().getFileMetaData());
-      this.stored = wanted.stream().map(column -> find(column, columns, names)).toList();
+      this.stored = IntStream.range(0, wanted.size()).mapToObj(c -> find(wanted.get(c), columns, names).map(column -> new StoredColumn(column.name(), readerOf(column, wanted.get(c), selections.apply(c))))).toList();
       this.present = stored.stream().flatMap(Optional::stream).toList();
-      long firstRow = 0;
+      this.leaves = present.stream().flatMap(it -> it.reader().leaves().stream()).toList(); long firstRow = 0;
       for (RowGroup group : file.reader().getFileMetaData().rowGroups()) {
         if (group.numRows() > 0
             && isIn(split, group)
@@ -94,8 +93,7 @@ final class ParquetSplitReader implements FileColumnReader {
   }
 
   private List<ObjectReader.ByteRange> wantedBytesOf(RowGroup group) {
-    return present.stream()
-        .map(it -> group.columns().get(it.column().leaf().columnIndex()))
+    return leaves.stream().map(leaf -> group.columns().get(leaf.columnIndex()))
         .map(
             chunk ->
                 new ObjectReader.ByteRange(
@@ -104,8 +102,13 @@ final class ParquetSplitReader implements FileColumnReader {
         .toList();
   }
 
-  private Optional<StoredColumn> find(
-      ExternalColumn wanted, List<TopLevelColumn> columns, List<String> names) {
+  private ParquetColumnReader readerOf(ParquetSchemaNode column, ExternalColumn described, FieldSelection selection) {
+Function<ColumnSchema, ParquetColumnMapping> mappings = leaf -> calendar.converting(leaf, ParquetColumnMapping.of(leaf));
+return column.isFlat() ? new ParquetColumnReader.FlatColumn(column.firstLeaf(), mappings.apply(column.firstLeaf()))
+ : new ParquetColumnReader.NestedColumn(new NestedColumnAssembler(column, selection, described.iceberg().parts(), mappings, described.type().isText())); }
+
+private static Optional<ParquetSchemaNode> find(
+      ExternalColumn wanted, List<ParquetSchemaNode> columns, List<String> names) {
     boolean byId =
         wanted.fieldId().isPresent()
             && columns.stream().anyMatch(column -> column.fieldId().isPresent());
@@ -117,10 +120,7 @@ final class ParquetSplitReader implements FileColumnReader {
                     : wanted.isNamed(names.get(c)))
         .mapToObj(columns::get)
         .findFirst()
-        .filter(column -> !column.isUntyped())
-        .map(
-            column ->
-                new StoredColumn(column, calendar.converting(column.leaf(), column.mapping())));
+        .filter(column -> !column.isUntyped());
   }
 
   /** A row group that no split would read shows that the footer is damaged. */
@@ -147,16 +147,18 @@ final class ParquetSplitReader implements FileColumnReader {
     DataType type = wanted.get(column).type();
     return stored
         .get(column)
-        .filter(it -> holdsPlainIntegers(it.column().leaf()))
-        .filter(it -> !calendar.changes(it.column().leaf(), it.mapping().type()))
+        .map(it -> it.reader() instanceof ParquetColumnReader.FlatColumn flat ? flat : null).filter(it -> holdsPlainIntegers(it.leaf()))
+        .filter(it -> !calendar.changes(it.leaf(), it.mapping().type()))
         .filter(it -> it.mapping().type().keyType().equals(type.keyType()))
         .filter(_ -> type.equals(type.heldAs()))
-        .map(it -> it.chunkIn(group).statistics())
+        .map(it -> chunkOf(it.leaf(), group).statistics())
         .map(statistics -> boundsOf(statistics).orElse(unknown))
         .orElse(unknown);
   }
 
-  private static boolean holdsPlainIntegers(ColumnSchema column) {
+  private static ColumnMetaData chunkOf(ColumnSchema leaf, RowGroup group) { return group.columns().get(leaf.columnIndex()).metaData(); }
+
+private static boolean holdsPlainIntegers(ColumnSchema column) {
     return (column.type() == PhysicalType.INT32 || column.type() == PhysicalType.INT64)
         && switch (column.logicalType()) {
           case null -> true;
@@ -189,7 +191,7 @@ final class ParquetSplitReader implements FileColumnReader {
 
   @Override
   public Optional<DataType> typeOf(int column) {
-    return stored.get(column).map(it -> it.mapping().type());
+    return stored.get(column).map(it -> it.reader().type());
   }
 
   @Override
@@ -215,38 +217,30 @@ final class ParquetSplitReader implements FileColumnReader {
     RowGroup group = next.group();
     nextPosition = next.firstRow();
     groupEnd = nextPosition + group.numRows();
-    long bytes = present.stream().mapToLong(it -> it.chunkIn(group).totalUncompressedSize()).sum();
+    long bytes = leaves.stream().mapToLong(leaf -> chunkOf(leaf, group).totalUncompressedSize()).sum();
     batchRows =
         Math.clamp(Batch.TARGET_BYTES / Math.max(1, bytes / group.numRows()), 1, Batch.TARGET_ROWS);
     memory =
         ParquetDecodingMemory.SHARED.claim(
-            object, present.stream().map(it -> it.chunkIn(group)).toList());
-    present.stream()
-        .map(column -> column.column().leaf())
+            object, leaves.stream().map(leaf -> chunkOf(leaf, group)).toList());
+    Iterator<ParquetChunkReader> chunks = leaves.stream()
         .gather(
             Gatherers.mapConcurrent(
                 COLUMNS_AT_ONCE,
                 leaf ->
                     new ParquetChunkReader(object, leaf, group.columns().get(leaf.columnIndex()))))
-        .forEachOrdered(readers::add);
-  }
+        .toList().iterator();
+for (StoredColumn column : present) { List<ParquetChunkReader> own = column.reader().leaves().stream().map(_ -> chunks.next()).toList(); readers.add(within(column, () -> column.reader().open(own, group.numRows()))); } }
+
+private <T> T within(StoredColumn column, Supplier<T> reading) {
+try { return reading.get(); } catch (StowageException e) { throw String.valueOf(e.getMessage()).contains(object.object().url()) ? e : ParquetFileColumns.inColumn(object.object().url(), column.name(), e); } }
 
   /** A batch ends where a page of any column does. */
   private Batch nextOfGroup() {
     int rows = (int) Math.min(batchRows, groupEnd - nextPosition);
-    for (ParquetChunkReader reader : readers) {
-      rows = Math.min(rows, reader.available());
-    }
-    List<Vector> vectors = new ArrayList<>();
-    for (ParquetChunkReader reader : readers) {
-      StoredColumn column = present.get(vectors.size());
-      try {
-        vectors.add(column.mapping().conversion().apply(reader.take(rows)));
-      } catch (StowageException e) {
-        throw ParquetFileColumns.inColumn(object.object().url(), column.column().name(), e);
-      }
-    }
-    return Batch.of(rows, vectors);
+    for (int c = 0; c < readers.size(); c++) { rows = Math.min(rows, within(present.get(c), readers.get(c)::available)); }
+int count = rows;
+return Batch.of(rows, IntStream.range(0, readers.size()).mapToObj(c -> within(present.get(c), () -> readers.get(c).take(count))).toList());
   }
 
   @Override

@@ -154,8 +154,7 @@ class ParquetInteropWithDuckDbTest {
       quoteCharacter = '"',
       textBlock =
           """
-      [1, 2]          | FEATURE_NOT_SUPPORTED
-      {'a': 1}        | FEATURE_NOT_SUPPORTED
+      1::VARIANT      | FEATURE_NOT_SUPPORTED
       """)
   void whatWeCannotHoldIsRefusedByName(String expression, SqlState state) throws SQLException {
     Path path = fileOf(expression);

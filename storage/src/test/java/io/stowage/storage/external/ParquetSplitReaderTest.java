@@ -1,5 +1,7 @@
 package io.stowage.storage.external;
 
+import io.stowage.model.external.FieldSelection;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -43,7 +45,7 @@ class ParquetSplitReaderTest {
                 ExternalSplit.whole(new ExternalFile(file.object(), 0, Map.of(), true)),
                 new ExternalSource(LocalFiles.LOCATION, ExternalFileFormat.PARQUET, List.of()),
                 List.of(new ExternalColumn("b", DataType.TEXT)),
-                _ -> true)) {
+                _ -> FieldSelection.WHOLE, _ -> true)) {
       for (Batch batch = reader.next(); batch != null; batch = reader.next()) {
         assertThat(reader.position()).isEqualTo(rows);
         rows += batch.rows();

@@ -1,7 +1,5 @@
 package io.stowage.iceberg;
 
-import java.util.stream.Stream;
-
 import com.google.common.collect.Maps;
 import io.stowage.model.external.ExternalColumn;
 import io.stowage.model.layout.SortField;
@@ -20,6 +18,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.iceberg.NullOrder;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
@@ -84,10 +83,22 @@ final class IcebergColumns {
         new ExternalColumn.IcebergDetails(
             namesOf(column),
             type.isPresent() ? IcebergTypes.toSql(column.type(), whereMissing) : Value.NULL,
-            column.type().equals(Types.TimestampType.withZone()), partsOf(column).toList())); }
+            column.type().equals(Types.TimestampType.withZone()),
+            partsOf(column).toList()));
+  }
 
-private static Stream<ExternalColumn.StructField> partsOf(Types.NestedField parent) {
-return parent.type().isNestedType() ? parent.type().asNestedType().fields().stream().flatMap(part -> Stream.concat(Stream.of(new ExternalColumn.StructField(part.fieldId(), parent.fieldId(), part.name())), partsOf(part))) : Stream.empty(); }
+  private static Stream<ExternalColumn.StructField> partsOf(Types.NestedField parent) {
+    return parent.type().isNestedType()
+        ? parent.type().asNestedType().fields().stream()
+            .flatMap(
+                part ->
+                    Stream.concat(
+                        Stream.of(
+                            new ExternalColumn.StructField(
+                                part.fieldId(), parent.fieldId(), part.name())),
+                        partsOf(part)))
+        : Stream.empty();
+  }
 
   private List<String> namesOf(Types.NestedField column) {
     List<String> names =

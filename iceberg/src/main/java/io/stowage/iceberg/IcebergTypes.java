@@ -1,9 +1,8 @@
 package io.stowage.iceberg;
 
-import io.stowage.model.type.ArrayType;
-
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.type.ArrayType;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import java.math.BigDecimal;
@@ -46,12 +45,22 @@ final class IcebergTypes {
           case FIXED, BINARY -> DataType.BYTEA;
           case TIME -> DataType.TIME;
           case LIST -> canReadParts(type) ? new ArrayType(elementOf(type.asListType())) : null;
-case STRUCT, MAP -> canReadParts(type) ? DataType.JSONB : null; case GEOMETRY, GEOGRAPHY, VARIANT -> null; }); }
+          case STRUCT, MAP -> canReadParts(type) ? DataType.JSONB : null;
+          case GEOMETRY, GEOGRAPHY, VARIANT -> null;
+        });
+  }
 
-private static DataType elementOf(Types.ListType list) { return list.elementType().isNestedType() ? DataType.JSONB : toSql(list.elementType()).orElseThrow(); }
+  private static DataType elementOf(Types.ListType list) {
+    return list.elementType().isNestedType()
+        ? DataType.JSONB
+        : toSql(list.elementType()).orElseThrow();
+  }
 
-/** A nested field that a file lacks is read as null, so it must have no default. */
-private static boolean canReadParts(Type nested) { return nested.asNestedType().fields().stream().allMatch(part -> part.initialDefault() == null && toSql(part.type()).isPresent()); }
+  /** A nested field that a file lacks is read as null, so it must have no default. */
+  private static boolean canReadParts(Type nested) {
+    return nested.asNestedType().fields().stream()
+        .allMatch(part -> part.initialDefault() == null && toSql(part.type()).isPresent());
+  }
 
   static Type toIceberg(DataType type) {
     return switch (type.kind()) {

@@ -504,7 +504,9 @@ final class SqlClientsTest {
     }
     assertThat(CLUSTER.stowage("import", "calls", write("calls.json", "[{\"id\": 1}]")).failed())
         .contains("each line must be one whole JSON object");
-CLUSTER.stowage("import", "lines", write("calls.jsonl", "{\"id\": 1, \"at\": [2]}")).succeeded();
+    CLUSTER
+        .stowage("import", "lines", write("calls.jsonl", "{\"id\": 1, \"at\": [2]}"))
+        .succeeded();
   }
 
   private Path write(String name, String text) throws IOException {

@@ -1,7 +1,5 @@
 package io.stowage.acceptance.sqlfuzz;
 
-import io.stowage.acceptance.sqlfuzz.generate.SqlFeature;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.acceptance.sqlfuzz.choice.RecordedChoices;
@@ -11,6 +9,7 @@ import io.stowage.acceptance.sqlfuzz.database.QueryAnswer;
 import io.stowage.acceptance.sqlfuzz.database.ReferenceDatabase;
 import io.stowage.acceptance.sqlfuzz.generate.QueryFeatureProfile;
 import io.stowage.acceptance.sqlfuzz.generate.RandomSqlQuery;
+import io.stowage.acceptance.sqlfuzz.generate.SqlFeature;
 import io.stowage.acceptance.sqlfuzz.generate.TinyRandomTable;
 import io.stowage.model.error.SqlState;
 import java.sql.ResultSet;
@@ -71,9 +70,13 @@ class CatalogInterpreterFuzzTest {
     for (int number = 0; number < QUERIES_PER_SEED; number++) {
       RandomSqlQuery query =
           RandomSqlQuery.draw(choices.fork(), QueryFeatureProfile.draw(choices), tables);
-      if (query.features().contains(SqlFeature.NESTED_DATA) || query.sql().matches("(?s).*(\\[|_agg).*")) {
-// Queries of the catalogs have only those functions of arrays that clients use.
-continue; } QueryAnswer expected = postgres.ask(query.sql());
+      if (query.features().contains(SqlFeature.NESTED_DATA)
+          || query.sql().matches("(?s).*(\\[|_agg).*")) {
+        // Queries of the catalogs have only those functions of arrays that clients use.
+        number--;
+        continue;
+      }
+      QueryAnswer expected = postgres.ask(query.sql());
       QueryAnswer actual = stowage.run(with + "SELECT * FROM (" + query.sql() + ") q").answer();
       boolean refused =
           actual instanceof QueryAnswer.Failure failure

@@ -120,7 +120,8 @@ public final class FeaturesCommand implements Callable<Integer> {
           var stowage = new StowageSystemUnderTest(status.urls(), "aware")) {
         Path files = Files.createDirectory(scratch.folder().resolve("files"));
         stowage.submit("CREATE LOCATION files '%s'".formatted(files.toUri()));
-        duckDb.execute("CREATE TYPE JSONB AS JSON"); for (long rows : sizes) {
+        duckDb.execute("CREATE TYPE JSONB AS JSON");
+        for (long rows : sizes) {
           String query =
               Feature.resource("table.sql")
                   .replace("SEED", Integer.toString(seed))
@@ -136,7 +137,12 @@ public final class FeaturesCommand implements Callable<Integer> {
                 "COPY (SELECT id, depot, buyer, price, weight, at_time, code, note FROM parcels) TO "
                     + DuckDbDatabase.literal(files.resolve(file)));
           }
-          for (String file : List.of("nested.json", "nested.parquet")) { duckDb.execute("COPY (SELECT id, code, stops, {'buyer': buyer, 'depot': depot, 'note': note} AS consignee FROM parcels) TO " + DuckDbDatabase.literal(files.resolve(file))); } compare(
+          for (String file : List.of("nested.json", "nested.parquet")) {
+            duckDb.execute(
+                "COPY (SELECT id, code, stops, {'buyer': buyer, 'depot': depot, 'note': note} AS consignee FROM parcels) TO "
+                    + DuckDbDatabase.literal(files.resolve(file)));
+          }
+          compare(
               rows,
               Feature.all(files.toUri().toString()),
               new Database(

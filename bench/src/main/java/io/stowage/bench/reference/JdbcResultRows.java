@@ -1,13 +1,12 @@
 package io.stowage.bench.reference;
 
-import java.util.Arrays;
-
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Types;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +38,11 @@ public record JdbcResultRows(List<List<@Nullable Object>> values) {
     return switch (type) {
       case Types.DATE -> result.getObject(column, LocalDate.class);
       case Types.TIMESTAMP -> result.getObject(column, LocalDateTime.class);
-      case Types.ARRAY -> result.getArray(column) instanceof java.sql.Array array ? Arrays.toString((Object[]) array.getArray()) : null; default -> result.getObject(column);
+      case Types.ARRAY ->
+          result.getArray(column) == null
+              ? null
+              : Arrays.toString((Object[]) result.getArray(column).getArray());
+      default -> result.getObject(column);
     };
   }
 }

@@ -269,11 +269,20 @@ public final class ExternalFilesImport {
     Map<String, String> options = new TreeMap<>(common);
     options.putAll(csvOptions);
     var csv = new ExternalTableName(ExternalTableName.READ_CSV, urls, options);
-return csvOptions.isEmpty() && holdsJson(csv) ? new ExternalTableName(ExternalTableName.READ_JSON, urls, common) : csv; }
+    return csvOptions.isEmpty() && holdsJson(csv)
+        ? new ExternalTableName(ExternalTableName.READ_JSON, urls, common)
+        : csv;
+  }
 
-/** Any other error is left for the load to report. */
-private boolean holdsJson(ExternalTableName csv) {
-try { var _ = local.isPresent() ? local.get().openQuickly(csv) : fieldsOf(csv); return false; } catch (SQLException | StowageException e) { return String.valueOf(e.getMessage()).contains("; use " + ExternalTableName.READ_JSON); } }
+  /** Any other error is left for the load to report. */
+  private boolean holdsJson(ExternalTableName csv) {
+    try {
+      var _ = local.isPresent() ? local.get().openQuickly(csv) : fieldsOf(csv);
+      return false;
+    } catch (SQLException | StowageException e) {
+      return String.valueOf(e.getMessage()).contains("; use " + ExternalTableName.READ_JSON);
+    }
+  }
 
   private boolean isParquet(ExternalTableName call) throws SQLException {
     if (local.isPresent()) {

@@ -1,12 +1,11 @@
 package io.stowage.cli.transfer;
 
-import io.stowage.model.type.ArrayType;
-
 import io.stowage.cli.client.SqlQuoting;
 import io.stowage.columns.codec.BlockCodec;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.Field;
+import io.stowage.model.type.ArrayType;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.ScaleRange;
 import io.stowage.storage.external.ParquetExportWriter;
@@ -19,7 +18,6 @@ import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.sql.Types;
 import java.util.ArrayList;
 import java.util.List;
 import org.postgresql.PGConnection;
@@ -92,14 +90,33 @@ public final class TableExporter {
 
   private static DataType typeOf(ResultSetMetaData columns, int column) throws SQLException {
     String name = columns.getColumnTypeName(column);
-DataType scalar = switch (name.replace("_", "")) {
-case "bool" -> DataType.BOOLEAN; case "int2" -> DataType.SMALLINT; case "int4" -> DataType.INTEGER; case "int8" -> DataType.BIGINT; case "float4" -> DataType.REAL; case "float8" -> DataType.DOUBLE;
-case "numeric" ->
-// The driver reads the eleven bits of a scale as unsigned.
-DataType.of(DataType.Kind.DECIMAL, columns.getPrecision(column), (columns.getScale(column) << 21) >> 21);
-case "date" -> DataType.DATE; case "time" -> DataType.TIME; case "timestamp" -> DataType.TIMESTAMP; case "timestamptz" -> DataType.TIMESTAMPTZ; case "interval" -> DataType.INTERVAL;
-case "bytea" -> DataType.BYTEA; case "uuid" -> DataType.UUID; case "json" -> DataType.JSON; case "jsonb" -> DataType.JSONB; default -> DataType.TEXT; };
-return name.startsWith("_") ? new ArrayType(scalar) : scalar; }
+    DataType scalar =
+        switch (name.replace("_", "")) {
+          case "bool" -> DataType.BOOLEAN;
+          case "int2" -> DataType.SMALLINT;
+          case "int4" -> DataType.INTEGER;
+          case "int8" -> DataType.BIGINT;
+          case "float4" -> DataType.REAL;
+          case "float8" -> DataType.DOUBLE;
+          case "numeric" ->
+              // The driver reads the eleven bits of a scale as unsigned.
+              DataType.of(
+                  DataType.Kind.DECIMAL,
+                  columns.getPrecision(column),
+                  (columns.getScale(column) << 21) >> 21);
+          case "date" -> DataType.DATE;
+          case "time" -> DataType.TIME;
+          case "timestamp" -> DataType.TIMESTAMP;
+          case "timestamptz" -> DataType.TIMESTAMPTZ;
+          case "interval" -> DataType.INTERVAL;
+          case "bytea" -> DataType.BYTEA;
+          case "uuid" -> DataType.UUID;
+          case "json" -> DataType.JSON;
+          case "jsonb" -> DataType.JSONB;
+          default -> DataType.TEXT;
+        };
+    return name.startsWith("_") ? new ArrayType(scalar) : scalar;
+  }
 
   /** Has the workers write the table as a folder of files. Returns the number of rows. */
   public static long exportOnWorkers(

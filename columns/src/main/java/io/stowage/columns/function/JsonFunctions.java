@@ -1,13 +1,12 @@
 package io.stowage.columns.function;
 
-import io.stowage.columns.text.JsonScalarWriter;
-
 import static io.stowage.columns.function.FunctionDefinition.define;
 import static io.stowage.columns.function.RuntimeErrorRisk.ERROR;
 import static io.stowage.columns.function.RuntimeErrorRisk.NEGLIGIBLE;
 import static io.stowage.columns.function.TextKernels.returningLong;
 import static io.stowage.columns.function.TextKernels.returningText;
 
+import io.stowage.columns.text.JsonScalarWriter;
 import io.stowage.columns.text.Utf8Slice;
 import io.stowage.columns.vector.ArrayVectors;
 import io.stowage.columns.vector.TextVector;
@@ -84,6 +83,18 @@ public final class JsonFunctions {
     return arguments;
   }
 
+  /** Any call's kernel, for a caller that passes it the call's own arguments. */
+  static ScalarKernel checkingFirst(FunctionCall call, ScalarKernel kernel) {
+    if (checkedArguments(call).equals(call.arguments())) {
+      return kernel;
+    }
+    ScalarKernel check = checking();
+    return in -> {
+      var _ = check.apply(in);
+      return kernel.apply(in);
+    };
+  }
+
   private static boolean isDocument(Expr text) {
     return text.type().isJson()
         || (text instanceof FunctionCall call && RETURN_DOCUMENT.contains(call.function()));
@@ -132,7 +143,9 @@ public final class JsonFunctions {
             .kernel(_ -> returningLong((in, row) -> required("array", json(in, 0, row)).size())),
         define(ScalarFunction.JSON_TYPEOF, JsonFunctions::riskOfLookup)
             .kernel(_ -> returningText((in, row) -> Utf8Slice.of(json(in, 0, row).typeName()))),
-        define(ScalarFunction.TO_JSON, NEGLIGIBLE).kernel(call -> new TimeZoneKernels().inZone(in -> toJson(in, call.argument(0).type()))),
+        define(ScalarFunction.TO_JSON, NEGLIGIBLE)
+            .kernel(
+                call -> new TimeZoneKernels().inZone(in -> toJson(in, call.argument(0).type()))),
         define(ScalarFunction.JSON_ELEMENTS, ERROR)
             .kernel(_ -> listing("array", JsonMembers::value)),
         define(ScalarFunction.JSON_OBJECT_KEYS, ERROR)
@@ -304,7 +317,8 @@ public final class JsonFunctions {
     return json.isNull() ? null : new JsonSpan(texts.bytes(), texts.start(row), texts.end(row));
   }
 
-private static Vector toJson(KernelArguments arguments, DataType type) {
-var scalars = new JsonScalarWriter(type.heldAs(), arguments.wholes(1).get(0) != 0);
-return writing((in, row, out) -> scalars.write(in.vector(0), row, out)).apply(arguments); }
+  private static Vector toJson(KernelArguments arguments, DataType type) {
+    var scalars = new JsonScalarWriter(type.heldAs(), arguments.wholes(1).get(0) != 0);
+    return writing((in, row, out) -> scalars.write(in.vector(0), row, out)).apply(arguments);
+  }
 }

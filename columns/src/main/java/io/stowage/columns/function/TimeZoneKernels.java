@@ -60,9 +60,17 @@ final class TimeZoneKernels {
   }
 
   /** The zone is the session's, and so the same in every row. */
-  ScalarKernel inZone(ScalarKernel kernel) { return in -> zone(in, 0).apply(() -> kernel.apply(in)); }
+  ScalarKernel inZone(ScalarKernel kernel) {
+    return in -> zone(in, 0).apply(() -> kernel.apply(in));
+  }
 
-ScalarKernel cast(DataType to) { return inZone(in -> to.equals(DataType.TEXT) ? CastKernels.format(in.vector(0), DataType.TIMESTAMPTZ) : CastKernels.parse(in.texts(0), to)); }
+  ScalarKernel cast(DataType to) {
+    return inZone(
+        in ->
+            to.equals(DataType.TEXT)
+                ? CastKernels.format(in.vector(0), DataType.TIMESTAMPTZ)
+                : CastKernels.parse(in.texts(0), to));
+  }
 
   private SqlTimeZone zone(KernelArguments in, int row) {
     Utf8Slice name = in.text(in.count() - 1, row);

@@ -35,7 +35,8 @@ final class TolerantKernel implements ScalarKernel {
             ScalarFunction.valueOf(name.value()),
             arguments.subList(0, arguments.size() - 1),
             tolerant.type());
-    kernel = FunctionDefinitions.of(call.function()).kernelFor(call);
+    kernel =
+        JsonFunctions.checkingFirst(call, FunctionDefinitions.of(call.function()).kernelFor(call));
   }
 
   @Override

@@ -33,7 +33,8 @@ public final class JsonScalarWriter {
     } else if (usual.tryFormat(values, row, type)) {
       writeFormatted(usual.bytes(), usual.length(), out);
     } else {
-      byte[] text = ValueTextFormat.format(type, values.value(row, type)).getBytes(StandardCharsets.UTF_8);
+      byte[] text =
+          ValueTextFormat.format(type, values.value(row, type)).getBytes(StandardCharsets.UTF_8);
       writeFormatted(text, text.length, out);
     }
   }
@@ -60,7 +61,9 @@ public final class JsonScalarWriter {
       time = text[at] == ' ' ? Math.min(time, at) : time;
       out.put(at == time ? 'T' : text[at]);
       boolean endsWord = at + 1 == length || text[at + 1] == ' ';
-      if (at > time && endsWord && (text[at - 2] == '+' || text[at - 2] == '-')) { out.put(":00"); }
+      if (at > time && endsWord && (text[at - 2] == '+' || text[at - 2] == '-')) {
+        out.put(":00");
+      }
     }
     out.put('"');
   }

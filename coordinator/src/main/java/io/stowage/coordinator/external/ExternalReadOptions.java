@@ -37,7 +37,7 @@ record ExternalReadOptions(
     Set<String> excluded,
     boolean hivePartitioning) {
   static ExternalReadOptions of(ExternalTableName call) {
-    
+
     call.requireKnownOptions();
     Map<String, DataType> types = new LinkedHashMap<>();
     List<String> columns = namesIn(call, "columns", types);
@@ -51,7 +51,11 @@ record ExternalReadOptions(
       throw CsvReadOptions.invalid("unrounded", "columns that are given a DECIMAL type");
     }
     return new ExternalReadOptions(
-        switch (call.function()) { case ExternalTableName.READ_CSV -> csv(call, columns); case ExternalTableName.READ_JSON -> ExternalFileFormat.JSON_LINES; default -> ExternalFileFormat.PARQUET; },
+        switch (call.function()) {
+          case ExternalTableName.READ_CSV -> csv(call, columns);
+          case ExternalTableName.READ_JSON -> ExternalFileFormat.JSON_LINES;
+          default -> ExternalFileFormat.PARQUET;
+        },
         columns,
         types,
         unrounded,
@@ -77,9 +81,11 @@ record ExternalReadOptions(
     return !columns.isEmpty() && types.keySet().containsAll(columns);
   }
 
-  boolean isJson() { return format instanceof ExternalFileFormat.JsonLines; }
+  boolean isJson() {
+    return format instanceof ExternalFileFormat.JsonLines;
+  }
 
-Optional<CsvReadOptions> csv() {
+  Optional<CsvReadOptions> csv() {
     return format instanceof CsvReadOptions csv ? Optional.of(csv) : Optional.empty();
   }
 

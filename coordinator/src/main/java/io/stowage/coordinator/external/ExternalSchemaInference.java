@@ -1,7 +1,5 @@
 package io.stowage.coordinator.external;
 
-import io.stowage.storage.external.JsonLineTypes;
-
 import com.google.common.base.Suppliers;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -21,6 +19,7 @@ import io.stowage.storage.external.CsvColumnTally;
 import io.stowage.storage.external.ExternalFileSummary;
 import io.stowage.storage.external.ExternalFileSummary.FoundColumn;
 import io.stowage.storage.external.FileTypeUnion;
+import io.stowage.storage.external.JsonLineTypes;
 import io.stowage.storage.objectstore.ObjectStore;
 import java.time.Duration;
 import java.util.BitSet;
@@ -162,7 +161,8 @@ final class ExternalSchemaInference {
     boolean declared = options.declaresAllColumns();
     int least = declared ? Math.min(SAMPLED_FILES, all.size()) : all.size();
     boolean sampled = all.stream().mapToLong(StoredObject::size).sum() > SAMPLE_BYTES;
-    long someText = (declared && !options.isJson()) ? 0 : sampled ? SAMPLE_BYTES / least : SAMPLE_BYTES;
+    long someText =
+        (declared && !options.isJson()) ? 0 : sampled ? SAMPLE_BYTES / least : SAMPLE_BYTES;
     long sampleBytes = !isText ? 0 : readsAllText ? Long.MAX_VALUE : someText;
     boolean mustBeQuick = !declared && !nanos.equals(ListingLimit.UNTIMED);
     read(spread(least), sampleBytes, () -> mustBeQuick && areTooMany());
@@ -294,7 +294,10 @@ final class ExternalSchemaInference {
 
   private void widen(InferredColumn column, DataType own, StoredObject file) {
     DataType before = column.type.orElse(own);
-    Optional<DataType> both = options.isJson() ? Optional.of(JsonLineTypes.union(before, own)) : FileTypeUnion.of(before, own);
+    Optional<DataType> both =
+        options.isJson()
+            ? Optional.of(JsonLineTypes.union(before, own))
+            : FileTypeUnion.of(before, own);
     column.type = both.or(() -> Optional.of(before));
     if (both.isEmpty() && column.conflict.isEmpty()) {
       column.conflict =

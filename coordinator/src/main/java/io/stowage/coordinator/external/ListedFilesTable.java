@@ -87,7 +87,12 @@ final class ListedFilesTable implements ExternalTable {
         options.hivePartitioning()
             ? Optional.of(HivePartitionColumns.ofPaths(paths))
             : Optional.empty();
-    schema.readUntil(() -> unknownName().isEmpty(), trust == CsvTrust.NOTHING || (options.isJson() && (trust != CsvTrust.SAMPLE_AND_CUTS || ExternalReadOptions.allowsSlowPlanning(call))));
+    schema.readUntil(
+        () -> unknownName().isEmpty(),
+        trust == CsvTrust.NOTHING
+            || (options.isJson()
+                && (trust != CsvTrust.SAMPLE_AND_CUTS
+                    || ExternalReadOptions.allowsSlowPlanning(call))));
     this.sawAllFiles = schema.filesSeen() == paths.size();
     chooseColumns(call);
     this.maySplit = trust == CsvTrust.SAMPLE_AND_CUTS || options.csv().isEmpty();
@@ -177,9 +182,12 @@ final class ListedFilesTable implements ExternalTable {
       options.columns().forEach(name -> available.put(name, name));
     }
     folderFields().forEach(field -> available.putIfAbsent(field.name(), field.name()));
-if (options.isJson() && !schema.sawAllRows()) {
-// A key may first appear after the sample.
-new FileColumnNames(available.keySet()).respell(List.copyOf(options.types().keySet())).forEach(name -> available.putIfAbsent(name, name)); }
+    if (options.isJson() && !schema.sawAllRows()) {
+      // A key may first appear after the sample.
+      new FileColumnNames(available.keySet())
+          .respell(List.copyOf(options.types().keySet()))
+          .forEach(name -> available.putIfAbsent(name, name));
+    }
     Iterator<String> asInOptions =
         new FileColumnNames(namesInOptions().distinct().toList())
             .respell(List.copyOf(available.keySet()))
@@ -356,7 +364,8 @@ new FileColumnNames(available.keySet()).respell(List.copyOf(options.types().keyS
     for (ExternalColumn column : columns) {
       int field = statistics.size();
       double text =
-          column.type().isByteString() ? Math.max(LEAST_TEXT_BYTES, schema.bytesPerRow(column.name()))
+          column.type().isByteString()
+              ? Math.max(LEAST_TEXT_BYTES, schema.bytesPerRow(column.name()))
               : 0;
       long distinct =
           files.getFirst().constants().containsKey(field)
@@ -379,9 +388,11 @@ new FileColumnNames(available.keySet()).respell(List.copyOf(options.types().keyS
   }
 
   /** Whether a file, or a line of JSON, may have a column or a type that planning has not seen. */
-private boolean isSampled() { return !sawAllFiles || (options.isJson() && !schema.sawAllRows()); }
+  private boolean isSampled() {
+    return !sawAllFiles || (options.isJson() && !schema.sawAllRows());
+  }
 
-boolean cutsText(List<ExternalFile> read) {
+  boolean cutsText(List<ExternalFile> read) {
     return options.csv().isPresent()
         && read.stream()
             .anyMatch(file -> file.splittable() && file.object().size() > SMALLEST_PIECE);

@@ -1,12 +1,11 @@
 package io.stowage.coordinator.lifecycle;
 
-import java.sql.DriverManager;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.DriverManager;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -266,24 +265,49 @@ class IcebergReadTest extends IcebergClusterTestBase {
     assertThat(client.run(counts.formatted("t", "saved"))).isEqualTo("2|1");
   }
 
-@Test
-void nestedFieldsAreFoundByTheirIds() throws Exception {
-  client.run("CREATE TABLE lake.db.t AS SELECT 1 AS id");
-  var stop = Types.StructType.of(Types.NestedField.optional(1, "city", Types.StringType.get()), Types.NestedField.optional(2, "gate", Types.IntegerType.get()));
-  lake.table("db.t").updateSchema().addColumn("stops", Types.ListType.ofOptional(3, stop)).addColumn("kg", Types.ListType.ofOptional(4, Types.IntegerType.get())).commit();
-  String url = lake.table("db.t").location() + "/nested.parquet";
-  Path file = Path.of(url.replaceFirst("^file:/*", "/"));
-  try (var duckDb = DriverManager.getConnection("jdbc:duckdb:"); var statement = duckDb.createStatement()) {
-    statement.execute("""
+  @Test
+  void nestedFieldsAreFoundByTheirIds() throws Exception {
+    client.run("CREATE TABLE lake.db.t AS SELECT 1 AS id");
+    var stop =
+        Types.StructType.of(
+            Types.NestedField.optional(1, "city", Types.StringType.get()),
+            Types.NestedField.optional(2, "gate", Types.IntegerType.get()));
+    lake.table("db.t")
+        .updateSchema()
+        .addColumn("stops", Types.ListType.ofOptional(3, stop))
+        .addColumn("kg", Types.ListType.ofOptional(4, Types.IntegerType.get()))
+        .commit();
+    String url = lake.table("db.t").location() + "/nested.parquet";
+    Path file = Path.of(url.replaceFirst("^file:/*", "/"));
+    try (var duckDb = DriverManager.getConnection("jdbc:duckdb:");
+        var statement = duckDb.createStatement()) {
+      statement.execute(
+          """
         COPY (SELECT 2 AS id, [{'city': 'Porto', 'gate': 7}] AS stops, [5] AS kg) TO '%s' (FIELD_IDS {id: 1,
           stops: {__duckdb_field_id: 2, element: {__duckdb_field_id: 3, city: 4, gate: 5}}, kg: {__duckdb_field_id: 6, element: 7}})
-        """.formatted(file));
-  }
-  lake.table("db.t").newAppend().appendFile(DataFiles.builder(lake.table("db.t").spec()).withPath(url).withFileSizeInBytes(Files.size(file)).withRecordCount(1).build()).commit();
-  lake.table("db.t").updateSchema().renameColumn("stops.city", "town").deleteColumn("stops.gate").updateColumn("kg.element", Types.LongType.get()).commit();
-  lake.table("db.t").updateSchema().addColumn("stops", "gate", Types.IntegerType.get()).commit();
+        """
+              .formatted(file));
+    }
+    lake.table("db.t")
+        .newAppend()
+        .appendFile(
+            DataFiles.builder(lake.table("db.t").spec())
+                .withPath(url)
+                .withFileSizeInBytes(Files.size(file))
+                .withRecordCount(1)
+                .build())
+        .commit();
+    lake.table("db.t")
+        .updateSchema()
+        .renameColumn("stops.city", "town")
+        .deleteColumn("stops.gate")
+        .updateColumn("kg.element", Types.LongType.get())
+        .commit();
+    lake.table("db.t").updateSchema().addColumn("stops", "gate", Types.IntegerType.get()).commit();
 
-  assertThat(client.run("SELECT stops[1], kg FROM lake.db.t ORDER BY id")).isEqualTo("NULL|NULL\n{\"gate\": null, \"town\": \"Porto\"}|{5}");
-  assertThat(client.run("SELECT stops[1] -> 'gate' FROM lake.db.t WHERE kg = '{5}'")).isEqualTo("null");
-}
+    assertThat(client.run("SELECT stops[1], kg FROM lake.db.t ORDER BY id"))
+        .isEqualTo("NULL|NULL\n{\"gate\": null, \"town\": \"Porto\"}|{5}");
+    assertThat(client.run("SELECT stops[1] -> 'gate' FROM lake.db.t WHERE kg = '{5}'"))
+        .isEqualTo("null");
+  }
 }

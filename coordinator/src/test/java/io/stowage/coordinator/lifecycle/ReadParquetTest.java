@@ -127,9 +127,7 @@ class ReadParquetTest extends ExternalFilesTestBase {
   @Test
   void namesAnUnsupportedColumnAndHowToLeaveItOut() throws IOException {
     writeWithDuckDb(
-        "n.parquet",
-        "SELECT 1::VARIANT AS nested, 1 AS id, INTERVAL 1 DAY AS span, 'z' AS z",
-        "");
+        "n.parquet", "SELECT 1::VARIANT AS nested, 1 AS id, INTERVAL 1 DAY AS span, 'z' AS z", "");
     assertThat(error("CREATE TABLE n AS SELECT * FROM read_parquet('@/n.parquet')"))
         .startsWith("0A000")
         .contains("n.parquet", "\"nested\"", "exclude =>");

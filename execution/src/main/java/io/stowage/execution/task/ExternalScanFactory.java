@@ -69,7 +69,8 @@ final class ExternalScanFactory {
       Scan scan,
       TaskInput.External input,
       List<PushdownPredicate> runtimeFilters) {
-    PreparedPredicates predicates = PreparedPredicates.of(scan, runtimeFilters, NamedFieldFinder.of(stage.plan(), scan));
+    PreparedPredicates predicates =
+        PreparedPredicates.of(scan, runtimeFilters, NamedFieldFinder.of(stage.plan(), scan));
     SplitPrefetcher files =
         new SplitPrefetcher(input.source(), input.splits(), !scan.fields().isEmpty());
     context.own(files::close);

@@ -1,7 +1,5 @@
 package io.stowage.execution.task;
 
-import io.stowage.model.external.FieldSelection;
-
 import io.stowage.columns.vector.Batch;
 import io.stowage.execution.memory.MemoryReservation;
 import io.stowage.execution.operator.BatchOperator;
@@ -9,6 +7,7 @@ import io.stowage.execution.operator.TaskContext;
 import io.stowage.model.expr.Column;
 import io.stowage.model.external.ExternalSource;
 import io.stowage.model.external.ExternalSplit;
+import io.stowage.model.external.FieldSelection;
 import io.stowage.model.plan.Scan;
 import io.stowage.storage.external.ExternalSplitReader;
 import io.stowage.storage.format.MinMaxStatistics;
@@ -34,12 +33,22 @@ final class ExternalScanOperator implements BatchOperator {
   private @Nullable ExternalSplitReader open;
   private boolean closed;
 
-  /** A scan's own conjuncts and its run-time filters, and the nested fields that are read. All its splits in a task share them. */
-record PreparedPredicates(List<Column> columns, List<PushdownPredicate> predicates, List<FieldSelection> selections) {
-static PreparedPredicates of(Scan scan, List<PushdownPredicate> runtimeFilters, List<FieldSelection> selections) { return new PreparedPredicates(scan.columns(), PushdownPredicate.allOf(scan.filter(), runtimeFilters), selections); }
+  /**
+   * A scan's own conjuncts and its run-time filters, and the nested fields that are read. All its
+   * splits in a task share them.
+   */
+  record PreparedPredicates(
+      List<Column> columns, List<PushdownPredicate> predicates, List<FieldSelection> selections) {
+    static PreparedPredicates of(
+        Scan scan, List<PushdownPredicate> runtimeFilters, List<FieldSelection> selections) {
+      return new PreparedPredicates(
+          scan.columns(), PushdownPredicate.allOf(scan.filter(), runtimeFilters), selections);
+    }
 
-/** Columns that are read only to find deleted rows come after the scan's own. */
-FieldSelection selectionAt(int position) { return position < selections.size() ? selections.get(position) : FieldSelection.WHOLE; }
+    /** Columns that are read only to find deleted rows come after the scan's own. */
+    FieldSelection selectionAt(int position) {
+      return position < selections.size() ? selections.get(position) : FieldSelection.WHOLE;
+    }
 
     boolean mayPass(IntFunction<MinMaxStatistics> bounds) {
       return predicates.stream()
@@ -87,7 +96,9 @@ FieldSelection selectionAt(int position) { return position < selections.size() ?
     while (!closed) {
       context.checkCancelled();
       if (open == null) {
-        open = ExternalSplitReader.open(source, split, scan.fields(), predicates::mayPass, predicates::selectionAt, file);
+        open =
+            ExternalSplitReader.open(
+                source, split, scan.fields(), predicates::mayPass, predicates::selectionAt, file);
         context.own(this);
       }
       Batch batch = open.next();

@@ -17,8 +17,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Finds the fields of a scan's nested columns that its stage reads. For {@code Project [city := json_text(json_field(consignee, 'city'))]} over the scan,
- * that is only the city. A column that reaches any operator but a filter, a projection or an Unnest is needed whole.
+ * Finds the fields of a scan's nested columns that its stage reads. For {@code Project [city :=
+ * json_text(json_field(consignee, 'city'))]} over the scan, that is only the city. A column that
+ * reaches any operator but a filter, a projection or an Unnest is needed whole.
  */
 final class NamedFieldFinder {
   private final Map<Column, FieldSelection> needed = new HashMap<>();
@@ -34,38 +35,59 @@ final class NamedFieldFinder {
   }
 
   private void visit(PhysicalPlan node, boolean isReadWhole) {
-    if (isReadWhole) { node.columns().forEach(column -> read(column, FieldSelection.WHOLE)); }
+    if (isReadWhole) {
+      node.columns().forEach(column -> read(column, FieldSelection.WHOLE));
+    }
     boolean readsInputsWhole = false;
     switch (node.operator()) {
       case Filter filter -> read(filter.condition(), FieldSelection.WHOLE);
-      case Project project -> project.assignments().forEach(one -> read(one.value(), neededOf(one.column())));
+      case Project project ->
+          project.assignments().forEach(one -> read(one.value(), neededOf(one.column())));
       case Unnest unnest -> {
-        for (int i = 0; i < unnest.sources().size(); i++) { read(unnest.sources().get(i), neededOf(unnest.elements().get(i))); }
+        for (int i = 0; i < unnest.sources().size(); i++) {
+          read(unnest.sources().get(i), neededOf(unnest.elements().get(i)));
+        }
       }
       default -> readsInputsWhole = true;
     }
-    for (PhysicalPlan input : node.inputs()) { visit(input, readsInputsWhole); }
+    for (PhysicalPlan input : node.inputs()) {
+      visit(input, readsInputsWhole);
+    }
   }
 
-  private FieldSelection neededOf(Column column) { return needed.getOrDefault(column, FieldSelection.NONE); }
+  private FieldSelection neededOf(Column column) {
+    return needed.getOrDefault(column, FieldSelection.NONE);
+  }
 
   private void read(Expr expr, FieldSelection ofResult) {
     if (expr instanceof Column column) {
       needed.merge(column, ofResult, FieldSelection::plus);
     } else if (expr instanceof FunctionCall call) {
-      for (int i = 0; i < call.arguments().size(); i++) { read(call.argument(i), i == 0 ? ofFirstArgument(call, ofResult) : FieldSelection.WHOLE); }
+      for (int i = 0; i < call.arguments().size(); i++) {
+        read(call.argument(i), i == 0 ? ofFirstArgument(call, ofResult) : FieldSelection.WHOLE);
+      }
     }
   }
 
   private static FieldSelection ofFirstArgument(FunctionCall call, FieldSelection ofResult) {
-    FieldSelection ofKey = call.arguments().getLast() instanceof Literal(Value.Text(String key), _) ? FieldSelection.of(key, ofResult) : FieldSelection.WHOLE;
+    FieldSelection ofKey =
+        call.arguments().getLast() instanceof Literal(Value.Text(String key), _)
+            ? FieldSelection.of(key, ofResult)
+            : FieldSelection.WHOLE;
     return switch (call.function()) {
       case JSON_FIELD, JSON_EXISTS -> ofKey;
       // The step may be an index too.
-      case JSON_PATH_STEP -> call.argument(1) instanceof Literal(Value.Text(String key), _) && JsonText.index(key).isEmpty() ? ofKey : ofKey.plus(ofResult);
+      case JSON_PATH_STEP ->
+          call.argument(1) instanceof Literal(Value.Text(String key), _)
+                  && JsonText.index(key).isEmpty()
+              ? ofKey
+              : ofKey.plus(ofResult);
       case JSON_ELEMENT, JSONB_ELEMENT, JSON_ELEMENTS, ARRAY_ELEMENT, ARRAY_SLICE -> ofResult;
       case IS_NULL, IS_NOT_NULL, CARDINALITY, JSON_ARRAY_LENGTH, JSON_TYPEOF -> FieldSelection.NONE;
-      case CAST -> call.type().heldAs().equals(call.argument(0).type().heldAs()) ? ofResult : FieldSelection.WHOLE;
+      case CAST ->
+          call.type().heldAs().equals(call.argument(0).type().heldAs())
+              ? ofResult
+              : FieldSelection.WHOLE;
       default -> FieldSelection.WHOLE;
     };
   }

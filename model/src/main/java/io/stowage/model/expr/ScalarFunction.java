@@ -276,7 +276,7 @@ public enum ScalarFunction {
   JSON_STRIP_NULLS,
   JSON_PRETTY,
   /** A scalar, whether it is for a jsonb, and the name of a zone: its JSON text. */
-TO_JSON,
+  TO_JSON,
 
   /** One or more values, which may be NULL: the array of them. */
   ARRAY_OF,

@@ -31,17 +31,22 @@ public record ExternalColumn(
    * @param instant whether its timestamps are instants, which we hold in UTC
    * @param parts all that is nested in it, each after its parent
    */
-  public record IcebergDetails(List<String> mappedNames, Value initialValue, boolean instant, List<StructField> parts) {
-    public static final IcebergDetails NONE = new IcebergDetails(List.of(), Value.NULL, false, List.of());
+  public record IcebergDetails(
+      List<String> mappedNames, Value initialValue, boolean instant, List<StructField> parts) {
+    public static final IcebergDetails NONE =
+        new IcebergDetails(List.of(), Value.NULL, false, List.of());
 
     /** For a column that no such file has, since its name there means another. */
     public static final List<String> NO_NAME = List.of("");
 
     public IcebergDetails {
-      mappedNames = List.copyOf(mappedNames); parts = List.copyOf(parts); } }
+      mappedNames = List.copyOf(mappedNames);
+      parts = List.copyOf(parts);
+    }
+  }
 
-/** A field of a struct in Iceberg, the element of a list, or the key or the value of a map. */
-public record StructField(int id, int parentId, String name) {}
+  /** A field of a struct in Iceberg, the element of a list, or the key or the value of a map. */
+  public record StructField(int id, int parentId, String name) {}
 
   public ExternalColumn(String name, DataType type, OptionalInt fieldId) {
     this(name, type, fieldId, false, false, IcebergDetails.NONE);

@@ -2,15 +2,18 @@ package io.stowage.model.external;
 
 /** The format of external files. CSV is read by {@link CsvReadOptions}. */
 public sealed interface ExternalFileFormat
-    permits ExternalFileFormat.Parquet, ExternalFileFormat.Csv, ExternalFileFormat.JsonLines, CsvReadOptions {
+    permits ExternalFileFormat.Parquet,
+        ExternalFileFormat.Csv,
+        ExternalFileFormat.JsonLines,
+        CsvReadOptions {
   ExternalFileFormat PARQUET = new Parquet();
 
   ExternalFileFormat JSON_LINES = new JsonLines();
 
-/** One JSON object on each line. It is only read. */
-record JsonLines() implements ExternalFileFormat {}
+  /** One JSON object on each line. It is only read. */
+  record JsonLines() implements ExternalFileFormat {}
 
-record Parquet() implements ExternalFileFormat {}
+  record Parquet() implements ExternalFileFormat {}
 
   /**
    * CSV as PostgreSQL's COPY writes it.

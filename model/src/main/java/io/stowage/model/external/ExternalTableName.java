@@ -24,8 +24,10 @@ import java.util.stream.Stream;
 public record ExternalTableName(String function, List<String> urls, Map<String, String> options) {
   public static final String READ_PARQUET = "read_parquet";
   public static final String READ_CSV = "read_csv";
-  public static final String READ_JSON = "read_json"; public static final String READ_ICEBERG = "read_iceberg";
-  public static final Set<String> FUNCTIONS = Set.of(READ_PARQUET, READ_CSV, READ_JSON, READ_ICEBERG);
+  public static final String READ_JSON = "read_json";
+  public static final String READ_ICEBERG = "read_iceberg";
+  public static final Set<String> FUNCTIONS =
+      Set.of(READ_PARQUET, READ_CSV, READ_JSON, READ_ICEBERG);
 
   /** The option that lets planning take as long as the files need. */
   public static final String SLOW_PLANNING = "slow_planning";

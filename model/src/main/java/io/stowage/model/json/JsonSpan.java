@@ -151,7 +151,7 @@ public final class JsonSpan {
   }
 
   /** Any text in UTF-8, as {@link #unquoted} gives it. */
-public static JsonSpan ofCharacters(String text) {
+  public static JsonSpan ofCharacters(String text) {
     byte[] utf8 = text.getBytes(StandardCharsets.UTF_8);
     return new JsonSpan(utf8, 0, utf8.length);
   }

@@ -94,7 +94,8 @@ final class ExternalMessageCodec {
         .setUrl(source.location().url())
         .putAllOptions(source.location().options());
     switch (source.format()) {
-      case ExternalFileFormat.JsonLines _ -> message.setJsonLines(true); case ExternalFileFormat.Parquet _ -> message.setParquet(true);
+      case ExternalFileFormat.JsonLines _ -> message.setJsonLines(true);
+      case ExternalFileFormat.Parquet _ -> message.setParquet(true);
       case CsvReadOptions csv -> message.getCsvReadOptionsBuilder().putAllGiven(csv.given());
       case ExternalFileFormat.Csv csv ->
           message
@@ -118,7 +119,8 @@ final class ExternalMessageCodec {
     return new ExternalSource(
         new Location(location.getName(), location.getUrl(), location.getOptionsMap()),
         switch (message.getFormatCase()) {
-          case JSON_LINES -> ExternalFileFormat.JSON_LINES; case PARQUET -> ExternalFileFormat.PARQUET;
+          case JSON_LINES -> ExternalFileFormat.JSON_LINES;
+          case PARQUET -> ExternalFileFormat.PARQUET;
           case CSV_READ_OPTIONS -> new CsvReadOptions(message.getCsvReadOptions().getGivenMap());
           case CSV ->
               new ExternalFileFormat.Csv(
@@ -145,7 +147,17 @@ final class ExternalMessageCodec {
             .addAllMappedNames(column.iceberg().mappedNames())
             .setInitialValue(ValueMessageCodec.encode(column.iceberg().initialValue()))
             .setInstant(column.iceberg().instant());
-    column.fieldId().ifPresent(message::setFieldId); column.iceberg().parts().forEach(part -> message.addPartsBuilder().setId(part.id()).setParentId(part.parentId()).setName(part.name()));
+    column.fieldId().ifPresent(message::setFieldId);
+    column
+        .iceberg()
+        .parts()
+        .forEach(
+            part ->
+                message
+                    .addPartsBuilder()
+                    .setId(part.id())
+                    .setParentId(part.parentId())
+                    .setName(part.name()));
 
     return message.build();
   }
@@ -160,7 +172,12 @@ final class ExternalMessageCodec {
         new ExternalColumn.IcebergDetails(
             message.getMappedNamesList(),
             ValueMessageCodec.decode(message.getInitialValue()),
-            message.getInstant(), ValueMessageCodec.each(message.getPartsList(), part -> new ExternalColumn.StructField(part.getId(), part.getParentId(), part.getName()))));
+            message.getInstant(),
+            ValueMessageCodec.each(
+                message.getPartsList(),
+                part ->
+                    new ExternalColumn.StructField(
+                        part.getId(), part.getParentId(), part.getName()))));
   }
 
   private static ExternalProto.ExternalSplit encode(ExternalSplit split) {

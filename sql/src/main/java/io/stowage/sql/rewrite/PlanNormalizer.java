@@ -1,10 +1,9 @@
 package io.stowage.sql.rewrite;
 
-import io.stowage.sql.rewrite.column.ExtractFieldsAtScans;
-
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.sql.rewrite.column.DropDuplicateKeys;
 import io.stowage.sql.rewrite.column.DropUnusedColumns;
+import io.stowage.sql.rewrite.column.ExtractFieldsAtScans;
 import io.stowage.sql.rewrite.column.FlattenUnions;
 import io.stowage.sql.rewrite.column.GroupByTimeDifference;
 import io.stowage.sql.rewrite.column.MergeProjects;
@@ -70,7 +69,8 @@ public final class PlanNormalizer {
         everywhere(DropDuplicateKeys::apply),
         everywhere(new GroupByTimeDifference(fresh)::apply),
         MergeAndReorderWindows::apply,
-        everywhere(new FlattenUnions(fresh)::apply), root -> ExtractFieldsAtScans.apply(root, fresh),
+        everywhere(new FlattenUnions(fresh)::apply),
+        root -> ExtractFieldsAtScans.apply(root, fresh),
         everywhere(MergeProjects::apply),
         RemoveColumnAliases::apply,
         DropUnusedColumns::apply,

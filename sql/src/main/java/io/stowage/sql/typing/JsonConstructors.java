@@ -1,7 +1,5 @@
 package io.stowage.sql.typing;
 
-import io.stowage.model.type.SqlTimeZone;
-
 import static io.stowage.sql.typing.JsonFunctionSignatures.call;
 
 import io.stowage.model.error.SqlState;
@@ -13,6 +11,7 @@ import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.json.JsonbWriter;
 import io.stowage.model.type.ArrayType;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.SqlTimeZone;
 import io.stowage.model.type.Value;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,8 +70,13 @@ public final class JsonConstructors {
     if (value.type() instanceof ArrayType) {
       return ofArray(value, json, json.equals(DataType.JSON) ? "," : ", ");
     }
-    SqlTimeZone zone = value.type().kind() == DataType.Kind.TIMESTAMPTZ ? SqlTimeZone.current() : SqlTimeZone.UTC;
-return call(ScalarFunction.TO_JSON, PaddedText.shown(BoundExpression.of(value)).value(), json.equals(DataType.JSONB) ? Literal.TRUE : Literal.FALSE, Literal.text(zone.name()));
+    SqlTimeZone zone =
+        value.type().kind() == DataType.Kind.TIMESTAMPTZ ? SqlTimeZone.current() : SqlTimeZone.UTC;
+    return call(
+        ScalarFunction.TO_JSON,
+        PaddedText.shown(BoundExpression.of(value)).value(),
+        json.equals(DataType.JSONB) ? Literal.TRUE : Literal.FALSE,
+        Literal.text(zone.name()));
   }
 
   static Expr ofArray(Expr array, DataType json, String separator) {
@@ -96,7 +100,11 @@ return call(ScalarFunction.TO_JSON, PaddedText.shown(BoundExpression.of(value)).
         ConditionalFunctionResolver.unless(
             ConditionalFunctionResolver.isNull(key),
             "the key of a JSON object must not be NULL",
-            textOf(key.type().isByteString() || key.type().isDateOrTime() ? key : TypeCoercion.to(key, DataType.TEXT), json));
+            textOf(
+                key.type().isByteString() || key.type().isDateOrTime()
+                    ? key
+                    : TypeCoercion.to(key, DataType.TEXT),
+                json));
     return call(
         ScalarFunction.CONCAT,
         call(ScalarFunction.CONCAT, name, Literal.text(colon)),
@@ -149,6 +157,4 @@ return call(ScalarFunction.TO_JSON, PaddedText.shown(BoundExpression.of(value)).
   private static Expr memberOf(Expr value, DataType json) {
     return ConditionalFunctionResolver.coalesce(textOf(value, json), Literal.text("null"));
   }
-
-  
 }

@@ -21,8 +21,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * The text of an external file of CSV or JSON Lines, as UTF-8 without a byte order mark. The file may have another
- * encoding, and may be compressed with gzip or zstd.
+ * The text of an external file of CSV or JSON Lines, as UTF-8 without a byte order mark. The file
+ * may have another encoding, and may be compressed with gzip or zstd.
  */
 final class CsvObjectText {
   private static final String GZIP_MAGIC = "\u001F\u008B";
@@ -85,9 +85,16 @@ final class CsvObjectText {
   }
 
   /** Throws for a file that is named as compressed, but ends before its magic does. */
-void requireWholeMagic() { if (!isCompressed() && (url().endsWith(".gz") || url().endsWith(".zst")) && (GZIP_MAGIC.startsWith(magic) || ZSTD_MAGIC.startsWith(magic))) { throw damaged(new EOFException("it has been cut off")); } }
+  void requireWholeMagic() {
+    if (!isCompressed()
+        && (url().endsWith(".gz") || url().endsWith(".zst"))
+        && (GZIP_MAGIC.startsWith(magic) || ZSTD_MAGIC.startsWith(magic))) {
+      throw damaged(new EOFException("it has been cut off"));
+    }
+  }
 
-CsvLayout layout() { requireWholeMagic();
+  CsvLayout layout() {
+    requireWholeMagic();
     if (magic.startsWith(BYTE_ORDER_MARK) && !options.encoding().equals(StandardCharsets.UTF_8)) {
       throw CsvErrors.format(url(), 1, "its byte order mark is that of UTF-8; name no encoding");
     }

@@ -1,22 +1,21 @@
 package io.stowage.storage.external;
 
-import io.stowage.model.error.SqlState;
-import io.stowage.model.json.JsonMembers;
-import io.stowage.model.json.JsonSpan;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.Map;
-
 import dev.hardwood.metadata.RowGroup;
+import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.external.CsvReadOptions;
 import io.stowage.model.external.ExternalFileFormat;
 import io.stowage.model.external.StoredObject;
+import io.stowage.model.json.JsonMembers;
+import io.stowage.model.json.JsonSpan;
 import io.stowage.model.type.DataType;
 import io.stowage.storage.objectstore.ObjectReader;
 import io.stowage.storage.objectstore.ObjectStore;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -41,7 +40,7 @@ public record ExternalFileSummary(
   /** Text is taken to be compressed to this fraction, where only its start has been seen. */
   private static final int COMPRESSION_RATIO = 4;
 
-private static final int MOST_JSON_KEYS = 10_000;
+  private static final int MOST_JSON_KEYS = 10_000;
 
   /**
    * A column of the file.
@@ -61,7 +60,9 @@ private static final int MOST_JSON_KEYS = 10_000;
       ObjectStore store, StoredObject file, ExternalFileFormat format, long sampleBytes) {
     try (ObjectReader object = store.open(file)) {
       return switch (format) {
-        case ExternalFileFormat.JsonLines _ -> ofJsonLines(JsonLineReader.textOf(object), sampleBytes); case ExternalFileFormat.Parquet _ -> ofParquet(object);
+        case ExternalFileFormat.JsonLines _ ->
+            ofJsonLines(JsonLineReader.textOf(object), sampleBytes);
+        case ExternalFileFormat.Parquet _ -> ofParquet(object);
         case CsvReadOptions csv -> ofCsv(new CsvObjectText(object, csv), sampleBytes);
         case ExternalFileFormat.Csv _ -> throw new IllegalArgumentException("a format for writing");
       };
@@ -76,7 +77,19 @@ private static final int MOST_JSON_KEYS = 10_000;
         float[] bytesPerRow = new float[columns.size()];
         for (RowGroup group : file.reader().getFileMetaData().rowGroups()) {
           for (int c = 0; c < columns.size(); c++) {
-            long bytes = columns.get(c).leaves().mapToLong(leaf -> group.columns().get(leaf.columnIndex()).metaData().totalUncompressedSize()).sum(); bytesPerRow[c] += (float) bytes / Math.max(1, rows);
+            long bytes =
+                columns
+                    .get(c)
+                    .leaves()
+                    .mapToLong(
+                        leaf ->
+                            group
+                                .columns()
+                                .get(leaf.columnIndex())
+                                .metaData()
+                                .totalUncompressedSize())
+                    .sum();
+            bytesPerRow[c] += (float) bytes / Math.max(1, rows);
           }
         }
         return new ExternalFileSummary(
@@ -95,8 +108,7 @@ private static final int MOST_JSON_KEYS = 10_000;
 
   private static FoundColumn found(ParquetSchemaNode column) {
     try {
-      Optional<DataType> type =
-          column.isUntyped() ? Optional.empty() : Optional.of(column.type());
+      Optional<DataType> type = column.isUntyped() ? Optional.empty() : Optional.of(column.type());
       return new FoundColumn(column.name(), type, Optional.empty(), Optional.empty());
     } catch (StowageException e) {
       return new FoundColumn(
@@ -141,7 +153,7 @@ private static final int MOST_JSON_KEYS = 10_000;
                 Optional.of(tallies.get(c)),
                 Optional.empty()));
       }
-      
+
       return new ExternalFileSummary(
           columns,
           lines.hasEnded() ? rows : rowsOfAll(text, rows, lines.offset()),
@@ -154,36 +166,57 @@ private static final int MOST_JSON_KEYS = 10_000;
   }
 
   /** Each key of the sampled lines is a column. */
-private static ExternalFileSummary ofJsonLines(CsvObjectText text, long sampleBytes) {
-  Map<String, Optional<DataType>> types = new LinkedHashMap<>();
-  Map<String, Long> bytes = new HashMap<>();
-  long rows = 0;
-  try (JsonLineReader lines = new JsonLineReader(text, 0, text.size())) {
-    List<JsonSpan> objects;
-    while (!(objects = lines.next()).isEmpty()) {
-      for (JsonSpan object : objects) {
-        for (JsonMembers fields = object.members(); fields.next(); ) {
-          String key = fields.key().unquoted().toString();
-          types.merge(key, JsonLineTypes.of(fields.value()), (a, b) -> a.isEmpty() ? b : a.map(one -> JsonLineTypes.union(one, b.orElse(one))));
-          bytes.merge(key, (long) fields.value().to() - fields.value().from(), Long::sum);
-          if (types.size() > MOST_JSON_KEYS) { throw new StowageException(SqlState.TOO_MANY_COLUMNS, "%s has more than %,d different keys, and each would be a column".formatted(text.url(), MOST_JSON_KEYS)); }
+  private static ExternalFileSummary ofJsonLines(CsvObjectText text, long sampleBytes) {
+    Map<String, Optional<DataType>> types = new LinkedHashMap<>();
+    Map<String, Long> bytes = new HashMap<>();
+    long rows = 0;
+    try (JsonLineReader lines = new JsonLineReader(text, 0, text.size())) {
+      List<JsonSpan> objects = lines.next();
+      for (; !objects.isEmpty(); objects = lines.next()) {
+        for (JsonSpan object : objects) {
+          for (JsonMembers fields = object.members(); fields.next(); ) {
+            String key = fields.key().unquoted().toString();
+            types.merge(
+                key,
+                JsonLineTypes.of(fields.value()),
+                (a, b) -> a.isEmpty() ? b : a.map(one -> JsonLineTypes.union(one, b.orElse(one))));
+            bytes.merge(key, (long) fields.value().to() - fields.value().from(), Long::sum);
+            if (types.size() > MOST_JSON_KEYS) {
+              throw new StowageException(
+                  SqlState.TOO_MANY_COLUMNS,
+                  "%s has more than %,d different keys, and each would be a column"
+                      .formatted(text.url(), MOST_JSON_KEYS));
+            }
+          }
+        }
+        rows += objects.size();
+        if (lines.offset() > sampleBytes) {
+          break;
         }
       }
-      rows += objects.size();
-      if (lines.offset() > sampleBytes) { break; }
+      float seen = (float) Math.max(1, rows);
+      return new ExternalFileSummary(
+          types.entrySet().stream()
+              .map(
+                  key ->
+                      new FoundColumn(
+                          key.getKey(), key.getValue(), Optional.empty(), Optional.empty()))
+              .toList(),
+          objects.isEmpty() ? rows : rowsOfAll(text, rows, lines.offset()),
+          types.keySet().stream().map(key -> bytes.getOrDefault(key, 0L) / seen).toList(),
+          objects.isEmpty(),
+          text.isSplittable(),
+          true,
+          List.of());
     }
-    float seen = (float) Math.max(1, rows);
-    return new ExternalFileSummary(
-      types.entrySet().stream().map(key -> new FoundColumn(key.getKey(), key.getValue(), Optional.empty(), Optional.empty())).toList(),
-      objects.isEmpty() ? rows : rowsOfAll(text, rows, lines.offset()), types.keySet().stream().map(key -> bytes.getOrDefault(key, 0L) / seen).toList(), objects.isEmpty(), text.isSplittable(), true, List.of());
   }
-}
 
-private static long rowsOfAll(CsvObjectText text, long sampledRows, long sampledBytes) {
-double textBytes = (double) text.size() * (text.isCompressed() ? COMPRESSION_RATIO : 1);
-return Math.max(sampledRows, Math.round(sampledRows * textBytes / sampledBytes)); }
+  private static long rowsOfAll(CsvObjectText text, long sampledRows, long sampledBytes) {
+    double textBytes = (double) text.size() * (text.isCompressed() ? COMPRESSION_RATIO : 1);
+    return Math.max(sampledRows, Math.round(sampledRows * textBytes / sampledBytes));
+  }
 
-private static List<Float> boxed(float[] values) {
+  private static List<Float> boxed(float[] values) {
     return IntStream.range(0, values.length).mapToObj(i -> values[i]).toList();
   }
 }

@@ -136,7 +136,8 @@ public final class ExternalFileWriter implements ExternalRowWriter {
                   : parquet;
           parquet.write(batch);
         }
-        case CsvReadOptions _, ExternalFileFormat.JsonLines _ -> throw new IllegalArgumentException("a format for reading");
+        case CsvReadOptions _, ExternalFileFormat.JsonLines _ ->
+            throw new IllegalArgumentException("a format for reading");
         case ExternalFileFormat.Csv csv -> {
           if (text == null) {
             text = compressed();

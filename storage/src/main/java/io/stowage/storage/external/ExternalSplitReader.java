@@ -1,10 +1,5 @@
 package io.stowage.storage.external;
 
-import io.stowage.model.expr.Expr;
-import io.stowage.model.expr.Literal;
-import io.stowage.model.external.FieldSelection;
-import io.stowage.model.type.ArrayType;
-
 import io.stowage.columns.expression.CompiledProjection;
 import io.stowage.columns.function.DeclaredTypeFitter;
 import io.stowage.columns.vector.Batch;
@@ -13,13 +8,17 @@ import io.stowage.columns.vector.Vector;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
+import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.external.CsvReadOptions;
 import io.stowage.model.external.ExternalColumn;
 import io.stowage.model.external.ExternalFileFormat;
 import io.stowage.model.external.ExternalSource;
 import io.stowage.model.external.ExternalSplit;
+import io.stowage.model.external.FieldSelection;
+import io.stowage.model.type.ArrayType;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.storage.format.MinMaxStatistics;
@@ -82,18 +81,23 @@ public final class ExternalSplitReader implements AutoCloseable {
         source,
         split,
         fields,
-        mayMatch, _ -> FieldSelection.WHOLE, () -> ObjectStore.of(source.location()).open(split.file().object()));
+        mayMatch,
+        _ -> FieldSelection.WHOLE,
+        () -> ObjectStore.of(source.location()).open(split.file().object()));
   }
 
-  /** As the other, for a file that {@code opener} may have begun to fetch.
- *
- * @param selections what is needed of each nested field, by its position in {@code fields}
- */
+  /**
+   * As the other, for a file that {@code opener} may have begun to fetch.
+   *
+   * @param selections what is needed of each nested field, by its position in {@code fields}
+   */
   public static ExternalSplitReader open(
       ExternalSource source,
       ExternalSplit split,
       List<Integer> fields,
-      Predicate<IntFunction<MinMaxStatistics>> mayMatch, IntFunction<FieldSelection> selections, Supplier<ObjectReader> opener) {
+      Predicate<IntFunction<MinMaxStatistics>> mayMatch,
+      IntFunction<FieldSelection> selections,
+      Supplier<ObjectReader> opener) {
     boolean ofBadLines =
         source.format() instanceof CsvReadOptions options && options.returnsBadLines();
     List<ExternalColumn> all =
@@ -116,7 +120,9 @@ public final class ExternalSplitReader implements AutoCloseable {
       FileColumnReader file =
           switch (source.format()) {
             case ExternalFileFormat.Parquet _ ->
-                new ParquetSplitReader(object, split, source, columns, selections, mayMatch); case ExternalFileFormat.JsonLines _ -> new JsonLinesSplitReader(object, split, source, columns);
+                new ParquetSplitReader(object, split, source, columns, selections, mayMatch);
+            case ExternalFileFormat.JsonLines _ ->
+                new JsonLinesSplitReader(object, split, source, columns);
             case CsvReadOptions csv when ofBadLines ->
                 new CsvBadLineReader(object, split, source, csv, fields);
             case CsvReadOptions csv -> new CsvSplitReader(object, split, source, csv, columns);
@@ -180,8 +186,11 @@ public final class ExternalSplitReader implements AutoCloseable {
               ? stored.column(0)
               : cast(c, storedType, stored);
       // A reader gives a jsonb only if it has written that itself.
-boolean isFitted = storedType.equals(column.type()) && (storedType instanceof ArrayType(DataType element) ? element : storedType).equals(DataType.JSONB);
-Vector values = isFitted ? typed : DeclaredTypeFitter.fit(typed, column.type());
+      boolean isFitted =
+          storedType.equals(column.type())
+              && (storedType instanceof ArrayType(DataType element) ? element : storedType)
+                  .equals(DataType.JSONB);
+      Vector values = isFitted ? typed : DeclaredTypeFitter.fit(typed, column.type());
       constants.get(c).ifPresent(constant -> requireOnly(constant, values, column.type()));
       return values;
     } catch (StowageException e) {
@@ -212,12 +221,21 @@ Vector values = isFitted ? typed : DeclaredTypeFitter.fit(typed, column.type());
   }
 
   private static Expr conversion(ScalarFunction cast, Column input, DataType to) {
-if (input.type() instanceof ArrayType(DataType stored) && to instanceof ArrayType(DataType wanted)) {
- Expr element = FunctionCall.of(ScalarFunction.LAMBDA_ARGUMENT, stored, Literal.bigint(0));
- return FunctionCall.of(ScalarFunction.ARRAY_MAP, to, input, stored.equals(DataType.BYTEA) && wanted.isText() ? FunctionCall.of(ScalarFunction.ENCODE, wanted, element, Literal.text("utf8")) : FunctionCall.of(cast, wanted, element)); }
-return FunctionCall.of(cast, to, input); }
+    if (input.type() instanceof ArrayType(DataType stored)
+        && to instanceof ArrayType(DataType wanted)) {
+      Expr element = FunctionCall.of(ScalarFunction.LAMBDA_ARGUMENT, stored, Literal.bigint(0));
+      return FunctionCall.of(
+          ScalarFunction.ARRAY_MAP,
+          to,
+          input,
+          stored.equals(DataType.BYTEA) && wanted.isText()
+              ? FunctionCall.of(ScalarFunction.ENCODE, wanted, element, Literal.text("utf8"))
+              : FunctionCall.of(cast, wanted, element));
+    }
+    return FunctionCall.of(cast, to, input);
+  }
 
-/** Files are skipped by their constants, so a file that stores such a field too must agree. */
+  /** Files are skipped by their constants, so a file that stores such a field too must agree. */
   private static void requireOnly(Value constant, Vector values, DataType type) {
     for (int row = 0; row < values.size(); row++) {
       if (Value.compare(values.value(row, type), constant) != 0) {

@@ -1,7 +1,6 @@
 package io.stowage.storage.external;
 
 import io.stowage.model.type.ArrayType;
-
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.NumericType;
 import java.util.Optional;
@@ -12,7 +11,10 @@ public final class FileTypeUnion {
 
   /** A type that holds all values of both exactly, if there is one. */
   public static Optional<DataType> of(DataType one, DataType other) {
-    if (one instanceof ArrayType(DataType a) && other instanceof ArrayType(DataType b)) { return of(a, b).map(ArrayType::new); } return widened(one, other).or(() -> widened(other, one));
+    if (one instanceof ArrayType(DataType a) && other instanceof ArrayType(DataType b)) {
+      return of(a, b).map(ArrayType::new);
+    }
+    return widened(one, other).or(() -> widened(other, one));
   }
 
   static boolean holds(DataType type, DataType other) {

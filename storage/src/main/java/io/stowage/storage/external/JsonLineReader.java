@@ -45,7 +45,9 @@ final class JsonLineReader implements AutoCloseable {
     this.input = text.textOf(from, to);
   }
 
-  static CsvObjectText textOf(ObjectReader object) { return new CsvObjectText(object, new CsvReadOptions(Map.of())); }
+  static CsvObjectText textOf(ObjectReader object) {
+    return new CsvObjectText(object, new CsvReadOptions(Map.of()));
+  }
 
   /** The next objects, which last until the next call; none at the end. */
   List<JsonSpan> next() {
@@ -54,7 +56,9 @@ final class JsonLineReader implements AutoCloseable {
       int end = endOfLine();
       if (end < limit || hasAllBytes) {
         JsonSpan line = JsonSpan.of(buffer, position, end);
-        if (line.from() < line.to()) { objects.add(line); }
+        if (line.from() < line.to()) {
+          objects.add(line);
+        }
         position = Math.min(end + 1, limit);
         lines++;
       } else if (objects.isEmpty()) {
@@ -66,19 +70,26 @@ final class JsonLineReader implements AutoCloseable {
     try {
       check(objects);
     } catch (StowageException e) {
-      objects.forEach(this::checkAlone); throw e;
+      objects.forEach(this::checkAlone);
+      throw e;
     }
     return objects;
   }
 
   /** How many bytes of text have been read. */
-  long offset() { return bytesBefore + position; }
+  long offset() {
+    return bytesBefore + position;
+  }
 
-  long retainedBytes() { return buffer.length; }
+  long retainedBytes() {
+    return buffer.length;
+  }
 
   private int endOfLine() {
     int at = breaks.find(buffer, position, limit);
-    while (at < limit && buffer[at] != '\n') { at = breaks.find(buffer, at + 1, limit); }
+    while (at < limit && buffer[at] != '\n') {
+      at = breaks.find(buffer, at + 1, limit);
+    }
     return at;
   }
 
@@ -86,8 +97,11 @@ final class JsonLineReader implements AutoCloseable {
     RowSizeAndCancellationGuard guard = RowSizeAndCancellationGuard.current();
     guard.cancellationCheck().run();
     int kept = limit - position;
-    if (kept > guard.rowBytes()) { throw guard.exceededBy("a line of " + text.url()); }
-    byte[] next = kept < buffer.length ? buffer : new byte[Math.min(2 * kept, guard.rowBytes() + 1)];
+    if (kept > guard.rowBytes()) {
+      throw guard.exceededBy("a line of " + text.url());
+    }
+    byte[] next =
+        kept < buffer.length ? buffer : new byte[Math.min(2 * kept, guard.rowBytes() + 1)];
     System.arraycopy(buffer, position, next, 0, kept);
     buffer = next;
     bytesBefore += position;
@@ -103,10 +117,16 @@ final class JsonLineReader implements AutoCloseable {
   }
 
   private void check(List<JsonSpan> objects) {
-    if (objects.isEmpty()) { return; }
-    Utf8Validator.check(new TextEntryBuffer(buffer, new int[] {objects.getFirst().from(), objects.getLast().to()}, 1));
+    if (objects.isEmpty()) {
+      return;
+    }
+    Utf8Validator.check(
+        new TextEntryBuffer(
+            buffer, new int[] {objects.getFirst().from(), objects.getLast().to()}, 1));
     if (!objects.stream().allMatch(line -> line.isObject() && buffer[line.to() - 1] == '}')) {
-      throw new StowageException(SqlState.BAD_COPY_FILE_FORMAT, "each line must be one whole JSON object; the file may be cut off, or be indented JSON or one array, which `jq -c` converts");
+      throw new StowageException(
+          SqlState.BAD_COPY_FILE_FORMAT,
+          "each line must be one whole JSON object; the file may be cut off, or be indented JSON or one array, which `jq -c` converts");
     }
     objects.forEach(line -> validator.add(buffer, line.from(), line.to()));
     validator.finish();
@@ -116,14 +136,26 @@ final class JsonLineReader implements AutoCloseable {
     try {
       check(List.of(line));
     } catch (StowageException e) {
-      String place = start > 0 ? "the line at byte " + (start + bytesBefore + line.from())
-          : "line " + (linesBefore + 1 + IntStream.range(0, line.from()).filter(at -> buffer[at] == '\n').count());
-      throw new StowageException(SqlState.BAD_COPY_FILE_FORMAT, "%s, %s: %s".formatted(text.url(), place, e.getMessage()), e);
+      String place =
+          start > 0
+              ? "the line at byte " + (start + bytesBefore + line.from())
+              : "line "
+                  + (linesBefore
+                      + 1
+                      + IntStream.range(0, line.from()).filter(at -> buffer[at] == '\n').count());
+      throw new StowageException(
+          SqlState.BAD_COPY_FILE_FORMAT,
+          "%s, %s: %s".formatted(text.url(), place, e.getMessage()),
+          e);
     }
   }
 
   @Override
   public void close() {
-    try { input.close(); } catch (IOException e) { throw text.damaged(e); }
+    try {
+      input.close();
+    } catch (IOException e) {
+      throw text.damaged(e);
+    }
   }
 }

@@ -24,7 +24,10 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the lines of JSON that start within a split. Each wanted key is read as text, or as an array of texts, and is cast afterwards. */
+/**
+ * Reads the lines of JSON that start within a split. Each wanted key is read as text, or as an
+ * array of texts, and is cast afterwards.
+ */
 final class JsonLinesSplitReader implements FileColumnReader {
   private static final int MOST_REMEMBERED_KEYS = 4096;
   private static final int UNWANTED = -1;
@@ -36,7 +39,7 @@ final class JsonLinesSplitReader implements FileColumnReader {
   private final ExternalSource source;
   private final List<ExternalColumn> wanted;
   private final boolean[] isOfFolder;
-private final JsonLineReader lines;
+  private final JsonLineReader lines;
   private final Map<String, KnownKey> keys = new HashMap<>();
 
   /** Most lines have the keys of the line before them, in the same order. */
@@ -44,13 +47,21 @@ private final JsonLineReader lines;
 
   private final ArrayWriter array = new ArrayWriter();
 
-  JsonLinesSplitReader(ObjectReader object, ExternalSplit split, ExternalSource source, List<ExternalColumn> wanted) {
+  JsonLinesSplitReader(
+      ObjectReader object,
+      ExternalSplit split,
+      ExternalSource source,
+      List<ExternalColumn> wanted) {
     CsvObjectText text = JsonLineReader.textOf(object);
     this.url = text.url();
     this.source = source;
     this.wanted = wanted;
-this.isOfFolder = new boolean[wanted.size()];
-for (int c = 0; c < wanted.size(); c++) { isOfFolder[c] = split.file().constants().containsKey(source.columns().indexOf(wanted.get(c))) && !source.storedNames().contains(wanted.get(c).name()); }
+    this.isOfFolder = new boolean[wanted.size()];
+    for (int c = 0; c < wanted.size(); c++) {
+      isOfFolder[c] =
+          split.file().constants().containsKey(source.columns().indexOf(wanted.get(c)))
+              && !source.storedNames().contains(wanted.get(c).name());
+    }
     if (!text.isSplittable() && (split.offset() > 0 || split.end() < text.size())) {
       throw new StowageException(SqlState.FALSE_FILE_CLAIM, url + " is compressed, and was split");
     }
@@ -62,52 +73,87 @@ for (int c = 0; c < wanted.size(); c++) { isOfFolder[c] = split.file().constants
 
   @Override
   public Optional<DataType> typeOf(int column) {
-    return Optional.of(wanted.get(column).type() instanceof ArrayType ? ArrayType.OF_TEXT : DataType.TEXT).filter(_ -> !isOfFolder[column]);
+    return Optional.of(
+            wanted.get(column).type() instanceof ArrayType ? ArrayType.OF_TEXT : DataType.TEXT)
+        .filter(_ -> !isOfFolder[column]);
   }
 
   @Override
   public @Nullable Batch next() {
     List<JsonSpan> objects = lines.next();
-    if (objects.isEmpty()) { return null; }
-    List<TextVectorBuilder> columns = wanted.stream().map(_ -> new TextVectorBuilder(objects.size())).toList();
+    if (objects.isEmpty()) {
+      return null;
+    }
+    List<TextVectorBuilder> columns =
+        wanted.stream().map(_ -> new TextVectorBuilder(objects.size())).toList();
     JsonSpan[] values = new JsonSpan[wanted.size()];
     for (JsonSpan object : objects) {
       Arrays.fill(values, null);
       int position = 0;
       for (JsonMembers fields = object.members(); fields.next(); position++) {
         int column = columnOf(fields.key(), position);
-        if (column != UNWANTED) { values[column] = fields.value(); }
+        if (column != UNWANTED) {
+          values[column] = fields.value();
+        }
       }
       for (int c = 0; c < values.length; c++) {
-        if (values[c] == null || values[c].isNull()) { columns.get(c).appendNull(); } else { append(values[c], wanted.get(c), columns.get(c)); }
+        if (values[c] == null || values[c].isNull()) {
+          columns.get(c).appendNull();
+        } else {
+          append(values[c], wanted.get(c), columns.get(c));
+        }
       }
     }
-    return Batch.of(objects.size(), IntStream.range(0, values.length).filter(c -> !isOfFolder[c]).mapToObj(c -> columns.get(c).build()).toList());
+    return Batch.of(
+        objects.size(),
+        IntStream.range(0, values.length)
+            .filter(c -> !isOfFolder[c])
+            .mapToObj(c -> columns.get(c).build())
+            .toList());
   }
 
   private int columnOf(JsonSpan key, int position) {
     if (position < lastKeys.size()) {
       JsonSpan last = lastKeys.get(position).name();
-      if (key.spells(last.bytes(), last.from(), last.to())) { return lastKeys.get(position).column(); }
+      if (key.spells(last.bytes(), last.from(), last.to())) {
+        return lastKeys.get(position).column();
+      }
     }
-    if (keys.size() == MOST_REMEMBERED_KEYS) { keys.clear(); }
+    if (keys.size() == MOST_REMEMBERED_KEYS) {
+      keys.clear();
+    }
     KnownKey known = keys.computeIfAbsent(key.unquoted().toString(), this::lookUp);
-    if (position < lastKeys.size()) { lastKeys.set(position, known); } else if (position < MOST_REMEMBERED_KEYS) { lastKeys.add(known); }
+    if (position < lastKeys.size()) {
+      lastKeys.set(position, known);
+    } else if (position < MOST_REMEMBERED_KEYS) {
+      lastKeys.add(known);
+    }
     return known.column();
   }
 
   /** Fails for a key that planning has not seen, unless the query has listed its columns. */
   private KnownKey lookUp(String key) {
-    List<String> declared = source.columns().stream().map(ExternalColumn::name).filter(name -> !source.storedNames().contains(name)).toList();
+    List<String> declared =
+        source.columns().stream()
+            .map(ExternalColumn::name)
+            .filter(name -> !source.storedNames().contains(name))
+            .toList();
     String asDeclared = new FileColumnNames(declared).respell(List.of(key)).getFirst();
-    String name = declared.contains(asDeclared) ? asDeclared : source.respell(url, List.of(key)).getFirst();
-    return new KnownKey(JsonSpan.ofCharacters(key), wanted.stream().map(ExternalColumn::name).toList().indexOf(name));
+    String name =
+        declared.contains(asDeclared) ? asDeclared : source.respell(url, List.of(key)).getFirst();
+    return new KnownKey(
+        JsonSpan.ofCharacters(key),
+        wanted.stream().map(ExternalColumn::name).toList().indexOf(name));
   }
 
   private void append(JsonSpan value, ExternalColumn column, TextVectorBuilder out) {
     DataType type = column.type();
-    if (column.guessed() && !JsonLineTypes.union(type, JsonLineTypes.of(value).orElse(type)).equals(type)) {
-      throw new StowageException(SqlState.FALSE_FILE_CLAIM, "%s has a value of \"%s\" that is no %s, unlike the sampled ones".formatted(url, column.name(), type));
+    if (column.guessed()
+        && !JsonLineTypes.union(type, JsonLineTypes.of(value).orElse(type)).equals(type)) {
+      throw new StowageException(
+          SqlState.FALSE_FILE_CLAIM,
+          "%s has a value of \"%s\" that is no %s, unlike the sampled ones"
+              .formatted(url, column.name(), type));
     }
     if (!(type instanceof ArrayType(DataType element))) {
       JsonSpan text = textOf(value, type);
@@ -115,23 +161,37 @@ for (int c = 0; c < wanted.size(); c++) { isOfFolder[c] = split.file().constants
       return;
     }
     if (!value.isArray()) {
-      throw new StowageException(SqlState.INVALID_TEXT_REPRESENTATION, "%s has a value of \"%s\" that is no array".formatted(url, column.name()));
+      throw new StowageException(
+          SqlState.INVALID_TEXT_REPRESENTATION,
+          "%s has a value of \"%s\" that is no array".formatted(url, column.name()));
     }
     for (JsonMembers elements = value.members(); elements.next(); ) {
       JsonSpan text = textOf(elements.value(), element);
-      if (elements.value().isNull()) { array.addNull(); } else { array.addString(text.bytes(), text.from(), text.to()); }
+      if (elements.value().isNull()) {
+        array.addNull();
+      } else {
+        array.addString(text.bytes(), text.from(), text.to());
+      }
     }
     ArrayVectors.finishRow(array.buffer(), out);
   }
 
-  private static JsonSpan textOf(JsonSpan value, DataType type) { return type.isJson() ? value : value.unquoted(); }
+  private static JsonSpan textOf(JsonSpan value, DataType type) {
+    return type.isJson() ? value : value.unquoted();
+  }
 
   @Override
-  public long position() { return 0; }
+  public long position() {
+    return 0;
+  }
 
   @Override
-  public long retainedBytes() { return lines.retainedBytes(); }
+  public long retainedBytes() {
+    return lines.retainedBytes();
+  }
 
   @Override
-  public void close() { lines.close(); }
+  public void close() {
+    lines.close();
+  }
 }

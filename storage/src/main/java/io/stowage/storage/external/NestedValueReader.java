@@ -16,8 +16,10 @@ import java.util.SortedMap;
 import java.util.stream.Stream;
 
 /**
- * Reads one part of a nested Parquet column as JSON. Every value has at least one entry in each of its leaves, whose definition level says how much
- * of the path to it exists. For a list of numbers, the entries (0, 3), (1, 2), (0, 1) and (0, 0) of repetition and definition are {@code [7, null]}, {@code []} and NULL.
+ * Reads one part of a nested Parquet column as JSON. Every value has at least one entry in each of
+ * its leaves, whose definition level says how much of the path to it exists. For a list of numbers,
+ * the entries (0, 3), (1, 2), (0, 1) and (0, 0) of repetition and definition are {@code [7, null]},
+ * {@code []} and NULL.
  */
 abstract sealed class NestedValueReader {
   final ParquetLeafCursor[] leaves;
@@ -29,15 +31,27 @@ abstract sealed class NestedValueReader {
   }
 
   /** Passes over the next value if it is NULL, and says whether it was. */
-  final boolean skipIfNull() { return skipUnlessDefinedAt(definition); }
+  final boolean skipIfNull() {
+    return skipUnlessDefinedAt(definition);
+  }
 
   final boolean skipUnlessDefinedAt(int level) {
-    if (leaves[0].definition() >= level) { return false; }
-    for (ParquetLeafCursor leaf : leaves) { leaf.advance(); }
+    if (leaves[0].definition() >= level) {
+      return false;
+    }
+    for (ParquetLeafCursor leaf : leaves) {
+      leaf.advance();
+    }
     return true;
   }
 
-  final void write(ValueBuffer out) { if (skipIfNull()) { out.put("null"); } else { writePresent(out); } }
+  final void write(ValueBuffer out) {
+    if (skipIfNull()) {
+      out.put("null");
+    } else {
+      writePresent(out);
+    }
+  }
 
   /** Writes the next value, which is not NULL, as a jsonb. Only a map's keys are not in order. */
   abstract void writePresent(ValueBuffer out);
@@ -56,14 +70,20 @@ abstract sealed class NestedValueReader {
       this.writer = new JsonScalarWriter(type(), true);
     }
 
-    DataType type() { return leaves[0].mapping.type(); }
+    DataType type() {
+      return leaves[0].mapping.type();
+    }
 
     @Override
     void writePresent(ValueBuffer out) {
       ParquetLeafCursor leaf = leaves[0];
-      if (leaf.values().isNull(leaf.position())) { out.put("null"); }
-      else if (type().isJson()) { out.put(JsonText.normalized(((TextVector) leaf.values()).string(leaf.position()))); }
-      else { writer.write(leaf.values(), leaf.position(), out); }
+      if (leaf.values().isNull(leaf.position())) {
+        out.put("null");
+      } else if (type().isJson()) {
+        out.put(JsonText.normalized(((TextVector) leaf.values()).string(leaf.position())));
+      } else {
+        writer.write(leaf.values(), leaf.position(), out);
+      }
       leaf.advance();
     }
 
@@ -85,10 +105,14 @@ abstract sealed class NestedValueReader {
     }
 
     /** Whether a list that is not NULL has an element. If not, it is passed over. */
-    boolean start() { return !skipUnlessDefinedAt(repeated.definition()); }
+    boolean start() {
+      return !skipUnlessDefinedAt(repeated.definition());
+    }
 
     /** Whether another element follows the one that was read. */
-    boolean continues() { return leaves[0].repetition() == repeated.repetition(); }
+    boolean continues() {
+      return leaves[0].repetition() == repeated.repetition();
+    }
 
     @Override
     void writePresent(ValueBuffer out) {
@@ -96,7 +120,9 @@ abstract sealed class NestedValueReader {
       for (boolean more = start(); more; ) {
         element.write(out);
         more = continues();
-        if (more) { putSeparator(',', out); }
+        if (more) {
+          putSeparator(',', out);
+        }
       }
       out.put(element instanceof OfEntry ? '}' : ']');
     }
@@ -118,7 +144,11 @@ abstract sealed class NestedValueReader {
     void writePresent(ValueBuffer out) {
       keyText.clear();
       key.write(keyText);
-      if (keyText.bytes()[0] == '"') { out.put(keyText.bytes(), 0, keyText.size()); } else { JsonbWriter.quote(keyText.bytes(), 0, keyText.size(), out); }
+      if (keyText.bytes()[0] == '"') {
+        out.put(keyText.bytes(), 0, keyText.size());
+      } else {
+        JsonbWriter.quote(keyText.bytes(), 0, keyText.size(), out);
+      }
       putSeparator(':', out);
       value.write(out);
     }
@@ -126,16 +156,27 @@ abstract sealed class NestedValueReader {
 
   /** A struct. */
   static final class OfStruct extends NestedValueReader {
-    private final byte[][] labels; private final Optional<NestedValueReader> witness; private final ValueBuffer discarded = new ValueBuffer("a nested value");
+    private final byte[][] labels;
+    private final Optional<NestedValueReader> witness;
+    private final ValueBuffer discarded = new ValueBuffer("a nested value");
     private final List<Optional<NestedValueReader>> fields;
 
     /**
- * A field that the file lacks has no reader.
- *
- * @param witness a field that is read only to tell whether the struct is NULL, if no other is read
- */
-OfStruct(int definition, SortedMap<String, Optional<NestedValueReader>> byName, Optional<NestedValueReader> witness) {
-super(definition, Stream.concat(byName.values().stream(), Stream.of(witness)).flatMap(Optional::stream).flatMap(field -> Stream.of(field.leaves))); this.witness = witness;
+     * A field that the file lacks has no reader.
+     *
+     * @param witness a field that is read only to tell whether the struct is NULL, if no other is
+     *     read
+     */
+    OfStruct(
+        int definition,
+        SortedMap<String, Optional<NestedValueReader>> byName,
+        Optional<NestedValueReader> witness) {
+      super(
+          definition,
+          Stream.concat(byName.values().stream(), Stream.of(witness))
+              .flatMap(Optional::stream)
+              .flatMap(field -> Stream.of(field.leaves)));
+      this.witness = witness;
       this.fields = List.copyOf(byName.values());
       this.labels = byName.keySet().stream().map(OfStruct::labelOf).toArray(byte[][]::new);
     }
@@ -150,11 +191,19 @@ super(definition, Stream.concat(byName.values().stream(), Stream.of(witness)).fl
 
     @Override
     void writePresent(ValueBuffer out) {
-      discarded.clear(); witness.ifPresent(field -> field.write(discarded)); out.put('{');
+      discarded.clear();
+      witness.ifPresent(field -> field.write(discarded));
+      out.put('{');
       for (int i = 0; i < labels.length; i++) {
-        if (i > 0) { putSeparator(',', out); }
+        if (i > 0) {
+          putSeparator(',', out);
+        }
         out.put(labels[i], 0, labels[i].length);
-        if (fields.get(i).isPresent()) { fields.get(i).orElseThrow().write(out); } else { out.put("null"); }
+        if (fields.get(i).isPresent()) {
+          fields.get(i).orElseThrow().write(out);
+        } else {
+          out.put("null");
+        }
       }
       out.put('}');
     }

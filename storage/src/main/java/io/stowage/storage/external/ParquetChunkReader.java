@@ -61,9 +61,11 @@ final class ParquetChunkReader {
     this.ahead = startNextPage();
   }
 
-  boolean hasMore() { return ahead != null || (page != null && taken < page.size()); }
+  boolean hasMore() {
+    return ahead != null || (page != null && taken < page.size());
+  }
 
-/** How many values the next {@link #take} can give; at least one. */
+  /** How many values the next {@link #take} can give; at least one. */
   int available() {
     while (page == null || taken == page.size()) {
       require(ahead != null, "has fewer values than its row group has rows");

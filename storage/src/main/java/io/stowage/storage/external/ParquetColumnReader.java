@@ -1,16 +1,10 @@
 package io.stowage.storage.external;
 
+import dev.hardwood.schema.ColumnSchema;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.type.DataType;
 import java.util.List;
-
-import dev.hardwood.metadata.ConvertedType;
-import dev.hardwood.metadata.LogicalType;
-import dev.hardwood.metadata.RepetitionType;
-import dev.hardwood.metadata.SchemaElement;
-import dev.hardwood.schema.ColumnSchema;
-import dev.hardwood.schema.FileSchema;
 
 /** Reads one top-level column of an external Parquet file, a row group at a time. */
 sealed interface ParquetColumnReader {
@@ -31,21 +25,30 @@ sealed interface ParquetColumnReader {
   }
 
   /** A column with one value in each row. */
-  record FlatColumn(ColumnSchema leaf, ParquetColumnMapping mapping) implements ParquetColumnReader {
+  record FlatColumn(ColumnSchema leaf, ParquetColumnMapping mapping)
+      implements ParquetColumnReader {
     @Override
-    public DataType type() { return mapping.type(); }
+    public DataType type() {
+      return mapping.type();
+    }
 
     @Override
-    public List<ColumnSchema> leaves() { return List.of(leaf); }
+    public List<ColumnSchema> leaves() {
+      return List.of(leaf);
+    }
 
     @Override
     public ColumnRows open(List<ParquetChunkReader> chunks, long rows) {
       return new ColumnRows() {
         @Override
-        public int available() { return chunks.getFirst().available(); }
+        public int available() {
+          return chunks.getFirst().available();
+        }
 
         @Override
-        public Vector take(int count) { return mapping.conversion().apply(chunks.getFirst().take(count)); }
+        public Vector take(int count) {
+          return mapping.conversion().apply(chunks.getFirst().take(count));
+        }
       };
     }
   }
@@ -53,10 +56,14 @@ sealed interface ParquetColumnReader {
   /** A list, a map or a struct. */
   record NestedColumn(NestedColumnAssembler assembler) implements ParquetColumnReader {
     @Override
-    public DataType type() { return assembler.type(); }
+    public DataType type() {
+      return assembler.type();
+    }
 
     @Override
-    public List<ColumnSchema> leaves() { return assembler.leaves(); }
+    public List<ColumnSchema> leaves() {
+      return assembler.leaves();
+    }
 
     @Override
     public ColumnRows open(List<ParquetChunkReader> chunks, long rows) {

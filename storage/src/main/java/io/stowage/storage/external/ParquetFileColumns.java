@@ -4,9 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hardwood.InputFile;
 import dev.hardwood.metadata.FileMetaData;
-import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.RowGroup;
-import dev.hardwood.metadata.SchemaElement;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.schema.ColumnSchema;
 import dev.hardwood.schema.FileSchema;
@@ -18,11 +16,9 @@ import io.stowage.storage.objectstore.ObjectReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalInt;
 import java.util.concurrent.Semaphore;
 
 /** The top-level columns of an external Parquet file, and the library's reader of that file. */
@@ -39,8 +35,6 @@ final class ParquetFileColumns implements AutoCloseable {
 
   /** The bytes of all footers that this process is parsing. */
   private static final Semaphore FOOTER_BYTES = new Semaphore(MOST_FOOTER_BYTES, true);
-
-  
 
   private final String url;
   private final ObjectReader object;
@@ -121,7 +115,9 @@ final class ParquetFileColumns implements AutoCloseable {
     return reader;
   }
 
-  List<ParquetSchemaNode> columns() { List<ParquetSchemaNode> columns = ParquetSchemaNode.topLevel(reader.getFileMetaData().schema(), reader.getFileSchema());
+  List<ParquetSchemaNode> columns() {
+    List<ParquetSchemaNode> columns =
+        ParquetSchemaNode.topLevel(reader.getFileMetaData().schema(), reader.getFileSchema());
     if (columns.stream().map(ParquetSchemaNode::name).distinct().count() < columns.size()) {
       throw new StowageException(SqlState.DUPLICATE_COLUMN, "it has two columns of one name");
     }

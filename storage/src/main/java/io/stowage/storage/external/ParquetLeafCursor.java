@@ -1,18 +1,15 @@
 package io.stowage.storage.external;
 
+import dev.hardwood.schema.ColumnSchema;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.Vector;
 import org.jspecify.annotations.Nullable;
 
-import dev.hardwood.metadata.ConvertedType;
-import dev.hardwood.metadata.LogicalType;
-import dev.hardwood.metadata.RepetitionType;
-import dev.hardwood.metadata.SchemaElement;
-import dev.hardwood.schema.ColumnSchema;
-import dev.hardwood.schema.FileSchema;
-
-/** Steps through one column of values within a nested column. Each entry has two levels, and is NULL or not. */
+/**
+ * Steps through one column of values within a nested column. Each entry has two levels, and is NULL
+ * or not.
+ */
 final class ParquetLeafCursor {
   final ColumnSchema schema;
   final ParquetColumnMapping mapping;
@@ -20,11 +17,11 @@ final class ParquetLeafCursor {
   private int @Nullable [] definitions;
   private int @Nullable [] repetitions;
   private Vector values = LongVector.of();
-  
-/** The library leaves out the levels of a page whose lists are all full and equally long. */
-private int listLength = 1;
 
-private int offsetInPage;
+  /** The library leaves out the levels of a page whose lists are all full and equally long. */
+  private int listLength = 1;
+
+  private int offsetInPage;
   private int position;
 
   ParquetLeafCursor(ColumnSchema schema, ParquetColumnMapping mapping) {
@@ -38,7 +35,13 @@ private int offsetInPage;
   }
 
   /** At the end of the chunk, this is 0 as at the start of a row. */
-  int repetition() { if (isAtEnd()) { return 0; } int entry = offsetInPage + position; return repetitions != null ? repetitions[entry] : Math.min(entry % listLength, 1); }
+  int repetition() {
+    if (isAtEnd()) {
+      return 0;
+    }
+    int entry = offsetInPage + position;
+    return repetitions != null ? repetitions[entry] : Math.min(entry % listLength, 1);
+  }
 
   int definition() {
     requireEntry();
@@ -51,13 +54,19 @@ private int offsetInPage;
     return values;
   }
 
-  int position() { return position; }
+  int position() {
+    return position;
+  }
 
-  boolean isAtEnd() { return position == values.size(); }
+  boolean isAtEnd() {
+    return position == values.size();
+  }
 
   void advance() {
     requireEntry();
-    if (++position == values.size() && chunk != null && chunk.hasMore()) { load(chunk); }
+    if (++position == values.size() && chunk != null && chunk.hasMore()) {
+      load(chunk);
+    }
   }
 
   private void load(ParquetChunkReader from) {
@@ -70,7 +79,14 @@ private int offsetInPage;
     position = 0;
   }
 
-  private void requireEntry() { if (isAtEnd()) { throw damaged(); } }
+  private void requireEntry() {
+    if (isAtEnd()) {
+      throw damaged();
+    }
+  }
 
-  IllegalStateException damaged() { return new IllegalStateException("the levels of \"%s\" do not fit its rows".formatted(schema.fieldPath())); }
+  IllegalStateException damaged() {
+    return new IllegalStateException(
+        "the levels of \"%s\" do not fit its rows".formatted(schema.fieldPath()));
+  }
 }

@@ -1,10 +1,5 @@
 package io.stowage.storage.external;
 
-import io.stowage.model.external.FieldSelection;
-import java.util.Iterator;
-import java.util.function.Function;
-import java.util.function.Supplier;
-
 import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.ColumnMetaData;
 import dev.hardwood.metadata.LogicalType;
@@ -13,11 +8,11 @@ import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.metadata.Statistics;
 import dev.hardwood.schema.ColumnSchema;
 import io.stowage.columns.vector.Batch;
-import io.stowage.columns.vector.Vector;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.external.ExternalColumn;
 import io.stowage.model.external.ExternalSource;
 import io.stowage.model.external.ExternalSplit;
+import io.stowage.model.external.FieldSelection;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.storage.encoding.LittleEndianBytes;
@@ -26,11 +21,14 @@ import io.stowage.storage.objectstore.ObjectReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +51,8 @@ final class ParquetSplitReader implements FileColumnReader {
   private final List<Optional<StoredColumn>> stored;
   private final List<StoredColumn> present;
   private final Deque<PositionedRowGroup> groups = new ArrayDeque<>();
-  private final List<ColumnSchema> leaves; private final List<ParquetColumnReader.ColumnRows> readers = new ArrayList<>();
+  private final List<ColumnSchema> leaves;
+  private final List<ParquetColumnReader.ColumnRows> readers = new ArrayList<>();
   private int batchRows;
   private long position;
   private long nextPosition;
@@ -64,7 +63,9 @@ final class ParquetSplitReader implements FileColumnReader {
       ObjectReader object,
       ExternalSplit split,
       ExternalSource source,
-      List<ExternalColumn> wanted, IntFunction<FieldSelection> selections, Predicate<IntFunction<MinMaxStatistics>> mayMatch) {
+      List<ExternalColumn> wanted,
+      IntFunction<FieldSelection> selections,
+      Predicate<IntFunction<MinMaxStatistics>> mayMatch) {
     this.file = new ParquetFileColumns(object, !wanted.isEmpty());
     this.object = file.object();
     this.wanted = wanted;
@@ -74,9 +75,20 @@ final class ParquetSplitReader implements FileColumnReader {
           source.respell(
               object.object().url(), columns.stream().map(ParquetSchemaNode::name).toList());
       this.calendar = SparkLegacyCalendar.of(file.reader().getFileMetaData());
-      this.stored = IntStream.range(0, wanted.size()).mapToObj(c -> find(wanted.get(c), columns, names).map(column -> new StoredColumn(column.name(), readerOf(column, wanted.get(c), selections.apply(c))))).toList();
+      this.stored =
+          IntStream.range(0, wanted.size())
+              .mapToObj(
+                  c ->
+                      find(wanted.get(c), columns, names)
+                          .map(
+                              column ->
+                                  new StoredColumn(
+                                      column.name(),
+                                      readerOf(column, wanted.get(c), selections.apply(c)))))
+              .toList();
       this.present = stored.stream().flatMap(Optional::stream).toList();
-      this.leaves = present.stream().flatMap(it -> it.reader().leaves().stream()).toList(); long firstRow = 0;
+      this.leaves = present.stream().flatMap(it -> it.reader().leaves().stream()).toList();
+      long firstRow = 0;
       for (RowGroup group : file.reader().getFileMetaData().rowGroups()) {
         if (group.numRows() > 0
             && isIn(split, group)
@@ -93,7 +105,8 @@ final class ParquetSplitReader implements FileColumnReader {
   }
 
   private List<ObjectReader.ByteRange> wantedBytesOf(RowGroup group) {
-    return leaves.stream().map(leaf -> group.columns().get(leaf.columnIndex()))
+    return leaves.stream()
+        .map(leaf -> group.columns().get(leaf.columnIndex()))
         .map(
             chunk ->
                 new ObjectReader.ByteRange(
@@ -102,12 +115,22 @@ final class ParquetSplitReader implements FileColumnReader {
         .toList();
   }
 
-  private ParquetColumnReader readerOf(ParquetSchemaNode column, ExternalColumn described, FieldSelection selection) {
-Function<ColumnSchema, ParquetColumnMapping> mappings = leaf -> calendar.converting(leaf, ParquetColumnMapping.of(leaf));
-return column.isFlat() ? new ParquetColumnReader.FlatColumn(column.firstLeaf(), mappings.apply(column.firstLeaf()))
- : new ParquetColumnReader.NestedColumn(new NestedColumnAssembler(column, selection, described.iceberg().parts(), mappings, described.type().isText())); }
+  private ParquetColumnReader readerOf(
+      ParquetSchemaNode column, ExternalColumn described, FieldSelection selection) {
+    Function<ColumnSchema, ParquetColumnMapping> mappings =
+        leaf -> calendar.converting(leaf, ParquetColumnMapping.of(leaf));
+    return column.isFlat()
+        ? new ParquetColumnReader.FlatColumn(column.firstLeaf(), mappings.apply(column.firstLeaf()))
+        : new ParquetColumnReader.NestedColumn(
+            new NestedColumnAssembler(
+                column,
+                selection,
+                described.iceberg().parts(),
+                mappings,
+                described.type().isText()));
+  }
 
-private static Optional<ParquetSchemaNode> find(
+  private static Optional<ParquetSchemaNode> find(
       ExternalColumn wanted, List<ParquetSchemaNode> columns, List<String> names) {
     boolean byId =
         wanted.fieldId().isPresent()
@@ -147,7 +170,8 @@ private static Optional<ParquetSchemaNode> find(
     DataType type = wanted.get(column).type();
     return stored
         .get(column)
-        .map(it -> it.reader() instanceof ParquetColumnReader.FlatColumn flat ? flat : null).filter(it -> holdsPlainIntegers(it.leaf()))
+        .map(it -> it.reader() instanceof ParquetColumnReader.FlatColumn flat ? flat : null)
+        .filter(it -> holdsPlainIntegers(it.leaf()))
         .filter(it -> !calendar.changes(it.leaf(), it.mapping().type()))
         .filter(it -> it.mapping().type().keyType().equals(type.keyType()))
         .filter(_ -> type.equals(type.heldAs()))
@@ -156,9 +180,11 @@ private static Optional<ParquetSchemaNode> find(
         .orElse(unknown);
   }
 
-  private static ColumnMetaData chunkOf(ColumnSchema leaf, RowGroup group) { return group.columns().get(leaf.columnIndex()).metaData(); }
+  private static ColumnMetaData chunkOf(ColumnSchema leaf, RowGroup group) {
+    return group.columns().get(leaf.columnIndex()).metaData();
+  }
 
-private static boolean holdsPlainIntegers(ColumnSchema column) {
+  private static boolean holdsPlainIntegers(ColumnSchema column) {
     return (column.type() == PhysicalType.INT32 || column.type() == PhysicalType.INT64)
         && switch (column.logicalType()) {
           case null -> true;
@@ -217,30 +243,52 @@ private static boolean holdsPlainIntegers(ColumnSchema column) {
     RowGroup group = next.group();
     nextPosition = next.firstRow();
     groupEnd = nextPosition + group.numRows();
-    long bytes = leaves.stream().mapToLong(leaf -> chunkOf(leaf, group).totalUncompressedSize()).sum();
+    long bytes =
+        leaves.stream().mapToLong(leaf -> chunkOf(leaf, group).totalUncompressedSize()).sum();
     batchRows =
         Math.clamp(Batch.TARGET_BYTES / Math.max(1, bytes / group.numRows()), 1, Batch.TARGET_ROWS);
     memory =
         ParquetDecodingMemory.SHARED.claim(
             object, leaves.stream().map(leaf -> chunkOf(leaf, group)).toList());
-    Iterator<ParquetChunkReader> chunks = leaves.stream()
-        .gather(
-            Gatherers.mapConcurrent(
-                COLUMNS_AT_ONCE,
-                leaf ->
-                    new ParquetChunkReader(object, leaf, group.columns().get(leaf.columnIndex()))))
-        .toList().iterator();
-for (StoredColumn column : present) { List<ParquetChunkReader> own = column.reader().leaves().stream().map(_ -> chunks.next()).toList(); readers.add(within(column, () -> column.reader().open(own, group.numRows()))); } }
+    Iterator<ParquetChunkReader> chunks =
+        leaves.stream()
+            .gather(
+                Gatherers.mapConcurrent(
+                    COLUMNS_AT_ONCE,
+                    leaf ->
+                        new ParquetChunkReader(
+                            object, leaf, group.columns().get(leaf.columnIndex()))))
+            .toList()
+            .iterator();
+    for (StoredColumn column : present) {
+      List<ParquetChunkReader> own =
+          column.reader().leaves().stream().map(_ -> chunks.next()).toList();
+      readers.add(within(column, () -> column.reader().open(own, group.numRows())));
+    }
+  }
 
-private <T> T within(StoredColumn column, Supplier<T> reading) {
-try { return reading.get(); } catch (StowageException e) { throw String.valueOf(e.getMessage()).contains(object.object().url()) ? e : ParquetFileColumns.inColumn(object.object().url(), column.name(), e); } }
+  private <T> T within(StoredColumn column, Supplier<T> reading) {
+    try {
+      return reading.get();
+    } catch (StowageException e) {
+      throw String.valueOf(e.getMessage()).contains(object.object().url())
+          ? e
+          : ParquetFileColumns.inColumn(object.object().url(), column.name(), e);
+    }
+  }
 
   /** A batch ends where a page of any column does. */
   private Batch nextOfGroup() {
     int rows = (int) Math.min(batchRows, groupEnd - nextPosition);
-    for (int c = 0; c < readers.size(); c++) { rows = Math.min(rows, within(present.get(c), readers.get(c)::available)); }
-int count = rows;
-return Batch.of(rows, IntStream.range(0, readers.size()).mapToObj(c -> within(present.get(c), () -> readers.get(c).take(count))).toList());
+    for (int c = 0; c < readers.size(); c++) {
+      rows = Math.min(rows, within(present.get(c), readers.get(c)::available));
+    }
+    int count = rows;
+    return Batch.of(
+        rows,
+        IntStream.range(0, readers.size())
+            .mapToObj(c -> within(present.get(c), () -> readers.get(c).take(count)))
+            .toList());
   }
 
   @Override

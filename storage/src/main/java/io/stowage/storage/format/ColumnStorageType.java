@@ -3,9 +3,6 @@ package io.stowage.storage.format;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.Vector;
-import io.stowage.model.error.SqlState;
-import io.stowage.model.error.StowageException;
-import io.stowage.model.type.ArrayType;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.NumericType;
 import io.stowage.model.type.ScaleRange;
@@ -41,7 +38,7 @@ public record ColumnStorageType(DataType sqlType, boolean narrow, int scale) {
 
   /** The form that other programs read. Only that of an INTERVAL is not the full one. */
   public static ColumnStorageType exported(DataType type) {
-    
+
     return type.equals(DataType.INTERVAL) ? new ColumnStorageType(type, true, 0) : full(type);
   }
 

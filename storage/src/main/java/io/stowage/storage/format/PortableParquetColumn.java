@@ -1,19 +1,18 @@
 package io.stowage.storage.format;
 
+import io.stowage.model.external.ExternalColumn;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.ArrayType;
-import io.stowage.model.type.ScaleRange;
-import java.util.List;
-
-import io.stowage.model.external.ExternalColumn;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.ScaleRange;
 import java.math.BigInteger;
 import java.util.Arrays;
-import org.apache.parquet.format.SchemaElement;
-import org.apache.parquet.format.FieldRepetitionType;
+import java.util.List;
 import org.apache.parquet.format.ConvertedType;
-import org.apache.parquet.format.LogicalType;
+import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.ListType;
+import org.apache.parquet.format.LogicalType;
+import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Type;
 
@@ -25,14 +24,23 @@ public record PortableParquetColumn(ExternalColumn described) {
   private static final int INT32_DIGITS = 9;
 
   /** The elements of an array of NUMERICs that are no DECIMAL of Parquet. */
-private static final DataType ANY_NUMERIC = DataType.decimal(DataType.MAX_PRECISION, 18);
+  private static final DataType ANY_NUMERIC = DataType.decimal(DataType.MAX_PRECISION, 18);
 
-public boolean isList() { return described.type() instanceof ArrayType; }
+  public boolean isList() {
+    return described.type() instanceof ArrayType;
+  }
 
-/** That of the column's values, or of its arrays' elements. */
-public DataType type() { if (described.type() instanceof ArrayType(DataType element)) { return ScaleRange.isMeasuredFor(element) ? ANY_NUMERIC : element; } return described.type(); }
+  /** That of the column's values, or of its arrays' elements. */
+  public DataType type() {
+    if (described.type() instanceof ArrayType(DataType element)) {
+      return ScaleRange.isMeasuredFor(element) ? ANY_NUMERIC : element;
+    }
+    return described.type();
+  }
 
-public Field leaf() { return new Field(described.name(), type()); }
+  public Field leaf() {
+    return new Field(described.name(), type());
+  }
 
   private ColumnStorageType storage() {
     return ColumnStorageType.exported(type());
@@ -54,12 +62,23 @@ public Field leaf() { return new Field(described.name(), type()); }
   }
 
   /** The nodes of the schema from the column down to its values. */
-List<SchemaElement> schemaPath() {
-if (!isList()) { return List.of(schemaElement()); }
-return List.of(new SchemaElement(described.name()).setRepetition_type(FieldRepetitionType.OPTIONAL).setNum_children(1).setConverted_type(ConvertedType.LIST).setLogicalType(LogicalType.LIST(new ListType())),
- new SchemaElement("list").setRepetition_type(FieldRepetitionType.REPEATED).setNum_children(1), schemaElement().setName("element")); }
+  List<SchemaElement> schemaPath() {
+    if (!isList()) {
+      return List.of(schemaElement());
+    }
+    return List.of(
+        new SchemaElement(described.name())
+            .setRepetition_type(FieldRepetitionType.OPTIONAL)
+            .setNum_children(1)
+            .setConverted_type(ConvertedType.LIST)
+            .setLogicalType(LogicalType.LIST(new ListType())),
+        new SchemaElement("list")
+            .setRepetition_type(FieldRepetitionType.REPEATED)
+            .setNum_children(1),
+        schemaElement().setName("element"));
+  }
 
-private SchemaElement schemaElement() {
+  private SchemaElement schemaElement() {
     SchemaElement element = ParquetSchemaConverter.element(leaf(), storage());
     ParquetSchemaConverter.annotate(element, described);
     if (physicalType() == ParquetPhysicalType.INT32) {

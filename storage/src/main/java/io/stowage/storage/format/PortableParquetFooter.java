@@ -26,7 +26,8 @@ public final class PortableParquetFooter {
       long start,
       long firstDataPage,
       long storedBytes,
-      long rawBytes, long slots,
+      long rawBytes,
+      long slots,
       Set<Encoding> encodings,
       MinMaxStatistics bounds) {}
 
@@ -54,7 +55,9 @@ public final class PortableParquetFooter {
           new ColumnMetaData(
                   path.getLast().type,
                   List.copyOf(chunk.encodings()),
-                  path.stream().map(SchemaElement::getName).toList(), CompressionCodec.ZSTD, chunk.slots(),
+                  path.stream().map(SchemaElement::getName).toList(),
+                  CompressionCodec.ZSTD,
+                  chunk.slots(),
                   chunk.rawBytes(),
                   chunk.storedBytes(),
                   chunk.firstDataPage())

@@ -12,7 +12,8 @@ import io.stowage.model.type.ArrayCursor;
 import java.util.List;
 
 /**
- * A page of arrays, taken apart as Parquet stores a LIST. It has a slot for each element, and one for each array without any.
+ * A page of arrays, taken apart as Parquet stores a LIST. It has a slot for each element, and one
+ * for each array without any.
  *
  * @param elements the value of each slot, which is NULL unless it holds an element
  * @param repetitions 0 for the slot that starts a row, and otherwise 1
@@ -33,10 +34,14 @@ record ParquetListPage(Vector elements, LongVector repetitions, LongVector defin
       while (cursor.next()) {
         ArrayVectors.append(cursor, values);
         definitions.append(cursor.isNull() ? 2 : 3);
-        if (cursor.hasNext()) { repetitions.append(1); }
+        if (cursor.hasNext()) {
+          repetitions.append(1);
+        }
       }
     }
-    Batch slots = PortableParquetWriter.inParquetForms(Batch.of(values.size(), values.build()), List.of(element));
+    Batch slots =
+        PortableParquetWriter.inParquetForms(
+            Batch.of(values.size(), values.build()), List.of(element));
     return new ParquetListPage(slots.column(0), repetitions.build(), definitions.build());
   }
 }

@@ -16,8 +16,9 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
- * Takes arrays apart as Parquet stores a LIST: into a slot for each element, and one for each array without any. A slot's repetition level is 0 if it
- * starts a row, and otherwise 1. Its definition level is 0 for a NULL array, 1 for an empty one, 2 for a NULL element, and otherwise 3.
+ * Takes arrays apart as Parquet stores a LIST: into a slot for each element, and one for each array
+ * without any. A slot's repetition level is 0 if it starts a row, and otherwise 1. Its definition
+ * level is 0 for a NULL array, 1 for an empty one, 2 for a NULL element, and otherwise 3.
  */
 final class ParquetListPages {
   private static final int USUAL_SLOTS = 1 << 15;
@@ -62,18 +63,24 @@ final class ParquetListPages {
 
   private void endPageOf(int fewestSlots) {
     if (values.size() >= fewestSlots) {
-      Batch slots = PortableParquetWriter.inParquetForms(Batch.of(values.size(), values.build()), List.of(element));
-      pages.accept(slots.column(0), body -> {
-        writeLevels(repetitions, 1, body);
-        writeLevels(definitions, 2, body);
-      });
+      Batch slots =
+          PortableParquetWriter.inParquetForms(
+              Batch.of(values.size(), values.build()), List.of(element));
+      pages.accept(
+          slots.column(0),
+          body -> {
+            writeLevels(repetitions, 1, body);
+            writeLevels(definitions, 2, body);
+          });
       values = VectorBuilder.of(element.type(), 0);
     }
   }
 
   /** Writes one run of packed bits after its length, and empties the levels. */
   private static void writeLevels(LongVectorBuilder levels, int width, ByteSink body) {
-    while (levels.size() % Byte.SIZE != 0) { levels.append(0); }
+    while (levels.size() % Byte.SIZE != 0) {
+      levels.append(0);
+    }
     int start = body.size();
     body.putInt(0);
     body.putVarint(2L * (levels.size() / Byte.SIZE) + 1);

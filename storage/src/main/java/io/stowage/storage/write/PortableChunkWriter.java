@@ -1,11 +1,9 @@
 package io.stowage.storage.write;
 
-import io.stowage.columns.vector.TextVector;
-import java.util.function.Consumer;
-
 import com.github.luben.zstd.Zstd;
 import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.NumericVector;
+import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.storage.encoding.ByteSink;
 import io.stowage.storage.encoding.LittleEndianBytes;
@@ -21,6 +19,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.DictionaryPageHeader;
 import org.apache.parquet.format.Encoding;
@@ -42,7 +41,8 @@ final class PortableChunkWriter {
   private MinMaxStatistics bounds = MinMaxStatistics.EMPTY;
   private boolean dictionarySavesSpace = true;
   private long storedBytes;
-  private long rawBytes; private long slots;
+  private long rawBytes;
+  private long slots;
 
   PortableChunkWriter(PortableParquetColumn column, EncodeBuffers buffers) {
     this.column = column;
@@ -51,15 +51,28 @@ final class PortableChunkWriter {
   }
 
   void addPage(Vector vector) {
-if (column.isList()) { new ParquetListPages(column.leaf(), this::addPage).write((TextVector) vector); return; }
-addPage(vector, body -> { body.putInt(0); RleBitPackingHybrid.encodeLevels(vector.nullCount() == 0 ? null : vector.nulls(), vector.size(), body); LittleEndianBytes.putInt(body.array(), 0, body.size() - Integer.BYTES); }); }
+    if (column.isList()) {
+      new ParquetListPages(column.leaf(), this::addPage).write((TextVector) vector);
+      return;
+    }
+    addPage(
+        vector,
+        body -> {
+          body.putInt(0);
+          RleBitPackingHybrid.encodeLevels(
+              vector.nullCount() == 0 ? null : vector.nulls(), vector.size(), body);
+          LittleEndianBytes.putInt(body.array(), 0, body.size() - Integer.BYTES);
+        });
+  }
 
-private void addPage(Vector vector, Consumer<ByteSink> levels) { slots += vector.size();
+  private void addPage(Vector vector, Consumer<ByteSink> levels) {
+    slots += vector.size();
     Vector present = buffers.withoutNulls(vector);
     int count = present.size();
     int nulls = vector.size() - count;
     ByteSink body = buffers.values;
-    body.truncate(0); levels.accept(body);
+    body.truncate(0);
+    levels.accept(body);
 
     Encoding encoding = Encoding.PLAIN;
     long[] codes = buffers.numbers(count);

@@ -55,9 +55,12 @@ public final class PortableParquetWriter {
   }
 
   public void write(Batch batch) {
-    pageAssembler.add(inParquetForms(batch, fields)); }
+    pageAssembler.add(inParquetForms(batch, fields));
+  }
 
-static Batch inParquetForms(Batch batch, List<Field> fields) { return ParquetInterval.exported(ParquetDecimals.conform(batch, fields), fields); }
+  static Batch inParquetForms(Batch batch, List<Field> fields) {
+    return ParquetInterval.exported(ParquetDecimals.conform(batch, fields), fields);
+  }
 
   /** Writes the rest of the rows and the footer. */
   public void finish() {

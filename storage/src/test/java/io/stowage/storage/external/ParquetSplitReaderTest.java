@@ -1,7 +1,5 @@
 package io.stowage.storage.external;
 
-import io.stowage.model.external.FieldSelection;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +10,7 @@ import io.stowage.model.external.ExternalFileFormat;
 import io.stowage.model.external.ExternalSource;
 import io.stowage.model.external.ExternalSplit;
 import io.stowage.model.external.ExternalUrls;
+import io.stowage.model.external.FieldSelection;
 import io.stowage.model.external.Location;
 import io.stowage.model.external.StoredObject;
 import io.stowage.model.type.DataType;
@@ -45,7 +44,8 @@ class ParquetSplitReaderTest {
                 ExternalSplit.whole(new ExternalFile(file.object(), 0, Map.of(), true)),
                 new ExternalSource(LocalFiles.LOCATION, ExternalFileFormat.PARQUET, List.of()),
                 List.of(new ExternalColumn("b", DataType.TEXT)),
-                _ -> FieldSelection.WHOLE, _ -> true)) {
+                _ -> FieldSelection.WHOLE,
+                _ -> true)) {
       for (Batch batch = reader.next(); batch != null; batch = reader.next()) {
         assertThat(reader.position()).isEqualTo(rows);
         rows += batch.rows();

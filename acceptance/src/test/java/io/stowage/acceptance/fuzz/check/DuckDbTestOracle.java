@@ -1,8 +1,5 @@
 package io.stowage.acceptance.fuzz.check;
 
-import io.stowage.model.type.ArrayType;
-import io.stowage.model.type.ArrayValues;
-
 import static java.util.stream.Collectors.joining;
 
 import io.stowage.bench.reference.AnswerDifference;
@@ -10,6 +7,8 @@ import io.stowage.bench.reference.DuckDbDatabase;
 import io.stowage.bench.reference.InMemoryRowComparison;
 import io.stowage.bench.reference.JdbcResultRows;
 import io.stowage.model.table.Field;
+import io.stowage.model.type.ArrayType;
+import io.stowage.model.type.ArrayValues;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Interval;
 import io.stowage.model.type.Value;
@@ -60,7 +59,8 @@ public final class DuckDbTestOracle implements AutoCloseable {
 
   public void copy(String table, String columns, String csv) throws IOException {
     // Only arrays have braces.
-Path file = Files.writeString(folder.resolve(table + ".csv"), csv.replace('{', '[').replace('}', ']'));
+    Path file =
+        Files.writeString(folder.resolve(table + ".csv"), csv.replace('{', '[').replace('}', ']'));
     execute(
         """
         COPY %s (%s) FROM %s (FORMAT csv, HEADER false, AUTO_DETECT false, QUOTE '"', ESCAPE '"',
@@ -127,7 +127,15 @@ Path file = Files.writeString(folder.resolve(table + ".csv"), csv.replace('{', '
             case Value.Real(double real) -> real;
             case Value.Exact(BigDecimal exact) -> exact;
             case Value.Text(String text) -> text;
-            case Value.Binary array when fields.get(objects.size()).type() instanceof ArrayType type -> ArrayValues.elements(type, array).map(each -> each instanceof Value.Whole(long whole) ? Long.toString(whole) : "null").toList().toString(); case Value.Binary interval -> Interval.of(interval).toString();
+            case Value.Binary array
+                when fields.get(objects.size()).type() instanceof ArrayType type ->
+                ArrayValues.elements(type, array)
+                    .map(
+                        each ->
+                            each instanceof Value.Whole(long whole) ? Long.toString(whole) : "null")
+                    .toList()
+                    .toString();
+            case Value.Binary interval -> Interval.of(interval).toString();
             case Value.Whole(long whole) -> object(fields.get(objects.size()).type(), whole);
           });
     }

@@ -72,7 +72,12 @@ final class ScalarExpressionGenerator {
     TypeFamily family = column.family();
     TypedExpression form =
         random.among(
-            switch (family) { case ARRAY -> List.of(new TypedExpression("($)[1]", TypeFamily.WHOLE), new TypedExpression(random.oneOf("($)[1:1]", "CAST($ AS BIGINT[])"), family)); case WHOLE ->
+            switch (family) {
+              case ARRAY ->
+                  List.of(
+                      new TypedExpression("($)[1]", TypeFamily.WHOLE),
+                      new TypedExpression(random.oneOf("($)[1:1]", "CAST($ AS BIGINT[])"), family));
+              case WHOLE ->
                   List.of(
                       new TypedExpression(
                           random.oneOf("($ + 1)", "abs($)", "($ % 3)", "($ / 2)"), family),

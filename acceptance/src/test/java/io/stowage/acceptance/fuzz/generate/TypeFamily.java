@@ -1,7 +1,6 @@
 package io.stowage.acceptance.fuzz.generate;
 
 import io.stowage.model.type.ArrayType;
-
 import io.stowage.model.type.CharacterType;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.NumericType;
@@ -30,7 +29,8 @@ public enum TypeFamily {
   TIMESTAMP(new RoundedTimeType(DataType.Kind.TIMESTAMP, 6), DataType.TIMESTAMP),
   TIME(DataType.TIME),
   INTERVAL(DataType.INTERVAL),
-  BOOLEAN(DataType.BOOLEAN), ARRAY(new ArrayType(DataType.INTEGER), new ArrayType(DataType.BIGINT));
+  BOOLEAN(DataType.BOOLEAN),
+  ARRAY(new ArrayType(DataType.INTEGER), new ArrayType(DataType.BIGINT));
 
   /** The last two sort one way by code point, and the other way in UTF-16. */
   private static final List<String> WORDS =
@@ -82,13 +82,17 @@ public enum TypeFamily {
           LocalTime.ofSecondOfDay(n * 31L % 86_400).format(DateTimeFormatter.ISO_LOCAL_TIME);
       // With hours alone, equal values look alike, and so either may stand for their group.
       case INTERVAL -> (n - 2) * 7 + " hours";
-      case BOOLEAN -> Boolean.toString(n % 2 == 1); case ARRAY -> n == 0 ? "{}" : "{" + (n / 3 * 100 - 300) + List.of("", ",0", ",NULL").get(n % 3) + "}";
+      case BOOLEAN -> Boolean.toString(n % 2 == 1);
+      case ARRAY ->
+          n == 0 ? "{}" : "{" + (n / 3 * 100 - 300) + List.of("", ",0", ",NULL").get(n % 3) + "}";
     };
   }
 
   String literal(int n) {
     return switch (this) {
-      case ARRAY -> "CAST(ARRAY%s AS INTEGER[])".formatted(text(n).replace('{', '[').replace('}', ']')); case WHOLE, DECIMAL, BOOLEAN -> "(" + text(n) + ")";
+      case ARRAY ->
+          "CAST(ARRAY%s AS INTEGER[])".formatted(text(n).replace('{', '[').replace('}', ']'));
+      case WHOLE, DECIMAL, BOOLEAN -> "(" + text(n) + ")";
       case TEXT, REAL, DATE, TIMESTAMP, TIME, INTERVAL ->
           "CAST('%s' AS %s)".formatted(text(n), types.getLast());
     };

@@ -22,18 +22,29 @@ record UnaryOperatorGenerator(SeededRandom random, ScalarExpressionGenerator sca
       case 11 -> distinct(input);
       case 12 -> groupingSets(input);
       case 13, 14, 15 -> new WindowOperatorGenerator(random, scalars).over(input);
-      case 16 -> unnest(input); default -> limit(input);
+      case 16 -> unnest(input);
+      default -> limit(input);
     };
   }
 
-/** Each row is repeated, so the layout stays but no key does. The hints may move to the elements. */
-private GeneratedRelation unnest(GeneratedRelation input) {
-GeneratedColumn key = random.among(input.keys(random));
-boolean isArray = key.family() == TypeFamily.ARRAY;
-String array = isArray ? key.name() : "ARRAY[%1$s, %2$s, %1$s]".formatted(key, random.among(input.columnsOf(key.family())));
-GeneratedColumn element = scalars.fresh(isArray ? TypeFamily.WHOLE : key.family());
-return new GeneratedRelation("SELECT %s, unnest(%s) AS %s FROM %s".formatted(list(input.columns()), array, element, input.from()), concat(input.columns(), List.of(element)),
- random.percent(25) ? input.keyHints().renamed(Map.of(key, element)) : input.keyHints(), 3 * input.rows()); }
+  /**
+   * Each row is repeated, so the layout stays but no key does. The hints may move to the elements.
+   */
+  private GeneratedRelation unnest(GeneratedRelation input) {
+    GeneratedColumn key = random.among(input.keys(random));
+    boolean isArray = key.family() == TypeFamily.ARRAY;
+    String array =
+        isArray
+            ? key.name()
+            : "ARRAY[%1$s, %2$s, %1$s]".formatted(key, random.among(input.columnsOf(key.family())));
+    GeneratedColumn element = scalars.fresh(isArray ? TypeFamily.WHOLE : key.family());
+    return new GeneratedRelation(
+        "SELECT %s, unnest(%s) AS %s FROM %s"
+            .formatted(list(input.columns()), array, element, input.from()),
+        concat(input.columns(), List.of(element)),
+        random.percent(25) ? input.keyHints().renamed(Map.of(key, element)) : input.keyHints(),
+        3 * input.rows());
+  }
 
   /**
    * Adds a computed column. The key hints move to it, whether or not the expression preserves the

@@ -69,9 +69,19 @@ record AggregateCallGenerator(SqlGrammarGenerator grammar, GeneratorScope input)
       // PostgreSQL has no min or max of a UUID.
       return "md5(%s)::uuid".formatted(call.of("max", GeneratedSqlType.TEXT));
     }
-    if (over.isEmpty() && (type.isArray() || type == GeneratedSqlType.JSONB) && choices.percent(70)) {
-String value = type.element().cast(readingLocalColumn(filter.scope(), type.element()));
-return "%s(%s%s%s)%s".formatted(type.isArray() ? "array_agg" : "jsonb_agg", distinct, value, distinct.isEmpty() ? " ORDER BY %s DESC".formatted(value) : "", suffix); } if (type == GeneratedSqlType.JSONB) {
+    if (over.isEmpty()
+        && (type.isArray() || type == GeneratedSqlType.JSONB)
+        && choices.percent(70)) {
+      String value = type.element().cast(readingLocalColumn(filter.scope(), type.element()));
+      return "%s(%s%s%s)%s"
+          .formatted(
+              type.isArray() ? "array_agg" : "jsonb_agg",
+              distinct,
+              value,
+              distinct.isEmpty() ? " ORDER BY %s DESC".formatted(value) : "",
+              suffix);
+    }
+    if (type == GeneratedSqlType.JSONB) {
       return "CAST(%s AS text)::jsonb".formatted(call.of("count", type));
     }
     return choices.oneOf(

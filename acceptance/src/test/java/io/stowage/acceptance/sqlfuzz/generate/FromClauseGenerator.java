@@ -1,7 +1,5 @@
 package io.stowage.acceptance.sqlfuzz.generate;
 
-import java.util.function.BiFunction;
-
 import static io.stowage.acceptance.sqlfuzz.choice.RecordedChoices.option;
 import static io.stowage.acceptance.sqlfuzz.generate.SqlGrammarGenerator.list;
 import static io.stowage.acceptance.sqlfuzz.generate.SqlGrammarGenerator.names;
@@ -13,6 +11,7 @@ import io.stowage.acceptance.sqlfuzz.generate.GeneratorScope.VisibleColumn;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 
 /** Generates the FROM clause of one SELECT. */
@@ -95,7 +94,11 @@ final class FromClauseGenerator {
                     SqlFeature.LATERAL,
                     when(!preceding.readable().isEmpty(), grammar.ifRoom(25)),
                     () -> derived("LATERAL ", outer.enter(preceding))),
-                grammar.using(SqlFeature.NESTED_DATA, preceding.readable().isEmpty() ? 3 : 15, () -> rowFunction(outer.enter(preceding))), option(1, this::series)));
+                grammar.using(
+                    SqlFeature.NESTED_DATA,
+                    preceding.readable().isEmpty() ? 3 : 15,
+                    () -> rowFunction(outer.enter(preceding))),
+                option(1, this::series)));
   }
 
   private FromItem table() {
@@ -116,19 +119,34 @@ final class FromClauseGenerator {
   }
 
   private FromItem rowFunction(GeneratorScope scope) {
-String alias = alias(choices.among(ALIASES));
-NestedValueGenerator calls = new NestedValueGenerator(grammar, scope);
-GeneratedExpression call = calls.rows();
-BiFunction<String, List<GeneratedSqlType>, FromItem> item = (source, types) -> {
-  List<GeneratedOutputColumn> outputs = grammar.named(types);
-  return aliased("%s %s(%s)".formatted(source, alias, list(names(outputs))), alias, outputs, true);
-};
-return choices.oneOf(
-  option(3, () -> item.apply(call.sql(), List.of(call.type()))),
-  option(2, () -> item.apply(call.sql() + " WITH ORDINALITY", List.of(call.type(), GeneratedSqlType.BIGINT))),
-  option(2, () -> { GeneratedExpression other = calls.rows(); return item.apply("LATERAL (SELECT %s, %s)".formatted(call.sql(), other.sql()), List.of(call.type(), other.type())); })); }
+    String alias = alias(choices.among(ALIASES));
+    NestedValueGenerator calls = new NestedValueGenerator(grammar, scope);
+    GeneratedExpression call = calls.rows();
+    BiFunction<String, List<GeneratedSqlType>, FromItem> item =
+        (source, types) -> {
+          List<GeneratedOutputColumn> outputs = grammar.named(types);
+          return aliased(
+              "%s %s(%s)".formatted(source, alias, list(names(outputs))), alias, outputs, true);
+        };
+    return choices.oneOf(
+        option(3, () -> item.apply(call.sql(), List.of(call.type()))),
+        option(
+            2,
+            () ->
+                item.apply(
+                    call.sql() + " WITH ORDINALITY",
+                    List.of(call.type(), GeneratedSqlType.BIGINT))),
+        option(
+            2,
+            () -> {
+              GeneratedExpression other = calls.rows();
+              return item.apply(
+                  "LATERAL (SELECT %s, %s)".formatted(call.sql(), other.sql()),
+                  List.of(call.type(), other.type()));
+            }));
+  }
 
-private FromItem series() {
+  private FromItem series() {
     String alias = alias(choices.among(ALIASES));
     GeneratedOutputColumn output =
         new GeneratedOutputColumn(grammar.columnName(List.of()), GeneratedSqlType.INTEGER);

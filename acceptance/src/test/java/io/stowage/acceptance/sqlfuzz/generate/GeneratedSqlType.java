@@ -55,8 +55,15 @@ enum GeneratedSqlType {
       "'9'::jsonb",
       "'{\"a\":[1]}'::jsonb",
       "'null'::jsonb"),
-INTEGERS("integer[]", "ARRAY[1]", "ARRAY[2, 1]", "'{}'::integer[]", "ARRAY[1, NULL, 1]", "ARRAY[0, 3]"),
-TEXTS("text[]", "ARRAY['a']", "ARRAY['a', 'b']", "'{}'::text[]", "ARRAY['ab', NULL]", "ARRAY['']");
+  INTEGERS(
+      "integer[]",
+      "ARRAY[1]",
+      "ARRAY[2, 1]",
+      "'{}'::integer[]",
+      "ARRAY[1, NULL, 1]",
+      "ARRAY[0, 3]"),
+  TEXTS(
+      "text[]", "ARRAY['a']", "ARRAY['a', 'b']", "'{}'::text[]", "ARRAY['ab', NULL]", "ARRAY['']");
 
   private final String sql;
 
@@ -95,12 +102,16 @@ TEXTS("text[]", "ARRAY['a']", "ARRAY['a', 'b']", "'{}'::text[]", "ARRAY['ab', NU
     return this != BOOLEAN && this != UUID && this != JSONB;
   }
 
-  boolean isArray() { return this == INTEGERS || this == TEXTS; }
+  boolean isArray() {
+    return this == INTEGERS || this == TEXTS;
+  }
 
-/** That of an array's elements. */
-GeneratedSqlType element() { return this == INTEGERS ? INTEGER : TEXT; }
+  /** That of an array's elements. */
+  GeneratedSqlType element() {
+    return this == INTEGERS ? INTEGER : TEXT;
+  }
 
-boolean isWhole() {
+  boolean isWhole() {
     return compareTo(BIGINT) <= 0;
   }
 

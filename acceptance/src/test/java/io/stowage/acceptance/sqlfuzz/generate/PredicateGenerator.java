@@ -18,7 +18,11 @@ record PredicateGenerator(SqlGrammarGenerator grammar, GeneratorScope scope) {
         option(
             SqlGrammarGenerator.when(!scope.references().isEmpty(), 10),
             () -> toleratingNull(scope.references())),
-        option(6, this::membership), grammar.using(SqlFeature.NESTED_DATA, grammar.ifShallow(scope, 15), () -> new NestedValueGenerator(grammar, scope).value(GeneratedSqlType.BOOLEAN)),
+        option(6, this::membership),
+        grammar.using(
+            SqlFeature.NESTED_DATA,
+            grammar.ifShallow(scope, 15),
+            () -> new NestedValueGenerator(grammar, scope).value(GeneratedSqlType.BOOLEAN)),
         option(3, this::rowComparison),
         option(grammar.ifShallow(scope, 25), this::connective),
         option(grammar.ifShallow(scope, 6), () -> "(NOT %s)".formatted(operand())),

@@ -21,7 +21,7 @@ public enum SqlFeature {
   SET_OPERATION,
   WITH,
   LIMIT,
-/** The functions of arrays and jsonb, and those that return rows. */
-NESTED_DATA,
+  /** The functions of arrays and jsonb, and those that return rows. */
+  NESTED_DATA,
   GUARDED_FAILURE
 }

@@ -53,7 +53,11 @@ record TypedExpressionGenerator(
         option(
             grammar.ifShallow(scope, 30 + grammar.weight(SqlFeature.OUTER_JOIN, 10)),
             this::conditional),
-        option(grammar.ifShallow(scope, 20), this::computed), grammar.using(SqlFeature.NESTED_DATA, when(NestedValueGenerator.canMake(type), grammar.ifShallow(scope, 25)), () -> new NestedValueGenerator(grammar, scope).value(type)),
+        option(grammar.ifShallow(scope, 20), this::computed),
+        grammar.using(
+            SqlFeature.NESTED_DATA,
+            when(NestedValueGenerator.canMake(type), grammar.ifShallow(scope, 25)),
+            () -> new NestedValueGenerator(grammar, scope).value(type)),
         grammar.using(
             SqlFeature.GUARDED_FAILURE,
             when(mayGuard, grammar.ifShallow(scope, 25)),
@@ -142,7 +146,8 @@ record TypedExpressionGenerator(
       case INTEGER, BIGINT, NUMERIC, DOUBLE -> arithmetic();
       case TEXT -> text();
       case DATE -> "(%s + %s)".formatted(operand(), operand(GeneratedSqlType.INTEGER));
-      case BOOLEAN -> operand(); case INTEGERS, TEXTS -> new NestedValueGenerator(grammar, scope).value(type);
+      case BOOLEAN -> operand();
+      case INTEGERS, TEXTS -> new NestedValueGenerator(grammar, scope).value(type);
       case TIMESTAMPTZ -> instant();
       case REAL ->
           "(%s %s %s)".formatted(operand(), grammar.choices.oneOf("+", "-", "*"), operand());

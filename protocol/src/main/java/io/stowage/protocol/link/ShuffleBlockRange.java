@@ -1,9 +1,12 @@
 package io.stowage.protocol.link;
 
+import java.util.Optional;
+
 /**
  * A request for the blocks of one shuffle partition from {@code from} up to {@code to}.
  *
  * @param link the state of the reader's link, by which the holder chooses how to encode them
+ * @param query if present, its answer is sent instead of the blocks
  */
 public record ShuffleBlockRange(
     long attempt,
@@ -11,4 +14,5 @@ public record ShuffleBlockRange(
     ShufflePartitionId partition,
     int from,
     int to,
-    LinkState link) {}
+    LinkState link,
+    Optional<FingerprintQuery> query) {}

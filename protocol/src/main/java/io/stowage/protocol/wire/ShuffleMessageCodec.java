@@ -5,6 +5,8 @@ import static io.stowage.protocol.wire.ValueMessageCodec.each;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.stowage.model.stage.ImmutableBytes;
+import io.stowage.protocol.link.FingerprintQuery;
 import io.stowage.protocol.link.LinkState;
 import io.stowage.protocol.link.OpenShuffleRequest;
 import io.stowage.protocol.link.ShuffleBlockRange;
@@ -64,7 +66,9 @@ public final class ShuffleMessageCodec {
   }
 
   public static WorkerProto.ShuffleBlockRange encode(ShuffleBlockRange range) {
-    return WorkerProto.ShuffleBlockRange.newBuilder()
+    var message = WorkerProto.ShuffleBlockRange.newBuilder();
+    range.query().map(ShuffleMessageCodec::encode).ifPresent(message::setQuery);
+    return message
         .setAttempt(range.attempt())
         .setReadSpec(encode(range.readSpec()))
         .setPartition(encode(range.partition()))
@@ -81,7 +85,31 @@ public final class ShuffleMessageCodec {
         decode(message.getPartition()),
         message.getFrom(),
         message.getTo(),
-        LinkState.valueOf(message.getLink().name()));
+        LinkState.valueOf(message.getLink().name()),
+        given(message.hasQuery(), message.getQuery()).map(ShuffleMessageCodec::decode));
+  }
+
+  private static WorkerProto.FingerprintQuery encode(FingerprintQuery query) {
+    var message =
+        WorkerProto.FingerprintQuery.newBuilder().addAllKeys(query.keys()).setRange(query.range());
+    query.stateMarker().ifPresent(message::setStateMarker);
+    switch (query.question()) {
+      case FingerprintQuery.ListBelow(int limit) -> message.setListBelow(limit);
+      case FingerprintQuery.RowsWith(ImmutableBytes list) ->
+          message.setRowsWith(UnsafeByteOperations.unsafeWrap(list.shared()));
+    }
+    return message.build();
+  }
+
+  private static FingerprintQuery decode(WorkerProto.FingerprintQuery message) {
+    return new FingerprintQuery(
+        message.getKeysList(),
+        message.hasStateMarker() ? OptionalInt.of(message.getStateMarker()) : OptionalInt.empty(),
+        message.getRange(),
+        message.hasRowsWith()
+            ? new FingerprintQuery.RowsWith(
+                ImmutableBytes.adopt(message.getRowsWith().toByteArray()))
+            : new FingerprintQuery.ListBelow(message.getListBelow()));
   }
 
   public static WorkerProto.Blocks encodeBlocks(List<ByteBuffer> blocks) {

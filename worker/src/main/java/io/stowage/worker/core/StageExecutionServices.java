@@ -23,6 +23,8 @@ import io.stowage.worker.transfer.TransferScheduler;
  * The worker-wide services that the execution of every stage uses.
  *
  * @param awaitedTransfers the downloads and copies that tasks are waiting for
+ * @param forcesSavings whether bytes are saved in every way, even where rows are too few for that
+ *     to pay
  */
 record StageExecutionServices(
     WorkerId self,
@@ -35,7 +37,8 @@ record StageExecutionServices(
     TaskScheduler scheduler,
     OutputFileReplicator replicator,
     PendingFutures awaitedTransfers,
-    OperatorObserverFactory observers) {
+    OperatorObserverFactory observers,
+    boolean forcesSavings) {
 
   /**
    * The same, with temporary files that count against a user's quota, and a job's view of memory.
@@ -53,7 +56,8 @@ record StageExecutionServices(
         scheduler,
         replicator,
         awaitedTransfers,
-        observers);
+        observers,
+        forcesSavings);
   }
 
   /** Classifies a failure on this worker, so that the coordinator knows what to retry. */

@@ -45,6 +45,7 @@ import io.stowage.storage.write.FileWritePolicy;
 import io.stowage.worker.output.RetiredOutputs;
 import io.stowage.worker.output.TaskOutputMemoryBudget;
 import io.stowage.worker.output.UnreportedSpills;
+import io.stowage.worker.replica.ComputedCopyMode;
 import io.stowage.worker.replica.ComputedCopyPolicy;
 import io.stowage.worker.replica.CopyComputer;
 import io.stowage.worker.replica.HungReadGuard;
@@ -186,7 +187,8 @@ public final class Worker implements WorkerApi, AutoCloseable {
             scheduler,
             new OutputFileReplicator(self, store, sender, copyPolicy, clock),
             new PendingFutures(),
-            observers);
+            observers,
+            spec.computedCopies() == ComputedCopyMode.ALWAYS);
     var _ =
         sweeper.scheduleWithFixedDelay(
             () -> answerNow(this::sweep).exceptionally(_ -> null).join(),

@@ -83,7 +83,8 @@ final class WorkerStageExecution {
                 attempt.interrupted(),
                 services.space(),
                 services.transfers(),
-                cancellation));
+                cancellation,
+                services.forcesSavings()));
     this.runner = new StageTaskRunner(stage, services.resources());
     this.replicationBatcher = new ReplicationBatcher(services.replicator());
   }

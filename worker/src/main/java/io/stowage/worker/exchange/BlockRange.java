@@ -1,6 +1,7 @@
 package io.stowage.worker.exchange;
 
 import io.stowage.model.stage.TaskInput;
+import io.stowage.model.type.DataSize;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -52,6 +53,14 @@ record BlockRange(ReceivedShufflePartition partition, int from, int to) {
       taken += partition.announced().sizes().get(end);
     }
     return new BlockRange(partition, from, end);
+  }
+
+  /** Its share of the partition's rows and their bytes, as if all blocks were alike. */
+  DataSize estimate() {
+    DataSize all = partition.announced().measure();
+    return new DataSize(
+        all.rows() * (to - from) / partition.blocks(),
+        all.bytes() * (to - from) / partition.blocks());
   }
 
   long bytes() {

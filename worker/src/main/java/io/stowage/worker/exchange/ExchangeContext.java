@@ -12,6 +12,7 @@ import io.stowage.worker.transfer.TransferScheduler;
  *
  * @param workers all workers, including this one, which is reached without a socket
  * @param outputs the attempt's task outputs on this worker
+ * @param forcesSavings whether fingerprints go first wherever they may, for tests
  */
 public record ExchangeContext(
     WorkerId self,
@@ -20,4 +21,5 @@ public record ExchangeContext(
     PartialDownloadCache interrupted,
     TaskOutputMemoryBudget space,
     TransferScheduler transfers,
-    CancellationToken cancellation) {}
+    CancellationToken cancellation,
+    boolean forcesSavings) {}

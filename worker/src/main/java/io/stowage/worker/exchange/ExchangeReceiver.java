@@ -3,6 +3,7 @@ package io.stowage.worker.exchange;
 import io.stowage.execution.operator.CloseableResource;
 import io.stowage.model.stage.Task;
 import io.stowage.model.stage.TaskCounters;
+import io.stowage.protocol.link.FingerprintQuery;
 import io.stowage.protocol.link.FutureCombinators;
 import io.stowage.worker.transfer.TransferScheduler;
 import java.util.ArrayList;
@@ -11,11 +12,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Stream;
 
 /** Receives the input of one exchange for all the tasks that arrived in one request. */
 final class ExchangeReceiver implements CloseableResource {
@@ -27,6 +29,10 @@ final class ExchangeReceiver implements CloseableResource {
       downloads = new LinkedHashMap<>();
   private final Map<ShuffleReceiveBuffer, Integer> readers = new ConcurrentHashMap<>();
   private final AtomicBoolean counted = new AtomicBoolean();
+  private final Optional<RepeatedKeysPolicy> repeatedKeys;
+
+  /** The inputs that stay with their senders, of which tasks will fetch only the repeated keys. */
+  private final Set<ShuffleReceiveBuffer> leftToSelect = ConcurrentHashMap.newKeySet();
 
   private record TaskInput(
       List<ShufflePartitionRequest> requests,
@@ -37,6 +43,7 @@ final class ExchangeReceiver implements CloseableResource {
   ExchangeReceiver(StageExchange exchange, ExchangeContext exchangeContext) {
     this.exchange = exchange;
     this.exchangeContext = exchangeContext;
+    this.repeatedKeys = RepeatedKeysPolicy.of(exchange, exchangeContext.forcesSavings());
   }
 
   StageExchange exchange() {
@@ -76,7 +83,9 @@ final class ExchangeReceiver implements CloseableResource {
                           wanted,
                           buffer,
                           rank,
-                          isLarge && exchange.mayBeStreamed(),
+                          isLarge && exchange.mayBeStreamed()
+                              ? ShuffleDownloader.Extent.WHILE_MEMORY_LASTS
+                              : ShuffleDownloader.Extent.ALL,
                           new CompletableFuture<>()))
               .arrival());
     }
@@ -85,8 +94,47 @@ final class ExchangeReceiver implements CloseableResource {
         new TaskInput(requests, buffer, rank, FutureCombinators.allOrFirstFailure(arrivals)));
   }
 
-  Stream<ShuffleDownloader.Download> downloads() {
-    return downloads.values().stream().flatMap(each -> each.values().stream());
+  /** Returns the downloads that can start at once. It starts the others itself, after a sample. */
+  List<ShuffleDownloader.Download> begin(ShuffleDownloader downloader) {
+    List<ShuffleDownloader.Download> immediate = new ArrayList<>();
+    downloads.forEach(
+        (buffer, own) ->
+            repeatedKeys
+                .filter(policy -> policy.isWorthSampling(List.copyOf(own.keySet())))
+                .ifPresentOrElse(
+                    policy -> sampleFirst(policy, buffer, List.copyOf(own.values()), downloader),
+                    () -> immediate.addAll(own.values())));
+    return immediate;
+  }
+
+  private void sampleFirst(
+      RepeatedKeysPolicy policy,
+      ShuffleReceiveBuffer buffer,
+      List<ShuffleDownloader.Download> input,
+      ShuffleDownloader downloader) {
+    var _ =
+        downloader
+            .describe(input)
+            .thenComposeAsync(
+                partitions -> policy.pays(partitions, downloader, input.getFirst().rank()),
+                Thread::startVirtualThread)
+            .thenAccept(
+                pays -> {
+                  if (pays) {
+                    leftToSelect.add(buffer);
+                    input.forEach(each -> each.arrival().complete(null));
+                  } else {
+                    downloader.start(input);
+                  }
+                })
+            .exceptionally(failure -> ShuffleDownloader.failAll(input, failure));
+  }
+
+  /** The query for the fingerprints of a task's input, if it is to fetch only the repeated keys. */
+  Optional<FingerprintQuery> fingerprints(Task task) {
+    return repeatedKeys
+        .filter(_ -> leftToSelect.contains(inputOf(task).buffer()))
+        .map(policy -> policy.listing(partitions(task)));
   }
 
   /** Completes when all of a task's shuffle partitions have arrived. */

@@ -2,6 +2,7 @@ package io.stowage.worker.exchange;
 
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.ShufflePartitionData;
+import io.stowage.protocol.link.TaskFaultException;
 import io.stowage.worker.output.BlockRows;
 import io.stowage.worker.output.OutputBlock;
 import io.stowage.worker.output.ShuffleBlockCodec;
@@ -23,6 +24,16 @@ sealed interface ReceivedShufflePartition {
 
   default int blocks() {
     return announced().sizes().size();
+  }
+
+  static long rowsOf(List<ReceivedShufflePartition> partitions) {
+    return partitions.stream().mapToLong(it -> it.announced().measure().rows()).sum();
+  }
+
+  default void requireRows(long received, long announced) {
+    if (received != announced) {
+      throw TaskFaultException.lost(holder(), "did not send the rows that it announced", null);
+    }
   }
 
   /** How many of its blocks are here. They are always the first ones. */
@@ -74,6 +85,7 @@ sealed interface ReceivedShufflePartition {
     private final int[] wireSizes;
     private final long[] bytesFrom;
     private int arrived;
+    private long queryBytes;
     private long packedBytes;
 
     Downloaded(
@@ -110,6 +122,15 @@ sealed interface ReceivedShufflePartition {
       }
     }
 
+    synchronized void noteQuery(long bytes) {
+      queryBytes += bytes;
+    }
+
+    /** The blocks that have not arrived will not be fetched. */
+    synchronized void noteThatBlocksStay() {
+      Arrays.fill(wireSizes, arrived, wireSizes.length, 0);
+    }
+
     /** The announced size of this block and all later ones. */
     long bytesFrom(int block) {
       return bytesFrom[block];
@@ -141,7 +162,7 @@ sealed interface ReceivedShufflePartition {
 
     @Override
     public synchronized long wireBytes() {
-      return Arrays.stream(wireSizes).asLongStream().sum();
+      return queryBytes + Arrays.stream(wireSizes).asLongStream().sum();
     }
 
     @Override

@@ -7,8 +7,6 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.type.DataType;
 import io.stowage.protocol.link.TaskFaultClassifier;
-import io.stowage.protocol.link.TaskFaultException;
-import io.stowage.protocol.rpc.FailureUnwrapper;
 import io.stowage.worker.output.BlockRows;
 import io.stowage.worker.output.ShuffleBlockCodec;
 import io.stowage.worker.transfer.TransferScheduler;
@@ -19,9 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,7 +80,7 @@ final class ShuffleBlockStream implements CloseableResource {
     BlockRows rows = open(step, number);
     long read = rowsRead.merge(partition.request(), (long) rows.rows(), Long::sum);
     if (number + 1 == partition.blocks()) {
-      requireRows(partition, read);
+      partition.requireRows(read, partition.announced().measure().rows());
     }
     takenOfStep++;
     isLastLocal = partition instanceof ReceivedShufflePartition.Local;
@@ -108,7 +104,7 @@ final class ShuffleBlockStream implements CloseableResource {
       BlockRange range = unplanned.remove();
       ReceivedShufflePartition partition = range.partition();
       if (partition.blocks() == 0) {
-        requireRows(partition, 0);
+        partition.requireRows(0, partition.announced().measure().rows());
         continue;
       }
       int arrived = Math.min(range.to(), partition.arrived());
@@ -148,27 +144,12 @@ final class ShuffleBlockStream implements CloseableResource {
     try {
       return step.fetched().isEmpty()
           ? partition.open(number, codec)
-          : codec.decode(await(step.fetched().get()).get(takenOfStep).array());
+          : codec.decode(ShuffleDownloader.await(step.fetched().get()).get(takenOfStep).array());
     } catch (StowageException e) {
       boolean isHoldersFault =
           e.state() == SqlState.DATA_CORRUPTED
               || partition instanceof ReceivedShufflePartition.Local;
       throw isHoldersFault ? TaskFaultClassifier.ofHolder(e, partition.holder()) : e;
-    }
-  }
-
-  private static List<ByteBuffer> await(CompletableFuture<List<ByteBuffer>> blocks) {
-    try {
-      return blocks.join();
-    } catch (CompletionException | CancellationException e) {
-      throw FailureUnwrapper.unwrap(e);
-    }
-  }
-
-  private static void requireRows(ReceivedShufflePartition partition, long read) {
-    if (read != partition.announced().measure().rows()) {
-      throw TaskFaultException.lost(
-          partition.holder(), "did not send the rows that it announced", null);
     }
   }
 

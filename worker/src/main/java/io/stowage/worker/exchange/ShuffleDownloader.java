@@ -2,8 +2,11 @@ package io.stowage.worker.exchange;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.stage.ImmutableBytes;
 import io.stowage.model.stage.TaskOutput;
 import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.link.FingerprintQuery;
+import io.stowage.protocol.link.FutureCombinators;
 import io.stowage.protocol.link.OpenShuffleRequest;
 import io.stowage.protocol.link.PendingFutures;
 import io.stowage.protocol.link.ShuffleBlockRange;
@@ -11,20 +14,26 @@ import io.stowage.protocol.link.ShufflePartitionId;
 import io.stowage.protocol.link.ShuffleReadSpec;
 import io.stowage.protocol.link.TaskFaultClassifier;
 import io.stowage.protocol.link.TaskFaultException;
+import io.stowage.protocol.rpc.FailureUnwrapper;
 import io.stowage.worker.transfer.TransferScheduler;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Downloads shuffle partitions to this worker. It sends each holder one opening request for all its
@@ -53,15 +62,21 @@ final class ShuffleDownloader {
   /**
    * One shuffle partition to download.
    *
-   * @param mayStream whether the blocks that find no memory are left with their holder
-   * @param arrival completed when all the other blocks are in the buffer
+   * @param arrival completed when the blocks that it is to fetch are in the buffer
    */
   record Download(
       ShufflePartitionRequest wanted,
       ShuffleReceiveBuffer buffer,
       TransferScheduler.Rank rank,
-      boolean mayStream,
+      Extent extent,
       CompletableFuture<Void> arrival) {}
+
+  /** Which blocks a download fetches. It leaves the others with their holder. */
+  enum Extent {
+    NONE,
+    WHILE_MEMORY_LASTS,
+    ALL
+  }
 
   private record Source(WorkerId holder, ShuffleReadSpec arrangement) {}
 
@@ -100,6 +115,25 @@ final class ShuffleDownloader {
     }
   }
 
+  /** Has the holders describe these partitions, and fetches none of their blocks. */
+  CompletableFuture<List<ReceivedShufflePartition>> describe(List<Download> later) {
+    List<Download> openings =
+        later.stream()
+            .map(
+                it ->
+                    new Download(
+                        it.wanted(),
+                        it.buffer(),
+                        it.rank(),
+                        Extent.NONE,
+                        new CompletableFuture<>()))
+            .toList();
+    start(openings);
+    return FutureCombinators.allOrFirstFailure(openings.stream().map(Download::arrival).toList())
+        .thenApply(
+            _ -> openings.stream().map(it -> it.buffer().find(it.wanted()).orElseThrow()).toList());
+  }
+
   /** Fails the downloads that have not finished, and cancels their calls. */
   void stop() {
     stopped = true;
@@ -133,7 +167,7 @@ final class ShuffleDownloader {
             attempt,
             first.arrangement(),
             shufflePartitions,
-            byteLimit,
+            downloads.getFirst().extent() == Extent.NONE ? 0 : byteLimit,
             exchangeContext.transfers().linkState());
     follow(
         () -> {
@@ -162,15 +196,17 @@ final class ShuffleDownloader {
   }
 
   private void fetchRest(Download download, ReceivedShufflePartition received) {
+    boolean mayStream = download.extent() == Extent.WHILE_MEMORY_LASTS;
     BlockRange next =
         new BlockRange(received, received.arrived(), received.blocks()).head(requestBytes());
     if (!(received instanceof ReceivedShufflePartition.Downloaded partition)
         || next.from() == next.to()
-        || (download.mayStream() && !partition.store().tryReserve(next.bytes()))) {
+        || download.extent() == Extent.NONE
+        || (mayStream && !partition.store().tryReserve(next.bytes()))) {
       download.arrival().complete(null);
       return;
     }
-    long reserved = download.mayStream() ? next.bytes() : 0;
+    long reserved = mayStream ? next.bytes() : 0;
     follow(
         () -> {
           var fetched = fetch(next, download.rank(), partition.bytesFrom(next.from()));
@@ -214,25 +250,100 @@ final class ShuffleDownloader {
     return result;
   }
 
+  /** The announced size of the blocks that one {@link #query} may be about. */
+  int pieceBytes() {
+    return exchangeContext.space().messageBytes();
+  }
+
+  /**
+   * Cuts partitions into pieces to query. This worker's own come last, since it answers those at
+   * once.
+   */
+  List<BlockRange> piecesOf(List<ReceivedShufflePartition> partitions) {
+    List<BlockRange> pieces = new ArrayList<>();
+    for (ReceivedShufflePartition partition : partitions) {
+      for (int from = 0; from < partition.blocks(); from = pieces.getLast().to()) {
+        pieces.add(new BlockRange(partition, from, partition.blocks()).head(pieceBytes()));
+      }
+    }
+    pieces.sort(
+        Comparator.comparing(it -> it.partition() instanceof ReceivedShufflePartition.Local));
+    return pieces;
+  }
+
+  /**
+   * Asks about some blocks by fingerprints. If the answer cannot be decoded, its holder is blamed.
+   */
+  <R> CompletableFuture<R> query(
+      BlockRange range,
+      FingerprintQuery query,
+      TransferScheduler.Rank rank,
+      long expectedBytes,
+      Function<List<ByteBuffer>, R> decoder) {
+    ReceivedShufflePartition partition = range.partition();
+    var turn =
+        new TransferScheduler.Request(rank, partition.holder(), expectedBytes, expectedBytes);
+    CompletableFuture<List<ByteBuffer>> answer =
+        call(
+            () ->
+                partition instanceof ReceivedShufflePartition.Local
+                    ? exchangeContext.outputs().fetch(message(range, Optional.of(query)))
+                    : fetch(range, Optional.of(query), turn));
+    long asked =
+        query.question() instanceof FingerprintQuery.RowsWith(ImmutableBytes list)
+            ? list.size()
+            : 0;
+    CompletableFuture<R> result =
+        blaming(
+            partition.request().output(),
+            answer.thenApply(
+                blocks -> {
+                  if (partition instanceof ReceivedShufflePartition.Downloaded remote) {
+                    remote.noteQuery(asked + bytesOf(blocks));
+                  }
+                  return decoder.apply(blocks);
+                }));
+    var _ = result.whenComplete((_, _) -> answer.cancel(false));
+    return result;
+  }
+
+  static <R> R await(CompletableFuture<R> answer) {
+    try {
+      return answer.join();
+    } catch (CompletionException | CancellationException e) {
+      throw FailureUnwrapper.unwrap(e);
+    }
+  }
+
   private CompletableFuture<List<ByteBuffer>> fetch(
       BlockRange range, TransferScheduler.Rank rank, long bytesLeft) {
+    return fetch(
+        range,
+        Optional.empty(),
+        new TransferScheduler.Request(rank, range.partition().holder(), range.bytes(), bytesLeft));
+  }
+
+  private CompletableFuture<List<ByteBuffer>> fetch(
+      BlockRange range, Optional<FingerprintQuery> query, TransferScheduler.Request turn) {
     TransferScheduler transfers = exchangeContext.transfers();
-    ShufflePartitionRequest wanted = range.partition().request();
-    WorkerId holder = wanted.output().worker();
     return transfers.download(
-        new TransferScheduler.Request(rank, holder, range.bytes(), bytesLeft),
-        () -> {
-          var blocks =
-              new ShuffleBlockRange(
-                  attempt,
-                  wanted.arrangement(),
-                  wanted.shufflePartition(),
-                  range.from(),
-                  range.to(),
-                  transfers.linkState());
-          return transfers.timed(
-              exchangeContext.workers().link(holder).fetch(blocks), ShuffleDownloader::bytesOf);
-        });
+        turn,
+        () ->
+            transfers.timed(
+                exchangeContext.workers().link(turn.peer()).fetch(message(range, query)),
+                ShuffleDownloader::bytesOf));
+  }
+
+  private ShuffleBlockRange message(BlockRange range, Optional<FingerprintQuery> query) {
+    ShufflePartitionRequest wanted = range.partition().request();
+    return new ShuffleBlockRange(
+        attempt,
+        wanted.arrangement(),
+        wanted.shufflePartition(),
+        range.from(),
+        range.to(),
+        exchangeContext.transfers().linkState(),
+        query);
   }
 
   private static List<ByteBuffer> complete(BlockRange range, List<ByteBuffer> blocks) {
@@ -256,11 +367,12 @@ final class ShuffleDownloader {
     var _ =
         blaming(downloads.getFirst().wanted().output(), call(call))
             .thenAccept(onAnswer)
-            .exceptionally(
-                failure -> {
-                  downloads.forEach(each -> each.arrival().completeExceptionally(failure));
-                  return null;
-                });
+            .exceptionally(failure -> failAll(downloads, failure));
+  }
+
+  static @Nullable Void failAll(List<Download> downloads, Throwable failure) {
+    downloads.forEach(each -> each.arrival().completeExceptionally(failure));
+    return null;
   }
 
   /** Makes a call that {@link #stop} can cancel. */
@@ -284,7 +396,7 @@ final class ShuffleDownloader {
         });
   }
 
-  private static StowageException cancelled() {
+  static StowageException cancelled() {
     return new StowageException(SqlState.QUERY_CANCELED, "the task was cancelled");
   }
 }

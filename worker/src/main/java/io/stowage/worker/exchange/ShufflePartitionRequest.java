@@ -10,16 +10,16 @@ import org.jspecify.annotations.Nullable;
  * partition.
  */
 record ShufflePartitionRequest(TaskOutput output, ShuffleReadSpec arrangement, int partition) {
+  /** Encoding makes rows about this many times smaller than their measure. */
+  static final int SHRINKAGE = 3;
+
   ShufflePartitionId shufflePartition() {
     return new ShufflePartitionId(output.task(), partition);
   }
 
-  /**
-   * Estimates the size on the wire: an even share of the task output, which encoding shrinks to a
-   * third.
-   */
+  /** Estimates the size on the wire, as an even share of the task output. */
   long expectedBytes() {
-    return output.measure().bytes() / arrangement.partitions() / 3;
+    return output.measure().bytes() / arrangement.partitions() / SHRINKAGE;
   }
 
   /** A task output is identified by its task's number, which avoids hashing its interval. */

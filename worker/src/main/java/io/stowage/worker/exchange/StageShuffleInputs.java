@@ -11,6 +11,7 @@ import io.stowage.model.stage.Task;
 import io.stowage.model.stage.TaskCounters;
 import io.stowage.model.stage.TaskOutput;
 import io.stowage.model.type.DataType;
+import io.stowage.protocol.link.FingerprintQuery;
 import io.stowage.protocol.link.FutureCombinators;
 import io.stowage.protocol.link.TransferPriority;
 import io.stowage.worker.transfer.TransferScheduler;
@@ -19,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -72,7 +74,8 @@ public final class StageShuffleInputs implements CloseableResource {
   }
 
   public void startDownloads() {
-    downloader.start(receivers.values().stream().flatMap(ExchangeReceiver::downloads).toList());
+    downloader.start(
+        receivers.values().stream().flatMap(it -> it.begin(downloader).stream()).toList());
   }
 
   /** Fails the arrival of every task whose input is still on its way. */
@@ -115,9 +118,21 @@ public final class StageShuffleInputs implements CloseableResource {
             receiver.partitions(task).stream()
                 .filter(shufflePartition -> shufflePartition.announced().measure().rows() > 0)
                 .toList();
+        Optional<FingerprintQuery> fingerprints = receiver.fingerprints(task);
+        if (fingerprints.isPresent()) {
+          var everyRow = rows(context, scan, shufflePartitions, receiver.rank(task), 1);
+          return List.of(
+              new RepeatedKeysReadOperator(
+                  everyRow,
+                  shufflePartitions,
+                  fingerprints.get(),
+                  downloader,
+                  receiver.rank(task),
+                  context));
+        }
         return receiver.exchange().keepsOrder() && shufflePartitions.size() > 1
             ? shufflePartitions.stream()
-                .map(
+                .<BatchOperator>map(
                     shufflePartition ->
                         rows(
                             context,
@@ -148,7 +163,7 @@ public final class StageShuffleInputs implements CloseableResource {
    * One of so many streams that a task reads side by side. The order of its rows depends on their
    * number, and not on the memory that happens to be free.
    */
-  private BatchOperator rows(
+  private ShuffleReadOperator rows(
       TaskContext context,
       MaterializedScan scan,
       List<ReceivedShufflePartition> partitions,

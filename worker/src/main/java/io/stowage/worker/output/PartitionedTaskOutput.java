@@ -12,11 +12,17 @@ import java.util.Optional;
 
 /** The blocks of a task output, by the shuffle partition that they belong to. */
 public final class PartitionedTaskOutput {
+  private final List<DataType> types;
   private final ShuffleBlockCodec codec;
   private final Map<Integer, List<OutputBlock>> partitions = new HashMap<>();
 
   PartitionedTaskOutput(List<DataType> types, boolean anyOrder) {
-    codec = new ShuffleBlockCodec(types, anyOrder);
+    this.types = types;
+    this.codec = new ShuffleBlockCodec(types, anyOrder);
+  }
+
+  List<DataType> types() {
+    return types;
   }
 
   void add(int partition, List<OutputBlock> blocks) {

@@ -5,6 +5,8 @@ import io.stowage.execution.operator.CloseableResource;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.WorkerId;
+import io.stowage.model.type.DataType;
+import io.stowage.protocol.link.FingerprintQuery;
 import io.stowage.protocol.link.FutureCombinators;
 import io.stowage.protocol.link.LinkState;
 import io.stowage.protocol.link.OpenShuffleRequest;
@@ -117,13 +119,20 @@ public final class TaskOutputStore implements CloseableResource {
   public CompletableFuture<List<ByteBuffer>> fetch(ShuffleBlockRange range) {
     return partitioned(range.partition().task(), range.readSpec())
         .thenApply(
-            output ->
-                output
-                    .blocks(range.partition().partition())
-                    .subList(range.from(), range.to())
-                    .stream()
-                    .map(block -> encode(output, block, range.link()))
-                    .toList());
+            output -> {
+              List<OutputBlock> blocks =
+                  output.blocks(range.partition().partition()).subList(range.from(), range.to());
+              return range.query().isPresent()
+                  ? answer(range.query().get(), output.types(), blocks, range.link())
+                  : blocks.stream().map(block -> encode(output, block, range.link())).toList();
+            });
+  }
+
+  private List<ByteBuffer> answer(
+      FingerprintQuery query, List<DataType> types, List<OutputBlock> blocks, LinkState reader) {
+    var responder =
+        new FingerprintResponder(types, query, pressure.levelFor(reader).orElse(CodingLevel.FAST));
+    return pressure.coding(() -> responder.answer(blocks)).stream().map(ByteBuffer::wrap).toList();
   }
 
   @SuppressWarnings("ThreadPriorityCheck")

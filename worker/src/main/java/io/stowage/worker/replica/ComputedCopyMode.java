@@ -6,8 +6,8 @@ public enum ComputedCopyMode {
   AUTO,
 
   // It saves the bytes of such copies on idle links too, and triples those tasks' processor time,
-  // which is why it is not the default. Use it in tests, or where every byte is paid for. See
-  // journal/computed-copies.md.
+  // which is why it is not the default. It also sends fingerprints first wherever that is possible,
+  // however few the rows. Use it in tests. See journal/computed-copies.md.
   ALWAYS,
 
   NEVER

@@ -1,0 +1,121 @@
+package io.stowage.worker.output;
+
+import io.stowage.columns.codec.BlockCodec;
+import io.stowage.columns.codec.CodingLevel;
+import io.stowage.columns.hash.RowHashes;
+import io.stowage.columns.row.RowUnpacker;
+import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.VectorArena;
+import io.stowage.model.stage.ImmutableBytes;
+import io.stowage.model.type.DataSize;
+import io.stowage.model.type.DataType;
+import io.stowage.protocol.link.FingerprintQuery;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntPredicate;
+
+/**
+ * Answers one {@link FingerprintQuery}. Each is answered from the rows themselves, so the holder
+ * keeps nothing between them.
+ */
+final class FingerprintResponder {
+  private final List<DataType> types;
+  private final FingerprintQuery query;
+  private final CodingLevel level;
+  private final int[] keys;
+  private final RowUnpacker unpacker;
+  private final VectorArena arena = VectorArena.reusing();
+  private final long[] hashes = new long[BlockRows.MOST_ROWS];
+
+  FingerprintResponder(List<DataType> types, FingerprintQuery query, CodingLevel level) {
+    this.types = types;
+    this.query = query;
+    this.level = level;
+    this.keys = query.keys().stream().mapToInt(Integer::intValue).toArray();
+    this.unpacker = new RowUnpacker(types);
+  }
+
+  List<byte[]> answer(List<OutputBlock> blocks) {
+    return switch (query.question()) {
+      case FingerprintQuery.ListBelow(int limit) -> list(blocks, limit);
+      case FingerprintQuery.RowsWith(ImmutableBytes wanted) ->
+          select(blocks, FingerprintList.decode(wanted.shared()).membership());
+    };
+  }
+
+  private List<byte[]> list(List<OutputBlock> blocks, int limit) {
+    // Single rows fill the array from its start, and states from its end.
+    int[] found =
+        new int[Math.toIntExact(blocks.stream().mapToLong(it -> it.measure().rows()).sum())];
+    int singles = 0;
+    int states = found.length;
+    for (OutputBlock block : blocks) {
+      Batch rows = readAndHash(block);
+      Vector marker =
+          query.stateMarker().isPresent() ? rows.column(query.stateMarker().getAsInt()) : null;
+      for (int row = 0; row < rows.rows(); row++) {
+        int fingerprint = fingerprint(row);
+        if (fingerprint < limit) {
+          found[marker == null || marker.isNull(row) ? singles++ : --states] = fingerprint;
+        }
+      }
+    }
+    return List.of(
+        FingerprintList.of(Arrays.copyOf(found, singles)).encode(level),
+        FingerprintList.of(Arrays.copyOfRange(found, states, found.length)).encode(level));
+  }
+
+  private List<byte[]> select(List<OutputBlock> blocks, IntPredicate isWanted) {
+    List<byte[]> encoded = new ArrayList<>();
+    List<Batch> parts = new ArrayList<>();
+    int[] chosen = new int[BlockRows.MOST_ROWS];
+    DataSize collected = DataSize.ZERO;
+    for (OutputBlock block : blocks) {
+      Batch rows = readAndHash(block);
+      int count = 0;
+      for (int row = 0; row < rows.rows(); row++) {
+        if (isWanted.test(fingerprint(row))) {
+          chosen[count++] = row;
+        }
+      }
+      if (count > 0) {
+        parts.add(rows.select(chosen, count).compact());
+        collected = collected.plus(new DataSize(count, parts.getLast().expandedBytes()));
+      }
+      if (collected.rows() >= BlockRows.MOST_ROWS / 2
+          || collected.bytes() >= Batch.TARGET_BYTES / 2) {
+        encoded.add(encodeAndClear(parts));
+        collected = DataSize.ZERO;
+      }
+    }
+    if (!parts.isEmpty()) {
+      encoded.add(encodeAndClear(parts));
+    }
+    return encoded;
+  }
+
+  private byte[] encodeAndClear(List<Batch> parts) {
+    byte[] block = new BlockCodec(types).encode(Batch.concat(parts), level);
+    parts.clear();
+    return block;
+  }
+
+  @SuppressWarnings("ThreadPriorityCheck")
+  private Batch readAndHash(OutputBlock block) {
+    if (Thread.currentThread().isVirtual()) {
+      // Pings and heartbeats share this thread's carrier.
+      Thread.yield();
+    }
+    arena.recycle();
+    Batch rows = block.read(unpacker, arena);
+    RowHashes.fill(rows.project(keys), hashes);
+    return rows;
+  }
+
+  /** The hash's top bits may have chosen the partition, so this takes the others. */
+  private int fingerprint(int row) {
+    return (int) (((hashes[row] & 0xFFFFFFFFL) * query.range()) >>> Integer.SIZE);
+  }
+}

@@ -6,15 +6,14 @@ import io.stowage.columns.vector.TextEntryBuffer;
 import io.stowage.model.type.DataType;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.nio.LongBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /**
- * Writes a page as it lies in memory: its layout, its bucket index, and its words. This is the
- * cheapest encoding, for links and disks that are idle. It has no checksum, so whoever carries the
- * bytes must add one. The format is only sent and spilled, and never stored.
+ * Writes a page so that it is still packed when it has been read: its layout, its bucket index, and
+ * the {@link VaryingBits} of its words. It has no checksum, so whoever carries the bytes must add
+ * one. The format is only sent and spilled, and never stored.
  */
 public final class PackedRowCodec {
   private enum Form {
@@ -33,6 +32,7 @@ public final class PackedRowCodec {
   /** A page whose header has been encoded, so that its length is known. */
   public static final class Encoded {
     private final RowPage page;
+    private final List<VaryingBits> words = new ArrayList<>();
     private final ByteArrayOutputStream header = new ByteArrayOutputStream(256);
 
     private Encoded(RowPage page) {
@@ -46,19 +46,27 @@ public final class PackedRowCodec {
       for (int c = 0; c < rows.columns().length; c++) {
         put(rows.columns()[c], page.types().get(c), rows);
       }
+      for (int word = 0; word < rows.width(); word++) {
+        words.add(VaryingBits.of(rows, word));
+        put(words.getLast().varying());
+        put(words.getLast().common());
+      }
     }
 
     public int bytes() {
       return Math.toIntExact(
-          header.size() + (long) Long.BYTES * page.rows() * page.range().width());
+          header.size()
+              + words.stream().mapToLong(word -> word.bytes(page.rows())).sum()
+              + VaryingBits.SLACK);
     }
 
     /** Writes {@link #bytes} bytes at the buffer's position. The page must still be open. */
     public void writeTo(ByteBuffer into) {
-      RowRange rows = page.range();
-      int words = rows.count() * rows.width();
       into.put(header.toByteArray());
-      wordsOf(into, words).put(rows.words(), rows.offset(), words);
+      for (int word = 0; word < words.size(); word++) {
+        words.get(word).write(page.range(), word, into);
+      }
+      into.put(new byte[VaryingBits.SLACK]);
     }
 
     private void put(PackedColumn column, DataType type, RowRange rows) {
@@ -134,21 +142,20 @@ public final class PackedRowCodec {
     int rows = index.starts()[index.starts().length - 1];
     PackedColumn[] columns = new PackedColumn[types.size()];
     Arrays.setAll(columns, c -> getColumn(from, types.get(c)));
-    int count = Math.multiplyExact(rows, width);
-    LongBuffer source = wordsOf(from, count);
-    long[] words = PagePool.take(count);
-    source.get(words, 0, count);
-    return new RowPage(
-        List.copyOf(types),
-        new RowRange(words, width, SharedLayouts.intern(columns), 0, rows),
-        index);
-  }
-
-  /** A view of the buffer's next words, which it then passes. */
-  private static LongBuffer wordsOf(ByteBuffer buffer, int count) {
-    ByteBuffer bytes = buffer.slice(buffer.position(), Math.multiplyExact(count, Long.BYTES));
-    buffer.position(buffer.position() + bytes.remaining());
-    return bytes.order(ByteOrder.LITTLE_ENDIAN).asLongBuffer();
+    VaryingBits[] words = new VaryingBits[width];
+    Arrays.setAll(words, _ -> new VaryingBits(getLong(from), getLong(from)));
+    RowRange range =
+        new RowRange(
+            PagePool.take(Math.multiplyExact(rows, width)),
+            width,
+            SharedLayouts.intern(columns),
+            0,
+            rows);
+    for (int word = 0; word < width; word++) {
+      words[word].read(from, range, word);
+    }
+    from.position(from.position() + VaryingBits.SLACK);
+    return new RowPage(List.copyOf(types), range, index);
   }
 
   private static PackedColumn getColumn(ByteBuffer from, DataType type) {

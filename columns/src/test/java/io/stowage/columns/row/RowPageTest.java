@@ -150,7 +150,8 @@ class RowPageTest {
         pack(
             List.of(DataType.TIMESTAMP, DataType.BIGINT, DataType.TEXT),
             Batch.of(rows, minutes, LongVector.generate(rows, row -> -1000L * row), status));
-    assertThat(PackedRowCodec.encode(page).bytes()).isBetween(8 * rows, 8 * rows + 100);
+    assertThat(page.range().width()).isOne();
+    assertThat(PackedRowCodec.encode(page).bytes()).isLessThan(5 * rows);
   }
 
   @Test

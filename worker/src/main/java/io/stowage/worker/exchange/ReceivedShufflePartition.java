@@ -10,6 +10,7 @@ import io.stowage.worker.output.SpillableBlockStore;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 
 /** A shuffle partition whose holder has described it, with those of its blocks that are here. */
 sealed interface ReceivedShufflePartition {
@@ -46,7 +47,7 @@ sealed interface ReceivedShufflePartition {
   long wireBytes();
 
   /** A block that has arrived. */
-  BlockRows open(int number, ShuffleBlockCodec codec);
+  BlockRows open(int number, Function<byte[], BlockRows> decoder);
 
   /** A shuffle partition that this worker produced itself. Its blocks are read in place. */
   record Local(
@@ -71,7 +72,7 @@ sealed interface ReceivedShufflePartition {
     }
 
     @Override
-    public BlockRows open(int number, ShuffleBlockCodec codec) {
+    public BlockRows open(int number, Function<byte[], BlockRows> decoder) {
       return own.get(number).open();
     }
   }
@@ -166,8 +167,8 @@ sealed interface ReceivedShufflePartition {
     }
 
     @Override
-    public BlockRows open(int number, ShuffleBlockCodec codec) {
-      return codec.decode(store.read(numbersInStore[number]));
+    public BlockRows open(int number, Function<byte[], BlockRows> decoder) {
+      return decoder.apply(store.read(numbersInStore[number]));
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.stowage.worker.exchange;
 
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.execution.memory.MemoryReservation;
 import io.stowage.execution.operator.CloseableResource;
 import io.stowage.execution.operator.TaskContext;
@@ -37,6 +38,7 @@ final class ShuffleBlockStream implements CloseableResource {
   private final Deque<Step> ahead = new ArrayDeque<>();
   private final Map<ShufflePartitionRequest, Long> rowsRead = new HashMap<>();
   private final MemoryReservation memory;
+  private VectorArena arena = VectorArena.HEAP;
   private long unrequestedBytes;
   private int requestsAhead;
   private int takenOfStep;
@@ -65,6 +67,11 @@ final class ShuffleBlockStream implements CloseableResource {
             .sum();
     this.aheadLimit = aheadLimit;
     this.memory = context.reserve();
+  }
+
+  /** Has the arrays of decoded blocks lent by this arena. */
+  void decodeInto(VectorArena lender) {
+    arena = lender;
   }
 
   /** The next block, which the caller must close; or null at the end. */
@@ -143,8 +150,9 @@ final class ShuffleBlockStream implements CloseableResource {
     ReceivedShufflePartition partition = step.range().partition();
     try {
       return step.fetched().isEmpty()
-          ? partition.open(number, codec)
-          : codec.decode(ShuffleDownloader.await(step.fetched().get()).get(takenOfStep).array());
+          ? partition.open(number, block -> codec.decode(block, arena))
+          : codec.decode(
+              ShuffleDownloader.await(step.fetched().get()).get(takenOfStep).array(), arena);
     } catch (StowageException e) {
       boolean isHoldersFault =
           e.state() == SqlState.DATA_CORRUPTED

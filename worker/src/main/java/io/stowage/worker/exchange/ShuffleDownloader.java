@@ -172,14 +172,7 @@ final class ShuffleDownloader {
     follow(
         () -> {
           var portions =
-              exchangeContext
-                  .transfers()
-                  .timed(
-                      exchangeContext
-                          .workers()
-                          .link(first.output().worker())
-                          .open(openShuffleRequest),
-                      all -> all.stream().mapToLong(it -> bytesOf(it.blocks())).sum());
+              exchangeContext.workers().link(first.output().worker()).open(openShuffleRequest);
           var _ =
               portions.whenCompleteAsync(
                   (_, _) -> openNext(queue, byteLimit), Thread::startVirtualThread);
@@ -325,13 +318,10 @@ final class ShuffleDownloader {
 
   private CompletableFuture<List<ByteBuffer>> fetch(
       BlockRange range, Optional<FingerprintQuery> query, TransferScheduler.Request turn) {
-    TransferScheduler transfers = exchangeContext.transfers();
-    return transfers.download(
-        turn,
-        () ->
-            transfers.timed(
-                exchangeContext.workers().link(turn.peer()).fetch(message(range, query)),
-                ShuffleDownloader::bytesOf));
+    return exchangeContext
+        .transfers()
+        .download(
+            turn, () -> exchangeContext.workers().link(turn.peer()).fetch(message(range, query)));
   }
 
   private ShuffleBlockRange message(BlockRange range, Optional<FingerprintQuery> query) {

@@ -66,6 +66,7 @@ final class ShuffleReadOperator implements BatchOperator {
     }
     if (blocks == null) {
       blocks = streams.get();
+      blocks.decodeInto(arena);
     }
     try (BlockRows rows = blocks.next()) {
       return rows == null ? null : rows.toBatch(unpacker, arena);

@@ -27,7 +27,10 @@ public sealed interface OutputBlock {
     }
   }
 
-  /** Its bytes for a link, at about this level, or as cheaply as possible if there is none. */
+  /**
+   * Its bytes for a link, at about this level, or lightly coded if there is none. Rows that will be
+   * grouped then stay packed, so that their reader finds them in buckets.
+   */
   byte[] encode(ShuffleBlockCodec codec, Optional<CodingLevel> level);
 
   /** Slices of pages. They are encoded only when they are sent, and anew for each reader. */
@@ -80,6 +83,7 @@ public sealed interface OutputBlock {
     public byte[] encode(ShuffleBlockCodec codec, Optional<CodingLevel> level) {
       try (BlockRows.Packed rows = open()) {
         return level.isEmpty()
+                && codec.isForGrouping()
                 && selection.isComplete()
                 && measure.rows() >= (long) FEWEST_PACKED_ROWS * slices.size()
             ? ShuffleBlockCodec.encodePacked(rows)

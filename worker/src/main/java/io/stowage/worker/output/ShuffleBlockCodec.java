@@ -19,7 +19,7 @@ import java.util.zip.CRC32C;
 /**
  * The bytes of a block of an exchange, on a link or a disk. The first byte says whether a block of
  * {@link BlockCodec} follows, and how hard that is coded. Or it says that the rows are packed, and
- * then come a CRC-32C of the rest, the number of buckets, and the pages as they lie in memory.
+ * then come a CRC-32C of the rest, the number of buckets, and the pages.
  */
 public final class ShuffleBlockCodec {
   private static final byte PACKED = -1;
@@ -29,23 +29,31 @@ public final class ShuffleBlockCodec {
 
   private final List<DataType> types;
   private final BlockCodec columns;
+  private final boolean isForGrouping;
   private final UnaryOperator<Batch> sorter;
 
   public ShuffleBlockCodec(List<DataType> types) {
     this(types, false);
   }
 
-  /** With {@code anyOrder}, hard coding may change the order of a block's rows. */
-  ShuffleBlockCodec(List<DataType> types, boolean anyOrder) {
-    this.sorter = anyOrder ? new BlockSorter(types)::sort : UnaryOperator.identity();
+  /** Hard coding may change the order of a block's rows if they are to be grouped. */
+  ShuffleBlockCodec(List<DataType> types, boolean isForGrouping) {
+    this.isForGrouping = isForGrouping;
+    this.sorter = isForGrouping ? new BlockSorter(types)::sort : UnaryOperator.identity();
     this.types = types;
     this.columns = new BlockCodec(types);
   }
 
+  boolean isForGrouping() {
+    return isForGrouping;
+  }
+
   byte[] encode(BlockRows rows, CodingLevel level) {
     boolean hard = level.includes(CodingLevel.ENTROPY);
-    Batch batch = rows.toBatch(new RowUnpacker(types), VectorArena.HEAP);
+    VectorArena arena = VectorArena.reusing();
+    Batch batch = rows.toBatch(new RowUnpacker(types), arena);
     byte[] block = columns.encode(hard ? sorter.apply(batch) : batch, level);
+    arena.recycle();
     byte form = hard ? ENTROPY_CODED : LIGHTLY_CODED;
     return ByteBuffer.allocate(1 + block.length).put(form).put(block).array();
   }
@@ -71,8 +79,13 @@ public final class ShuffleBlockCodec {
    * @throws StowageException {@code DATA_CORRUPTED} if the block is damaged
    */
   public BlockRows decode(byte[] block) {
+    return decode(block, VectorArena.HEAP);
+  }
+
+  /** Likewise, into arrays that an arena lends. */
+  public BlockRows decode(byte[] block, VectorArena arena) {
     if (block.length > 0 && block[0] != PACKED) {
-      return new BlockRows.Decoded(columns.decode(block, 1, block.length - 1));
+      return new BlockRows.Decoded(columns.decode(block, 1, block.length - 1, arena));
     }
     ByteBuffer bytes = ByteBuffer.wrap(block);
     if (block.length <= CHECKED_FROM || bytes.getInt(1) != checksum(block)) {

@@ -66,12 +66,11 @@ public final class LinkPressure {
     return isLimit() || (diskWaitShare.getAsDouble() > MOSTLY_WAITING && coresAreIdle());
   }
 
-  /** The level for rows that go to a worker whose link is in this state; empty for packed rows. */
+  /** The level for rows that go to a worker whose link is in this state; empty if both are free. */
   public Optional<CodingLevel> levelFor(LinkState reader) {
-    if (reader == LinkState.LIMIT || isLimit()) {
-      return Optional.of(affordableLevel());
-    }
-    return reader == LinkState.FAST ? Optional.empty() : Optional.of(CodingLevel.FAST);
+    return reader == LinkState.LIMIT || isLimit()
+        ? Optional.of(affordableLevel())
+        : Optional.empty();
   }
 
   /** Encodes outside any task, and counts that as the use of a core. */

@@ -55,15 +55,6 @@ final class LinkSpeedMeter {
     return OptionalLong.of((long) (best * LATE_NANOS));
   }
 
-  /** Whether one request, with its holder's work, shows that the link is fast. */
-  static boolean provesFast(long bytes, long delayNanos) {
-    return bytes - BURST_BYTES > FAST_BYTES_PER_NANO * delayNanos;
-  }
-
-  static boolean castsDoubt(long bytes, long delayNanos) {
-    return bytes > BURST_BYTES && delayNanos > LATE_NANOS;
-  }
-
   boolean wasSlowRecently(long now) {
     return slowAt.isPresent() && now - slowAt.getAsLong() < SLOW_MEMORY_NANOS;
   }

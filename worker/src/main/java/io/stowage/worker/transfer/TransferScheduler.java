@@ -14,7 +14,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
 
 /**
  * Decides when each of a worker's transfers may make its next request: a fetch of exchange blocks,
@@ -54,7 +53,7 @@ public final class TransferScheduler {
   private final TransferRequestQueue uploads;
   private final LinkSpeedMeter speed = new LinkSpeedMeter();
   private long unscheduledBytes;
-  private boolean provenFast;
+
   private final DecayingAverage pressure;
 
   /** A transfer's place in the order. Transfers that are useful only together share one. */
@@ -128,27 +127,8 @@ public final class TransferScheduler {
         && (load().isBusy() || speed.wasSlowRecently(nanoClock.getAsLong()));
   }
 
-  /** A link counts as fast from one fast request until a slow one, or until it is the limit. */
-  public synchronized LinkState linkState() {
-    if (compressionPays()) {
-      provenFast = false;
-      return LinkState.LIMIT;
-    }
-    return provenFast ? LinkState.FAST : LinkState.UNPROVEN;
-  }
-
-  /** Learns the link's speed from a call that has just been made, and returns that call. */
-  public <R> CompletableFuture<R> timed(CompletableFuture<R> call, ToLongFunction<R> carriedBytes) {
-    long startedAt = nanoClock.getAsLong();
-    var _ = call.thenAccept(answer -> observeSpeed(carriedBytes.applyAsLong(answer), startedAt));
-    return call;
-  }
-
-  private synchronized void observeSpeed(long bytes, long startedAt) {
-    long delay = nanoClock.getAsLong() - startedAt;
-    provenFast =
-        LinkSpeedMeter.provesFast(bytes, delay)
-            || (provenFast && !LinkSpeedMeter.castsDoubt(bytes, delay));
+  public LinkState linkState() {
+    return compressionPays() ? LinkState.LIMIT : LinkState.FREE;
   }
 
   /**

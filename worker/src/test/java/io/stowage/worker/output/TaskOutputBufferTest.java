@@ -235,7 +235,7 @@ class TaskOutputBufferTest {
   @Test
   void aPackedBlockIsRefusedIfDamagedAndUnreadableOnceReleased() {
     var space = new TaskOutputMemoryBudget(new MemoryPool(1 << 30), folder);
-    TaskOutputBuffer output = output(rows(700, new Random(1)), planned(hash(2), false), space);
+    TaskOutputBuffer output = output(rows(700, new Random(1)), planned(hash(2), true), space);
     PartitionedTaskOutput partitioned =
         partition(output, MaterializedScan.whole(0, COLUMNS), hash(2), KEY);
     OutputBlock block = partitioned.blocks(0).getFirst();

@@ -17,7 +17,7 @@ class LinkPressureTest {
     assertThat(pressure(0.2, 0).codingLevel()).isEqualTo(CodingLevel.STANDARD);
     assertThat(pressure(0.2, 0.8).codingLevel()).isEqualTo(CodingLevel.PREDICTED);
     assertThat(pressure(1, 0.8).codingLevel()).isEqualTo(CodingLevel.STANDARD);
-    assertThat(pressure(0.2, 0).levelFor(LinkState.FAST)).isEmpty();
+    assertThat(pressure(0.2, 0).levelFor(LinkState.FREE)).isEmpty();
     assertThat(pressure(0.7, 0).levelFor(LinkState.LIMIT)).contains(CodingLevel.ENTROPY);
   }
 }

@@ -3,7 +3,6 @@ package io.stowage.worker.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.model.table.WorkerId;
-import io.stowage.protocol.link.LinkState;
 import io.stowage.protocol.link.TransferPriority;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,23 +29,6 @@ class TransferSchedulerTest {
   private final BlockingQueue<Started> started = new LinkedBlockingQueue<>();
 
   private record Started(String name, CompletableFuture<Void> answer) {}
-
-  @Test
-  void aLinkIsFastFromAFastLargeAnswerUntilASlowOne() {
-    AtomicLong nanos = new AtomicLong();
-    TransferScheduler timing = new TransferScheduler(1 << 20, nanos::get);
-    List<LinkState> states = new ArrayList<>();
-    for (long[] bytesAndMillis :
-        new long[][] {{100_000, 0}, {1_000_000, 5}, {100, 900}, {1_000_000, 900}}) {
-      CompletableFuture<Long> call = timing.timed(new CompletableFuture<>(), bytes -> bytes);
-      nanos.addAndGet(bytesAndMillis[1] * 1_000_000);
-      call.complete(bytesAndMillis[0]);
-      states.add(timing.linkState());
-    }
-
-    assertThat(states)
-        .containsExactly(LinkState.UNPROVEN, LinkState.FAST, LinkState.FAST, LinkState.UNPROVEN);
-  }
 
   @Test
   void theWindowSettlesAtWhatTheLinkCarriesInTheTargetDelay() {

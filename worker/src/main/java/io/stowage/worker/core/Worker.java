@@ -58,6 +58,7 @@ import io.stowage.worker.text.CopyChunkLoader;
 import io.stowage.worker.text.QueuedCopyChunk;
 import io.stowage.worker.text.ResultRowFormatter;
 import io.stowage.worker.transfer.LinkPressure;
+import io.stowage.worker.transfer.LinkUser;
 import io.stowage.worker.transfer.TransferScheduler;
 import java.nio.ByteBuffer;
 import java.time.Instant;
@@ -349,7 +350,7 @@ public final class Worker implements WorkerApi, AutoCloseable {
     return answer(
         () -> {
           CompletableFuture<Double> sent =
-              sender.send(files, new ReplicaSender.Route(to, priority));
+              sender.send(files, new ReplicaSender.Route(to, priority, LinkUser.REPAIR));
           CompletableFuture<Optional<TaskFault>> outcome =
               sent.handle((_, failure) -> Optional.ofNullable(failure).map(services::faultOf));
           var _ = outcome.whenComplete((_, _) -> sent.cancel(false));

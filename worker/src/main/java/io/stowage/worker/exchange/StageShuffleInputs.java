@@ -14,6 +14,7 @@ import io.stowage.model.type.DataType;
 import io.stowage.protocol.link.FingerprintQuery;
 import io.stowage.protocol.link.FutureCombinators;
 import io.stowage.protocol.link.TransferPriority;
+import io.stowage.worker.transfer.LinkUser;
 import io.stowage.worker.transfer.TransferScheduler;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -61,7 +62,10 @@ public final class StageShuffleInputs implements CloseableResource {
     for (Task task : tasks) {
       var own = Objects.requireNonNull(requests.get(task.id()));
       expectedBytes += expectedBytes(own);
-      var rank = exchangeContext.transfers().rank(TransferPriority.FOREGROUND, expectedBytes);
+      var rank =
+          exchangeContext
+              .transfers()
+              .rank(TransferPriority.FOREGROUND, LinkUser.of(stage), expectedBytes);
       own.forEach((receiver, wanted) -> receiver.add(task, wanted, rank, isLarge));
     }
   }

@@ -44,7 +44,7 @@ final class ChunkPipeline implements AutoCloseable {
     this.expectedBytes = Math.max(1, bytes);
     this.sender = sender;
     this.route = route;
-    this.rank = sender.transfers().rank(route.priority(), bytes);
+    this.rank = sender.transfers().rank(route.priority(), route.user(), bytes);
     this.cancelled = cancelled;
     this.unpackedBytes = bytes;
     this.room = sender.transfers().uploadBytes(route.priority());

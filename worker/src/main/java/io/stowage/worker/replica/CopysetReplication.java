@@ -9,6 +9,7 @@ import io.stowage.protocol.link.ComputedCopyOutcome;
 import io.stowage.protocol.link.FutureCombinators;
 import io.stowage.protocol.link.TransferPriority;
 import io.stowage.protocol.rpc.FailureUnwrapper;
+import io.stowage.worker.transfer.LinkUser;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -72,11 +73,7 @@ final class CopysetReplication {
   private int leftToRepair;
   private String lastRefusal = "";
 
-  private record Hop(WorkerId from, WorkerId to, TransferPriority priority, boolean computed) {
-    ReplicaSender.Route route() {
-      return new ReplicaSender.Route(to, priority);
-    }
-  }
+  private record Hop(WorkerId from, WorkerId to, TransferPriority priority, boolean computed) {}
 
   CopysetReplication(
       ReplicaSender sender,
@@ -242,10 +239,11 @@ final class CopysetReplication {
   }
 
   private void send(Hop hop, ReplicaSendBatch batch) {
+    var route = new ReplicaSender.Route(hop.to(), hop.priority(), LinkUser.of(task.stage()));
     if (!hop.from().equals(self)) {
-      follow(hop, sender.sendFrom(files, hop.from(), hop.route()));
+      follow(hop, sender.sendFrom(files, hop.from(), route));
     } else if (!hop.computed()) {
-      follow(hop, batch.add(task, files, hop.route(), unsent -> stopToCompute(hop.to(), unsent)));
+      follow(hop, batch.add(task, files, route, unsent -> stopToCompute(hop.to(), unsent)));
     } else if (hop.priority() == TransferPriority.BACKGROUND) {
       followComputing(
           hop, sender.askToCompute(List.of(task), hop.to(), true).thenApply(List::getFirst));

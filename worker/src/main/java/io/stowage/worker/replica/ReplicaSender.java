@@ -14,6 +14,7 @@ import io.stowage.protocol.link.WorkerApiProvider;
 import io.stowage.storage.store.DamagedFileException;
 import io.stowage.storage.store.LocalDataFileStore;
 import io.stowage.worker.transfer.LinkCompression;
+import io.stowage.worker.transfer.LinkUser;
 import io.stowage.worker.transfer.TransferScheduler;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -54,8 +55,8 @@ public final class ReplicaSender implements AutoCloseable {
   private final Semaphore furtherChunks = new Semaphore(FURTHER_CHUNKS);
   private volatile boolean closed;
 
-  /** Where files go, and how urgently. */
-  public record Route(WorkerId to, TransferPriority priority) {}
+  /** Where files go, how urgently, and for whom. */
+  public record Route(WorkerId to, TransferPriority priority, LinkUser user) {}
 
   /** Chunks are compressed while {@code compress} says so. */
   public ReplicaSender(

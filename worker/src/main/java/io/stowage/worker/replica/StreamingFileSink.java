@@ -7,6 +7,7 @@ import io.stowage.protocol.link.TransferPriority;
 import io.stowage.storage.store.DataFileSink;
 import io.stowage.storage.store.LocalDataFileStore;
 import io.stowage.storage.store.LocalFileWriter;
+import io.stowage.worker.transfer.LinkUser;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
@@ -41,10 +42,11 @@ public final class StreamingFileSink implements DataFileSink {
       LocalDataFileStore store,
       ReplicaSender sender,
       Optional<WorkerId> target,
+      LinkUser user,
       BooleanSupplier paused) {
     this.store = store;
     this.sender = sender;
-    this.route = target.map(to -> new ReplicaSender.Route(to, TransferPriority.FOREGROUND));
+    this.route = target.map(to -> new ReplicaSender.Route(to, TransferPriority.FOREGROUND, user));
     this.paused = paused;
   }
 

@@ -15,6 +15,7 @@ import io.stowage.storage.store.DataFileSink;
 import io.stowage.storage.store.LocalDataFileStore;
 import io.stowage.storage.store.StagedFiles;
 import io.stowage.storage.write.WrittenFile;
+import io.stowage.worker.transfer.LinkUser;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -56,7 +57,8 @@ public final class WritingTask {
     this.policy = policy;
     this.targets = commonTargets(task);
     this.sink =
-        new StreamingFileSink(store, sender, targets.stream().findFirst(), this::mayCompute);
+        new StreamingFileSink(
+            store, sender, targets.stream().findFirst(), LinkUser.of(stage), this::mayCompute);
     this.runningClock = () -> System.nanoTime() - checkpoint.suspendedNanos();
     this.startedAt = runningClock.getAsLong();
   }

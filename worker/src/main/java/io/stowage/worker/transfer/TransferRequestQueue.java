@@ -6,10 +6,9 @@ import io.stowage.worker.transfer.TransferScheduler.Request;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * The requests of one direction, waiting or in flight. Those in flight must fit the {@link
@@ -19,13 +18,13 @@ import java.util.concurrent.CompletableFuture;
 final class TransferRequestQueue {
   private static final int FEWEST_IN_FLIGHT = 2;
   private static final int MOST_IN_FLIGHT = 32;
+  private static final Comparator<Entry> SOONEST_DUE_FIRST =
+      Comparator.<Entry>comparingLong(each -> each.request.rank().dueNanos())
+          .thenComparingLong(each -> each.arrival);
 
   private final CongestionWindow window;
-  private final NavigableSet<Entry> waiting =
-      new TreeSet<>(
-          Comparator.<Entry, TransferPriority>comparing(each -> each.request.rank().priority())
-              .thenComparingLong(each -> each.request.rank().dueNanos())
-              .thenComparingLong(each -> each.arrival));
+  private final FairLinkQueue<Entry> foreground = new FairLinkQueue<>(SOONEST_DUE_FIRST);
+  private final FairLinkQueue<Entry> background = new FairLinkQueue<>(SOONEST_DUE_FIRST);
   private final Map<WorkerId, Long> bytesByPeer = new HashMap<>();
   private final Map<WorkerId, Integer> requestsByPeer = new HashMap<>();
   private long arrivals;
@@ -38,6 +37,7 @@ final class TransferRequestQueue {
   final class Entry {
     final Request request;
     private final long arrival = arrivals++;
+    private boolean isWaiting = true;
     private boolean inFlight;
     private long deliveredBefore;
 
@@ -50,7 +50,9 @@ final class TransferRequestQueue {
 
     /** Counts it as in flight, whether or not there is room. */
     void start() {
-      if (waiting.remove(this)) {
+      if (isWaiting) {
+        isWaiting = false;
+        queue().start(request.rank().user(), this, request.bytes());
         inFlight = true;
         deliveredBefore = bytesDelivered;
         count(1);
@@ -67,11 +69,16 @@ final class TransferRequestQueue {
 
     void leave() {
       foregroundBacklog -= request.foregroundBytes();
-      waiting.remove(this);
+      isWaiting = false;
+      queue().remove(request.rank().user(), this);
       requestsByPeer.computeIfPresent(request.peer(), (_, count) -> count == 1 ? null : count - 1);
       if (inFlight) {
         count(-1);
       }
+    }
+
+    private FairLinkQueue<Entry> queue() {
+      return request.rank().priority() == TransferPriority.FOREGROUND ? foreground : background;
     }
 
     private void count(int sign) {
@@ -96,7 +103,7 @@ final class TransferRequestQueue {
 
   Entry add(Request request) {
     Entry entry = new Entry(request);
-    waiting.add(entry);
+    entry.queue().add(request.rank().user(), entry);
     requestsByPeer.merge(request.peer(), 1, Integer::sum);
     foregroundBacklog += request.foregroundBytes();
     return entry;
@@ -107,19 +114,19 @@ final class TransferRequestQueue {
    * not over one that is too large.
    */
   Optional<Entry> startNext(boolean backgroundToo) {
-    for (Entry entry : waiting) {
-      Request request = entry.request;
-      if (!hasRoomFor(request)
-          || (request.rank().priority() == TransferPriority.BACKGROUND && !backgroundToo)) {
-        break;
-      }
-      long atPeer = bytesByPeer.getOrDefault(request.peer(), 0L);
-      if (atPeer < window.bytes() / Math.max(2, requestsByPeer.size())) {
-        entry.start();
-        return Optional.of(entry);
-      }
-    }
-    return Optional.empty();
+    Predicate<Entry> isNext =
+        entry -> !hasRoomFor(entry.request) || isBelowItsShare(entry.request.peer());
+    Optional<Entry> next =
+        foreground
+            .first(isNext)
+            .or(() -> backgroundToo ? background.first(isNext) : Optional.empty())
+            .filter(entry -> hasRoomFor(entry.request));
+    next.ifPresent(Entry::start);
+    return next;
+  }
+
+  private boolean isBelowItsShare(WorkerId peer) {
+    return bytesByPeer.getOrDefault(peer, 0L) < window.bytes() / Math.max(2, requestsByPeer.size());
   }
 
   private boolean hasRoomFor(Request request) {

@@ -20,10 +20,11 @@ import java.util.function.Supplier;
  * or a chunk of a file's copy. A link carries both directions at once, so downloads and uploads
  * each have a {@link TransferRequestQueue} with its own window.
  *
- * <p>Waiting requests go in the order of their {@link Rank}. Each transfer is due when a link of 10
- * MB/s would have carried it. Suppose that a download of 100 MB starts at 0 s: it is due at 10 s.
- * One of 1 MB that starts at 3 s is due at 3.1 s and overtakes it, but nothing that starts after 10
- * s does. So small jobs are not held up by large ones, and large ones do not starve.
+ * <p>Pools and their users {@linkplain FairLinkQueue share} each direction. One user's requests go
+ * in the order in which they are due. Each transfer is due when a link of 10 MB/s would have
+ * carried it. Suppose that a download of 100 MB starts at 0 s: it is due at 10 s. One of 1 MB that
+ * starts at 3 s is due at 3.1 s and overtakes it, but nothing that starts after 10 s does. So small
+ * jobs are not held up by large ones, and large ones do not starve.
  *
  * <p>Background requests wait while the foreground has more to move than a window holds. That goes
  * for downloads too: in an exchange, a worker sends about as much as it receives.
@@ -57,7 +58,7 @@ public final class TransferScheduler {
   private final DecayingAverage pressure;
 
   /** A transfer's place in the order. Transfers that are useful only together share one. */
-  public record Rank(TransferPriority priority, long dueNanos) {}
+  public record Rank(TransferPriority priority, LinkUser user, long dueNanos) {}
 
   /**
    * One step of a transfer.
@@ -81,8 +82,8 @@ public final class TransferScheduler {
   }
 
   /** The rank of a transfer of about so many bytes that starts now. */
-  public Rank rank(TransferPriority priority, long bytes) {
-    return new Rank(priority, nanoClock.getAsLong() + bytes * NOMINAL_NANOS_PER_BYTE);
+  public Rank rank(TransferPriority priority, LinkUser user, long bytes) {
+    return new Rank(priority, user, nanoClock.getAsLong() + bytes * NOMINAL_NANOS_PER_BYTE);
   }
 
   /** How much one fetch should ask for. */

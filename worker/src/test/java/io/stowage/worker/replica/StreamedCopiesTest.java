@@ -12,6 +12,7 @@ import io.stowage.protocol.link.WorkerApi;
 import io.stowage.storage.store.FileInventoryEntry;
 import io.stowage.storage.store.LocalDataFileStore;
 import io.stowage.storage.store.LocalFileWriter;
+import io.stowage.worker.transfer.LinkUser;
 import io.stowage.worker.transfer.TransferScheduler;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
@@ -58,7 +59,7 @@ class StreamedCopiesTest {
     var transfers = new TransferScheduler(MB, System::nanoTime);
     sender =
         new ReplicaSender(source, new HungReadGuard(source), _ -> link, transfers, () -> false);
-    sink = new StreamingFileSink(source, sender, Optional.of(TO), () -> false);
+    sink = new StreamingFileSink(source, sender, Optional.of(TO), LinkUser.REPAIR, () -> false);
   }
 
   @Test
@@ -115,7 +116,7 @@ class StreamedCopiesTest {
     var _ = sink.stop();
     var file =
         new DataFile(ID, RoutingInterval.ALL, 0, 1, writer.size(), writer.checksum(), List.of());
-    var route = new ReplicaSender.Route(TO, TransferPriority.FOREGROUND);
+    var route = new ReplicaSender.Route(TO, TransferPriority.FOREGROUND, LinkUser.REPAIR);
     sender.sendOutput(List.of(file), route, id -> sink.takeOver(id, TO), _ -> false).join();
     return file;
   }

@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.TransferPriority;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -28,7 +32,34 @@ class TransferSchedulerTest {
 
   private final BlockingQueue<Started> started = new LinkedBlockingQueue<>();
 
+  private LinkUser user = new LinkUser("default", 1, "ann");
+
   private record Started(String name, CompletableFuture<Void> answer) {}
+
+  @Test
+  void aFullLinkIsSharedByPoolAndThenByUser() throws InterruptedException {
+    Deque<Started> inFlight = new ArrayDeque<>(fillWindow());
+    for (LinkUser each :
+        List.of(
+            new LinkUser("etl", 4, "ann"),
+            new LinkUser("etl", 4, "bob"),
+            new LinkUser("ad_hoc", 1, "cy"))) {
+      user = each;
+      for (int i = 0; i < (each.user().equals("bob") ? 50 : 200); i++) {
+        submit(
+            each.user(), TransferPriority.FOREGROUND, new WorkerId("peer" + i + each.user()), MB);
+      }
+    }
+
+    Map<String, Integer> served = new HashMap<>();
+    for (int i = 0; i < 50; i++) {
+      inFlight.remove().answer().complete(null);
+      inFlight.add(started.take());
+      served.merge(inFlight.getLast().name(), 1, Integer::sum);
+    }
+    Map.of("ann", 20, "bob", 20, "cy", 10)
+        .forEach((name, due) -> assertThat(served.get(name)).as(name).isBetween(due - 4, due + 4));
+  }
 
   @Test
   void theWindowSettlesAtWhatTheLinkCarriesInTheTargetDelay() {
@@ -117,7 +148,8 @@ class TransferSchedulerTest {
 
   private void deliverAfter(long millis) {
     var request =
-        new TransferScheduler.Request(scheduler.rank(TransferPriority.FOREGROUND, MB), A, MB, MB);
+        new TransferScheduler.Request(
+            scheduler.rank(TransferPriority.FOREGROUND, user, MB), A, MB, MB);
     scheduler
         .download(
             request, () -> CompletableFuture.completedFuture(clock.addAndGet(millis * 1_000_000)))
@@ -154,10 +186,12 @@ class TransferSchedulerTest {
     var _ =
         priority == TransferPriority.FOREGROUND
             ? scheduler.download(
-                new TransferScheduler.Request(scheduler.rank(priority, bytes), peer, MB, bytes),
+                new TransferScheduler.Request(
+                    scheduler.rank(priority, user, bytes), peer, MB, bytes),
                 call)
             : scheduler.upload(
-                new TransferScheduler.Request(scheduler.rank(priority, bytes), peer, MB, bytes),
+                new TransferScheduler.Request(
+                    scheduler.rank(priority, user, bytes), peer, MB, bytes),
                 call);
   }
 }

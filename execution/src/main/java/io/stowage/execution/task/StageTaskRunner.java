@@ -1,5 +1,6 @@
 package io.stowage.execution.task;
 
+import io.stowage.columns.codec.CodingLevel;
 import io.stowage.columns.vector.Batch;
 import io.stowage.execution.memory.MemoryReservation;
 import io.stowage.execution.operator.BatchOperator;
@@ -7,11 +8,13 @@ import io.stowage.execution.operator.CloseableResource;
 import io.stowage.execution.operator.CoalesceBatchesOperator;
 import io.stowage.execution.operator.TaskCheckpoint;
 import io.stowage.execution.operator.TaskContext;
+import io.stowage.execution.sort.CompressionSortOperator;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.external.ExternalOutput;
 import io.stowage.model.external.WrittenObject;
 import io.stowage.model.plan.DeletionVectorWrite;
+import io.stowage.model.plan.HashAggregate;
 import io.stowage.model.plan.PhysicalOperator;
 import io.stowage.model.plan.TableWrite;
 import io.stowage.model.stage.Stage;
@@ -86,8 +89,11 @@ public final class StageTaskRunner implements CloseableResource {
     try (wideRowMemory;
         TaskContext context = resources.newContext(links.checkpoint());
         BatchOperator rows =
-            new CoalesceBatchesOperator(
-                new OperatorTreeBuilder(context, leaves, metrics, builds).build(root))) {
+            orderedToCompress(
+                new CoalesceBatchesOperator(
+                    new OperatorTreeBuilder(context, leaves, metrics, builds).build(root)),
+                task,
+                context)) {
       contexts.add(context);
       Output output =
           switch (stage.plan().operator()) {
@@ -119,6 +125,26 @@ public final class StageTaskRunner implements CloseableResource {
               output.scales());
       return new TaskResult(report, files);
     }
+  }
+
+  /**
+   * The groups of an exchange come in no useful order, so their files may have the one that makes
+   * them smallest. No holder computes such a task's copies, so the choice need not be repeatable.
+   */
+  private BatchOperator orderedToCompress(BatchOperator rows, Task task, TaskContext context) {
+    CodingLevel level = resources.writePolicy().get().level();
+    boolean isOrderFree =
+        stage.plan().operator() instanceof TableWrite plan
+            && task.externalOutput().isEmpty()
+            && plan.write().order().isEmpty()
+            && plan.layout().order().isEmpty()
+            && plan.layout().subpartitioning().isEmpty()
+            && stage.plan().input().delivered().order().isEmpty()
+            && task.sources().values().stream().anyMatch(TaskInput.Senders.class::isInstance)
+            && stage.plan().nodes().anyMatch(node -> node.operator() instanceof HashAggregate);
+    return isOrderFree && level.includes(CodingLevel.ENTROPY)
+        ? new CompressionSortOperator(context, level, rows)
+        : rows;
   }
 
   /** The rows that its tasks, finished or not, have scanned so far. */

@@ -7,6 +7,7 @@ import io.stowage.columns.row.RowPage;
 import io.stowage.columns.row.RowUnpacker;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.VectorArena;
+import io.stowage.execution.sort.CompressionSorter;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.type.DataType;
@@ -39,7 +40,10 @@ public final class ShuffleBlockCodec {
   /** Hard coding may change the order of a block's rows if they are to be grouped. */
   ShuffleBlockCodec(List<DataType> types, boolean isForGrouping) {
     this.isForGrouping = isForGrouping;
-    this.sorter = isForGrouping ? new BlockSorter(types)::sort : UnaryOperator.identity();
+    this.sorter =
+        isForGrouping
+            ? new CompressionSorter(types, CodingLevel.STANDARD)::sort
+            : UnaryOperator.identity();
     this.types = types;
     this.columns = new BlockCodec(types);
   }

@@ -80,7 +80,7 @@ final class FairLinkQueue<R> {
   void start(LinkUser user, R request, long bytes) {
     long largestShare = root.children.keySet().stream().mapToLong(LinkUser::share).max().orElse(0);
     root.serve(user.poolKey(), bytes / user.poolWeight(largestShare))
-        .serve(user, bytes)
+        .serve(user, (double) bytes)
         .waiting
         .remove(request);
   }

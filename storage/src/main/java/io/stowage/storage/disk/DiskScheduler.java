@@ -1,7 +1,7 @@
 package io.stowage.storage.disk;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.lang.foreign.Arena;
 import java.nio.channels.FileChannel;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -16,7 +16,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * kernel's page cache, where the reader then finds them. So reading ahead takes none of a task's
  * memory, and a request that fails or is skipped costs only time.
  *
- * <p>While files are cached already, that would only add a copy and a change of threads. So the
+ * <p>While files are cached already, that would only add a mapping and a change of threads. So the
  * scheduler starts at the first slow read, and rests again after a series of quick requests.
  */
 final class DiskScheduler {
@@ -35,9 +35,6 @@ final class DiskScheduler {
 
   /** A reader waits no longer for a request, which may be queued behind others that hang. */
   private static final long PATIENCE_NANOS = 2_000_000_000L;
-
-  private static final ThreadLocal<ByteBuffer> DISCARDED =
-      ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(LARGEST_REQUEST_BYTES));
 
   private final Executor threads =
       new ThreadPoolExecutor(
@@ -69,16 +66,16 @@ final class DiskScheduler {
   }
 
   private void serve(FileChannel file, ByteRange range, CompletableFuture<Boolean> done) {
-    try {
+    try (Arena mapping = Arena.ofConfined()) {
       if (!done.isDone()) {
-        ByteBuffer buffer = DISCARDED.get().clear().limit((int) range.length());
         long start = System.nanoTime();
-        file.read(buffer, range.position());
+        // After a read of this size, the kernel would go on into columns that nobody wants.
+        file.map(FileChannel.MapMode.READ_ONLY, range.position(), range.length(), mapping).load();
         if (!noteIfSlow(range.length(), System.nanoTime() - start)) {
           requestsUntilRest.decrementAndGet();
         }
       }
-    } catch (IOException | OutOfMemoryError _) {
+    } catch (IOException | UnsupportedOperationException | InternalError | OutOfMemoryError _) {
       // The reader meets any lasting error itself, and knows what it means for its file.
     } finally {
       stuck = false;

@@ -7,6 +7,7 @@ import io.stowage.protocol.remote.CoordinatorDiscovery;
 import io.stowage.protocol.rpc.ClusterSecrets;
 import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.rpc.RpcTransport;
+import io.stowage.worker.node.MachineLoadMeter;
 import io.stowage.worker.node.WorkerConfig;
 import io.stowage.worker.node.WorkerNode;
 import io.stowage.worker.replica.ComputedCopyMode;
@@ -37,7 +38,8 @@ record WorkerNodeRunner(WorkerNode worker) implements RunningNode {
                 node.folders(),
                 secrets,
                 node.kernel(),
-                computedCopyMode())));
+                computedCopyMode(),
+                new MachineLoadMeter())));
   }
 
   private static ComputedCopyMode computedCopyMode() {

@@ -153,7 +153,8 @@ public final class Worker implements WorkerApi, AutoCloseable {
     TransferScheduler transfers = new TransferScheduler(space.messageBytes(), System::nanoTime);
     TaskScheduler scheduler = new TaskScheduler(self + "-task", spec.cores(), memory);
     LinkPressure pressure =
-        new LinkPressure(transfers, scheduler::busyShare, scheduler::diskWaitShare, cores);
+        new LinkPressure(
+            transfers, scheduler::busyShare, scheduler::diskWaitShare, spec.machineLoad(), cores);
     sender =
         new ReplicaSender(
             store,

@@ -5,6 +5,7 @@ import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.worker.replica.ComputedCopyMode;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.DoubleSupplier;
 
 /**
  * How to run a worker.
@@ -17,6 +18,7 @@ import java.util.List;
  * @param memory the bytes that its operators and task outputs may use; the heap must be larger
  * @param data its folders, one for each disk
  * @param kernel identifies the running kernel, or is empty if an operator has named the machine
+ * @param machineLoad the share of the machine's cores that anything has recently used
  */
 public record WorkerConfig(
     String name,
@@ -31,7 +33,8 @@ public record WorkerConfig(
     List<Path> data,
     ClusterSecrets secrets,
     String kernel,
-    ComputedCopyMode computedCopies) {
+    ComputedCopyMode computedCopies,
+    DoubleSupplier machineLoad) {
   /** A worker with one disk, whose machine an operator has named. */
   public WorkerConfig(
       String name,
@@ -58,7 +61,8 @@ public record WorkerConfig(
         List.of(data),
         secrets,
         "",
-        ComputedCopyMode.AUTO);
+        ComputedCopyMode.AUTO,
+        () -> 0);
   }
 
   public WorkerConfig {

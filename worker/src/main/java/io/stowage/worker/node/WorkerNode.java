@@ -50,7 +50,12 @@ public final class WorkerNode implements AutoCloseable {
     worker =
         new Worker(
             new WorkerResourceSpec(
-                id, folders.paths(), config.cores(), config.memory(), config.computedCopies()),
+                id,
+                folders.paths(),
+                config.cores(),
+                config.memory(),
+                config.computedCopies(),
+                config.machineLoad()),
             peers,
             MONOTONIC_CLOCK,
             OperatorObserverFactory.NONE);

@@ -23,19 +23,23 @@ public final class LinkPressure {
   private final TransferScheduler transfers;
   private final DoubleSupplier busyShare;
   private final DoubleSupplier diskWaitShare;
+  private final DoubleSupplier machineLoad;
   private final int cores;
   private final DecayingAverage codingShare =
       new DecayingAverage(Duration.ofSeconds(1), System.nanoTime());
   private int coders;
 
   /**
-   * The shares are of the cores: those that recently ran tasks, and whose tasks waited for a disk.
+   * The shares are of the cores: those that recently ran tasks, whose tasks waited for a disk, and
+   * that anything on the machine used.
    */
   public LinkPressure(
       TransferScheduler transfers,
       DoubleSupplier busyShare,
       DoubleSupplier diskWaitShare,
+      DoubleSupplier machineLoad,
       int cores) {
+    this.machineLoad = machineLoad;
     this.diskWaitShare = diskWaitShare;
     this.cores = cores;
     this.transfers = transfers;
@@ -91,7 +95,7 @@ public final class LinkPressure {
   }
 
   private double usedShare() {
-    return busyShare.getAsDouble() + countCoders(0);
+    return Math.max(busyShare.getAsDouble() + countCoders(0), machineLoad.getAsDouble());
   }
 
   private CodingLevel affordableLevel() {

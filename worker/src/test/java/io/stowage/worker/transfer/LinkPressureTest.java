@@ -9,7 +9,16 @@ import org.junit.jupiter.api.Test;
 class LinkPressureTest {
   private static LinkPressure pressure(double busy, double waitingForDisk) {
     return new LinkPressure(
-        new TransferScheduler(1 << 20, () -> 0), () -> busy, () -> waitingForDisk, 1);
+        new TransferScheduler(1 << 20, () -> 0), () -> busy, () -> waitingForDisk, () -> 0, 1);
+  }
+
+  @Test
+  void anIdleWorkerOnAFullMachineSpendsNoTimeOnBytes() {
+    var pressure =
+        new LinkPressure(
+            new TransferScheduler(1 << 20, () -> 0), () -> 0.2, () -> 0, () -> 0.95, 1);
+    assertThat(pressure.levelFor(LinkState.LIMIT)).contains(CodingLevel.STANDARD);
+    assertThat(pressure.coresAreIdle()).isFalse();
   }
 
   @Test

@@ -129,7 +129,8 @@ final class SimulatedCluster {
               List.of(host.disk().root()),
               SECRETS,
               "",
-              computedCopies);
+              computedCopies,
+              () -> 0);
       workers.put(host.id(), process);
       process.start(() -> startedWorkers.add(WorkerNode.start(config)));
     }

@@ -1,0 +1,28 @@
+package io.stowage.worker.node;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.function.DoubleSupplier;
+
+/**
+ * The share of the machine's processor time, or of its container's, that was recently used. Unlike
+ * a worker's own count it includes other workers, the compilers and the kernel.
+ */
+public final class MachineLoadMeter implements DoubleSupplier {
+  private static final long PERIOD_NANOS = 1_000_000_000L;
+
+  private final OperatingSystemMXBean system =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+  private long measuredAt = System.nanoTime() - PERIOD_NANOS;
+  private double share;
+
+  @Override
+  public synchronized double getAsDouble() {
+    if (System.nanoTime() - measuredAt >= PERIOD_NANOS) {
+      measuredAt = System.nanoTime();
+      double load = system.getCpuLoad();
+      share = load > 0 ? load : 0;
+    }
+    return share;
+  }
+}

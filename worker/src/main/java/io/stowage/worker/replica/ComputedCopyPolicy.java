@@ -16,13 +16,23 @@ public record ComputedCopyPolicy(ComputedCopyMode mode, LinkPressure pressure, i
   /** A task uses one core, so it may take this many times as long as an empty link would. */
   private static final int MOST_CORES_COUNTED = 8;
 
+  /**
+   * Other jobs wait for a full link, and nothing waits for an idle core, whose time is worth this
+   * many times less.
+   */
+  private static final int IDLE_CORE_DISCOUNT = 4;
+
   /** Whether a task would be worth computing if it were quick. */
   boolean savesTheLink() {
     return mode == ComputedCopyMode.ALWAYS || (mode == ComputedCopyMode.AUTO && pressure.isLimit());
   }
 
   boolean pays(long taskNanos, long unsentBytes) {
-    double computingSeconds = taskNanos / 1e9 / Math.min(cores, MOST_CORES_COUNTED);
+    double computingSeconds =
+        taskNanos
+            / 1e9
+            / Math.min(cores, MOST_CORES_COUNTED)
+            / (pressure.coresAreMostlyIdle() ? IDLE_CORE_DISCOUNT : 1);
     return mode == ComputedCopyMode.ALWAYS
         || (unsentBytes >= FEWEST_BYTES
             && computingSeconds < unsentBytes / pressure.bytesPerSecond());

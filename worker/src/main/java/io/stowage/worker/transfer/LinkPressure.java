@@ -56,6 +56,10 @@ public final class LinkPressure {
     return transfers.uploadBytesPerSecond();
   }
 
+  public boolean coresAreMostlyIdle() {
+    return usedShare() < MOSTLY_IDLE;
+  }
+
   public boolean coresAreIdle() {
     return usedShare() < PARTLY_IDLE;
   }
@@ -99,7 +103,7 @@ public final class LinkPressure {
   }
 
   private CodingLevel affordableLevel() {
-    if (usedShare() < MOSTLY_IDLE) {
+    if (coresAreMostlyIdle()) {
       return CodingLevel.PREDICTED;
     }
     return coresAreIdle() ? CodingLevel.ENTROPY : CodingLevel.STANDARD;

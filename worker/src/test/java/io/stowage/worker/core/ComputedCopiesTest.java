@@ -28,6 +28,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -49,14 +51,19 @@ class ComputedCopiesTest {
           WorkerId, ComputeCopiesRequest, CompletableFuture<List<ComputedCopyOutcome>>>
       computing = (to, request) -> worker(to).computeCopies(request);
 
+  private volatile Executor chunkCarrier = Runnable::run;
+
   @TempDir Path folder;
 
   @BeforeEach
   void start() {
+    start(ComputedCopyMode.ALWAYS);
+  }
+
+  private void start(ComputedCopyMode mode) {
+    workers.values().forEach(Worker::close);
     for (WorkerId id : ALL) {
-      var spec =
-          new WorkerResourceSpec(
-              id, List.of(folder.resolve(id.name())), 1, 64 << 20, ComputedCopyMode.ALWAYS);
+      var spec = new WorkerResourceSpec(id, List.of(folder.resolve(id.name())), 1, 64 << 20, mode);
       workers.put(
           id, new Worker(spec, this::link, InstantSource.system(), OperatorObserverFactory.NONE));
     }
@@ -73,6 +80,22 @@ class ComputedCopiesTest {
     TestStageRunner.Ran written = stages.write(200_000, 3, destination(true, List.of()));
 
     assertThat(written.counters().replicaBytes()).isZero();
+    assertAllHoldSyncedCopies();
+    assertThat(sentBytes).isEmpty();
+  }
+
+  @Test
+  void byDefaultHoldersComputeOnceTheLinkHasProvedSlow() {
+    start(ComputedCopyMode.AUTO);
+    chunkCarrier = CompletableFuture.delayedExecutor(600, TimeUnit.MILLISECONDS);
+    TestStageRunner earlier = new TestStageRunner(engine, 6, ALL);
+    earlier.write(20_000, 1, destination(false, List.of()));
+    earlier.execution().finishCopies().join();
+    assertThat(sentBytes).isNotEmpty();
+    sentBytes.clear();
+
+    stages.write(20_000, 1, destination(false, List.of()));
+
     assertAllHoldSyncedCopies();
     assertThat(sentBytes).isEmpty();
   }
@@ -200,8 +223,10 @@ class ComputedCopiesTest {
             getClass().getClassLoader(),
             new Class<?>[] {WorkerApi.class},
             (_, method, arguments) -> {
-              if (arguments[0] instanceof FileTransferChunk) {
+              if (arguments[0] instanceof FileTransferChunk chunk) {
                 sentBytes.add(to);
+                return CompletableFuture.completedFuture(chunk)
+                    .thenComposeAsync(worker(to)::store, chunkCarrier);
               }
               return arguments[0] instanceof ComputeCopiesRequest request
                   ? computing.apply(to, request)

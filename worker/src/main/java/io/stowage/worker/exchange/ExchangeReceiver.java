@@ -188,7 +188,7 @@ final class ExchangeReceiver implements CloseableResource {
     }
   }
 
-  /** Frees the buffers that were complete, and keeps the others for the tasks' next run. */
+  /** Keeps what has arrived of incomplete inputs for their tasks' next run, and frees the rest. */
   @Override
   public void close() {
     buffers.forEach(
@@ -196,7 +196,7 @@ final class ExchangeReceiver implements CloseableResource {
           boolean complete =
               downloads.getOrDefault(buffer, Map.of()).values().stream()
                   .allMatch(each -> each.arrival().state() == Future.State.SUCCESS);
-          if (complete) {
+          if (readers.getOrDefault(buffer, 0) == 0 || (complete && buffer.hasAllBlocks())) {
             buffer.close();
           } else {
             exchangeContext.interrupted().keep(key, buffer);

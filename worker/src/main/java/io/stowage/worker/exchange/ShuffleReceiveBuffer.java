@@ -45,6 +45,10 @@ final class ShuffleReceiveBuffer implements CloseableResource {
         wanted, _ -> new ReceivedShufflePartition.Downloaded(wanted, partitionData, store));
   }
 
+  boolean hasAllBlocks() {
+    return shufflePartitions.values().stream().allMatch(it -> it.arrived() == it.blocks());
+  }
+
   @Override
   public void close() {
     store.close();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.RoutingInterval;
+import io.stowage.model.layout.Scheme;
 import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.TaskInput;
@@ -28,9 +29,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -49,6 +53,9 @@ class SlowLinkTest {
   private final TestStageRunner stages = new TestStageRunner(engine, 7, ALL);
   private final Map<WorkerId, CompletableFuture<Void>> gates = new ConcurrentHashMap<>();
   private final Map<WorkerId, AtomicLong> fetchedBlocks = new ConcurrentHashMap<>();
+  private final Queue<Integer> deliveredBlocks = new ConcurrentLinkedQueue<>();
+  private volatile Runnable onTaskStart = () -> {};
+
   @TempDir Path folder;
 
   @BeforeEach
@@ -58,7 +65,15 @@ class SlowLinkTest {
           new WorkerResourceSpec(
               id, List.of(folder.resolve(id.name())), 1, 64 << 20, ComputedCopyMode.NEVER);
       workers.put(
-          id, new Worker(spec, this::gated, InstantSource.system(), OperatorObserverFactory.NONE));
+          id,
+          new Worker(
+              spec,
+              this::gated,
+              InstantSource.system(),
+              (stage, task) -> {
+                onTaskStart.run();
+                return OperatorObserverFactory.NONE.of(stage, task);
+              }));
     }
   }
 
@@ -119,6 +134,34 @@ class SlowLinkTest {
 
     assertThat(gather(gather).join().reports().getFirst().output().rows()).isEqualTo(ROWS);
     assertThat(fetchedFrom(B).get()).isLessThan(wholeLane * 14 / 10);
+  }
+
+  @Test
+  void aRepartitionBeyondMemoryFetchesAgainOnlyWhatItsTaskHadStreamed() {
+    Scheme cuts = TestStageRunner.hash(2);
+    Ran input = new TestStageRunner(engine, 7, List.of(B)).generate(4 * ROWS, 1);
+    Stage stage =
+        stages.stage(
+            TestStageRunner.exchange(
+                new ExchangeKind.Repartition(cuts, List.of(TestStageRunner.N))),
+            Optional.of(cuts),
+            Map.of(0, input.pieces()));
+    var _ = stages.nextId();
+    onTaskStart =
+        () ->
+            gates.put(
+                B,
+                CompletableFuture.failedFuture(
+                    new StowageException(SqlState.CONNECTION_FAILURE, "cut off")));
+    assertThat(gather(stage).join().outcomes())
+        .containsExactly(new TaskOutcome.Failed(new TaskFault.WorkerLost(B)));
+    assertThat(deliveredBlocks).isNotEmpty();
+
+    onTaskStart = () -> {};
+    gates.clear();
+    assertThat(gather(stage).join().reports().getFirst().output().rows())
+        .isEqualTo(TestStageRunner.routedTo(cuts, 0, 4 * ROWS).size());
+    assertThat(deliveredBlocks).doesNotHaveDuplicates();
   }
 
   @Test
@@ -193,7 +236,12 @@ class SlowLinkTest {
               return switch (arguments[0]) {
                 case FileTransferChunk chunk -> gate.thenCompose(_ -> worker(peer).store(chunk));
                 case ShuffleBlockRange range ->
-                    gate.thenCompose(_ -> worker(peer).fetch(range))
+                    gate.thenCompose(
+                            _ -> {
+                              IntStream.range(range.from(), range.to())
+                                  .forEach(deliveredBlocks::add);
+                              return worker(peer).fetch(range);
+                            })
                         .whenComplete(
                             (_, _) -> fetchedFrom(peer).addAndGet(range.to() - range.from()));
                 default -> method.invoke(worker(peer), arguments);

@@ -1,11 +1,13 @@
 package io.stowage.coordinator.taskplanning;
 
+import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.model.layout.HashFunction;
 import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.TableScan;
+import io.stowage.model.stage.PlannedExchange;
 import io.stowage.model.stage.TaskOutput;
 import java.util.List;
 
@@ -30,6 +32,7 @@ record ExchangeSplitter(DataLocations locations, SplitPolicy policy) {
       return cuts;
     }
     long received = 0;
+    long receivedBytes = 0;
     long stored = 0;
     long storedValues = 0;
     int senders = 1;
@@ -38,6 +41,7 @@ record ExchangeSplitter(DataLocations locations, SplitPolicy policy) {
           && leaf.whole() instanceof AssignedInput.AllSenders(int stageId)) {
         List<TaskOutput> outputs = locations.taskOutputs(stageId);
         received += outputs.stream().mapToLong(output -> output.measure().rows()).sum();
+        receivedBytes += outputs.stream().mapToLong(output -> output.measure().bytes()).sum();
         senders = Math.max(senders, outputs.size());
       } else if (leaf.node().operator() instanceof TableScan scan
           && !locations.manifest(scan.scan().table()).table().isExternal()) {
@@ -56,12 +60,25 @@ record ExchangeSplitter(DataLocations locations, SplitPolicy policy) {
         Math.clamp(
             affordable,
             1,
-            policy.splitsOf((received + stored) / cuts.partitions(), cuts.partitions()));
+            Math.max(
+                policy.splitsOf((received + stored) / cuts.partitions(), cuts.partitions()),
+                affordable > 1
+                    ? policy.splitsToFit(
+                        receivedBytes / cuts.partitions(), splitBytes(), cuts.partitions())
+                    : 1));
     return count == 1
         ? cuts
         : Scheme.of(
                 cuts.routing(),
                 Scheme.evenHashBounds(cuts.partitions() * Integer.highestOneBit(count)))
             .in(cuts.group());
+  }
+
+  private long splitBytes() {
+    return locations.topology().up().stream()
+        .map(RegisteredWorker::spec)
+        .mapToLong(it -> PlannedExchange.splitBytes(it.memory(), it.cores()))
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 }

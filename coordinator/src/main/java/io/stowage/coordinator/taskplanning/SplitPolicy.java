@@ -1,6 +1,8 @@
 package io.stowage.coordinator.taskplanning;
 
+import io.stowage.model.plan.HashAggregate;
 import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.Sort;
 import io.stowage.model.plan.TableWrite;
 import io.stowage.model.stage.NaiveShuffleMeteringPoints;
 
@@ -22,8 +24,37 @@ record SplitPolicy(PhysicalPlan stage, long splitRows) {
    */
   private static final int WRITTEN_BYTES_PER_ROW = 64;
 
+  /** Senders' runs on disk are seldom divided more finely, and would be written again. */
+  private static final int MOST_SPLITS_TO_FIT = 32;
+
   /** Splits send the same groups again, but no more than one for this many rows that are read. */
   private static final int ROWS_FOR_EACH_REPEATED_GROUP = 1024;
+
+  /**
+   * The power of two that lets each split keep its share of these received bytes in memory. Their
+   * senders have written them to disk already, and an operator that spilled would do so again. A
+   * declared layout gets no more files for that, since every later reader would merge them.
+   */
+  int splitsToFit(long bytes, long splitBytes, int tasks) {
+    boolean keepsRows =
+        stage
+            .nodes()
+            .anyMatch(
+                node ->
+                    node.operator() instanceof Sort
+                        || (node.operator() instanceof HashAggregate
+                            && node.estimate().bytes() / tasks > splitBytes / 2));
+    boolean isDeclared =
+        stage.operator() instanceof TableWrite plan
+            && (plan.write().partitioning().isPresent() || !plan.write().order().isEmpty());
+    return keepsRows && !isDeclared
+        ? Integer.highestOneBit(
+            Math.clamp(
+                2 * Math.ceilDiv(bytes, splitBytes) - 1,
+                1,
+                Math.clamp(MOST_TASKS / tasks, 1, MOST_SPLITS_TO_FIT)))
+        : 1;
+  }
 
   /** For a task that reads so many rows, and is one of so many. */
   int splitsOf(long rows, int tasks) {

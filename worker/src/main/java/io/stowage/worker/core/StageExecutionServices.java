@@ -23,8 +23,6 @@ import io.stowage.worker.transfer.TransferScheduler;
  * The worker-wide services that the execution of every stage uses.
  *
  * @param awaitedTransfers the downloads and copies that tasks are waiting for
- * @param forcesSavings whether bytes are saved in every way, even where rows are too few for that
- *     to pay
  */
 record StageExecutionServices(
     WorkerId self,
@@ -38,7 +36,7 @@ record StageExecutionServices(
     OutputFileReplicator replicator,
     PendingFutures awaitedTransfers,
     OperatorObserverFactory observers,
-    boolean forcesSavings) {
+    WorkerResourceSpec spec) {
 
   /**
    * The same, with temporary files that count against a user's quota, and a job's view of memory.
@@ -57,7 +55,7 @@ record StageExecutionServices(
         replicator,
         awaitedTransfers,
         observers,
-        forcesSavings);
+        spec);
   }
 
   /** Classifies a failure on this worker, so that the coordinator knows what to retry. */

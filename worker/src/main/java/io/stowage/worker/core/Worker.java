@@ -45,7 +45,6 @@ import io.stowage.storage.write.FileWritePolicy;
 import io.stowage.worker.output.RetiredOutputs;
 import io.stowage.worker.output.TaskOutputMemoryBudget;
 import io.stowage.worker.output.UnreportedSpills;
-import io.stowage.worker.replica.ComputedCopyMode;
 import io.stowage.worker.replica.ComputedCopyPolicy;
 import io.stowage.worker.replica.CopyComputer;
 import io.stowage.worker.replica.HungReadGuard;
@@ -190,7 +189,7 @@ public final class Worker implements WorkerApi, AutoCloseable {
             new OutputFileReplicator(self, store, sender, copyPolicy, clock),
             new PendingFutures(),
             observers,
-            spec.computedCopies() == ComputedCopyMode.ALWAYS);
+            spec);
     var _ =
         sweeper.scheduleWithFixedDelay(
             () -> answerNow(this::sweep).exceptionally(_ -> null).join(),

@@ -9,6 +9,7 @@ import io.stowage.execution.task.StageTaskRunner;
 import io.stowage.execution.task.TaskInputOutput;
 import io.stowage.execution.task.TaskResult;
 import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.stage.PlannedExchange;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.Task;
 import io.stowage.model.stage.TaskReport;
@@ -19,7 +20,9 @@ import io.stowage.protocol.engine.WorkerActivity;
 import io.stowage.protocol.link.FutureCombinators;
 import io.stowage.worker.exchange.ExchangeContext;
 import io.stowage.worker.exchange.StageShuffleInputs;
+import io.stowage.worker.output.RowBuckets;
 import io.stowage.worker.output.TaskOutputBuffer;
+import io.stowage.worker.replica.ComputedCopyMode;
 import io.stowage.worker.replica.OutputFileReplicator;
 import io.stowage.worker.replica.ReplicationBatcher;
 import io.stowage.worker.replica.WritingTask;
@@ -84,7 +87,7 @@ final class WorkerStageExecution {
                 services.space(),
                 services.transfers(),
                 cancellation,
-                services.forcesSavings()));
+                services.spec().computedCopies() == ComputedCopyMode.ALWAYS));
     this.runner = new StageTaskRunner(stage, services.resources());
     this.replicationBatcher = new ReplicationBatcher(services.replicator());
   }
@@ -206,6 +209,7 @@ final class WorkerStageExecution {
 
   private TaskOutputBuffer newOutput(TaskCheckpoint checkpoint) {
     PhysicalPlan plan = stage.plan();
+    long splitBytes = PlannedExchange.splitBytes(services.spec().memory(), services.spec().cores());
     return stage
         .sampling()
         .flatMap(Stage.Sampling::exchange)
@@ -213,7 +217,13 @@ final class WorkerStageExecution {
         .map(
             it ->
                 TaskOutputBuffer.forExchange(
-                    plan.columns(), it, plan.estimate().rows(), services.space(), checkpoint))
+                    plan.columns(),
+                    it,
+                    it.grouped() && !services.pressure().bytesAreScarce()
+                        ? plan.estimate().rows()
+                        : RowBuckets.rowsToPlanFor(plan.estimate(), splitBytes),
+                    services.space(),
+                    checkpoint))
         .orElseGet(
             () ->
                 new TaskOutputBuffer(

@@ -169,7 +169,7 @@ final class RepeatedKeysReadOperator implements BatchOperator {
 
   private List<Batch> decode(Selection selection, List<ByteBuffer> blocks) {
     BlockCodec codec = new BlockCodec(types());
-    List<Batch> rows = blocks.stream().map(block -> codec.decode(block.array())).toList();
+    List<Batch> rows = blocks.stream().map(ByteBuffer::array).map(codec::decode).toList();
     selection
         .piece()
         .partition()

@@ -5,6 +5,7 @@ import io.stowage.execution.operator.ColumnPositions;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.layout.Scheme;
+import io.stowage.model.type.DataSize;
 import io.stowage.protocol.link.ShuffleReadSpec;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +32,13 @@ public record RowBuckets(ShuffleReadSpec.Route route, int perPartition) {
 
   /** Large receivers are cut into splits of at least twice as many rows. */
   private static final int ROWS_PER_SPLIT = 1 << 20;
+
+  /** The rows to choose buckets for: more than there are, if memory will call for finer splits. */
+  public static long rowsToPlanFor(DataSize estimate, long splitBytes) {
+    return Math.max(
+        estimate.rows(),
+        Math.min(estimate.bytes() / splitBytes, MOST_BUCKETS) * 2 * ROWS_PER_SPLIT);
+  }
 
   /**
    * Chooses the buckets for a route and about so many rows of all senders together. A reader that

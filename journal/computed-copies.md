@@ -61,3 +61,6 @@ the file. It pauses while the copy may be computed instead. A transfer has up to
 - **Computing tasks that have an exchange.** The holder would fetch the task's input instead of its output. In the night's jobs that input was 0.57 to 7 times the output's bytes, so little could be saved.
 - **Less processor time for each file.** Parts now name a file by its id alone, but creating, syncing and naming cost what [they did](copies.md#not-done-small-files-in-a-log).
 - `replica_bytes` counts a copy that is being computed as nothing, even if it is sent after the job has ended.
+
+## Real power cuts
+The simulation only models a disk. Does a computed copy that was counted for Commit survive when every worker's machine really loses its unsynced writes, and its writer stays down?

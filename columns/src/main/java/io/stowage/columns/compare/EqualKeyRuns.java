@@ -74,11 +74,7 @@ public final class EqualKeyRuns {
 
   /** The first row of the last run. */
   public int lastStart() {
-    int row = rows - 1;
-    while (marks[row] == 0) {
-      row--;
-    }
-    return row;
+    return IntArrays.lastOne(marks, rows);
   }
 
   public int count() {
@@ -103,7 +99,7 @@ public final class EqualKeyRuns {
 
   private void listStarts() {
     if (count == UNKNOWN) {
-      starts = starts.length <= rows ? new int[marks.length + 1] : starts;
+      starts = starts.length < rows + Byte.SIZE ? new int[marks.length + Byte.SIZE] : starts;
       count = IntArrays.positionsOfOnes(marks, rows, starts);
       starts[count] = rows;
     }

@@ -4,19 +4,16 @@ import io.stowage.columns.compare.KeyEquality;
 import io.stowage.columns.compare.NumericOrder;
 import io.stowage.columns.compare.RowComparator;
 import io.stowage.columns.compare.ValueComparators;
-import io.stowage.columns.number.CodeArithmetic;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.NullMasks;
 import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.TextVector;
-import io.stowage.columns.vector.UnscaledRegister;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.type.Value;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Compares two values of one key type.
@@ -51,7 +48,7 @@ record ComparisonEvaluator(ExpressionEvaluator left, ExpressionEvaluator right, 
       return range.get().test(longs(a.vector));
     }
     EvaluationContext.SelectedValues b = context.values(right, all, size);
-    LongVector differences = differences(a.vector, b.vector);
+    LongVector differences = ValueDifferences.of(a.vector, b.vector);
     if (differences != null) {
       return acceptedRange(0, 0).test(differences);
     }
@@ -108,34 +105,6 @@ record ComparisonEvaluator(ExpressionEvaluator left, ExpressionEvaluator right, 
     return new BranchlessRangePredicate(least, most, outside);
   }
 
-  /** Numbers that compare with zero as one vector does with the other, if codes can give them. */
-  private static @Nullable LongVector differences(Vector a, Vector b) {
-    if (!hasLongs(a) || !hasLongs(b)) {
-      return null;
-    }
-    int places = scaleOf(b) - scaleOf(a);
-    LongVector x = withMorePlaces(longs(a), places);
-    LongVector y = withMorePlaces(longs(b), -places);
-    LongVector differences = x == null || y == null ? null : CodeArithmetic.subtract(x, y);
-    return differences == null
-        ? null
-        : differences.withNulls(NullMasks.either(a.nulls(), b.nulls(), a.size()));
-  }
-
-  private static int scaleOf(Vector vector) {
-    return vector instanceof NumericVector numbers ? numbers.scale() : 0;
-  }
-
-  private static @Nullable LongVector withMorePlaces(LongVector unscaled, int places) {
-    if (places <= 0) {
-      return unscaled;
-    }
-    return places > UnscaledRegister.LONG_DIGITS
-        ? null
-        : CodeArithmetic.multiply(
-            unscaled, LongVector.constant(UnscaledRegister.powerOfTen(places), unscaled.size()));
-  }
-
   private static boolean hasLongs(Vector vector) {
     return NumericOrder.withoutCommonScale(vector) instanceof LongVector;
   }
@@ -151,7 +120,7 @@ record ComparisonEvaluator(ExpressionEvaluator left, ExpressionEvaluator right, 
       int count,
       int[] kept) {
     boolean aligned = a.vector.size() == b.vector.size() && count > a.vector.size() / 4;
-    LongVector differences = aligned ? differences(a.vector, b.vector) : null;
+    LongVector differences = aligned ? ValueDifferences.of(a.vector, b.vector) : null;
     if (differences != null) {
       return acceptedRange(0, 0).select(differences, a.positions, rows, count, kept);
     }

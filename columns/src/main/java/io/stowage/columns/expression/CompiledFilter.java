@@ -41,8 +41,8 @@ public final class CompiledFilter {
    * must be ascending and not empty.
    */
   public int narrow(Batch input, int[] rows, int count) {
-    if (passed.length < count) {
-      passed = new int[count];
+    if (passed.length < count + Byte.SIZE) {
+      passed = new int[count + count / 4 + Byte.SIZE];
     }
     int kept = select(input, rows, count, passed);
     System.arraycopy(passed, 0, rows, 0, kept);
@@ -51,8 +51,8 @@ public final class CompiledFilter {
 
   /** Returns the rows that pass, without copying them yet. */
   public Batch apply(Batch input) {
-    if (scratch.length < input.rows()) {
-      scratch = new int[input.rows()];
+    if (scratch.length < input.rows() + Byte.SIZE) {
+      scratch = new int[input.rows() + input.rows() / 4 + Byte.SIZE];
     }
     int count = select(input, scratch);
     return count == input.rows() ? input : input.select(scratch, count);

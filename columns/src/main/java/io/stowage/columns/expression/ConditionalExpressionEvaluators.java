@@ -2,8 +2,11 @@ package io.stowage.columns.expression;
 
 import io.stowage.columns.compare.RowComparator;
 import io.stowage.columns.compare.RowOrder;
+import io.stowage.columns.vector.IntArrays;
+import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.NullMasks;
 import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.columns.vector.VectorBlend;
 import io.stowage.model.type.SortDirection;
 import java.util.ArrayList;
@@ -90,7 +93,7 @@ final class ConditionalExpressionEvaluators {
       long mark = context.budget().mark();
       Vector best = candidates.getFirst().evaluate(context);
       for (ExpressionEvaluator candidate : candidates.subList(1, candidates.size())) {
-        best = first(best, candidate.evaluate(context), direction).compact();
+        best = first(best, candidate.evaluate(context), direction, context.arena());
         context.budget().releaseTo(mark);
         context.budget().charge(best);
       }
@@ -98,11 +101,25 @@ final class ConditionalExpressionEvaluators {
     };
   }
 
-  private static Vector first(Vector a, Vector b, SortDirection direction) {
+  private static Vector first(Vector a, Vector b, SortDirection direction, VectorArena arena) {
+    LongVector differences = ValueDifferences.of(a, b);
+    if (differences != null) {
+      int size = a.size();
+      BranchlessRangePredicate isBeaten =
+          direction.descending()
+              ? new BranchlessRangePredicate(Long.MIN_VALUE, -1, false)
+              : new BranchlessRangePredicate(1, Long.MAX_VALUE, false);
+      int[] beaten =
+          NullMasks.zeroAt(
+              b.nulls(), ((LongVector) isBeaten.test(differences)).ints(), size, arena);
+      int[] wins =
+          NullMasks.zeroAt(a.nulls(), IntArrays.linear(1, -1, beaten, size, arena), size, arena);
+      return VectorBlend.choose(wins, a, b, arena);
+    }
     RowComparator order = RowOrder.between(a, b, direction);
     int[] winners = new int[a.size()];
     Arrays.setAll(winners, row -> order.compare(row, row) <= 0 ? row : a.size() + row);
-    return Vector.concat(List.of(a, b)).gather(winners, winners.length);
+    return Vector.concat(List.of(a, b)).gather(winners, winners.length).compact();
   }
 
   /**

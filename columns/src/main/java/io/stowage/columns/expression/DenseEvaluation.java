@@ -47,7 +47,6 @@ final class DenseEvaluation {
 
   private static boolean isCheap(Expr expr) {
     return !expr.type().isByteString()
-        && !expr.type().isFloatingPoint()
         && (!(expr instanceof FunctionCall call)
             || (CHEAP.contains(call.function())
                 && call.arguments().stream().allMatch(DenseEvaluation::isCheap)));

@@ -50,8 +50,7 @@ final class CastKernels {
               .or(
                   () ->
                       when(
-                          to.isFloatingPoint(),
-                          in -> IntegerArithmetic.toFloats(in.longs(0), in.rows(), to)))
+                          to.isFloatingPoint(), in -> IntegerArithmetic.toFloats(in.wholes(0), to)))
               .or(
                   () ->
                       when(to.equals(DataType.BOOLEAN), NumericKernels.whole(x -> x == 0 ? 0 : 1)));

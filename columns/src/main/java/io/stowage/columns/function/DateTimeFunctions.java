@@ -30,7 +30,7 @@ final class DateTimeFunctions {
         define(ScalarFunction.ADD_DAYS, OVERFLOW)
             .kernel(_ -> in -> DateTimeVectors.addDays(in.wholes(0), in.wholes(1))),
         define(ScalarFunction.ADD_MONTHS, OVERFLOW)
-            .kernel(_ -> NumericKernels.wholes(DateTimeArithmetic::addMonths)),
+            .kernel(_ -> in -> DateTimeVectors.addMonths(in.wholes(0), in.wholes(1))),
         define(ScalarFunction.ADD_MICROS, OVERFLOW)
             .kernel(_ -> in -> DateTimeVectors.addMicros(in.wholes(0), in.wholes(1))),
         define(ScalarFunction.DIFFERENCE, OVERFLOW)

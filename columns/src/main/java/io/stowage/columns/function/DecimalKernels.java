@@ -4,6 +4,7 @@ import io.stowage.columns.number.FormerNumericMath;
 import io.stowage.columns.number.IntegerArithmetic;
 import io.stowage.columns.number.NumericArithmetic;
 import io.stowage.columns.number.NumericCasts;
+import io.stowage.columns.number.NumericDeviations;
 import io.stowage.columns.number.NumericMath;
 import io.stowage.columns.number.NumericPowers;
 import io.stowage.columns.number.RoundingRule;
@@ -155,14 +156,7 @@ public final class DecimalKernels {
   }
 
   static NumericVector variances(KernelArguments in) {
-    return NumericArithmetic.generate(
-        in.rows(),
-        i ->
-            NumericMath.variance(
-                numbers(in, 0).number(i),
-                numbers(in, 1).number(i),
-                in.longs(2)[i],
-                in.longs(3)[i]));
+    return NumericDeviations.variances(numbers(in, 0), numbers(in, 1), in.wholes(2), in.wholes(3));
   }
 
   private static BigDecimal finite(NumericVector numbers, int row) {

@@ -6,7 +6,6 @@ import static io.stowage.columns.function.RuntimeErrorRisk.ERROR;
 import static io.stowage.columns.function.RuntimeErrorRisk.NEGLIGIBLE;
 import static io.stowage.columns.function.RuntimeErrorRisk.NONE;
 import static io.stowage.columns.function.RuntimeErrorRisk.OVERFLOW;
-import static io.stowage.columns.function.TextKernels.writingText;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -51,9 +50,9 @@ final class GeneralFunctions {
                 call ->
                     in ->
                         DecimalKernels.exactly(in.vector(0), call.argument(0).type(), call.type())),
-        define(ScalarFunction.SORT_KEY, NEGLIGIBLE).kernel(_ -> PackedArguments.sortKey()),
+        define(ScalarFunction.SORT_KEY, NEGLIGIBLE).kernel(_ -> PackedArguments::sortKeys),
         define(ScalarFunction.STRING_AGG_ENTRY, NEGLIGIBLE)
-            .kernel(_ -> writingText(PackedArguments::stringEntry)),
+            .kernel(_ -> PackedArguments::stringEntries),
         define(ScalarFunction.DOUBLE_PAIR, NEGLIGIBLE).kernel(_ -> PackedArguments::pairs),
         define(ScalarFunction.ONLY_ROW, ERROR),
         define(ScalarFunction.REFUSE, ERROR)

@@ -31,6 +31,11 @@ public final class KernelArguments {
     return new TextVectorBuilder(rows(), 8L * rows(), textRoom);
   }
 
+  /** Likewise, for so many bytes in all. */
+  TextVectorBuilder newText(long bytes) {
+    return new TextVectorBuilder(rows(), bytes > textRoom ? 0 : bytes, textRoom);
+  }
+
   /** Some rows of the first arguments. */
   KernelArguments slice(int arguments, int from, int to) {
     Vector[] parts = new Vector[arguments];

@@ -19,7 +19,7 @@ import io.stowage.columns.number.CheckedDoubleMath;
 import io.stowage.columns.number.DoubleArithmetic;
 import io.stowage.columns.number.IntegerArithmetic;
 import io.stowage.columns.number.NumericArithmetic;
-import io.stowage.columns.number.NumericMath;
+import io.stowage.columns.number.NumericDeviations;
 import io.stowage.columns.number.NumericPowers;
 import io.stowage.columns.number.RoundingRule;
 import io.stowage.model.expr.ScalarFunction;
@@ -123,7 +123,7 @@ final class MathFunctions {
             .kernel(_ -> NumericKernels.reals(StrictMath::atan2)),
         define(ScalarFunction.VARIANCE, OVERFLOW).ofNumerics(DecimalKernels::variances),
         define(ScalarFunction.STDDEV, OVERFLOW)
-            .ofNumerics(in -> NumericArithmetic.map(variances(in), NumericMath::deviation)),
+            .ofNumerics(in -> NumericDeviations.deviations(variances(in))),
         define(ScalarFunction.BIT_AND, NONE).kernel(_ -> NumericKernels.wholes((a, b) -> a & b)),
         define(ScalarFunction.BIT_OR, NONE).kernel(_ -> NumericKernels.wholes((a, b) -> a | b)),
         define(ScalarFunction.BIT_XOR, NONE).kernel(_ -> NumericKernels.wholes((a, b) -> a ^ b)),

@@ -6,6 +6,7 @@ import io.stowage.columns.number.RoundingRule;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.type.DataType;
 import java.util.function.BiFunction;
@@ -25,12 +26,17 @@ final class NumericKernels {
 
   /** An operation on two columns of DOUBLEs. */
   interface RealOperation {
-    Vector apply(double[] a, double[] b, int size);
+    Vector apply(double[] a, double[] b, int size, VectorArena arena);
   }
 
   static ScalarKernel arithmetic(FunctionCall call, IntegerOperation exact, RealOperation real) {
     return isReal(call)
-        ? in -> real.apply(in.doubles(0), in.doubles(1), in.rows())
+        ? in ->
+            real.apply(
+                in.doubles(0),
+                in.doubles(1),
+                in.rows(),
+                in.vector(0).arena().or(in.vector(1).arena()))
         : in -> exact.apply(in.wholes(0), in.wholes(1), call.type());
   }
 
@@ -43,7 +49,11 @@ final class NumericKernels {
   static ScalarKernel rounding(
       FunctionCall call, RoundingRule rounding, DoubleUnaryOperator toWhole) {
     if (call.arguments().size() == 1) {
-      return real(toWhole);
+      return rounding == RoundingRule.FLOOR || rounding == RoundingRule.CEILING
+          ? in ->
+              DoubleArithmetic.toWhole(
+                  (DoubleVector) in.vector(0), rounding == RoundingRule.CEILING)
+          : real(toWhole);
     }
     return in ->
         DoubleVector.generate(
@@ -76,7 +86,12 @@ final class NumericKernels {
   static ScalarKernel real(DoubleUnaryOperator function) {
     return in -> {
       double[] a = in.doubles(0);
-      return DoubleVector.generate(in.rows(), i -> function.applyAsDouble(a[i]));
+      VectorArena arena = in.vector(0).arena();
+      double[] results = arena.doubles(in.rows());
+      for (int i = 0, size = in.rows(); i < size; i++) {
+        results[i] = function.applyAsDouble(a[i]);
+      }
+      return new DoubleVector(results, null, in.rows(), arena);
     };
   }
 

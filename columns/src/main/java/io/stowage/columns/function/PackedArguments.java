@@ -1,8 +1,8 @@
 package io.stowage.columns.function;
 
 import io.stowage.columns.compare.NumericOrder;
+import io.stowage.columns.hash.RowHashes;
 import io.stowage.columns.vector.DoubleVector;
-import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.TextVector;
@@ -13,6 +13,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /**
  * Packs several values into one BYTEA, because an aggregate has one argument. DISTINCT, FILTER,
@@ -66,28 +67,56 @@ public final class PackedArguments {
     return TextVector.flat(bytes, offsets, null, rows);
   }
 
-  static void stringEntry(KernelArguments in, int row, TextVectorBuilder out) {
-    for (int key = 2; key < in.count(); key++) {
-      in.text(key, row).writeTo(out);
+  static Vector stringEntries(KernelArguments in) {
+    TextVector[] parts = new TextVector[in.count()];
+    Arrays.setAll(parts, part -> in.texts((part + 2) % parts.length));
+    TextVector values = in.texts(0);
+    TextVector delimiters = in.texts(1);
+    TextVectorBuilder out =
+        in.newText(
+            (long) LENGTHS_BYTES * in.rows()
+                + Arrays.stream(parts).mapToLong(TextVector::totalLength).sum());
+    byte[] lengths = new byte[LENGTHS_BYTES];
+    for (int row = 0; row < in.rows(); row++) {
+      for (TextVector part : parts) {
+        out.extend(part.bytes(), part.start(row), part.end(row));
+      }
+      WORDS.set(lengths, 0, (long) values.length(row) << Integer.SIZE | delimiters.length(row));
+      out.append(lengths, 0, LENGTHS_BYTES);
     }
-    in.text(0, row).writeTo(out);
-    in.text(1, row).writeTo(out);
-    write(
-        ByteBuffer.allocate(LENGTHS_BYTES)
-            .putInt(in.texts(0).length(row))
-            .putInt(in.texts(1).length(row)),
-        out);
+    return out.build();
   }
 
-  static ScalarKernel sortKey() {
-    return TextKernels.writingText(
-        (in, row, out) -> {
-          ByteBuffer key = ascendingKey(in.vector(0), row);
-          for (int at = 1; at < key.position() && in.longs(1)[row] != 0; at++) {
-            key.put(at, (byte) ~key.get(at));
-          }
-          write(key, out);
-        });
+  static Vector sortKeys(KernelArguments in) {
+    Vector values = in.vector(0);
+    long[] descends = in.longs(1);
+    int rows = in.rows();
+    if (values instanceof LongVector || values instanceof DoubleVector) {
+      return wordKeys(RowHashes.words(values), values instanceof DoubleVector, descends, rows);
+    }
+    TextVectorBuilder out = in.newText();
+    for (int row = 0; row < rows; row++) {
+      ByteBuffer key = ascendingKey(values, row);
+      for (int at = 1; at < key.position() && descends[row] != 0; at++) {
+        key.put(at, (byte) ~key.get(at));
+      }
+      write(key, out);
+      out.endRow();
+    }
+    return out.build();
+  }
+
+  private static Vector wordKeys(long[] words, boolean ofDoubles, long[] descends, int rows) {
+    byte[] bytes = new byte[(1 + Long.BYTES) * rows];
+    int[] offsets = new int[rows + 1];
+    for (int row = 0; row < rows; row++) {
+      long ascending = ofDoubles && words[row] < 0 ? ~words[row] : words[row] ^ Long.MIN_VALUE;
+      int at = (1 + Long.BYTES) * row;
+      bytes[at] = 1;
+      WORDS.set(bytes, at + 1, descends[row] != 0 ? ~ascending : ascending);
+      offsets[row + 1] = at + 1 + Long.BYTES;
+    }
+    return TextVector.flat(bytes, offsets, null, rows);
   }
 
   private static ByteBuffer ascendingKey(Vector values, int row) {
@@ -95,17 +124,8 @@ public final class PackedArguments {
       byte[] number = NumericOrder.key(numbers, row);
       return ByteBuffer.allocate(1 + number.length).put((byte) 1).put(number);
     }
-    int room = values instanceof TextVector text ? 2 * text.length(row) + 2 : Long.BYTES;
-    ByteBuffer key = ByteBuffer.allocate(1 + room).put((byte) 1);
-    return switch (values) {
-      case LongVector longs -> key.putLong(longs.values()[row] ^ Long.MIN_VALUE);
-      case NumericVector _, Int128Vector _ -> throw new IllegalArgumentException("a NUMERIC");
-      case DoubleVector doubles -> {
-        long bits = KeyHash.word(doubles.values()[row]);
-        yield key.putLong(bits < 0 ? ~bits : bits ^ Long.MIN_VALUE);
-      }
-      case TextVector text -> terminated(text, row, key);
-    };
+    TextVector text = (TextVector) values;
+    return terminated(text, row, ByteBuffer.allocate(2 * text.length(row) + 3).put((byte) 1));
   }
 
   /** Two zeros end the string, so a zero within it is followed by a one. */

@@ -3,6 +3,7 @@ package io.stowage.columns.number;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.type.DataType;
@@ -17,40 +18,52 @@ public final class DoubleArithmetic {
 
   private DoubleArithmetic() {}
 
-  public static Vector add(double[] a, double[] b, int size) {
-    double[] sums = new double[size];
+  public static Vector add(double[] a, double[] b, int size, VectorArena arena) {
+    double[] sums = arena.doubles(size);
     for (int i = 0; i < size; i++) {
       sums[i] = a[i] + b[i];
     }
-    return checked(sums, a, b, false);
+    return checked(new DoubleVector(sums, null, size, arena), a, b, false);
   }
 
-  public static Vector subtract(double[] a, double[] b, int size) {
-    double[] differences = new double[size];
+  public static Vector subtract(double[] a, double[] b, int size, VectorArena arena) {
+    double[] differences = arena.doubles(size);
     for (int i = 0; i < size; i++) {
       differences[i] = a[i] - b[i];
     }
-    return checked(differences, a, b, false);
+    return checked(new DoubleVector(differences, null, size, arena), a, b, false);
   }
 
-  public static Vector multiply(double[] a, double[] b, int size) {
-    double[] products = new double[size];
+  public static Vector multiply(double[] a, double[] b, int size, VectorArena arena) {
+    double[] products = arena.doubles(size);
     for (int i = 0; i < size; i++) {
       products[i] = a[i] * b[i];
     }
-    return checked(products, a, b, true);
+    return checked(new DoubleVector(products, null, size, arena), a, b, true);
   }
 
-  public static Vector divide(double[] a, double[] b, int size) {
-    double[] quotients = new double[size];
+  public static Vector divide(double[] a, double[] b, int size, VectorArena arena) {
+    double[] quotients = arena.doubles(size);
     for (int i = 0; i < size; i++) {
       quotients[i] = a[i] / divisor(a[i], b[i]);
     }
-    return checked(quotients, a, b, true);
+    return checked(new DoubleVector(quotients, null, size, arena), a, b, true);
   }
 
-  public static Vector modulo(double[] a, double[] b, int size) {
-    return DoubleVector.generate(size, i -> a[i] % divisor(a[i], b[i]));
+  public static Vector modulo(double[] a, double[] b, int size, VectorArena arena) {
+    return DoubleVector.generate(size, i -> a[i] % divisor(a[i], b[i])).drawingFrom(arena);
+  }
+
+  /** Rounds up, or else down, to whole numbers. */
+  public static Vector toWhole(DoubleVector numbers, boolean up) {
+    int size = numbers.size();
+    double[] values = numbers.values();
+    double[] wholes = numbers.arena().doubles(size);
+    double sign = up ? -1 : 1;
+    for (int i = 0; i < size; i++) {
+      wholes[i] = sign * Math.floor(sign * values[i]);
+    }
+    return new DoubleVector(wholes, null, size, numbers.arena());
   }
 
   /** Rounds half away from zero or truncates, at so many decimal places. */
@@ -108,8 +121,9 @@ public final class DoubleArithmetic {
     return divisor;
   }
 
-  private static Vector checked(double[] results, double[] a, double[] b, boolean mayUnderflow) {
-    for (int i = 0; i < results.length; i++) {
+  private static Vector checked(DoubleVector vector, double[] a, double[] b, boolean mayUnderflow) {
+    double[] results = vector.values();
+    for (int i = 0, size = vector.size(); i < size; i++) {
       double magnitude = Math.abs(results[i]);
       if (magnitude > Double.MAX_VALUE && Double.isFinite(a[i]) && Double.isFinite(b[i])) {
         throw outOfRange("overflow");
@@ -118,6 +132,6 @@ public final class DoubleArithmetic {
         throw outOfRange("underflow");
       }
     }
-    return DoubleVector.of(results);
+    return vector;
   }
 }

@@ -46,13 +46,15 @@ public final class IntegerArithmetic {
   }
 
   /** Rounds to a REAL or a DOUBLE, and only once. */
-  public static Vector toFloats(long[] values, int size, DataType type) {
+  public static Vector toFloats(LongVector numbers, DataType type) {
     boolean single = type.equals(DataType.REAL);
-    double[] reals = new double[size];
+    int size = numbers.size();
+    long[] values = numbers.values();
+    double[] reals = numbers.arena().doubles(size);
     for (int i = 0; i < size; i++) {
       reals[i] = single ? (float) values[i] : (double) values[i];
     }
-    return DoubleVector.of(reals);
+    return new DoubleVector(reals, null, size, numbers.arena());
   }
 
   private static Vector require(Optional<Vector> result, DataType type) {

@@ -80,6 +80,9 @@ public final class NumericArithmetic {
   }
 
   private static byte[] greaterScales(NumericVector a, NumericVector b) {
+    if (a.greatestScale() == 0 || b.greatestScale() == 0) {
+      return (a.greatestScale() == 0 ? b : a).scaleOfEachRow();
+    }
     byte[] scales = Arrays.copyOf(a.scaleOfEachRow(), a.size());
     byte[] others = b.scaleOfEachRow();
     for (int i = 0; i < scales.length; i++) {

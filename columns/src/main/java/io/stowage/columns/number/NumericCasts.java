@@ -73,7 +73,7 @@ public final class NumericCasts {
   private static DoubleVector toFloats(NumericVector numbers, DataType type) {
     int size = numbers.size();
     boolean single = type.equals(DataType.REAL);
-    double[] doubles = new double[size];
+    double[] doubles = numbers.arena().doubles(size);
     // The quotient of two exact doubles is rounded correctly.
     if (!single
         && numbers.hasOneScale()
@@ -90,7 +90,7 @@ public final class NumericCasts {
         doubles[i] = toFloat(numbers.number(i), single);
       }
     }
-    return DoubleVector.of(doubles);
+    return new DoubleVector(doubles, null, size, numbers.arena());
   }
 
   private static double toFloat(Value number, boolean single) {

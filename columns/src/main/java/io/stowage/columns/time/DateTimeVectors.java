@@ -56,6 +56,19 @@ public final class DateTimeVectors {
     return add(timestamps, micros, FIRST_DAY * DAY, Long.MAX_VALUE, DateTimeArithmetic::addMicros);
   }
 
+  /** The calendar is asked once for each day, if the months are constant and the days are few. */
+  public static LongVector addMonths(LongVector timestamps, LongVector months) {
+    if (!months.isConstant() || months.min() != (short) months.min()) {
+      return LongVector.generate(
+          timestamps.size(), i -> DateTimeArithmetic.addMonths(timestamps.get(i), months.get(i)));
+    }
+    return addMicros(
+        timestamps,
+        CodeArithmetic.map(
+            toDates(timestamps),
+            day -> DateTimeArithmetic.addMonths(day * DAY, months.min()) - day * DAY));
+  }
+
   public static LongVector fieldOfDates(String field, LongVector dates) {
     return CodeArithmetic.map(dates, DateTimeFields.ofDate(field));
   }

@@ -1,17 +1,12 @@
 package io.stowage.columns.vector;
 
+import java.util.Arrays;
+
 /** Loops over the first elements of arrays of codes, row numbers, or zeros and ones. */
 public final class IntArrays {
-  private IntArrays() {}
+  private static final int BLOCK = 128;
 
-  /** The greatest of the numbers, or zero if that is greater. */
-  public static int max(int[] numbers, int size) {
-    int most = 0;
-    for (int i = 0; i < size; i++) {
-      most = Math.max(most, numbers[i]);
-    }
-    return most;
-  }
+  private IntArrays() {}
 
   /** A copy with zero in place of each negative number. */
   public static int[] atLeastZero(int[] numbers, int size, VectorArena arena) {
@@ -33,12 +28,47 @@ public final class IntArrays {
 
   /** Writes the positions of the ones among zeros and ones, and returns their number. */
   public static int positionsOfOnes(int[] bits, int size, int[] positions) {
+    if (size >= BLOCK && positions.length >= size + Byte.SIZE) {
+      RowBitmap ones = RowBitmap.within(bits, size, 1, 0);
+      int count = ones.count();
+      if (count == size) {
+        countFrom(0, size, positions);
+        return size;
+      }
+      if (count <= size / 2) {
+        return ones.list(positions);
+      }
+    }
     int count = 0;
     for (int i = 0; i < size; i++) {
       positions[count] = i;
       count += bits[i];
     }
     return count;
+  }
+
+  /** The position of the last one among zeros and ones, or -1. */
+  public static int lastOne(int[] bits, int size) {
+    int last = size - 1;
+    while (last >= BLOCK
+        && bits[last] == 0
+        && Arrays.equals(bits, last - BLOCK, last, bits, last - BLOCK + 1, last + 1)) {
+      last -= BLOCK;
+    }
+    while (last >= 0 && bits[last] == 0) {
+      last--;
+    }
+    return last;
+  }
+
+  /** Writes so many consecutive numbers. */
+  public static void countFrom(int first, int count, int[] numbers) {
+    for (int i = 0; i < count; i++) {
+      numbers[i] = i;
+    }
+    for (int i = 0, end = first == 0 ? 0 : count; i < end; i++) {
+      numbers[i] += first;
+    }
   }
 
   /** Writes {@code first} plus the sum of the numbers up to each, from {@code at} on. */

@@ -217,11 +217,15 @@ public final class LongVector extends Vector {
     long least = Long.MAX_VALUE;
     long most = Long.MIN_VALUE;
     int size = size();
-    if (codes != null) {
+    if (codes != null && nulls == null && size > 0) {
+      CodeRange range = CodeRange.of(codes, size);
+      least = base + step * range.least();
+      most = base + step * range.most();
+    } else if (codes != null && nulls != null) {
       int first = Integer.MAX_VALUE;
       int last = -1;
       for (int i = 0; i < size; i++) {
-        int code = nulls == null ? codes[i] : codes[i] | (nulls[i] ? -1 : 0);
+        int code = codes[i] | -(nulls[i] ? 1 : 0);
         first = Math.min(first, code & Integer.MAX_VALUE);
         last = Math.max(last, code);
       }

@@ -38,16 +38,11 @@ public final class NullMasks {
   }
 
   private static boolean @Nullable [] below(int limit, int[] numbers, int size, VectorArena arena) {
-    int first = 0;
-    while (first < size && numbers[first] >= limit) {
-      first++;
-    }
-    if (first == size) {
+    if (CodeRange.of(numbers, size).least() >= limit) {
       return null;
     }
     boolean[] nulls = arena.flags(size);
-    Arrays.fill(nulls, 0, first, false);
-    for (int i = first; i < size; i++) {
+    for (int i = 0; i < size; i++) {
       nulls[i] = OF_BIT[(numbers[i] - limit) >>> 31];
     }
     return nulls;

@@ -33,8 +33,9 @@ public final class VectorBlend {
       }
     }
     int[] positions = arena.ints(size);
+    IntArrays.countFrom(0, size, positions);
     for (int i = 0; i < size; i++) {
-      positions[i] = i + (size & (first[i] - 1));
+      positions[i] += size & (first[i] - 1);
     }
     return Vector.concat(List.of(a, b), arena).gather(positions, size, arena);
   }
@@ -67,10 +68,15 @@ public final class VectorBlend {
   }
 
   private static byte[] scales(int[] first, NumericVector a, NumericVector b) {
-    byte[] scales = Arrays.copyOf(a.scaleOfEachRow(), a.size());
-    byte[] others = b.scaleOfEachRow();
+    byte[] x = a.scaleOfEachRow();
+    byte[] y = b.scaleOfEachRow();
+    byte[] scales = new byte[a.size()];
+    // A loop runs on the vector units only if all its arrays have one width.
     for (int i = 0; i < scales.length; i++) {
-      scales[i] = (byte) (others[i] + first[i] * (scales[i] - others[i]));
+      scales[i] = (byte) first[i];
+    }
+    for (int i = 0; i < scales.length; i++) {
+      scales[i] = (byte) (x[i] ^ ((x[i] ^ y[i]) & (scales[i] - 1)));
     }
     return scales;
   }

@@ -1,6 +1,7 @@
 package io.stowage.execution.aggregate;
 
 import io.stowage.columns.compare.EqualKeyRuns;
+import io.stowage.columns.vector.ArrayGathers;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.VectorArena;
@@ -170,11 +171,14 @@ final class PartlySortedAggregateOperator extends SingleInputOperator {
   /** Splits the runs of segments by the other keys, and returns whether each is then a group. */
   private boolean splitsIntoGroups(Batch batch, EqualKeyRuns runs) {
     int segmentCount = runs.count();
+    int[] segmentMarks = batch.arena().copyOf(runs.marks(), 0, batch.rows());
     Batch others = batch.project(otherKeys);
     runs.split(others);
-    return runs.count() == segmentCount
+    int count = runs.count();
+    return count == segmentCount
         || !repeats.mayRepeat(
-            batch.project(segmentKeys).beside(others).select(runs.starts(), runs.count()));
+            ArrayGathers.gather(segmentMarks, runs.starts(), count, batch.arena()),
+            others.select(runs.starts(), count));
   }
 
   private void addToOpen(Batch batch) {

@@ -9,7 +9,7 @@ import io.stowage.model.expr.AggregateFunction;
 import io.stowage.model.type.DataType;
 import org.jspecify.annotations.Nullable;
 
-/** COUNT, SUM, MIN, MAX, BOOL_AND and BOOL_OR of whole numbers and NUMERICs, without any state. */
+/** COUNT, SUM, MIN, MAX, BOOL_AND and BOOL_OR of numbers, without any state. */
 public final class RangeAggregates {
   private RangeAggregates() {}
 
@@ -35,8 +35,8 @@ public final class RangeAggregates {
   public static boolean computes(AggregateCall call) {
     DataType type = call.output().type();
     return switch (call.function()) {
-      case COUNT, SUM, MIN, MAX, BOOL_AND, BOOL_OR ->
-          !type.isByteString() && !type.isFloatingPoint();
+      case SUM -> !type.isByteString();
+      case COUNT, MIN, MAX, BOOL_AND, BOOL_OR -> !type.isByteString() && !type.isFloatingPoint();
       default -> false;
     };
   }

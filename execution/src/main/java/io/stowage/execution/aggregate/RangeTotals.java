@@ -1,6 +1,7 @@
 package io.stowage.execution.aggregate;
 
 import io.stowage.columns.vector.CodeFrame;
+import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.IntArrays;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.NullMasks;
@@ -25,6 +26,13 @@ final class RangeTotals {
   /** Returns null unless the terms' bounds prove that no range overflows the type. */
   static @Nullable Vector sums(
       Vector argument, int @Nullable [] counted, DataType type, RowRanges ranges) {
+    if (argument instanceof DoubleVector doubles) {
+      double[] sums = RangeDoubleSums.of(doubles.values(), counted, doubles.size(), ranges);
+      return sums == null
+          ? null
+          : new DoubleVector(
+              sums, emptyRanges(counted, doubles.size(), ranges), ranges.size, ranges.arena);
+    }
     NumericVector numbers =
         argument instanceof NumericVector own ? own : NumericVector.of(argument, 0);
     int scale = numbers.greatestScale();
@@ -39,10 +47,7 @@ final class RangeTotals {
       return null;
     }
     LongVector sums =
-        sums(terms, counted, ranges)
-            .withNulls(
-                NullMasks.atZeros(
-                    counts(counted, terms.size(), ranges), ranges.size, ranges.arena));
+        sums(terms, counted, ranges).withNulls(emptyRanges(counted, terms.size(), ranges));
     if (scales != null) {
       return NumericVector.ofAligned(
           sums, scale, greatestScales(scales, counted, terms.size(), ranges));
@@ -78,6 +83,11 @@ final class RangeTotals {
       }
     }
     return LongVector.bounded(ranges.sums(values, rows), least, most, null, ranges.size, arena);
+  }
+
+  private static boolean @Nullable [] emptyRanges(
+      int @Nullable [] counted, int rows, RowRanges ranges) {
+    return NullMasks.atZeros(counts(counted, rows, ranges), ranges.size, ranges.arena);
   }
 
   /** A sum shows as many places as the term that has most. */

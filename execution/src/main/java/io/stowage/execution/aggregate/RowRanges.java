@@ -2,6 +2,7 @@ package io.stowage.execution.aggregate;
 
 import io.stowage.columns.compare.EqualKeyRuns;
 import io.stowage.columns.expression.SelectionVectors;
+import io.stowage.columns.vector.CodeRange;
 import io.stowage.columns.vector.IntArrays;
 import io.stowage.columns.vector.VectorArena;
 import java.util.Arrays;
@@ -76,7 +77,7 @@ public final class RowRanges {
 
   public int longest() {
     if (longest < 0) {
-      longest = IntArrays.max(lengths(), size);
+      longest = CodeRange.of(lengths(), size).most();
     }
     return longest;
   }
@@ -106,6 +107,22 @@ public final class RowRanges {
     }
     totals[rows] = total;
     long[] sums = arena.longs(size);
+    for (int i = 0; i < size; i++) {
+      sums[i] = totals[to[i]] - totals[from[i]];
+    }
+    return sums;
+  }
+
+  /** The totals must need no rounding. */
+  double[] sums(double[] terms, int rows) {
+    double[] totals = arena.doubles(rows + 1);
+    double total = 0;
+    for (int row = 0; row < rows; row++) {
+      totals[row] = total;
+      total += terms[row];
+    }
+    totals[rows] = total;
+    double[] sums = arena.doubles(size);
     for (int i = 0; i < size; i++) {
       sums[i] = totals[to[i]] - totals[from[i]];
     }

@@ -1,13 +1,16 @@
 package io.stowage.execution.aggregate;
 
+import io.stowage.columns.compare.ValueComparators;
 import io.stowage.columns.function.PackedArguments;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.TextVectorBuilder;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.type.DataType;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
@@ -21,13 +24,17 @@ final class StringAggAccumulator extends AggregateAccumulator {
   private static final int HEAP_BYTES_PER_GROUP = 32;
   private static final byte[] EMPTY = {};
 
+  /** Entries that agree in so many bytes are compared whole. */
+  private static final int DEEPEST_DIGIT = 24;
+
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+
   private byte[][] entries = {};
   private int[] lengths = {};
   private long totalLength;
   private long totalCapacity;
   private int longest;
-
-  private record Extent(int from, int to) {}
 
   @Override
   public void grow(int groups) {
@@ -130,18 +137,64 @@ final class StringAggAccumulator extends AggregateAccumulator {
   private void join(TextVectorBuilder out, int group) {
     byte[] bytes = entries[group];
     ByteBuffer buffer = ByteBuffer.wrap(bytes);
-    List<Extent> sorted = new ArrayList<>();
-    for (int at = 0; at < lengths[group]; at = sorted.getLast().to()) {
-      sorted.add(new Extent(at + Integer.BYTES, at + Integer.BYTES + buffer.getInt(at)));
+    int count = 0;
+    for (int at = 0; at < lengths[group]; at += Integer.BYTES + buffer.getInt(at)) {
+      count++;
     }
-    sorted.sort((a, b) -> Arrays.compareUnsigned(bytes, a.from(), a.to(), bytes, b.from(), b.to()));
-    for (int i = 0; i < sorted.size(); i++) {
-      var entry = PackedArguments.StringEntry.endingAt(buffer, sorted.get(i).to());
+    long[] sorted = new long[count];
+    for (int i = 0, at = 0; i < count; i++, at += Integer.BYTES + buffer.getInt(at)) {
+      sorted[i] = at;
+    }
+    sort(bytes, sorted, 0, count, 0);
+    for (int i = 0; i < count; i++) {
+      var entry = PackedArguments.StringEntry.endingAt(buffer, endOf(bytes, (int) sorted[i]));
       if (i > 0) {
         out.extend(bytes, entry.delimiterStart(), entry.delimiterEnd());
       }
       out.extend(bytes, entry.valueStart(), entry.delimiterStart());
     }
+  }
+
+  /**
+   * Sorts entries that agree in their first {@code depth} bytes. Each word has an entry's position
+   * in its lower half, and gets the entry's next four bytes in its upper half.
+   */
+  private static void sort(byte[] bytes, long[] words, int from, int to, int depth) {
+    if (depth == DEEPEST_DIGIT) {
+      List<Long> rest =
+          Arrays.stream(words, from, to)
+              .boxed()
+              .sorted((a, b) -> compare(bytes, a.intValue(), b.intValue()))
+              .toList();
+      for (int i = from; i < to; i++) {
+        words[i] = rest.get(i - from);
+      }
+      return;
+    }
+    for (int i = from; i < to; i++) {
+      int at = (int) words[i];
+      int end = endOf(bytes, at);
+      long head = ValueComparators.head(bytes, Math.min(at + Integer.BYTES + depth, end), end);
+      words[i] = ((head ^ Long.MIN_VALUE) & (-1L << Integer.SIZE)) | at;
+    }
+    Arrays.sort(words, from, to);
+    for (int start = from, end = from + 1; start < to; start = end++) {
+      while (end < to && (words[end] ^ words[start]) >>> Integer.SIZE == 0) {
+        end++;
+      }
+      if (end - start > 1) {
+        sort(bytes, words, start, end, depth + Integer.BYTES);
+      }
+    }
+  }
+
+  private static int compare(byte[] bytes, int a, int b) {
+    return ValueComparators.compare(
+        bytes, a + Integer.BYTES, endOf(bytes, a), bytes, b + Integer.BYTES, endOf(bytes, b));
+  }
+
+  private static int endOf(byte[] bytes, int entry) {
+    return entry + Integer.BYTES + (int) INTS.get(bytes, entry);
   }
 
   @Override

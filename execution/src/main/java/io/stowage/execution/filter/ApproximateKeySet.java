@@ -1,6 +1,7 @@
 package io.stowage.execution.filter;
 
 import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.RowBitmap;
 import java.util.List;
 
 /**
@@ -10,7 +11,7 @@ import java.util.List;
  * preserves order, so it can rule out a whole page by its minimum and maximum.
  */
 final class ApproximateKeySet {
-  private static final int BUCKETS_PER_KEY = 128;
+  private static final int BUCKETS_PER_KEY = 2048;
 
   /** 256 KB, which stays in a core's cache. */
   private static final int MOST_BUCKETS = 1 << 21;
@@ -68,10 +69,24 @@ final class ApproximateKeySet {
    */
   int select(LongVector keys, int[] rows, int tried, int[] passed) {
     int[] codes = keys.codes();
-    int count =
-        codes != null && tried > keys.size() / 4 && isNear(keys)
-            ? selectBuckets(bucketsOf(keys, codes), rows, tried, passed)
-            : selectOfSome(keys, rows, tried, passed);
+    int count;
+    if (codes == null || tried <= keys.size() / 4 || !isNear(keys)) {
+      count = selectOfSome(keys, rows, tried, passed);
+    } else {
+      int[] bucketOfRow = bucketsOf(keys, codes);
+      boolean fewInRange =
+          tried == keys.size()
+              && passed.length >= tried + Byte.SIZE
+              && max - min < (keys.max() - keys.min()) / 2;
+      count =
+          fewInRange
+              ? selectBuckets(
+                  bucketOfRow,
+                  passed,
+                  RowBitmap.within(bucketOfRow, tried, 0, bucketOf(max)).list(passed),
+                  passed)
+              : selectBuckets(bucketOfRow, rows, tried, passed);
+    }
     return keys.nulls() == null ? count : withoutNulls(keys, passed, count);
   }
 

@@ -25,7 +25,7 @@ final class JoinOutputProducer {
   private final UnpairedRowOutputMode unpairedBuildRows;
   private final JoinMatchCandidates candidates = new JoinMatchCandidates();
   private final JoinRowPairs pairs = new JoinRowPairs();
-  private final int[] scratch = new int[Batch.TARGET_ROWS + 1];
+  private final int[] scratch = new int[Batch.TARGET_ROWS + Byte.SIZE];
 
   private Batch probe = Batch.of(0);
   private boolean[] probeMatched = new boolean[0];

@@ -2,6 +2,7 @@ package io.stowage.execution.join;
 
 import io.stowage.columns.expression.SelectionVectors;
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.CodeRange;
 import io.stowage.columns.vector.IntArrays;
 import io.stowage.columns.vector.VectorArena;
 import java.util.Arrays;
@@ -46,24 +47,16 @@ final class JoinRowPairs {
     int to = Math.min(end, from + LIMIT);
     if (!candidates.atMostOne) {
       fillRanges(candidates.first, candidates.count, to, pads ? 1 : 0);
-    } else if (pads || allMatch(candidates.first, from, to)) {
-      size = to - from;
+      return;
+    }
+    size = to - from;
+    System.arraycopy(candidates.first, from, build, 0, size);
+    if (pads || CodeRange.of(build, size).least() >= 0) {
+      IntArrays.countFrom(from, size, probe);
       row = to;
-      count(from, size, probe);
-      System.arraycopy(candidates.first, from, build, 0, size);
     } else {
       fillSingles(candidates.first, to);
     }
-  }
-
-  private static boolean allMatch(int[] first, int from, int to) {
-    int signs = 0;
-    for (int block = from; block < to && signs >= 0; block += BLOCK) {
-      for (int at = block, end = Math.min(to, block + BLOCK); at < end; at++) {
-        signs |= first[at];
-      }
-    }
-    return signs >= 0;
   }
 
   /** Lists only probe rows: the next ones that have a candidate, or those that have none. */
@@ -130,12 +123,6 @@ final class JoinRowPairs {
     listed = skipped;
   }
 
-  private static void count(int from, int count, int[] numbers) {
-    for (int i = 0; i < count; i++) {
-      numbers[i] = from + i;
-    }
-  }
-
   /** Keeps the pairs at these ascending positions. */
   void keep(int[] positions, int count) {
     for (int i = 0; i < count; i++) {
@@ -168,7 +155,10 @@ final class JoinRowPairs {
         probeRows.arena().lends() || buildRows.arena().lends() ? arena : VectorArena.HEAP;
     Batch buildSide = buildRows.drawingFrom(into);
     return select(probeRows.drawingFrom(into), probe)
-        .beside(padded ? buildSide.selectOrNull(build, size) : select(buildSide, build));
+        .beside(
+            padded && CodeRange.of(build, size).least() < 0
+                ? buildSide.selectOrNull(build, size)
+                : select(buildSide, build));
   }
 
   /** Consecutive rows, as of the side on which each has one match, need not be gathered. */

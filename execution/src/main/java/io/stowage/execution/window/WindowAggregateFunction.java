@@ -6,6 +6,7 @@ import io.stowage.model.expr.Column;
 import io.stowage.model.expr.WindowCall;
 import io.stowage.model.plan.Values;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -84,24 +85,36 @@ final class WindowAggregateFunction implements WindowFunction {
   }
 
   private Vector between(int first, int end) {
-    long from = -1;
-    long to = -1;
     int[] resultOf = new int[end - first];
     int results = 0;
-    for (int i = first; i < end; i++) {
-      long start = frames.from(i);
-      long stop = frames.to(i);
-      if (start != from || stop != to) {
-        from = start;
-        to = stop;
-        state.slideTo(from, to);
-        state.noteResult();
-        results++;
-      }
-      resultOf[i - first] = results - 1;
+    for (int i = first; i < end; results++) {
+      long from = frames.from(i);
+      long to = frames.to(i);
+      state.slideTo(from, to);
+      state.noteResult();
+      int next = endOfFrame(i, end, from, to);
+      Arrays.fill(resultOf, i - first, next - first, results);
+      i = next;
     }
     Vector distinct = state.takeResults();
-    return results == resultOf.length ? distinct : distinct.gather(resultOf, resultOf.length);
+    if (results == resultOf.length) {
+      return distinct;
+    }
+    return results == 1
+        ? distinct.repeat(0, resultOf.length)
+        : distinct.gather(resultOf, resultOf.length);
+  }
+
+  /** The first row after this one that has another frame. No frame returns, so it can leap. */
+  private int endOfFrame(int row, int end, long from, long to) {
+    int last = row;
+    for (int leap = 1; leap > 0; ) {
+      boolean same =
+          last + leap < end && frames.from(last + leap) == from && frames.to(last + leap) == to;
+      last += same ? leap : 0;
+      leap = same ? 2 * leap : leap / 2;
+    }
+    return last + 1;
   }
 
   @Override

@@ -1,7 +1,10 @@
 package io.stowage.execution.window;
 
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.IntArrays;
+import io.stowage.columns.vector.RowBitmap;
 import io.stowage.columns.vector.VectorArena;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +19,8 @@ final class WindowGroupBoundaries {
 
   /** Beyond any page. A sum of three such distances does not overflow. */
   static final int FAR = 1 << 29;
+
+  private static final int LONG_GROUP = 32;
 
   private final WindowRowBuffer pages;
   private final WindowRowBuffer.BoundaryFlag mark;
@@ -43,9 +48,8 @@ final class WindowGroupBoundaries {
   /** Moves on to the next page. */
   void advance(WindowRowBuffer.Page page, Batch batch, VectorArena lender) {
     // The marks of a page that ended with its partition were lent, and are gone.
-    for (int i = rows - 1; page.firstPartition() > 0 && i >= 0 && carriedStart < pageStart; i--) {
-      carriedStart = marks[i] != 0 ? pageStart + i : carriedStart;
-    }
+    int last = page.firstPartition() > 0 ? IntArrays.lastOne(marks, rows) : -1;
+    carriedStart = last < 0 ? carriedStart : pageStart + last;
     pageStart = page.start();
     rows = page.rows();
     marks = mark.marksOf(batch);
@@ -66,18 +70,44 @@ final class WindowGroupBoundaries {
   /** The position of the first row of each row's group. */
   int[] starts() {
     if (starts == null) {
-      starts = latestMarks(marks, rows, position(carriedStart), arena.ints(rows));
+      starts = arena.ints(rows);
+      if (!tryFillByGroup(position(carriedStart), 0, starts)) {
+        latestMarks(marks, rows, position(carriedStart), starts);
+      }
     }
     return starts;
   }
 
-  private static int[] latestMarks(int[] marks, int rows, int before, int[] latest) {
+  /**
+   * If groups are long, gives each one's rows its start, or with a side of 1 its end.
+   *
+   * @param outer the start of the first group, or the end of the last
+   */
+  private boolean tryFillByGroup(int outer, int side, int[] positions) {
+    RowBitmap firstRows = RowBitmap.within(marks, rows, 1, 0);
+    int count = firstRows.count();
+    if (count > rows / LONG_GROUP) {
+      return false;
+    }
+    int[] listed = arena.ints(count + Byte.SIZE);
+    firstRows.list(listed);
+    for (int group = -1; group < count; group++) {
+      int bound = group + side;
+      Arrays.fill(
+          positions,
+          group < 0 ? 0 : listed[group],
+          group + 1 == count ? rows : listed[group + 1],
+          bound < 0 || bound == count ? outer : listed[bound]);
+    }
+    return true;
+  }
+
+  private static void latestMarks(int[] marks, int rows, int before, int[] latest) {
     int start = before;
     for (int i = 0; i < rows; i++) {
       start = Math.max(start, i | ((marks[i] - 1) << 31));
       latest[i] = start;
     }
-    return latest;
   }
 
   long startOf(int position) {
@@ -93,18 +123,20 @@ final class WindowGroupBoundaries {
     long known = reach;
     follow(pageStart + rows + Math.min(ahead, ALL_THE_WAY));
     if (ends == null || reach != known) {
-      ends = nextMarks(marks, rows, position(reach), arena.ints(rows));
+      ends = arena.ints(rows);
+      if (!tryFillByGroup(position(reach), 1, ends)) {
+        nextMarks(marks, rows, position(reach), ends);
+      }
     }
     return ends;
   }
 
-  private static int[] nextMarks(int[] marks, int rows, int after, int[] next) {
+  private static void nextMarks(int[] marks, int rows, int after, int[] next) {
     int end = after;
     for (int i = rows - 1; i >= 0; i--) {
       next[i] = end;
       end = Math.min(end, i | ((marks[i] - 1) >>> 1));
     }
-    return next;
   }
 
   long endOf(int position, long ahead) {

@@ -1,5 +1,6 @@
 package io.stowage.optimizer.rule;
 
+import io.stowage.model.expr.AggregateFunction;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.expr.Literal;
@@ -188,6 +189,11 @@ final class AggregateImplementationRule {
       RequiredDistribution distribution) {
     Optional<RequiredDistribution> moved = byKeys(distribution, aggregate, input.facts());
     if (aggregate.states().isPresent() || !enforcers.mayShrink(input) || moved.isEmpty()) {
+      return Optional.empty();
+    }
+    // The state of string_agg has all its values, so collecting it twice would save only the keys.
+    if (aggregate.calls().stream()
+        .anyMatch(call -> call.function() == AggregateFunction.STRING_AGG)) {
       return Optional.empty();
     }
     Aggregate finishing = memo.finishing(aggregate);

@@ -132,9 +132,7 @@ public final class OrderedSetAggregatePlanner {
 
   private Expr discrete(BoundExpression fraction) {
     BoundExpression position = call("ceil", call("*", fraction, count(set)));
-    return at(
-            number(List.of(order)), call("case", call("=", position, whole(0)), whole(1), position))
-        .value();
+    return at(number(), call("case", call("=", position, whole(0)), whole(1), position)).value();
   }
 
   private static BoundExpression continuous(
@@ -168,7 +166,7 @@ public final class OrderedSetAggregatePlanner {
    */
   private List<Expr> neighbours(BoundExpression fraction) {
     BoundExpression position = call("*", fraction, call("-", count(set), whole(1)));
-    BoundExpression index = call("-", number(List.of(order)), whole(1));
+    BoundExpression index = call("-", number(), whole(1));
     return List.of(
         at(index, call("floor", position)).value(),
         at(index, call("ceil", position)).value(),
@@ -178,8 +176,11 @@ public final class OrderedSetAggregatePlanner {
   private Expr mode(Optional<Expr> key) {
     Column peers = key.map(input::column).orElse(order.column());
     BoundExpression repeats = count(Stream.concat(set.stream(), Stream.of(peers)).toList());
-    SortKey mostFirst = new SortKey(input.column(repeats.value()), SortDirection.DESC);
-    return at(number(List.of(mostFirst, order)), whole(1)).value();
+    BoundExpression most = window(set, List.of(), "max", List.of(repeats));
+    var commonest = grouping.accumulator(false, Optional.of(call("=", repeats, most).value()));
+    return order.direction().descending()
+        ? commonest.max(order.column())
+        : commonest.min(order.column());
   }
 
   private BoundExpression at(BoundExpression number, BoundExpression wanted) {
@@ -189,8 +190,8 @@ public final class OrderedSetAggregatePlanner {
             .min(order.column()));
   }
 
-  private BoundExpression number(List<SortKey> by) {
-    return window(set, by, "row_number", List.of());
+  private BoundExpression number() {
+    return window(set, List.of(order), "row_number", List.of());
   }
 
   private BoundExpression count(List<Column> keys) {

@@ -10,6 +10,7 @@ from crowded import Crowded
 from groups import Computed, Groups, Splits, regroup
 from layouts import Deletes, Foreign, Pages, Reuse
 from meaning import Names, Values
+from past import Past
 from pools import Pooled
 from private import Closed, Erased
 from resent import Resent
@@ -26,7 +27,7 @@ class Workloads:
         self.all = [Orders(), Columns(), Days(), Slow(), Rights(), self.ledger, Swap(), Export(f'file://{lake}', 'folder'), Export(f'file://{lake}', 'file.parquet'), Resent()]
         only_when_named = [Heavy(), Ordered(), Iceberg(), Values(lake), Names(), Pages(), Reuse(), Foreign(lake), Deletes(lake), Revoked(), Intruder(lake),
                            Export('s3://b', 's3-folder'), Export('s3://b', 's3-file.parquet'), Stops(), Placement(), Hostile(), Moments(), Lent(), Heirs(), Founded(),
-                           Types(), Erased(), Closed(), Crowded(), Groups(), Splits(), Computed(), Pooled()]
+                           Types(), Erased(), Closed(), Crowded(), Groups(), Splits(), Computed(), Pooled(), Past()]
         self.all += [each for each in only_when_named if each.name in (only or [])]
         self.sessions = Sessions(lake) if 'sessions' in (only or []) else None
         self.churns, self.imports = ('churn' in (only or [])), ('imports' in (only or []))

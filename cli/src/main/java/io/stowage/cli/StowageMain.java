@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.stowage.cli.client.SqlErrorClassifier;
 import io.stowage.cli.command.AdviseLayoutsCommand;
 import io.stowage.cli.command.CatalogBackupRestoreCommand;
+import io.stowage.cli.command.ClusterCopyCommand;
 import io.stowage.cli.command.ClusterDownCommand;
 import io.stowage.cli.command.ClusterStatusCommand;
 import io.stowage.cli.command.ClusterUpCommand;
@@ -61,6 +62,8 @@ public final class StowageMain {
           AdviseLayoutsCommand.class,
           InitSecretsCommand.class,
           StartNodeCommand.class,
+          ClusterCopyCommand.BackUp.class,
+          ClusterCopyCommand.Restore.class,
           DrainWorkerCommand.class,
           UpgradeClusterCommand.class,
           CatalogBackupRestoreCommand.class,

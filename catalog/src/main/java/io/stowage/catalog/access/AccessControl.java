@@ -334,6 +334,16 @@ public final class AccessControl {
     return List.copyOf(grantsOn(key));
   }
 
+  /** Adds the users and rights of another cluster, which also decide whether public is closed. */
+  public void adopt(
+      List<CatalogUser> moreUsers, List<TableOwnership> moreOwners, List<TableGrant> moreGrants) {
+    moreUsers.forEach(user -> users.put(user.name(), user));
+    moreOwners.forEach(each -> owners.put(each.table(), each));
+    grants.remove(TableGrant.closing(Privilege.PUBLIC_SCHEMA));
+    grants.remove(TableGrant.closing(Privilege.DATABASE));
+    addGrants(moreGrants);
+  }
+
   public void addGrants(List<TableGrant> more) {
     grants.addAll(more);
   }

@@ -140,6 +140,11 @@ public final class RemoteCatalog implements Catalog {
    * checksum has been verified. Returns whether the files that it names are kept.
    */
   public boolean backUp(Path file) {
+    return backUp(file, Optional.empty());
+  }
+
+  /** Likewise. A backup with a name takes the place of none but its namesake. */
+  public boolean backUp(Path file, Optional<String> name) {
     boolean pinned;
     AtomicLong backup = new AtomicLong();
     Path draft = file.resolveSibling(file.getFileName() + ".part");
@@ -162,7 +167,10 @@ public final class RemoteCatalog implements Catalog {
           e);
     }
     if (pinned) {
-      call(new ReplicaCatalogCommand.ReleaseBackups(OptionalLong.of(backup.get())));
+      call(
+          name.isPresent()
+              ? new ReplicaCatalogCommand.NameBackup(backup.get(), name.get(), true)
+              : new ReplicaCatalogCommand.ReleaseBackups(OptionalLong.of(backup.get())));
     }
     return pinned;
   }

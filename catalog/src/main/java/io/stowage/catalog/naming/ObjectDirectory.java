@@ -54,6 +54,10 @@ public final class ObjectDirectory {
     return lastId;
   }
 
+  public void reserveIdsUpTo(long id) {
+    lastId = Math.max(lastId, id);
+  }
+
   public boolean has(String scopedName) {
     return ids.containsKey(scopedName);
   }

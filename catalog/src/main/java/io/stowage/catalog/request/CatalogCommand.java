@@ -2,7 +2,8 @@ package io.stowage.catalog.request;
 
 /** A request that may change the catalog. */
 public sealed interface CatalogCommand<R> extends CatalogRequest<R>
-    permits HistoryCatalogCommand,
+    permits RestoreCatalogCommand,
+        HistoryCatalogCommand,
         JobCatalogCommand,
         MembershipCatalogCommand,
         ReplicaCatalogCommand,

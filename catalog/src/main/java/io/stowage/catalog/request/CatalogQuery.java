@@ -11,6 +11,7 @@ import io.stowage.catalog.job.LayoutUsage;
 import io.stowage.catalog.job.TableGoals;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.CopyRoute;
+import io.stowage.catalog.reply.BackupSummary;
 import io.stowage.catalog.reply.FragmentedTable;
 import io.stowage.catalog.reply.GarbageFileList;
 import io.stowage.catalog.reply.GroupFamily;
@@ -29,6 +30,7 @@ import io.stowage.catalog.reply.ReplicaRepairList;
 import io.stowage.catalog.reply.SchemaObject;
 import io.stowage.catalog.reply.SecondLayoutSummary;
 import io.stowage.catalog.reply.TableSummary;
+import io.stowage.catalog.reply.UnerasedCopy;
 import io.stowage.catalog.reply.VersionDifference;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.layout.Layout;
@@ -295,4 +297,11 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
 
   /** The files of the kept version whose entry has this serial number, in one piece. */
   record ReadKeptManifest(long serial) implements CatalogQuery<Optional<TableManifest>> {}
+
+  /** The backups that are kept, oldest first. */
+  record ListBackups() implements CatalogQuery<List<BackupSummary>> {}
+
+  /** What may still hold the rows that one of a user's tables, or any, has erased. */
+  record FindUnerasedCopies(UserIdentity user, Optional<String> table)
+      implements CatalogQuery<List<UnerasedCopy>> {}
 }

@@ -1,5 +1,6 @@
 package io.stowage.catalog.request;
 
+import io.stowage.catalog.reply.GarbageFileList;
 import java.util.List;
 import java.util.OptionalLong;
 
@@ -39,8 +40,20 @@ public sealed interface ReplicaCatalogCommand extends CatalogCommand<Integer> {
   record PinBackup(long backup) implements ReplicaCatalogCommand {}
 
   /**
-   * Unpins the backups that were begun before this one, now that it has been saved, or else all.
-   * Rejected if that one is no longer pinned.
+   * Unpins the backups without names that were begun before this one, now that it has been saved,
+   * or else all. Rejected if that one is no longer pinned.
    */
   record ReleaseBackups(OptionalLong before) implements ReplicaCatalogCommand {}
+
+  /**
+   * Keeps a backup under a name, in place of any other that has it. Rejected if it is no longer
+   * pinned.
+   *
+   * @param keepsFiles false once its files have been copied out of the cluster
+   */
+  record NameBackup(long backup, String name, boolean keepsFiles)
+      implements ReplicaCatalogCommand {}
+
+  /** Unpins and forgets the backup of this name, if there is one. */
+  record ReleaseNamedBackup(String name) implements ReplicaCatalogCommand {}
 }

@@ -104,11 +104,7 @@ public record PastTableReader(CatalogObjects objects, UserIdentity user) {
                     entry.bytes(),
                     ending.columnsDroppedAt(),
                     ending.keeperOfBounds(),
-                    index()
-                        .dropped(id)
-                        .map(DroppedTable::definition)
-                        .orElseGet(() -> objects.definitions().of(key))
-                        .history()))
+                    objects.history().settingsOf(id)))
         .orElseGet(() -> current(key, id));
   }
 

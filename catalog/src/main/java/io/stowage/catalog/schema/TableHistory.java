@@ -75,6 +75,15 @@ public final class TableHistory {
     return retention;
   }
 
+  /** Those of a published table, or the last of a dropped one. */
+  HistorySettings settingsOf(long id) {
+    return index
+        .dropped(id)
+        .map(DroppedTable::definition)
+        .orElseGet(() -> definitions.of(StorageKeys.of(0, id)))
+        .history();
+  }
+
   HistoryIndex index() {
     return index;
   }

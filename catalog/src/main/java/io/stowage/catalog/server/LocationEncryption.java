@@ -19,7 +19,7 @@ import java.util.Map;
  * state machine, its snapshots and backups have one option, {@code encrypted}, in place of them
  * all.
  */
-record LocationEncryption(CredentialKey key) {
+public record LocationEncryption(CredentialKey key) {
   private static final String ENCRYPTED = "encrypted";
   private static final ProtoCodec<Location, ExternalProto.Location> CODEC =
       new ProtoCodec<>(Location.class, ExternalProto.Location.getDefaultInstance());
@@ -52,6 +52,12 @@ record LocationEncryption(CredentialKey key) {
             plain.name(),
             plain.url(),
             Map.of(ENCRYPTED, key.encrypt(CODEC.encode(plain), plain.name())));
+  }
+
+  /** Whether a stored location's options were encrypted with this key, or with none. */
+  public boolean canDecrypt(Location stored) {
+    return stored.option(ENCRYPTED).stream()
+        .allMatch(text -> key.decrypt(text, stored.name()).isPresent());
   }
 
   private UsableLocation decrypt(UsableLocation usable) {

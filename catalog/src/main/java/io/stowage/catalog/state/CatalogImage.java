@@ -85,6 +85,10 @@ public final class CatalogImage {
       List<String> expectedNames,
       List<PoolMembership> pools) {
     ImageHeader withGrants(List<TableGrant> others) {
+      return with(others, locations);
+    }
+
+    ImageHeader with(List<TableGrant> others, List<GrantedLocation> otherLocations) {
       return new ImageHeader(
           originState,
           counter,
@@ -96,7 +100,7 @@ public final class CatalogImage {
           replicas,
           garbageHints,
           users,
-          locations,
+          otherLocations,
           owners,
           others,
           expectedNames,
@@ -216,9 +220,14 @@ public final class CatalogImage {
         List.of(),
         history,
         lineages,
-        // A backup keeps the files of current versions only.
         HistoryImage.EMPTY,
         schemas);
+  }
+
+  /** A backup keeps the files of current versions only, so the history would be of no use in it. */
+  CatalogImage withoutTableHistory() {
+    return new CatalogImage(
+        head, unfinished, stagedFiles, history, lineages, HistoryImage.EMPTY, schemas);
   }
 
   public void writeTo(OutputStream stream) throws IOException {

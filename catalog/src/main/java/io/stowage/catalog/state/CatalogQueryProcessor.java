@@ -8,6 +8,7 @@ import io.stowage.catalog.access.TableGrant;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobSubmission;
 import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.catalog.reply.BackupSummary;
 import io.stowage.catalog.reply.LiveAttempts;
 import io.stowage.catalog.reply.ManifestPage;
 import io.stowage.catalog.reply.ManifestPosition;
@@ -22,6 +23,7 @@ import io.stowage.catalog.schema.NamespaceReader;
 import io.stowage.catalog.schema.PastTableReader;
 import io.stowage.catalog.schema.SearchPathResolver;
 import io.stowage.catalog.schema.TransactionCommitter;
+import io.stowage.catalog.schema.UnerasedCopyFinder;
 import io.stowage.catalog.schema.WorkspaceRegistry;
 import io.stowage.catalog.table.GroupFamilyFinder;
 import io.stowage.catalog.table.ManifestPager;
@@ -41,9 +43,11 @@ import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.origin.CatalogOrigin;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.locks.Lock;
@@ -146,6 +150,15 @@ final class CatalogQueryProcessor {
           ready(new PastTableReader(names.objects(), compare.user()).compare(compare));
       case CatalogQuery.ReadKeptManifest(long serial) ->
           ready(tables.keptVersions().manifest(serial));
+      case CatalogQuery.ListBackups() ->
+          ready(replicas.backups().stream().map(BackupPins.PinnedBackup::summary).toList());
+      case CatalogQuery.FindUnerasedCopies(UserIdentity user, Optional<String> table) -> {
+        Map<BackupSummary, Set<Long>> backups = new LinkedHashMap<>();
+        replicas
+            .backups()
+            .forEach(each -> backups.put(each.summary(), Set.copyOf(each.versions())));
+        yield ready(new UnerasedCopyFinder(names.objects(), user, backups).find(table));
+      }
       case CatalogQuery.ReadJob(long id) -> jobStore.show(id);
       case CatalogQuery.FindEndedJobs(List<Long> ids) -> jobStore.endedAmong(ids);
       case CatalogQuery.ListJobs page -> jobStore.page(page);

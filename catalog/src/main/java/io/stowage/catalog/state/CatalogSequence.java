@@ -45,6 +45,15 @@ final class CatalogSequence {
     return last.get();
   }
 
+  /**
+   * Counts another catalog's numbers as issued, and goes far beyond any that it may have used
+   * since.
+   */
+  void adoptUpTo(long number, long now) {
+    gaps.clear();
+    last.set(farBeyond(Math.max(number, last()), now));
+  }
+
   long next() {
     return last.incrementAndGet();
   }

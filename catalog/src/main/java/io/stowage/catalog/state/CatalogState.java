@@ -15,6 +15,7 @@ import io.stowage.catalog.request.HistoryCatalogCommand;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.catalog.request.ReplicaCatalogCommand;
+import io.stowage.catalog.request.RestoreCatalogCommand;
 import io.stowage.catalog.request.SessionQuery;
 import io.stowage.catalog.request.SnapshotQuery;
 import io.stowage.catalog.request.WorkspaceCommand;
@@ -69,6 +70,7 @@ public final class CatalogState {
   private final ReplicaTracker replicas;
   private final GarbageHintLog garbageHints;
   private final CommandProposer proposer;
+  private final ClusterRestorer restorer;
 
   /** The backups that this member is serving. It is no part of the replicated state. */
   private final Map<Long, Optional<CatalogImage>> awaitedImages = new ConcurrentHashMap<>();
@@ -132,6 +134,7 @@ public final class CatalogState {
             stores, attempts, ender, new AttemptStarter(stores, attempts), takeovers);
     replicas =
         new ReplicaTracker(image.head.replicas(), sequence, nodes, tables, attempts.liveAttempts());
+    restorer = new ClusterRestorer(stores, replicas);
     proposer = new CommandProposer(this, nodes, tables);
     queries =
         new CatalogQueryProcessor(
@@ -205,10 +208,10 @@ public final class CatalogState {
     return reply;
   }
 
-  private int applyToReplicas(ReplicaCatalogCommand command) {
-    int affected = replicas.apply(command);
+  private int applyToReplicas(ReplicaCatalogCommand command, long now) {
+    int affected = replicas.apply(command, now);
     if (command instanceof ReplicaCatalogCommand.PinBackup(long backup) && affected > 0) {
-      awaitedImages.computeIfPresent(backup, (_, _) -> Optional.of(image()));
+      awaitedImages.computeIfPresent(backup, (_, _) -> Optional.of(image().withoutTableHistory()));
     }
     return affected;
   }
@@ -244,7 +247,8 @@ public final class CatalogState {
         switch ((CatalogCommand<?>) command) {
           case JobCatalogCommand<?> job -> applyToJobs(job, now);
           case MembershipCatalogCommand<?> node -> applyToNodes(node, now.millis());
-          case ReplicaCatalogCommand copy -> applyToReplicas(copy);
+          case ReplicaCatalogCommand copy -> applyToReplicas(copy, now.millis());
+          case RestoreCatalogCommand step -> restorer.apply(step, now);
           case HistoryCatalogCommand.ExpireHistory _ -> objects.history().retention().expire(now);
           case HistoryCatalogCommand.EvictHistory limits ->
               objects.history().retention().evict(limits, now);

@@ -77,6 +77,10 @@ final class JobRecordStore implements VersionFiveKeys.Jobs {
     unfinishedJobs.forEach(this::open);
   }
 
+  void reserveIdsUpTo(long id) {
+    lastId = Math.max(lastId, id);
+  }
+
   long lastId() {
     return lastId;
   }

@@ -117,6 +117,14 @@ final class ReplicaTracker {
     upgrade = Optional.of(kept);
   }
 
+  List<BackupPins.PinnedBackup> backups() {
+    return backups.image();
+  }
+
+  boolean isSuspended() {
+    return suspended;
+  }
+
   boolean keepsFilesForUpgrade() {
     return upgrade.isPresent();
   }
@@ -137,7 +145,7 @@ final class ReplicaTracker {
     }
   }
 
-  int apply(ReplicaCatalogCommand command) {
+  int apply(ReplicaCatalogCommand command, long now) {
     return switch (command) {
       case ReplicaCatalogCommand.AddReplicas(List<ReplicaReport> copies) ->
           add(validReports(copies));
@@ -154,7 +162,9 @@ final class ReplicaTracker {
               .sum();
       case ReplicaCatalogCommand.ConfirmDiscarded(ReplicaReport replicaReport) ->
           confirmDiscarded(replicaReport);
-      case ReplicaCatalogCommand.PinBackup(long backup) -> backups.pin(backup);
+      case ReplicaCatalogCommand.PinBackup(long backup) -> backups.pin(backup, now);
+      case ReplicaCatalogCommand.NameBackup naming -> backups.name(naming);
+      case ReplicaCatalogCommand.ReleaseNamedBackup(String name) -> backups.release(name);
       case ReplicaCatalogCommand.ReleaseBackups(OptionalLong before) -> {
         int released = backups.release(before);
         keptUpTo = 0;

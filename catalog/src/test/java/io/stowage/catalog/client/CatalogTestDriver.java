@@ -29,6 +29,9 @@ import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.schema.NameResolution;
+import io.stowage.model.schema.PastTableName;
+import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.schema.SessionScope;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Field;
@@ -203,6 +206,23 @@ public final class CatalogTestDriver {
   public CommitReply commit(RunningJob job, TableChange change) {
     return catalog.call(
         new JobCatalogCommand.Commit(job.job(), job.attempt(), change, Map.of(), JobMetrics.NONE));
+  }
+
+  /** Runs a command that must succeed. */
+  public void run(SchemaCommand command) {
+    var reply =
+        (SubmitReply.Recorded)
+            catalog.call(
+                new JobCatalogCommand.RunSchemaCommand(
+                    submission(command.toString(), Optional.empty()),
+                    command,
+                    NameResolution.PUBLIC));
+    assertThat(reply.job().failure()).isEmpty();
+  }
+
+  /** A name for the present version of a table, which outlasts its changes. */
+  public String asOfNow(String table) {
+    return new PastTableName(table, true, table(table).dataVersion()).toString();
   }
 
   public JobRecord cancel(long job) {

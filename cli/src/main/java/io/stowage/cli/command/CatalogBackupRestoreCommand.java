@@ -1,12 +1,15 @@
 package io.stowage.cli.command;
 
 import io.stowage.catalog.client.RemoteCatalog;
+import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.catalog.server.CatalogConfig;
 import io.stowage.catalog.server.CatalogServer;
 import io.stowage.cli.local.LocalClusterFolder;
 import io.stowage.cli.node.ClusterBootstrapPermit;
 import io.stowage.cli.node.NodeLaunchSpec;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import io.stowage.protocol.rpc.ClusterSecrets;
 import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.rpc.RpcTransport;
@@ -14,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -67,20 +71,41 @@ public final class CatalogBackupRestoreCommand {
 
   @Command(description = "Writes the catalog to a file, while jobs run. It holds no table data.")
   void backup(
-      @Parameters(paramLabel = "FILE") Path file, @Mixin CatalogAddressOptions catalogOptions)
+      @Parameters(paramLabel = "FILE") Path file,
+      @Option(
+              names = "--name",
+              paramLabel = "NAME",
+              description = "Keep it beside other backups, until it is released by this name.")
+          Optional<String> name,
+      @Mixin CatalogAddressOptions catalogOptions)
       throws IOException {
     catalogOptions.withCatalog(
         catalog -> {
           String files =
-              catalog.backUp(file.toAbsolutePath())
-                  ? "Workers keep its tables' files until the next backup, or `stowage catalog release`."
+              catalog.backUp(file.toAbsolutePath(), name)
+                  ? name.map(
+                          "Workers keep its tables' files until `stowage catalog release --name %s`."
+                              ::formatted)
+                      .orElse(
+                          "Workers keep its tables' files until the next backup, or `stowage catalog release`.")
                   : "Its tables' files are not kept for it. That takes a catalog that answers.";
           spec.commandLine().getOut().printf("Wrote %s.%n%s%n", file, files);
         });
   }
 
   @Command(description = "Lets workers delete the files that are kept only for the latest backup.")
-  void release(@Mixin CatalogAddressOptions catalogOptions) throws IOException {
+  void release(
+      @Option(
+              names = "--name",
+              paramLabel = "NAME",
+              description = "The backup of this name instead, as in system.backups.")
+          Optional<String> name,
+      @Mixin CatalogAddressOptions catalogOptions)
+      throws IOException {
+    if (name.isPresent()) {
+      catalogOptions.withCatalog(catalog -> releaseNamed(catalog, name.get()));
+      return;
+    }
     catalogOptions.withCatalog(
         catalog -> catalog.call(new ReplicaCatalogCommand.ReleaseBackups(OptionalLong.empty())));
     spec.commandLine()
@@ -128,5 +153,16 @@ public final class CatalogBackupRestoreCommand {
     spec.commandLine()
         .getOut()
         .println("Workers now delete the files that the catalog does not know.");
+  }
+
+  private void releaseNamed(RemoteCatalog catalog, String name) {
+    if (catalog.call(new CatalogQuery.ListBackups()).stream()
+        .noneMatch(backup -> backup.name().equals(Optional.of(name)))) {
+      throw new StowageException(
+          SqlState.UNDEFINED_OBJECT,
+          "no backup is named \"%s\"; see system.backups".formatted(name));
+    }
+    catalog.call(new ReplicaCatalogCommand.ReleaseNamedBackup(name));
+    spec.commandLine().getOut().printf("Released %s, which is no longer safe to restore.%n", name);
   }
 }

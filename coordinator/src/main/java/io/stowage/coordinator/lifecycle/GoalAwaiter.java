@@ -2,7 +2,10 @@ package io.stowage.coordinator.lifecycle;
 
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.reply.FragmentedTable;
+import io.stowage.catalog.reply.UnerasedCopy;
 import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.coordinator.reply.CommandTag;
+import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.coordinator.request.JobSettings;
 import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.model.access.UserIdentity;
@@ -15,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * Keeps an ALTER TABLE ... COMPACT from returning until its table's goals are met. Maintenance
@@ -24,20 +28,41 @@ import java.util.function.Consumer;
  * @param jobs runs a further job to its end
  */
 record GoalAwaiter(Catalog catalog, Consumer<StatementRequest> jobs) {
+  private static final int MOST_NAMED = 10;
+
   /** The work may have been dropped since it was listed. */
   private static final Set<SqlState> GONE =
       Set.of(SqlState.UNDEFINED_OBJECT, SqlState.UNDEFINED_TABLE, SqlState.INVALID_SCHEMA_NAME);
 
-  /** To be called once a statement's own job has succeeded. */
-  void await(StatementRequest request) {
+  /** To be called once a statement's own job has succeeded. Returns its whole reply. */
+  StatementReply await(StatementRequest request, StatementReply reply) {
     if (request.statement() instanceof SqlStatement.CompactTable compact && compact.erases()) {
       try {
         JobSettings own = request.jobSettings().withKey(Optional.empty());
         meetGoals(compact.table(), own.within(own.scope(), NameResolution.PUBLIC));
+        List<UnerasedCopy> left =
+            catalog.call(
+                new CatalogQuery.FindUnerasedCopies(own.user(), Optional.of(compact.table())));
+        if (!left.isEmpty() && reply instanceof StatementReply.Done(CommandTag tag)) {
+          return new StatementReply.Done(
+              new CommandTag(tag.command(), tag.rows(), Optional.of(noticeOf(left))));
+        }
       } catch (StowageException e) {
         throw request.jobSettings().key().isPresent() ? unfinished(e) : e;
       }
     }
+    return reply;
+  }
+
+  private static String noticeOf(List<UnerasedCopy> left) {
+    return left.stream()
+        .limit(MOST_NAMED)
+        .map(copy -> "%s (%s)".formatted(copy.holder(), copy.kind()))
+        .collect(
+            Collectors.joining(
+                ", ",
+                "the erased rows may still be in ",
+                "; system.unerased_copies lists all such places"));
   }
 
   private void meetGoals(String table, JobSettings own) {

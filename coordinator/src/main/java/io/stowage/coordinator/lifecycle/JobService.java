@@ -227,11 +227,10 @@ public final class JobService implements StatementExecutor, AutoCloseable {
             .input()
             .map(options -> startCopyIn(request, options, cancellation))
             .orElseGet(() -> admit(request, Optional.empty(), cancellation));
-    new GoalAwaiter(
+    return new GoalAwaiter(
             context.catalogFor(request.jobSettings()),
             further -> admit(further, Optional.empty(), cancellation))
-        .await(request);
-    return reply;
+        .await(request, reply);
   }
 
   /** Only a job's record can pin files, so a query that needs any gets an unlisted one. */

@@ -4,14 +4,16 @@ import io.stowage.model.access.AccessCommand;
 import io.stowage.model.schema.SchemaCommand;
 import io.stowage.sql.statement.ConnectionCommand;
 import io.stowage.sql.statement.SqlStatement;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /**
  * PostgreSQL's command tag, which {@link #toString} spells out.
  *
  * @param command empty for a text without a statement
+ * @param notice what the client is told beside it
  */
-public record CommandTag(String command, OptionalLong rows) {
+public record CommandTag(String command, OptionalLong rows, Optional<String> notice) {
   /** The tag of a statement that wrote or returned so many rows. */
   public static CommandTag of(SqlStatement statement, long rows) {
     return switch (statement) {
@@ -96,11 +98,11 @@ public record CommandTag(String command, OptionalLong rows) {
   }
 
   private static CommandTag counting(String command, long rows) {
-    return new CommandTag(command, OptionalLong.of(rows));
+    return new CommandTag(command, OptionalLong.of(rows), Optional.empty());
   }
 
   private static CommandTag plain(String command) {
-    return new CommandTag(command, OptionalLong.empty());
+    return new CommandTag(command, OptionalLong.empty(), Optional.empty());
   }
 
   @Override

@@ -5,9 +5,11 @@ import static io.stowage.coordinator.systemtables.SystemTable.nullableBigint;
 import static io.stowage.coordinator.systemtables.SystemTable.text;
 
 import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.reply.BackupSummary;
 import io.stowage.catalog.reply.HistoryEntry;
 import io.stowage.catalog.reply.HistoryPage;
 import io.stowage.catalog.reply.HistoryStatus;
+import io.stowage.catalog.reply.UnerasedCopy;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.table.Field;
@@ -49,6 +51,34 @@ final class HistorySystemTables {
               bigint("evicted_versions", HistoryStatus::evictedVersions),
               moment("last_evicted_at", status -> unlessZero(status.lastEvictedAt()))),
           (sources, _) -> Stream.of(sources.catalog().call(new CatalogQuery.ReadHistoryStatus())));
+
+  /** Only superusers see its rows. */
+  static final SystemTable<BackupSummary> BACKUPS =
+      new SystemTable<>(
+          "system.backups",
+          List.of(
+              SystemTable.nullableText("name", BackupSummary::name),
+              moment("taken_at", backup -> unlessZero(backup.takenAt())),
+              SystemTable.truth("keeps_files", BackupSummary::keepsFiles)),
+          (sources, pushdown) ->
+              pushdown.visibility().user().superuser()
+                  ? sources.catalog().call(new CatalogQuery.ListBackups()).stream()
+                  : Stream.empty());
+
+  static final SystemTable<UnerasedCopy> UNERASED =
+      new SystemTable<>(
+          "system.unerased_copies",
+          List.of(
+              text("name", UnerasedCopy::table),
+              text("kind", UnerasedCopy::kind),
+              text("holder", UnerasedCopy::holder)),
+          (sources, pushdown) ->
+              sources
+                  .catalog()
+                  .call(
+                      new CatalogQuery.FindUnerasedCopies(
+                          pushdown.visibility().user().principal(), Optional.empty()))
+                  .stream());
 
   private HistorySystemTables() {}
 

@@ -39,6 +39,8 @@ public final class SystemTableScanInliner {
               LocationsSystemTable.TABLE,
               HistorySystemTables.TABLE_HISTORY,
               HistorySystemTables.TOTALS,
+              HistorySystemTables.BACKUPS,
+              HistorySystemTables.UNERASED,
               SchemaSystemTables.SCHEMAS,
               SchemaSystemTables.VIEWS,
               SchemaSystemTables.VIEW_INPUTS,

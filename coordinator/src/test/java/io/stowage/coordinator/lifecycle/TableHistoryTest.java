@@ -3,7 +3,9 @@ package io.stowage.coordinator.lifecycle;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.coordinator.repair.HistoryTrimmer;
+import io.stowage.coordinator.reply.StatementReply;
 import java.time.Instant;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -140,6 +142,23 @@ class TableHistoryTest extends InMemoryClusterTestBase {
     client.run("UNDROP TABLE t");
     assertThat(eve.run("SELECT count(*) FROM t JOIN %s o USING (k)".formatted(past)))
         .isEqualTo("1000");
+  }
+
+  @Test
+  void erasureEndsTheVersionsWithTheRowsAndNamesWhatElseHasThem() {
+    makeT(HASHED);
+    String past = "t FOR VERSION AS OF " + version("t");
+    client.run("CREATE TABLE early CLONE t; CREATE TABLE gone CLONE early; DROP TABLE gone");
+    cluster.catalog().call(new ReplicaCatalogCommand.PinBackup(1));
+    client.run("DELETE FROM t WHERE k = 7");
+
+    var erased = (StatementReply.Done) client.reply("ALTER TABLE t COMPACT");
+
+    client.run("CREATE TABLE late CLONE t");
+    assertThat(client.error("SELECT * FROM " + past)).startsWith("42P01");
+    assertThat(erased.tag().notice().orElseThrow()).contains("early (clone)");
+    assertThat(client.run("SELECT * FROM system.unerased_copies ORDER BY kind"))
+        .isEqualTo("t|backup|the latest\nt|clone|early\nt|dropped table|gone");
   }
 
   @Test

@@ -119,7 +119,10 @@ final class StatementPortal implements AutoCloseable {
     // Only a SELECT can be executed again, for more rows, and only if this fetch succeeds.
     executed = true;
     switch (started) {
-      case StatementReply.Done(CommandTag tag) -> complete(tag);
+      case StatementReply.Done(CommandTag tag) -> {
+        tag.notice().ifPresent(client.out()::notice);
+        complete(tag);
+      }
       case StatementReply.CopyIn(int columns, CopyInSink sink) ->
           complete(CopyProtocol.in(columns, sink, client.in(), client.out()));
       case StatementReply.CopyOut(ResultRowStream rows) ->

@@ -2,6 +2,7 @@ package io.stowage.worker.node;
 
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.WorkerLoad;
+import io.stowage.protocol.remote.BackupTransferRpc;
 import io.stowage.protocol.remote.PeerAddressCache;
 import io.stowage.protocol.remote.WorkerRpcClientPool;
 import io.stowage.protocol.remote.WorkerRpcService;
@@ -70,7 +71,9 @@ public final class WorkerNode implements AutoCloseable {
             Thread.ofPlatform().daemon(false));
     NodeAddress bound =
         transport.serve(
-            config.listen(), WorkerRpcService.of(id, worker, book, this::awaitAdmission));
+            config.listen(),
+            WorkerRpcService.of(id, worker, book, this::awaitAdmission),
+            BackupTransferRpc.serve(id, new BackupTransfers(worker.store())));
     NodeAddress advertised = config.advertise();
     address =
         advertised.port() == 0 ? new NodeAddress(advertised.host(), bound.port()) : advertised;

@@ -1,0 +1,8 @@
+package io.stowage.catalog.reply;
+
+/**
+ * Something that may still hold rows which a table has erased.
+ *
+ * @param kind "clone", "dropped table" or "backup"
+ */
+public record UnerasedCopy(String table, String kind, String holder) {}

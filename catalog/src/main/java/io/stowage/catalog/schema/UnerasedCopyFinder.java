@@ -1,0 +1,134 @@
+package io.stowage.catalog.schema;
+
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Streams;
+import com.google.common.collect.TreeMultimap;
+import io.stowage.catalog.access.RequiredPrivilege;
+import io.stowage.catalog.naming.StorageKeys;
+import io.stowage.catalog.reply.BackupSummary;
+import io.stowage.catalog.reply.HistoryEntry;
+import io.stowage.catalog.reply.UnerasedCopy;
+import io.stowage.catalog.table.TableVersion;
+import io.stowage.catalog.table.TableVersionSet;
+import io.stowage.model.access.UserIdentity;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Finds what an erasure does not reach: the tables that share an origin with an erased one, those
+ * that had its name before, and backups.
+ */
+public final class UnerasedCopyFinder {
+  private final CatalogObjects objects;
+  private final UserIdentity user;
+  private final Map<BackupSummary, Set<Long>> backups;
+  private final SetMultimap<Long, Long> clonesByOrigin = TreeMultimap.create();
+
+  /** {@code backups} has the numbers of the versions that each pins. */
+  public UnerasedCopyFinder(
+      CatalogObjects objects, UserIdentity user, Map<BackupSummary, Set<Long>> backups) {
+    this.objects = objects;
+    this.user = user;
+    this.backups = backups;
+    for (ObjectDefinition definition : objects.definitions().all().values()) {
+      for (HistorySettings.Origin origin : definition.history().origins()) {
+        StorageKeys.publishedId(definition.key())
+            .ifPresent(id -> clonesByOrigin.put(origin.table(), id));
+      }
+    }
+  }
+
+  /** For one table or all, as far as the user owns them and they have been erased. */
+  public List<UnerasedCopy> find(Optional<String> table) {
+    return table
+        .map(name -> Stream.of(objects.keyOf(name)))
+        .orElseGet(() -> objects.tables().versionSets().keySet().stream())
+        .filter(
+            key ->
+                StorageKeys.publishedId(key).isPresent()
+                    && objects.tables().versionsOf(key).goals().erasedThrough() > 0)
+        .filter(
+            key ->
+                objects
+                    .accessControl()
+                    .allows(user, new RequiredPrivilege(key, RequiredPrivilege.Right.OWNERSHIP)))
+        .flatMap(key -> Stream.concat(tablesBeside(key), backupsOf(key)))
+        .distinct()
+        .toList();
+  }
+
+  private Stream<UnerasedCopy> tablesBeside(String key) {
+    String name = objects.directory().nameOf(key);
+    long id = StorageKeys.publishedId(key).orElseThrow();
+    long erasedThrough = objects.tables().versionsOf(key).goals().erasedThrough();
+    Stream<Long> sources =
+        originsOf(id)
+            .map(HistorySettings.Origin::table)
+            .flatMap(source -> Stream.concat(Stream.of(source), clonesOf(source)));
+    Stream<Long> clones =
+        clonesOf(id)
+            .filter(
+                clone ->
+                    originsOf(clone)
+                        .anyMatch(
+                            origin ->
+                                origin.table() == id && origin.erasedThrough() < erasedThrough));
+    Stream<Long> namesakes =
+        index()
+            .newestFirst(name)
+            .map(HistoryEntry::tableId)
+            .distinct()
+            .filter(other -> index().dropped(other).isPresent());
+    return Streams.concat(sources, clones, namesakes)
+        .filter(other -> other != id)
+        .distinct()
+        .flatMap(other -> index().newestFirst(other).findFirst().stream())
+        .map(
+            last ->
+                new UnerasedCopy(
+                    name,
+                    last.ending().isPresent() ? "dropped table" : "clone",
+                    new PastTableReader(objects, user).mayRead(last)
+                        ? last.name()
+                        : "one of another user"));
+  }
+
+  /** The catalog does not know which older copies a location still has. */
+  private Stream<UnerasedCopy> backupsOf(String key) {
+    TableVersionSet table = objects.tables().versionsOf(key);
+    List<Long> unerased =
+        table.versions().stream()
+            .filter(
+                version ->
+                    version.table().dataVersion() < table.goals().erasedThrough()
+                        || version.hasErasableData(table.goals()))
+            .map(TableVersion::number)
+            .toList();
+    return backups.entrySet().stream()
+        .filter(
+            backup ->
+                !backup.getKey().keepsFiles() || !Collections.disjoint(backup.getValue(), unerased))
+        .map(
+            backup ->
+                new UnerasedCopy(
+                    objects.directory().nameOf(key),
+                    "backup",
+                    backup.getKey().name().orElse("the latest")));
+  }
+
+  private Stream<Long> clonesOf(long origin) {
+    return Stream.concat(clonesByOrigin.get(origin).stream(), index().droppedClonesOf(origin));
+  }
+
+  private Stream<HistorySettings.Origin> originsOf(long id) {
+    return objects.history().settingsOf(id).origins().stream();
+  }
+
+  private HistoryIndex index() {
+    return objects.history().index();
+  }
+}

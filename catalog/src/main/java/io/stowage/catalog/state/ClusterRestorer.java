@@ -1,0 +1,156 @@
+package io.stowage.catalog.state;
+
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
+import io.stowage.catalog.access.AccessControl;
+import io.stowage.catalog.access.CatalogUser;
+import io.stowage.catalog.access.GrantedLocation;
+import io.stowage.catalog.naming.StorageKeys;
+import io.stowage.catalog.paging.PageKey;
+import io.stowage.catalog.paging.PagedSortedMap;
+import io.stowage.catalog.request.ReplicaCatalogCommand;
+import io.stowage.catalog.request.RestoreCatalogCommand;
+import io.stowage.catalog.time.CatalogTime;
+import io.stowage.model.access.BuiltInUsers;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Applies the commands of a restore. Its progress is stored outside the heap, beside the history.
+ */
+record ClusterRestorer(CatalogStores stores, ReplicaTracker replicas) {
+  private static final PageKey SOURCE = PageKey.section('R').and("source");
+  private static final PageKey RUNNING = PageKey.section('R').and("running");
+  private static final PageKey FINISHED = PageKey.section('R').and("finished");
+  private static final PageKey PARTS = PageKey.section('R').and("parts");
+
+  boolean apply(RestoreCatalogCommand command, CatalogTime now) {
+    switch (command) {
+      case RestoreCatalogCommand.BeginRestore begin -> {
+        if (!has(RUNNING.and(begin.restore()))) {
+          begin(begin, now);
+        }
+      }
+      case RestoreCatalogCommand.StageRestore(long restore, long part, ByteString bytes) -> {
+        requireRunning(restore);
+        pages().put(PARTS.and(part), bytes.toByteArray());
+      }
+      case RestoreCatalogCommand.FinishRestore(long restore) -> {
+        if (!has(FINISHED.and(restore))) {
+          finish(restore, now);
+        }
+      }
+    }
+    return true;
+  }
+
+  /**
+   * The files of any earlier write, even of one that failed, could have the names of restored ones.
+   */
+  private void begin(RestoreCatalogCommand.BeginRestore begin, CatalogTime now) {
+    if (!has(SOURCE.and(begin.source()))
+        && (stores.nodes().hasPlacement() || stores.directory().image().lastId() > 0)) {
+      throw new StowageException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "a backup can be restored only into a new cluster, in which no table, schema or user has been created; start one");
+    }
+    clear(RUNNING, PARTS);
+    pages().add(SOURCE.and(begin.source()));
+    pages().add(RUNNING.and(begin.restore()));
+    stores.sequence().adoptUpTo(begin.lastNumber(), now.millis());
+    stores.directory().reserveIdsUpTo(begin.lastObjectId() + 1);
+    stores.jobStore().reserveIdsUpTo(begin.lastJob());
+    replicas.apply(new ReplicaCatalogCommand.SuspendGarbageCollection(true), now.millis());
+  }
+
+  private void finish(long restore, CatalogTime now) {
+    requireRunning(restore);
+    CatalogImage image = stagedImage();
+    AccessControl access = stores.accessControl();
+    List<CatalogUser> users =
+        image.head.users().stream()
+            .filter(user -> !user.name().equals(BuiltInUsers.ADMIN))
+            .toList();
+    Map<String, Long> ids =
+        Maps.filterKeys(image.schemas.directory().ids(), ClusterRestorer::isPublished);
+    Optional<String> taken =
+        Stream.concat(
+                ids.keySet().stream().filter(stores.directory()::has),
+                users.stream().map(CatalogUser::name).filter(name -> access.find(name).isPresent()))
+            .findFirst();
+    if (taken.isPresent()) {
+      throw new StowageException(
+          SqlState.DUPLICATE_OBJECT,
+          "the backup has a \"%s\", and so has this cluster; drop that and restore again"
+              .formatted(taken.get()));
+    }
+    stores.nodes().fixPlacement();
+    ids.forEach(stores.directory()::put);
+    image.lineages.forEach(stores.tables()::publish);
+    image.schemas.definitions().stream()
+        .filter(definition -> isPublished(definition.key()))
+        .forEach(stores.objects().definitions()::put);
+    access.adopt(
+        users,
+        image.head.owners().stream().filter(owner -> isPublished(owner.table())).toList(),
+        image.head.grants().stream().filter(grant -> isPublished(grant.table())).toList());
+    image.head.expectedNames().forEach(access::expect);
+    access.pools().restore(image.head.pools());
+    List<GrantedLocation> own = access.locations().all();
+    access.locations().restore(image.head.locations());
+    access.locations().restore(own);
+    stores.objects().history().begin(now);
+    replicas.apply(new ReplicaCatalogCommand.SuspendGarbageCollection(false), now.millis());
+    clear(SOURCE, RUNNING, PARTS);
+    pages().add(FINISHED.and(restore));
+  }
+
+  private CatalogImage stagedImage() {
+    Iterator<InputStream> parts =
+        pages().under(PARTS).map(part -> part.value().newInput()).iterator();
+    try (InputStream whole = new SequenceInputStream(Iterators.asEnumeration(parts))) {
+      return CatalogImage.readFrom(whole);
+    } catch (IOException e) {
+      throw new StowageException(
+          SqlState.DATA_CORRUPTED,
+          "the backup's catalog did not arrive whole; restore it again",
+          e);
+    }
+  }
+
+  /** Workers that may collect garbage again may have deleted the files. */
+  private void requireRunning(long restore) {
+    if (!has(RUNNING.and(restore)) || !replicas.isSuspended()) {
+      throw new StowageException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "another restore, or `catalog resume`, has come in between; restore again");
+    }
+  }
+
+  private static boolean isPublished(String key) {
+    return !StorageKeys.isPrivate(key);
+  }
+
+  private boolean has(PageKey key) {
+    return pages().get(key).isPresent();
+  }
+
+  private void clear(PageKey... prefixes) {
+    for (PageKey prefix : prefixes) {
+      pages().under(prefix).forEach(entry -> pages().remove(entry.key()));
+    }
+  }
+
+  private PagedSortedMap pages() {
+    return stores.tables().historyPages();
+  }
+}

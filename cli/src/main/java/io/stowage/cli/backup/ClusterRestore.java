@@ -1,0 +1,139 @@
+package io.stowage.cli.backup;
+
+import com.google.protobuf.ByteString;
+import io.stowage.catalog.client.RemoteCatalog;
+import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.catalog.placement.Copyset;
+import io.stowage.catalog.request.RestoreCatalogCommand;
+import io.stowage.catalog.server.LocationEncryption;
+import io.stowage.catalog.state.BackedUpCluster;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.external.Location;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.link.BackupTransferApi;
+import io.stowage.protocol.rpc.RpcTransport;
+import io.stowage.protocol.security.CredentialKey;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Restores a backup into a new, running cluster of any size. Two workers fetch each file, and then
+ * one command of the catalog makes all users and tables appear. If it breaks off, running it again
+ * fetches only what is missing.
+ */
+public record ClusterRestore(
+    RemoteCatalog catalog, RpcTransport transport, BackupFolder folder, Consumer<String> progress) {
+  private static final int PART_BYTES = 1 << 20;
+  private static final int MOST_ROUNDS = 4;
+  private static final Duration BETWEEN_ROUNDS = Duration.ofSeconds(3);
+
+  /** Without a name, it takes the latest. */
+  public void run(Optional<String> wanted, CredentialKey key)
+      throws IOException, InterruptedException {
+    String name =
+        wanted
+            .or(() -> folder.names().reversed().stream().findFirst())
+            .orElseThrow(
+                () ->
+                    new StowageException(
+                        SqlState.UNDEFINED_FILE,
+                        "there is no backup under " + folder.location().url()));
+    BackedUpCluster stored = folder.read(name);
+    List<DataFile> missing = folder.missingAmong(stored.files());
+    if (!missing.isEmpty()) {
+      throw new StowageException(
+          SqlState.UNDEFINED_FILE,
+          "backup %s lacks %,d files, such as %s"
+              .formatted(
+                  name,
+                  missing.size(),
+                  BackupTransferApi.urlOf(folder.location(), missing.getFirst())));
+    }
+    long restore = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
+    catalog.call(stored.beginning(restore, folder.location().url() + " " + name));
+    Predicate<Location> usable = new LocationEncryption(key)::canDecrypt;
+    stage(restore, download(stored, usable));
+    catalog.call(new RestoreCatalogCommand.FinishRestore(restore));
+    progress.accept("Restored %,d tables from backup %s.".formatted(stored.tables(), name));
+    stored.locations().stream()
+        .filter(usable.negate())
+        .forEach(
+            location ->
+                progress.accept(
+                    "The credentials of %s were encrypted with other secrets, so it was left out."
+                        .formatted(location)));
+  }
+
+  /** A worker that has restarted meanwhile may have lost its disk, and so is asked again. */
+  private BackedUpCluster download(BackedUpCluster stored, Predicate<Location> usable)
+      throws InterruptedException {
+    for (int round = 1; ; round++) {
+      ClusterTopology topology = catalog.topology();
+      if (topology.liveMachines(topology.placement().members()).size() < Copyset.SAFE_COPIES) {
+        throw new StowageException(
+            SqlState.INSUFFICIENT_RESOURCES,
+            "a restore needs workers on two machines; start more and run it again");
+      }
+      BackedUpCluster moved = stored.movedTo(topology, usable);
+      Map<WorkerId, List<DataFile>> byWorker = new HashMap<>();
+      moved
+          .files()
+          .forEach(
+              file ->
+                  file.holders()
+                      .forEach(
+                          holder ->
+                              byWorker.computeIfAbsent(holder, _ -> new ArrayList<>()).add(file)));
+      Optional<StowageException> failure =
+          new WorkerTransfers(transport, progress)
+                  .run(
+                      topology,
+                      byWorker,
+                      (worker, some) -> worker.download(folder.location(), some))
+                  .values()
+                  .stream()
+                  .findFirst();
+      if (failure.isEmpty() && catalog.topology().up().containsAll(topology.up())) {
+        return moved;
+      }
+      if (round == MOST_ROUNDS) {
+        throw failure.orElseGet(
+            () ->
+                new StowageException(
+                    SqlState.INSUFFICIENT_RESOURCES,
+                    "workers keep restarting; run the restore again"));
+      }
+      Thread.sleep(BETWEEN_ROUNDS.multipliedBy(round));
+    }
+  }
+
+  private void stage(long restore, BackedUpCluster moved) throws IOException {
+    try (ScratchFile file = ScratchFile.create()) {
+      try (OutputStream out = Files.newOutputStream(file.path())) {
+        moved.image().writeTo(out);
+      }
+      try (InputStream in = Files.newInputStream(file.path())) {
+        long part = 0;
+        for (byte[] bytes = in.readNBytes(PART_BYTES);
+            bytes.length > 0;
+            bytes = in.readNBytes(PART_BYTES)) {
+          catalog.call(
+              new RestoreCatalogCommand.StageRestore(restore, part++, ByteString.copyFrom(bytes)));
+        }
+      }
+    }
+  }
+}

@@ -57,6 +57,7 @@ final class BackgroundCompactionTest {
           .containsExactly("done|0|t|0");
       assertThat(cluster.rows("SELECT sum(replans) FROM system.jobs WHERE sql_text LIKE 'INSERT%'"))
           .containsExactly("0");
+      cluster.execute("ALTER TABLE t SET RETENTION '1 second'");
       assertThat(ConditionPoller.until(LIMIT, () -> filesOnDisk(cluster) <= 3 * MOST_FILES))
           .isTrue();
     }

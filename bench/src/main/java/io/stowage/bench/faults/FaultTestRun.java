@@ -62,6 +62,7 @@ record FaultTestRun(
           scenario.run(new FaultTestRun(testCluster, clients, workload, auditor));
           testCluster.awaitAllUp();
           workload.finish();
+          auditor.endHistory();
           auditor.recordJobs();
           testCluster.recordDiskUse(auditor);
           recorder.add(new FaultHistoryEvent.End());

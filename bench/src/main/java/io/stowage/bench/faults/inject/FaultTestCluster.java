@@ -78,7 +78,7 @@ public final class FaultTestCluster implements AutoCloseable {
 
   /** Gives the workers time to delete their garbage, and records what is left. */
   public void recordDiskUse(ClusterStateProbe auditor) throws IOException, InterruptedException {
-    auditor.endHistory();
+
     // Background jobs may still change the live size, so it is read before and after each look at
     // the disks. The smaller counts, since a layout that is published in between could hide
     // garbage.

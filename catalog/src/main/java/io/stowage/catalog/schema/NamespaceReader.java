@@ -80,7 +80,9 @@ public record NamespaceReader(Namespace names) {
     List<String> hiddenBounds = new ArrayList<>();
     for (RequiredPrivilege need : needs) {
       Optional<PastTableReader.ReadableVersion> past =
-          PastTableName.parse(need.table()).map(new PastTableReader(names.objects(), user)::read);
+          PastTableName.parse(need.table())
+              .filter(_ -> need.right() == RequiredPrivilege.Right.SELECT)
+              .map(new PastTableReader(names.objects(), user)::read);
       if (past.isEmpty()) {
         add.accept(user, need);
         continue;

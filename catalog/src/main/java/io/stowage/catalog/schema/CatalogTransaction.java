@@ -245,6 +245,7 @@ public record CatalogTransaction(
                         latest ->
                             objects
                                 .tables()
+                                .nextVersions()
                                 .withCopy(
                                     committedKeyOf(origin.name()),
                                     privateKeyOf(name),

@@ -193,7 +193,10 @@ record HistoryCommandExecutor(NamespaceEditor editor, ObjLongConsumer<String> qu
         .memory()
         .requireRoom(
             owner,
-            tables.heapBytesOf(tables.withFilesOf(key, source.version().republished(name, 0), 0))
+            tables.heapBytesOf(
+                    tables
+                        .nextVersions()
+                        .withFilesOf(key, source.version().republished(name, 0), 0))
                 - tables.heapBytesOf(tables.versionsOf(key)));
   }
 
@@ -206,7 +209,9 @@ record HistoryCommandExecutor(NamespaceEditor editor, ObjLongConsumer<String> qu
             .withEmptyLayouts(withLayouts ? source.version().declaredLayouts() : List.of());
     objects()
         .tables()
-        .publish(key, objects().tables().withFilesOf(key, version, source.columnsDroppedAt()));
+        .publish(
+            key,
+            objects().tables().nextVersions().withFilesOf(key, version, source.columnsDroppedAt()));
     access().setBorrowerOfBounds(key, source.keeperOfBounds());
     if (source.tableId() != names().idOf(name)) {
       TableGoals goals = objects().tables().versionsOf(StorageKeys.of(0, source.tableId())).goals();

@@ -123,7 +123,8 @@ final class AttemptCommitter {
       return new CommitReply.TooFewReplicas(unsafe);
     }
     long version = sequence.last() + 1;
-    Optional<TableVersionSet> next = tables.withChange(target, attempt.number(), change, version);
+    Optional<TableVersionSet> next =
+        tables.nextVersions().withChange(target, attempt.number(), change, version);
     next.ifPresent(
         versions ->
             workspaces.memory().requireRoomFor(job.submission().user(), target, change, versions));

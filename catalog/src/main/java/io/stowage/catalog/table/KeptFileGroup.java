@@ -14,7 +14,6 @@ import io.stowage.protocol.wire.ValueMessageCodec;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -131,10 +130,11 @@ record KeptFileGroup(
     Iterator<Integer> counts = message.getHolderCountsList().iterator();
     Iterator<WorkerId> replicas =
         Iterators.transform(message.getHoldersList().iterator(), workers::get);
-    Map<Integer, List<WorkerId>> holders = new HashMap<>();
+    List<List<WorkerId>> holders =
+        new ArrayList<>(Collections.nCopies(message.getSize(), List.of()));
     union(references).stream()
         .forEach(
-            i -> holders.put(i, ImmutableList.copyOf(Iterators.limit(replicas, counts.next()))));
+            i -> holders.set(i, ImmutableList.copyOf(Iterators.limit(replicas, counts.next()))));
     SortedMap<Integer, FileId> dataFiles = new TreeMap<>();
     for (int i = 0; i < message.getVectorsCount(); i++) {
       dataFiles.put(message.getVectors(i), TableMessageCodec.decode(message.getDataFiles(i)));
@@ -148,7 +148,7 @@ record KeptFileGroup(
                 : Optional.empty(),
             PackedColumns.fromBytes(attributes),
             message.getSubpartitionsList().stream().map(ValueMessageCodec::decode).toList(),
-            FileHolderLists.empty(message.getSize()).with(holders)),
+            FileHolderLists.of(holders)),
         references,
         dataFiles);
   }

@@ -268,4 +268,9 @@ final class LiveFileIndex {
     }
     return files;
   }
+
+  /** The groups of a version whose files are all live. */
+  List<AttemptFileGroup> groupsOf(TableVersion version) {
+    return version.attempts().distinct().map(attempt -> group(attempt).orElseThrow()).toList();
+  }
 }

@@ -1,6 +1,5 @@
 package io.stowage.catalog.table;
 
-import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Maps;
@@ -18,9 +17,7 @@ import io.stowage.model.table.FileIdRange;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
-import io.stowage.model.table.TablePart;
 import io.stowage.model.table.WorkerId;
-import io.stowage.protocol.version.SoftwareRelease;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -40,7 +37,6 @@ import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -103,6 +99,10 @@ public final class TableMetadataStore {
   public HistoryImage historyImage() {
     return new HistoryImage(
         historyPages.copy(), new HistoryImage.WorkerHoldings(replicaCounts(), replicaBytes()));
+  }
+
+  public NextVersionBuilder nextVersions() {
+    return new NextVersionBuilder(this, nameOf, clusterVersion);
   }
 
   public KeptVersionStore keptVersions() {
@@ -211,24 +211,9 @@ public final class TableMetadataStore {
       store(
           key,
           new TableVersionSet(Optional.empty(), List.of(version), Map.of(), TableGoals.NONE)
-              .with(liveGroupsOf(version))
+              .with(liveFiles.groupsOf(version))
               .trimmed());
     }
-  }
-
-  /** What would be stored under the key if it got the files of a version, which are all live. */
-  public TableVersionSet withFilesOf(String key, TableVersion version, long columnsDroppedAt) {
-    TableGoals goals = versionsOf(key).goals();
-    return withCurrent(versionsOf(key).with(liveGroupsOf(version)), version, true)
-        .with(new TableGoals(columnsDroppedAt, goals.erasedThrough(), false));
-  }
-
-  private List<AttemptFileGroup> liveGroupsOf(TableVersion version) {
-    return version
-        .attempts()
-        .distinct()
-        .map(attempt -> liveFiles.group(attempt).orElseThrow())
-        .toList();
   }
 
   /** Keeps the files of a table's current version live until the result is run. */
@@ -275,11 +260,12 @@ public final class TableMetadataStore {
    * @param number a number from the catalog's sequence that nothing else has
    */
   public void publish(String key, TableManifest manifest, long number) {
-    publish(key, withPublished(key, manifest, number));
+    publish(key, nextVersions().withPublished(key, manifest, number));
   }
 
   /**
-   * Stores what {@link #withChange} has returned, although the table may have been pinned since.
+   * Stores what {@link NextVersionBuilder#withChange} has returned, although the table may have
+   * been pinned since.
    */
   public void publishChange(String key, TableVersionSet next) {
     TableVersionSet old = versionsOf(key);
@@ -297,108 +283,10 @@ public final class TableMetadataStore {
     store(key, next);
   }
 
-  /**
-   * What would be stored under the key after an attempt's change, which must not conflict. Empty if
-   * the table is dropped. It changes nothing.
-   */
-  public Optional<TableVersionSet> withChange(
-      String key, long attempt, TableChange change, long number) {
-    TableGoals goals = versionsOf(key).goals();
-    return withNextVersion(key, attempt, change, number)
-        .map(
-            next ->
-                next.with(goals.after(change, table(key), next.current().orElseThrow().table())));
-  }
-
-  private Optional<TableVersionSet> withNextVersion(
-      String key, long attempt, TableChange change, long number) {
-    TableVersionSet base = versionsOf(key);
-    if (TableExcerpt.sufficesFor(change)) {
-      return Optional.of(withSmallChange(key, key, () -> base.pinnedBy(attempt), change, number));
-    }
-    return TableChangeApplier.next(
-            nameOf.apply(key),
-            Suppliers.memoize(() -> manifest(key).orElseThrow()),
-            () -> pinnedManifest(key, attempt),
-            change,
-            number)
-        .map(manifest -> withPublished(key, manifest, number));
-  }
-
   /** Like {@link #copy}, with any rows appended, whose files are live already. */
   public void copyAndAppend(
       String from, String to, Optional<TableChange.Append> rows, long number) {
-    publish(to, withCopy(from, to, rows, number));
-  }
-
-  /** What {@link #copyAndAppend} would store. It changes nothing. */
-  public TableVersionSet withCopy(
-      String from, String to, Optional<TableChange.Append> rows, long number) {
-    TableVersion current = versionsOf(from).current().orElseThrow();
-    TableGoals goals = versionsOf(from).goals();
-    if (rows.isPresent()) {
-      return withSmallChange(from, to, () -> current, rows.get(), number).with(goals);
-    }
-    TableVersion version = current.copiedAs(nameOf.apply(to), number);
-    return withCurrent(versionsOf(to).with(sharedGroups(to, version.attempts())), version, true)
-        .with(goals);
-  }
-
-  private TableVersionSet withSmallChange(
-      String from, String to, Supplier<TableVersion> read, TableChange change, long number) {
-    TableVersionSet base = versionsOf(from);
-    String name = nameOf.apply(to);
-    TableVersion current = base.current().orElseThrow();
-    var excerpt = TableExcerpt.forChange(base, current.copiedAs(name, current.number()), change);
-    TableManifest changed =
-        TableChangeApplier.next(
-                name,
-                excerpt::manifest,
-                () -> TableExcerpt.forChange(base, read.get(), change).manifest(),
-                change,
-                number)
-            .orElseThrow();
-    List<AttemptFileGroup> written = newGroupsOfAllParts(changed);
-    TableVersionSet known = withGroupsOf(from, changed, written);
-    TableVersion next =
-        excerpt.completed(TableVersion.of(changed, number, known::group), change, known::group);
-    return withVersion(to, asSuccessorIn(known, next), written);
-  }
-
-  private TableVersionSet withPublished(String key, TableManifest manifest, long number) {
-    List<AttemptFileGroup> written = newGroupsOfAllParts(manifest);
-    TableVersionSet known = withGroupsOf(key, manifest, written);
-    TableVersion next = TableVersion.of(manifest, number, known::group);
-    return withVersion(key, asSuccessorIn(known, next), written);
-  }
-
-  private TableVersion asSuccessorIn(TableVersionSet known, TableVersion next) {
-    return known
-        .current()
-        .filter(_ -> clusterVersion.getAsInt() >= SoftwareRelease.FORMER_CUTS_VERSION)
-        .map(current -> next.after(current, known::group))
-        .orElse(next);
-  }
-
-  private TableVersionSet withGroupsOf(
-      String key, TableManifest manifest, List<AttemptFileGroup> written) {
-    return versionsOf(key)
-        .with(written)
-        .with(sharedGroups(key, manifest.allFiles().map(file -> file.id().attempt())));
-  }
-
-  private TableVersionSet withVersion(
-      String key, TableVersion version, List<AttemptFileGroup> written) {
-    List<AttemptFileGroup> shared = sharedGroups(key, version.attempts());
-    return withCurrent(versionsOf(key).with(written).with(shared), version, !shared.isEmpty());
-  }
-
-  private List<AttemptFileGroup> newGroupsOfAllParts(TableManifest manifest) {
-    List<AttemptFileGroup> written = new ArrayList<>(newGroups(manifest));
-    for (SecondLayout layout : manifest.table().secondLayouts()) {
-      written.addAll(newGroups(manifest.part(new TablePart.InLayout(layout.name()))));
-    }
-    return written;
+    publish(to, nextVersions().withCopy(from, to, rows, number));
   }
 
   /**
@@ -419,36 +307,6 @@ public final class TableMetadataStore {
     for (String key : List.copyOf(versionSets.keySet())) {
       table(key).ifPresent(table -> store(key, versionsOf(key).with(TableGoals.assumedFor(table))));
     }
-  }
-
-  /** The groups of those attempts whose files another table has too. */
-  private List<AttemptFileGroup> sharedGroups(String key, Stream<Long> attempts) {
-    return attempts
-        .distinct()
-        .filter(attempt -> !liveFiles.keysOf(attempt).stream().allMatch(key::equals))
-        .flatMap(attempt -> liveFiles.group(attempt).stream())
-        .toList();
-  }
-
-  private TableVersionSet withCurrent(
-      TableVersionSet versionSet, TableVersion version, boolean hasOthersFiles) {
-    TableVersionSet next = versionSet.succeededBy(Optional.of(version)).pruned(this::isPinned);
-    return hasOthersFiles ? next.trimmed() : next;
-  }
-
-  private List<AttemptFileGroup> newGroups(TableManifest manifest) {
-    List<DataFile> written =
-        manifest.files().stream()
-            .flatMap(DataFile::storedFiles)
-            .filter(file -> !hasFilesOf(file.id().attempt()))
-            .toList();
-    return written.isEmpty()
-        ? List.of()
-        : List.of(
-            AttemptFileGroup.of(
-                written.getFirst().id().attempt(),
-                manifest.table().layout().partitioning(),
-                written));
   }
 
   /**
@@ -613,7 +471,7 @@ public final class TableMetadataStore {
     return liveFiles.filesAfter(after, replicas);
   }
 
-  private boolean isPinned(TableVersion version) {
+  boolean isPinned(TableVersion version) {
     return pins.contains(version.number());
   }
 

@@ -117,7 +117,8 @@ class TableExcerptTest {
     TableManifest whole =
         TableChangeApplier.next("t", this::manifest, this::manifest, change, number).orElseThrow();
     expected.publish("t", whole, number);
-    tables.publish("t", tables.withChange("t", attempt, change, number).orElseThrow());
+    tables.publish(
+        "t", tables.nextVersions().withChange("t", attempt, change, number).orElseThrow());
     attempt += 2;
 
     assertThat(tables.manifest("t")).as("after %s", change).contains(manifest());

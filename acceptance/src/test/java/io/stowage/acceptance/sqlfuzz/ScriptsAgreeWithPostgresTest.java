@@ -91,6 +91,8 @@ class ScriptsAgreeWithPostgresTest {
     "stored-texts.sql, false",
     "times.sql, false",
     "warehouse-queries.sql, false",
+    "warehouse-statements.sql, false",
+    "keys.sql, false",
     "patterns.sql, false",
     "subquery-order.sql, false",
     "column-types.sql, false",

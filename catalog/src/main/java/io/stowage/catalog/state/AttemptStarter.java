@@ -1,6 +1,7 @@
 package io.stowage.catalog.state;
 
 import io.stowage.catalog.access.AccessControl;
+import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.job.JobAttempt;
 import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.catalog.job.JobRecord;
@@ -18,6 +19,7 @@ import io.stowage.catalog.table.ManifestPager;
 import io.stowage.catalog.table.TableMetadataStore;
 import io.stowage.catalog.table.TableVersion;
 import io.stowage.catalog.time.CatalogTime;
+import io.stowage.model.access.Privilege;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.limit.UserLimit;
 import io.stowage.model.schema.ObjectIds;
@@ -142,10 +144,24 @@ final class AttemptStarter {
                   }
                   Optional<Table> table = tables.table(names.keyForReading(assumption.table()));
                   return table.filter(assumption::holdsFor).isEmpty()
-                      || !reader.mayPin(user, assumption.table(), plan);
+                      || !(reader.mayPin(user, assumption.table(), plan)
+                          || mayCheckKeys(
+                              user,
+                              names.keyOf(assumption.table()),
+                              plan.target().map(names::keyOf)));
                 })
             .map(TableVersionAssumption::table);
     return Stream.concat(staleTables, reader.staleViews(user, plan.views())).distinct().toList();
+  }
+
+  /** An INSERT reads the keys of its target, even for a user who may not read its rows. */
+  private boolean mayCheckKeys(UserIdentity user, String key, Optional<String> target) {
+    return target
+            .filter(key::equals)
+            .flatMap(tables::table)
+            .filter(table -> !table.declaredKeys().isEmpty())
+            .isPresent()
+        && accessControl.allows(user, RequiredPrivilege.of(key, Privilege.INSERT));
   }
 
   private BeginReply begun(JobRecord job, JobAttempt attempt, JobReadWriteSet readWriteSet) {

@@ -98,8 +98,9 @@ public final class JobFileParser {
   /** CREATE INDEX only checks its table. As a query it has a key, and so is not repeated. */
   private static SqlStatement asQueryIfIndex(SqlStatement statement) {
     return statement instanceof SqlStatement.OnConnection on
-            && on.command() instanceof ConnectionCommand.IgnoredIndex index
-        ? StatementParser.parseOne(index.keys().text() + " LIMIT 0")
+            && on.command() instanceof ConnectionCommand.OnlyChecked index
+            && index.tag().equals(ConnectionCommand.OnlyChecked.CREATE_INDEX)
+        ? StatementParser.parseOne(index.queries().getFirst().text() + " LIMIT 0")
         : statement;
   }
 
@@ -158,7 +159,8 @@ public final class JobFileParser {
         || statement instanceof SqlStatement.Commit
         || statement instanceof SqlStatement.ShowSetting
         || (statement instanceof SqlStatement.OnConnection on
-            && on.command() instanceof ConnectionCommand.Ignored);
+            && (on.command() instanceof ConnectionCommand.Ignored
+                || on.command() instanceof ConnectionCommand.OnlyChecked));
   }
 
   private static boolean resetsAll(SqlStatement statement) {

@@ -28,6 +28,7 @@ enum StatementEffect {
       case SqlStatement.CopyToLocation _ -> REPLACES;
       case SqlStatement.WriteToIceberg iceberg -> of(iceberg.write());
       case SqlStatement.DropTable _, SqlStatement.Truncate _ -> REMOVES;
+      case SqlStatement.Several several -> of(several.parts().getFirst());
       case SqlStatement.ChangeRows change -> changing(change.syntax());
       case SqlStatement.AlterColumns _, SqlStatement.ReplaceSubpartition _ -> EDITS;
       case SqlStatement.ChangeSchema change ->

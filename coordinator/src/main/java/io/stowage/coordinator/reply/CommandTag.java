@@ -21,6 +21,12 @@ public record CommandTag(String command, OptionalLong rows, Optional<String> not
       case SqlStatement.Insert _ -> counting("INSERT 0", rows);
       case SqlStatement.CopyIn _, SqlStatement.CopyOut _, SqlStatement.CreateTableFrom _ ->
           counting("COPY", rows);
+      case SqlStatement.Several several -> of(several.parts().getFirst(), rows);
+      case SqlStatement.ChangeIndex index ->
+          plain(index.newName().isEmpty() ? "DROP INDEX" : "ALTER INDEX");
+      case SqlStatement.AlterColumns alter when alter.createsIndex() -> plain("CREATE INDEX");
+      case SqlStatement.ChangeRows change when change.syntax().upsert().isPresent() ->
+          counting("INSERT 0", rows);
       case SqlStatement.ChangeRows change -> counting(change.syntax().verb().name(), rows);
       case SqlStatement.Truncate _ -> plain("TRUNCATE TABLE");
       case SqlStatement.WriteToIceberg iceberg -> of(iceberg.write(), rows);

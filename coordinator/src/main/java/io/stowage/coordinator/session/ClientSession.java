@@ -407,6 +407,12 @@ public final class ClientSession implements AutoCloseable {
           batch.endRowByRow();
       case SqlStatement.OnConnection(String _, ConnectionCommand.Fetch _) ->
           executor.requireUser(user);
+      case SqlStatement.OnConnection(String _, ConnectionCommand.OnlyChecked command) ->
+          command.queries().forEach(this::requireNamesOf);
+      case SqlStatement.Several several -> {
+        transaction.beginImplicitly();
+        several.parts().forEach(part -> dispatch(part, parameters, origin));
+      }
       // Prepared statements and cursors are kept by the gateway, which works on them itself.
       case SqlStatement.OnConnection _, SqlStatement.Empty _ -> {}
       case SqlStatement.ShowSetting show -> {
@@ -427,6 +433,7 @@ public final class ClientSession implements AutoCloseable {
           SqlStatement.SplitLargePartitions _,
           SqlStatement.Regroup _,
           SqlStatement.AlterColumns _,
+          SqlStatement.ChangeIndex _,
           SqlStatement.ChangeSecondLayout _,
           SqlStatement.SplitPartition _ -> {
         if (isJob(statement)) {
@@ -440,6 +447,18 @@ public final class ClientSession implements AutoCloseable {
       }
     }
     return new StatementReply.Done(CommandTag.of(statement, 0));
+  }
+
+  /** The first sending of a transaction may have dropped the tables of its repeat. */
+  private void requireNamesOf(SqlStatement.Select query) {
+    try {
+      var _ = bind(query, List.of());
+    } catch (StowageException e) {
+      // PostgreSQL, too, passes over the tables that the user may not analyze.
+      if (e.state() != SqlState.INSUFFICIENT_PRIVILEGE && transaction.earlierSending().isEmpty()) {
+        throw e;
+      }
+    }
   }
 
   /** Does work that a statement needs before it can run. An error counts as that statement's. */

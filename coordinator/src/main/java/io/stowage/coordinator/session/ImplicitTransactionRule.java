@@ -39,7 +39,8 @@ final class ImplicitTransactionRule {
       if (hasWritten && !(statement instanceof SqlStatement.Commit)) {
         return true;
       }
-      if (transaction.size() > 1 && needsTransaction(statement)) {
+      if (statement instanceof SqlStatement.Several
+          || (transaction.size() > 1 && needsTransaction(statement))) {
         return true;
       }
       hasWritten |= mayWrite(statement);

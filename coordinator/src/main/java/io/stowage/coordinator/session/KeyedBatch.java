@@ -180,14 +180,16 @@ final class KeyedBatch {
 
   /** Empty unless the statement is an INSERT of VALUES whose number of rows passes the test. */
   private static Optional<String> insertStart(SqlStatement statement, IntPredicate rowCount) {
-    if (!(plain(statement) instanceof SqlStatement.Insert)) {
+    if (!(plain(statement) instanceof SqlStatement.Insert
+        || (statement instanceof SqlStatement.ChangeRows change
+            && change.body().tokens().getFirst().is("insert")))) {
       return Optional.empty();
     }
     TokenCursor tokens = TokenCursor.of(statement.text());
     List<SqlToken> start = tokens.takeUntil(token -> token.is("values") || token.is("select"));
     int rows = 0;
     for (boolean more = tokens.accept("values"); more && rows <= PAGE_ROWS; rows++) {
-      var _ = tokens.takeBalancedUntil(Set.of(","));
+      var _ = tokens.takeBalancedUntil(Set.of(",", "on"));
       more = tokens.accept(",");
     }
     return rows > 0 && rowCount.test(rows)

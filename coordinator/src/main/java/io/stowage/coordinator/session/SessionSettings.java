@@ -258,6 +258,7 @@ final class SessionSettings {
 
   boolean has(String name) {
     return all().keySet().stream().anyMatch(name::equalsIgnoreCase)
+        || TuningSettings.find(name).isPresent()
         || ownNames.contains(name.toLowerCase(Locale.ROOT).hashCode());
   }
 

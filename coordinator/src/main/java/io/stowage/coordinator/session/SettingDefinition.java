@@ -132,6 +132,7 @@ record SettingDefinition(
     return ALL.stream()
         .filter(setting -> setting.name.equalsIgnoreCase(name))
         .findFirst()
+        .or(() -> TuningSettings.find(name))
         .or(
             () ->
                 Optional.of(free(name.toLowerCase(Locale.ROOT), ""))
@@ -164,7 +165,7 @@ record SettingDefinition(
     return new SettingDefinition(name, initial, true, canonical, expected);
   }
 
-  private static SettingDefinition free(String name, String initial) {
+  static SettingDefinition free(String name, String initial) {
     return new SettingDefinition(name, initial, false, Optional::of, "any text");
   }
 
@@ -186,7 +187,7 @@ record SettingDefinition(
         String.join(" or ", values));
   }
 
-  private static SettingDefinition flag(String name, String initial) {
+  static SettingDefinition flag(String name, String initial) {
     return new SettingDefinition(
         name,
         initial,

@@ -8,20 +8,21 @@ import io.stowage.coordinator.adaptive.ExecutedPlanOutput;
 import io.stowage.coordinator.admission.JobDemand;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.LogicalWrite;
-import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
 import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.sql.bind.ColumnActionBinder;
 import io.stowage.sql.bind.ColumnRewrite;
+import io.stowage.sql.bind.TableDefinition;
 import io.stowage.sql.statement.ColumnAction;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.List;
 import java.util.Optional;
 
 /**
- * Plans ALTER TABLE ... ADD, DROP, RENAME and ALTER COLUMN. They change only the catalog, unless
- * the values of a column have to be converted. Running jobs go on reading the version that they
- * pinned, and those that write the table start again.
+ * Plans ALTER TABLE ... ADD, DROP, RENAME and ALTER COLUMN. They change only the catalog, after
+ * reading the rows for any new constraint, unless the values of a column have to be converted.
+ * Running jobs go on reading the version that they pinned, and those that write the table start
+ * again.
  */
 record AlterColumnsPlanner(
     Catalog catalog,
@@ -33,8 +34,8 @@ record AlterColumnsPlanner(
       return nothing();
     }
     Table table = snapshot.tables().get(statement.table());
-    return ColumnActionBinder.bind(table, statement.actions())
-        .map(fields -> plan(table, fields))
+    return ColumnActionBinder.bind(snapshot.binder(), table, statement.actions())
+        .map(definition -> plan(table, definition))
         .orElseGet(AlterColumnsPlanner::nothing);
   }
 
@@ -42,16 +43,37 @@ record AlterColumnsPlanner(
     return PlannedStatement.withKnownResult(Optional.empty(), AttemptResult.NOTHING);
   }
 
-  private PlannedStatement plan(Table table, List<Field> fields) {
+  private PlannedStatement plan(Table table, TableDefinition definition) {
     boolean cascade =
         statement.actions().stream()
             .allMatch(
                 action -> !(action instanceof ColumnAction.DropColumn drop) || drop.cascade());
-    var alteration = new TableChange.AlterFields(table.layoutVersion(), fields, cascade);
-    var rewrite = new ColumnRewrite(snapshot.binder(), table, statement.actions(), fields);
+    var alteration =
+        new TableChange.AlterFields(
+            table.layoutVersion(), definition.fields(), cascade, definition.constraints());
+    var rewrite = new ColumnRewrite(snapshot.binder(), table, statement.actions(), definition);
     return rewrite.isNeeded()
         ? converting(rewrite, alteration)
-        : PlannedStatement.withKnownResult(statement.writes(), AttemptResult.of(alteration));
+        : rewrite
+            .validation()
+            .map(query -> validating(query, alteration))
+            .orElseGet(
+                () ->
+                    PlannedStatement.withKnownResult(
+                        statement.writes(), AttemptResult.of(alteration)));
+  }
+
+  private PlannedStatement validating(LogicalQuery query, TableChange.AlterFields alteration) {
+    snapshot.requireWorker();
+    PlanWithReplanSettings plan = snapshot.plan(query, settings);
+    return new PlannedStatement(
+        new JobReadWriteSet(
+            snapshot.pinning(statement.table(), plan.checked().assumptions()), statement.writes()),
+        JobDemand.of(plan.checked().plan(), snapshot.cluster().workers()),
+        context -> {
+          var _ = context.run(plan);
+          return AttemptResult.of(alteration);
+        });
   }
 
   private PlannedStatement converting(ColumnRewrite rewrite, TableChange.AlterFields alteration) {

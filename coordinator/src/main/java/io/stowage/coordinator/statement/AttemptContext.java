@@ -181,21 +181,19 @@ public final class AttemptContext implements AutoCloseable {
   ExecutedPlan runReplacingInput(
       PlanWithReplanSettings plan, TableManifest input, FinishedStageListener listener)
       throws InterruptedException {
-    Map<String, TableManifest> manifests = new HashMap<>(inputs);
-    manifests.put(input.table().name(), input);
-    return run(plan, manifests, attempt, execution, 0, listener);
+    return run(plan, inputsWith(input), attempt, execution, 0, listener);
   }
 
-  /** Runs a plan over one table that the attempt has made itself. */
+  private Map<String, TableManifest> inputsWith(TableManifest input) {
+    Map<String, TableManifest> manifests = new HashMap<>(inputs);
+    manifests.put(input.table().name(), input);
+    return manifests;
+  }
+
+  /** Runs a plan over the pinned tables, and one that the attempt has made itself. */
   ExecutedPlan run(PlanWithReplanSettings plan, TableManifest input, int firstTask)
       throws InterruptedException {
-    return run(
-        plan,
-        Map.of(input.table().name(), input),
-        attempt,
-        execution,
-        firstTask,
-        FinishedStageListener.NONE);
+    return run(plan, inputsWith(input), attempt, execution, firstTask, FinishedStageListener.NONE);
   }
 
   /**

@@ -8,6 +8,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.TableManifest;
+import io.stowage.model.table.TableVersionAssumption;
 import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.sql.statement.CopyOptions;
 import io.stowage.sql.statement.LazilyParsedQuery;
@@ -35,8 +36,12 @@ record CopyFromPlanner(
     targets.check(write);
     List<Field> fields = fieldsOf(spool);
     snapshot.requireTwoMachines(write.writes().orElseThrow());
+    List<TableVersionAssumption> pinned = snapshot.pinningKeys(write, List.of());
+    // The write is planned after Begin, which then can verify nothing more of the target.
+    OptimizerSettings safe =
+        pinned.isEmpty() ? settings : settings.distrustingContents().withSecondLayouts(false);
     return new PlannedStatement(
-        new JobReadWriteSet(List.of(), write.writes()),
+        new JobReadWriteSet(pinned, write.writes()),
         attemptContext -> {
           CopyInputLoader loader = attemptContext.load(spool, fields);
           TableManifest loaded = loader.run();
@@ -50,7 +55,7 @@ record CopyFromPlanner(
                   .metrics()
                   .planning(() -> targets.placed(write, with.binder().bind(write)));
           PlanWithReplanSettings plan =
-              attemptContext.metrics().planning(() -> with.plan(query, settings));
+              attemptContext.metrics().planning(() -> with.plan(query, safe));
           return new AttemptResult(
               targets.change(
                   write, query, attemptContext.run(plan, loaded, loader.tasks()), attemptContext),

@@ -29,6 +29,7 @@ import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
+import io.stowage.model.table.TableVersionAssumption;
 import io.stowage.model.table.View;
 import io.stowage.optimizer.Optimizer;
 import io.stowage.optimizer.OptimizerSettings;
@@ -37,8 +38,10 @@ import io.stowage.sql.bind.StatementBinder;
 import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.statement.SqlStatement;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
@@ -262,6 +265,34 @@ public record PlanningSnapshot(
         AdaptiveThresholds.of(cluster.workerMemory()),
         new ExternalData(external.opened(), Optional.empty()),
         group());
+  }
+
+  /**
+   * A plan's assumptions, with one that pins its target even if the plan does not read that. Keys
+   * are not checked against a table that is empty, so it must be empty still.
+   */
+  List<TableVersionAssumption> pinning(String target, List<TableVersionAssumption> ofPlan) {
+    Table table = tables.get(target);
+    List<TableVersionAssumption> assumptions = new ArrayList<>(ofPlan);
+    boolean reliesOnRows = table.statistics().files() == 0 && !table.declaredKeys().isEmpty();
+    if (reliesOnRows || ofPlan.stream().noneMatch(read -> read.table().equals(target))) {
+      assumptions.add(
+          new TableVersionAssumption(
+              target,
+              table.layoutVersion(),
+              reliesOnRows ? OptionalLong.of(table.dataVersion()) : OptionalLong.empty()));
+    }
+    return assumptions;
+  }
+
+  /** Likewise, but only if the statement adds rows to a table that has a key. */
+  List<TableVersionAssumption> pinningKeys(
+      SqlStatement statement, List<TableVersionAssumption> ofPlan) {
+    return statement
+        .fills()
+        .filter(target -> !tables.get(target).declaredKeys().isEmpty())
+        .map(target -> pinning(target, ofPlan))
+        .orElse(ofPlan);
   }
 
   /** Those of these tables that have a range layout. */

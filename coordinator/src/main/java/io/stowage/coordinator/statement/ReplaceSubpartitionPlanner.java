@@ -15,10 +15,8 @@ import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.TableVersionAssumption;
 import io.stowage.sql.bind.NamedSubpartition;
 import io.stowage.sql.statement.SqlStatement;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 
 /**
  * Plans ALTER TABLE ... DROP SUBPARTITION and REPLACE SUBPARTITION. One commit drops the files that
@@ -42,10 +40,9 @@ record ReplaceSubpartitionPlanner(
         NamedSubpartition.of(
             statement.value(), subpartitioning, table.fields(), snapshot.cluster());
     insert.ifPresent(_ -> snapshot.requireTwoMachines(table.name()));
-    List<TableVersionAssumption> assumptions = new ArrayList<>();
-    insert.ifPresent(plan -> assumptions.addAll(plan.checked().assumptions()));
-    assumptions.add(
-        new TableVersionAssumption(table.name(), table.layoutVersion(), OptionalLong.empty()));
+    List<TableVersionAssumption> assumptions =
+        snapshot.pinning(
+            table.name(), insert.map(plan -> plan.checked().assumptions()).orElse(List.of()));
     return new PlannedStatement(
         new JobReadWriteSet(assumptions, statement.writes()),
         insert

@@ -17,6 +17,10 @@ public final class RequiredPrivileges {
     if (statement instanceof SqlStatement.Explain explain) {
       return of(explain.statement());
     }
+    if (statement instanceof SqlStatement.ChangeIndex) {
+      // Its table is not known before it is planned.
+      return List.of();
+    }
     if (statement instanceof SqlStatement.ChangeRows change) {
       return ofChange(change);
     }

@@ -10,18 +10,15 @@ import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
-import io.stowage.model.table.TableVersionAssumption;
 import io.stowage.optimizer.CheckedPlan;
 import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.sql.bind.ParameterValue;
 import io.stowage.sql.bind.RowChangeQuery;
 import io.stowage.sql.statement.SqlStatement;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -74,20 +71,10 @@ final class RowChangePlanner {
   PlannedStatement planStatement(Function<AttemptContext, StatementRows> answer) {
     snapshot.requireTwoMachines(statement.table());
     return new PlannedStatement(
-        new JobReadWriteSet(assumptions(), statement.writes()),
+        new JobReadWriteSet(
+            snapshot.pinning(statement.table(), checked().assumptions()), statement.writes()),
         JobDemand.of(checked().plan(), snapshot.cluster().workers()),
         context -> run(context, answer));
-  }
-
-  /** The target is pinned even if the plan has no need to read it. */
-  private List<TableVersionAssumption> assumptions() {
-    Table table = snapshot.tables().get(statement.table());
-    List<TableVersionAssumption> assumptions = new ArrayList<>(checked().assumptions());
-    if (assumptions.stream().noneMatch(read -> read.table().equals(table.name()))) {
-      assumptions.add(
-          new TableVersionAssumption(table.name(), table.layoutVersion(), OptionalLong.empty()));
-    }
-    return assumptions;
   }
 
   private AttemptResult run(AttemptContext context, Function<AttemptContext, StatementRows> answer)

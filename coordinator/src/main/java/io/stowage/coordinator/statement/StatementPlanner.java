@@ -92,6 +92,10 @@ public final class StatementPlanner {
       // A fault may cost time, but must not have a job refused that was accepted.
       snapshot.external().allowSlowPlanning();
     }
+    if (statement instanceof SqlStatement.ChangeIndex index) {
+      return new ChangeIndexPlanner(catalog, snapshot, settings, index)
+          .plan(request.jobSettings().resolution());
+    }
     if (targets.isNeedless(statement)) {
       return PlannedStatement.withKnownResult(Optional.empty(), AttemptResult.NOTHING);
     }
@@ -139,6 +143,8 @@ public final class StatementPlanner {
       case SqlStatement.CopyIn _, SqlStatement.CreateTableFrom _ ->
           new CopyFromPlanner(snapshot, settings, targets, statement).plan(input.orElseThrow());
       case SqlStatement.Administer _,
+          SqlStatement.Several _,
+          SqlStatement.ChangeIndex _,
           SqlStatement.CreateView _,
           SqlStatement.ChangeSchema _,
           SqlStatement.Savepoint _,
@@ -315,7 +321,10 @@ public final class StatementPlanner {
             && write.partitioning().isEmpty()
             && !snapshot.withRanges(inputs.stream().map(TableVersionAssumption::table)).isEmpty();
     return new PlannedStatement(
-        new JobReadWriteSet(inputs, statement.writes(), snapshot.purpose(mayInheritBounds)),
+        new JobReadWriteSet(
+            snapshot.pinningKeys(statement, inputs),
+            statement.writes(),
+            snapshot.purpose(mayInheritBounds)),
         JobDemand.of(plan.checked().plan(), snapshot.cluster().workers()),
         attemptContext -> {
           ExecutedPlan executed = attemptContext.run(plan);

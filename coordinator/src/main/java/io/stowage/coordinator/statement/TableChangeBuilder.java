@@ -16,10 +16,11 @@ import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.schema.ObjectKind;
-import io.stowage.model.table.Field;
 import io.stowage.model.table.FieldStatistics;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
+import io.stowage.sql.bind.CreateTableBinder;
+import io.stowage.sql.bind.TableDefinition;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.List;
 import java.util.Optional;
@@ -66,12 +67,14 @@ record TableChangeBuilder(Catalog catalog, PlanningSnapshot snapshot) {
 
   TableChange createEmpty(SqlStatement.CreateTable create) {
     check(create);
-    List<Field> fields = create.fields();
-    Layout declared = snapshot.binder().layout(create.layout(), fields);
+    CreateTableBinder binder = new CreateTableBinder(snapshot.binder(), create);
+    TableDefinition definition = binder.definition();
+    Layout declared = binder.layout(definition);
     return create(
         create.ifExists(),
         TableChange.TableContents.empty(
-            fields, declared.withPartitioning(placed(declared.partitioning()))));
+                definition.fields(), declared.withPartitioning(placed(declared.partitioning())))
+            .withConstraints(definition.constraints()));
   }
 
   TableChange drop(SqlStatement.DropTable drop) {

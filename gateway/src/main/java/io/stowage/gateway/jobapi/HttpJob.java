@@ -14,6 +14,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.protocol.engine.EncodedResultRows;
+import io.stowage.sql.statement.ConnectionCommand;
 import io.stowage.sql.statement.SqlStatement;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -229,6 +230,7 @@ final class HttpJob {
   /** Whether the statement's effect would silently end with this job. */
   private boolean needsSession(SqlStatement statement) {
     return switch (statement) {
+      case SqlStatement.OnConnection(_, ConnectionCommand.OnlyChecked _) -> false;
       case SqlStatement.OnConnection _,
           SqlStatement.Begin _,
           SqlStatement.Commit _,

@@ -29,6 +29,7 @@ import io.stowage.sql.typing.TypeCoercion;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -312,7 +313,22 @@ final class AggregationAnalyzer {
     }
   }
 
-  void finish() {
+  /**
+   * A column has one value in each group if its table's primary key is among the keys, and may then
+   * be used like a key.
+   */
+  void finish(Map<Column, List<Expr>> primaryKeys) {
+    for (Column column :
+        references.keySet().stream().sorted(Comparator.comparingInt(Column::id)).toList()) {
+      List<Expr> primaryKey = primaryKeys.get(column);
+      if (primaryKey != null
+          && key(column).isEmpty()
+          && primaryKey.stream()
+              .map(keys::get)
+              .allMatch(position -> position != null && grouping().isAlwaysGrouped(position))) {
+        partsOfKeys.put(column, grouping().accumulator().min(column));
+      }
+    }
     alignCollections();
     grouping().finish();
     from.planColumns().forEach(this::noteInput);

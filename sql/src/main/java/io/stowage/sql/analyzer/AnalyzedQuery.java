@@ -3,6 +3,8 @@ package io.stowage.sql.analyzer;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.LogicalOperator;
 import io.stowage.model.plan.LogicalQuery;
@@ -10,6 +12,7 @@ import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
+import io.stowage.model.table.TableConstraint;
 import io.stowage.model.table.View;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
@@ -20,6 +23,7 @@ import io.stowage.sql.syntax.RowChangeSyntax;
 import io.stowage.sql.typing.BoundExpression;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -106,6 +110,53 @@ public final class AnalyzedQuery {
     StatementBindingContext context =
         new StatementBindingContext(environment, NameResolution.PUBLIC);
     return new AnalyzedQuery(context, new RelationBinder(context).expand(view));
+  }
+
+  /** The value that a field's computed DEFAULT has now, and whether each row gets another. */
+  public record DefaultValue(Expr value, boolean isRandom) {}
+
+  public static DefaultValue defaultOf(Field field, BindingEnvironment environment) {
+    var context = new StatementBindingContext(environment, NameResolution.PUBLIC);
+    Expr value =
+        new StoredExpressionBinder(context)
+            .defaultOf(field, NameScope.outermost().in(ClauseContext.plain("VALUES")));
+    return new DefaultValue(value, context.random.calls() > 0);
+  }
+
+  /** A field's DEFAULT for each row of the plan. */
+  public Expr defaultOf(Field field) {
+    return new StoredExpressionBinder(context).defaultOf(field, NameScope.outermost());
+  }
+
+  /**
+   * Makes rows of a table from the outputs, which go into these columns, and checks them.
+   *
+   * @param stays tests whether the table keeps one of its rows, given the columns of that
+   */
+  public List<Column> insertedInto(
+      Table table, List<SqlToken> columns, Function<List<Column>, Expr> stays) {
+    List<Column> row = new InsertedRowBinder(context, table, columns).complete(plan, fields());
+    requireConstraints(table, row, List.of());
+    var checks = new ConstraintCheckPlanner(context, table, plan, row);
+    for (TableConstraint constraint : table.declaredKeys()) {
+      BoundKey key = checks.bind(constraint);
+      checks.requireAbsent(key, checks.storedKeys(constraint, stays), checks.violation(key, true));
+    }
+    return row;
+  }
+
+  /**
+   * Checks these rows as if they were all of the table's, and that the fields {@code notNull} have
+   * values.
+   */
+  public void requireConstraints(Table table, List<Column> row, List<Integer> notNull) {
+    var checks = new ConstraintCheckPlanner(context, table, plan, row);
+    notNull.forEach(checks::requireNotNull);
+    checks.requireChecks(Literal.TRUE);
+    for (TableConstraint constraint : table.declaredKeys()) {
+      BoundKey key = checks.bind(constraint);
+      checks.requireDistinct(key, SqlState.UNIQUE_VIOLATION, checks.violation(key, true));
+    }
   }
 
   /** The plan so far, to which the root's columns may still be added. */

@@ -46,7 +46,7 @@ record ExpressionBinder(StatementBindingContext context, NameScope scope) {
   /** Binds a value that INSERT stores in a column. It may be the word DEFAULT. */
   BoundExpression assigned(ExpressionSyntax expression, Field target) {
     return expression instanceof ExpressionSyntax.Default
-        ? BoundExpression.defaultOf(target)
+        ? BoundExpression.of(new StoredExpressionBinder(context).defaultOf(target, scope), target)
         : expression
             .token()
             .locateErrors(

@@ -123,6 +123,9 @@ record NameScope(
 
   /** The headers of files often have capitals. */
   private String hintFor(String name) {
+    if (name.equals("ctid")) {
+      return "; to remove duplicates, use CREATE OR REPLACE TABLE t AS SELECT DISTINCT ON (key) * FROM t";
+    }
     return outwards()
         .flatMap(scope -> scope.names.columns().stream())
         .map(FromClauseNamespace.VisibleColumn::name)

@@ -47,7 +47,7 @@ record QueryBinder(StatementBindingContext context) {
     }
     if (query.orderBy().isEmpty() && query.limit().isEmpty() && query.offset().isEmpty()) {
       return query.body() instanceof QueryBody.ValuesList values
-          ? values(values, scope, query.with().isEmpty() ? targets : List.of())
+          ? values(values, scope, targets)
           : body(query.body(), scope);
     }
     return SelectBinder.sorted(context, body(query.body(), scope), query, scope);

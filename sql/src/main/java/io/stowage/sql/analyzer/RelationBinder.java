@@ -4,11 +4,14 @@ import com.google.common.base.Splitter;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.Project.Assignment;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.Field;
+import io.stowage.model.table.Table;
+import io.stowage.model.table.TableConstraint;
 import io.stowage.model.table.TableLookup;
 import io.stowage.model.table.View;
 import io.stowage.sql.lexer.CanonicalTableName;
@@ -19,6 +22,7 @@ import io.stowage.sql.parser.ParsedQuery;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
 import io.stowage.sql.planbuilder.WindowPlanner;
 import io.stowage.sql.typing.BoundExpression;
+import io.stowage.sql.typing.ComparisonKeys;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -80,7 +84,19 @@ record RelationBinder(StatementBindingContext context) {
     return tables
         .findView(relation)
         .map(this::expand)
-        .orElseGet(() -> BoundQuery.scan(tables.getNamedInSql(relation), context.ids));
+        .orElseGet(() -> scan(tables.getNamedInSql(relation)));
+  }
+
+  private BoundQuery scan(Table table) {
+    BoundQuery scan = BoundQuery.scan(table, context.ids);
+    for (TableConstraint key : table.constraints()) {
+      if (key.kind() == TableConstraint.Kind.PRIMARY_KEY) {
+        List<Expr> values =
+            key.fields().stream().map(scan.fields()::get).map(ComparisonKeys::groupable).toList();
+        scan.plan().columns().forEach(column -> context.primaryKeys.put(column, values));
+      }
+    }
+    return scan;
   }
 
   BoundQuery expand(View view) {

@@ -8,12 +8,16 @@ import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.LogicalPlan;
+import io.stowage.model.plan.Project;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
+import io.stowage.model.table.TableConstraint;
 import io.stowage.model.type.DataType;
+import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
+import io.stowage.sql.planbuilder.RelationPlan;
 import io.stowage.sql.planbuilder.WindowPlanner;
 import io.stowage.sql.syntax.RowChangeSyntax;
 import io.stowage.sql.syntax.RowChangeSyntax.Action;
@@ -21,9 +25,9 @@ import io.stowage.sql.syntax.RowChangeSyntax.Verb;
 import io.stowage.sql.syntax.RowChangeSyntax.WhenClause;
 import io.stowage.sql.typing.BoundExpression;
 import io.stowage.sql.typing.ConditionalFunctionResolver;
-import io.stowage.sql.typing.TypeCoercion;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -65,6 +69,12 @@ final class RowChangeBinder {
   private final List<Expr> conditions;
   private final TargetKeyEqualities equalities;
 
+  /** Of an INSERT with ON CONFLICT: the keys whose conflicts it handles, and its new row. */
+  private final List<TableConstraint> arbiters;
+
+  private final List<Expr> proposedRow;
+  private final IdentityHashMap<WhenClause, List<Expr>> newRows = new IdentityHashMap<>();
+
   RowChangeBinder(StatementBindingContext context, RowChangeSyntax change, Table table) {
     this.context = context;
     this.change = change;
@@ -75,7 +85,29 @@ final class RowChangeBinder {
     rowId = context.ids.fresh("row_id", DataType.BIGINT);
     oldRow = scan.columns();
     targetScan = LogicalPlan.of(scan.withRowIds(rowId));
-    source = new FromClauseBinder(context, outer).bind(change.source());
+    Optional<OnConflictBinder> upsert =
+        change.upsert().map(_ -> new OnConflictBinder(context, change, table, outer));
+    arbiters = upsert.map(OnConflictBinder::arbiters).orElse(List.of());
+    FromClauseBinder from = new FromClauseBinder(context, outer);
+    source =
+        upsert
+            .map(binder -> change.deletesRows() ? binder.proposed() : binder.withoutConflicts())
+            .map(
+                rows ->
+                    BoundQuery.of(
+                        new RelationPlan(
+                            rows.plan(), rows.row().stream().map(BoundExpression::of).toList()),
+                        target.names()))
+            .map(
+                rows ->
+                    from.source(
+                        rows,
+                        Optional.of(change.target().synthetic(SqlToken.Kind.WORD, "excluded"))))
+            .orElseGet(() -> from.bind(change.source()));
+    proposedRow =
+        upsert.isEmpty()
+            ? List.of()
+            : source.names().columns().stream().map(column -> column.value().value()).toList();
     FromClauseNamespace targetNames =
         FromClauseNamespace.of(Optional.of(change.target()), target.names(), target.fields());
     if (!change.targetIsAlias()) {
@@ -90,14 +122,37 @@ final class RowChangeBinder {
         change
             .condition()
             .map(it -> new ExpressionBinder(context, matchedScope).condition(it).conjuncts())
-            .orElse(List.of());
+            .orElse(arbiters.isEmpty() ? List.of() : conflictIn(arbiters.getFirst()));
     equalities = TargetKeyEqualities.of(conditions, oldRow, source.plan().columns());
+  }
+
+  private List<Expr> conflictIn(TableConstraint arbiter) {
+    BoundKey old = BoundKey.of(context, arbiter, table.fields(), oldRow);
+    return BoundKey.of(context, arbiter, table.fields(), proposedRow)
+        .onlyWhere(old.condition())
+        .conflictsWith(old.values());
+  }
+
+  /** Whether it is ON CONFLICT DO NOTHING, whose source has only the rows to insert. */
+  private boolean onlyInserts() {
+    return change.verb() == Verb.INSERT && !change.deletesRows();
+  }
+
+  private void requireConstraints(LogicalPlanBuilder plan, Expr hasNewRow, List<Expr> newRow) {
+    var checks = new ConstraintCheckPlanner(context, table, plan, newRow);
+    checks.requireChecks(hasNewRow);
+    var keys = new ChangedKeyChecks(checks, change, keyEffects(), rowId, oldRow, hasNewRow);
+    for (TableConstraint key : table.declaredKeys()) {
+      if (!onlyInserts() || !arbiters.contains(key)) {
+        keys.require(key, arbiters.indexOf(key) == 0);
+      }
+    }
   }
 
   BoundQuery bind() {
     LogicalPlanBuilder plan = joined();
     List<Expr> outputs = new ArrayList<>(List.of(rowId));
-    if (change.verb() == Verb.MERGE) {
+    if (change.verb() == Verb.MERGE || change.verb() == Verb.INSERT) {
       outputs.addAll(merged(plan));
     } else if (change.verb() == Verb.UPDATE) {
       if (change.source().isPresent()) {
@@ -116,6 +171,12 @@ final class RowChangeBinder {
       fields.add(
           BoundExpression.of(
               output instanceof Literal ? output : plan.column(output, names.get(fields.size()))));
+    }
+    if (change.writesRows() && !table.constraints().isEmpty()) {
+      requireConstraints(
+          plan,
+          fields.get(1).value(),
+          fields.stream().skip(2).map(BoundExpression::value).toList());
     }
     return BoundQuery.of(plan.select(fields), names);
   }
@@ -143,6 +204,10 @@ final class RowChangeBinder {
   }
 
   private LogicalPlanBuilder joined() {
+    if (onlyInserts()) {
+      return new LogicalPlanBuilder(context.ids, source.plan())
+          .extend(List.of(new Project.Assignment(rowId, Literal.nullOf(rowId.type()))));
+    }
 
     return change.has(Action.INSERT)
         ? new LogicalPlanBuilder(context.ids, source.plan())
@@ -253,6 +318,12 @@ final class RowChangeBinder {
   }
 
   private List<Expr> newRow(WhenClause clause) {
+    return change.verb() == Verb.INSERT && !clause.matched()
+        ? proposedRow
+        : newRows.computeIfAbsent(clause, this::bindNewRow);
+  }
+
+  private List<Expr> bindNewRow(WhenClause clause) {
     Map<Integer, Expr> assigned =
         new SetClauseBinder(binderOf(clause), table, clause.action()).bind(clause.assignments());
     // Inserted rows have their keys from the source, so updated rows take theirs from there too.
@@ -264,7 +335,7 @@ final class RowChangeBinder {
       Expr otherwise =
           clause.matched()
               ? fromSource.getOrDefault(row.size(), oldRow.get(row.size()))
-              : TypeCoercion.assign(BoundExpression.defaultOf(field), field);
+              : new StoredExpressionBinder(context).defaultOf(field, unmatchedScope);
       row.add(assigned.getOrDefault(row.size(), otherwise));
     }
     return row;

@@ -187,7 +187,7 @@ final class SelectBinder {
     if (!grouped) {
       return term -> term;
     }
-    aggregation.finish();
+    aggregation.finish(context.primaryKeys);
     having.ifPresent(
         condition -> plan.filter(aggregation.afterGrouping(condition).value().conjuncts()));
     return aggregation::afterGrouping;

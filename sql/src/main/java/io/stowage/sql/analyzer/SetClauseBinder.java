@@ -45,9 +45,17 @@ record SetClauseBinder(ExpressionBinder expressions, Table table, Action action)
           .boxed()
           .toList();
     }
+    return positionsOf(table, clause.columns());
+  }
+
+  /** The positions of these columns, or of all if none is named. */
+  static List<Integer> positionsOf(Table table, List<SqlToken> columns) {
+    if (columns.isEmpty()) {
+      return IntStream.range(0, table.fields().size()).boxed().toList();
+    }
     List<String> names = table.fields().stream().map(Field::name).toList();
     List<Integer> positions = new ArrayList<>();
-    for (SqlToken column : clause.columns()) {
+    for (SqlToken column : columns) {
       if (!names.contains(column.value())) {
         throw column.error(
             SqlState.UNDEFINED_COLUMN,

@@ -1,5 +1,7 @@
 package io.stowage.sql.analyzer;
 
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.schema.NameResolution;
 import io.stowage.model.table.View;
@@ -12,7 +14,10 @@ import io.stowage.sql.subquery.SubqueryPlaceholders;
 import io.stowage.sql.typing.BoundExpression;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -34,6 +39,11 @@ final class StatementBindingContext {
   final SubqueryPlaceholders subqueries = new SubqueryPlaceholders(ids);
   final SharedSubplanRegistry shared = new SharedSubplanRegistry(subqueries);
   final SubqueryDecorrelator decorrelator = new SubqueryDecorrelator(subqueries, shared);
+
+  /**
+   * For each column of a scan whose table has a primary key, that key as GROUP BY would have it.
+   */
+  final Map<Column, List<Expr>> primaryKeys = new HashMap<>();
 
   final RandomValuePlanner random = new RandomValuePlanner(this);
   final WholeRowReferences wholeRows = new WholeRowReferences();

@@ -6,11 +6,15 @@ import io.stowage.model.table.Field;
 import io.stowage.model.table.FieldConstraints;
 import io.stowage.model.table.FieldIdentity;
 import io.stowage.model.table.Table;
+import io.stowage.model.table.TableConstraint;
 import io.stowage.model.type.Value;
+import io.stowage.sql.analyzer.AnalyzedQuery;
+import io.stowage.sql.analyzer.BindingEnvironment;
 import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.rewrite.scalar.ConstantFolder;
 import io.stowage.sql.statement.ColumnAction;
+import io.stowage.sql.statement.ColumnDefault;
 import io.stowage.sql.statement.ColumnDefinition;
-import io.stowage.sql.statement.UntypedConstant;
 import io.stowage.sql.typing.BoundExpression;
 import io.stowage.sql.typing.FixedScaleColumns;
 import io.stowage.sql.typing.LiteralTyping;
@@ -25,7 +29,7 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
-/** Works out the fields that a table has after the column actions of an ALTER TABLE. */
+/** Works out the fields and constraints that a table has after the actions of an ALTER TABLE. */
 public final class ColumnActionBinder {
   private final Table table;
 
@@ -33,21 +37,28 @@ public final class ColumnActionBinder {
 
   private final Set<String> retyped = new HashSet<>();
 
-  private ColumnActionBinder(Table table) {
+  private final BindingEnvironment environment;
+  private final ConstraintEditor constraints;
+
+  private ColumnActionBinder(StatementBinder binder, Table table) {
     this.table = table;
+    this.environment =
+        new BindingEnvironment(binder.tables(), List.of(), binder.now(), binder.user());
+    this.constraints = new ConstraintEditor(table, fields, this::positionOf);
     for (Field field : table.fields()) {
       fields.add(field.withIdentity(Optional.of(field.identityAt(fields.size()))));
     }
   }
 
   /**
-   * The new fields, each with its identity, or empty if the actions change nothing. As in
-   * PostgreSQL, whatever drops something comes first, then TYPE, then ADD COLUMN, and then SET
-   * DEFAULT.
+   * The new definition, in which each field has its identity, or empty if the actions change
+   * nothing. As in PostgreSQL, whatever drops something comes first, then TYPE, then ADD COLUMN,
+   * and then the rest.
    */
-  public static Optional<List<Field>> bind(Table table, List<ColumnAction> actions) {
-    ColumnActionBinder binder = new ColumnActionBinder(table);
-    List<Field> before = List.copyOf(binder.fields);
+  public static Optional<TableDefinition> bind(
+      StatementBinder statements, Table table, List<ColumnAction> actions) {
+    ColumnActionBinder binder = new ColumnActionBinder(statements, table);
+    TableDefinition before = binder.constraints.result();
     actions.stream()
         .sorted(Comparator.comparingInt(ColumnActionBinder::pass))
         .forEach(binder::apply);
@@ -57,16 +68,52 @@ public final class ColumnActionBinder {
           .column()
           .unsupported("a table without columns", "drop the table instead");
     }
-    return Optional.of(List.copyOf(binder.fields))
+    return Optional.of(binder.checkedResult())
         .filter(after -> !after.equals(before) || !binder.retyped.isEmpty());
+  }
+
+  /**
+   * The definition of a new table, with the constraints that LIKE copies and those that are
+   * written.
+   */
+  static TableDefinition ofNewTable(
+      StatementBinder statements,
+      Table empty,
+      List<TableConstraint> copied,
+      List<ColumnAction> written) {
+    ColumnActionBinder binder = new ColumnActionBinder(statements, empty);
+    binder.fields.replaceAll(field -> field.withIdentity(Optional.empty()));
+    written.forEach(binder::apply);
+    copied.forEach(binder.constraints::add);
+    return binder.checkedResult();
+  }
+
+  /**
+   * Binds all that a write will bind, so that no definition is stored which would fail every write.
+   */
+  private TableDefinition checkedResult() {
+    TableDefinition result = constraints.result();
+    fields.stream()
+        .filter(field -> field.rules().computedDefault().isPresent())
+        .forEach(field -> AnalyzedQuery.defaultOf(field, environment));
+    Table defined = TableDefinition.standIn(table.name(), fields, result.constraints());
+    AnalyzedQuery rows = AnalyzedQuery.of(defined, environment);
+    rows.requireConstraints(defined, rows.plan().build().columns(), List.of());
+    return result;
   }
 
   private static int pass(ColumnAction action) {
     return switch (action) {
       case ColumnAction.DropColumn _, ColumnAction.DropNotNull _, ColumnAction.RenameColumn _ -> 0;
+      case ColumnAction.DropConstraint _, ColumnAction.RenameConstraint _ -> 0;
       case ColumnAction.SetType _ -> 1;
       case ColumnAction.AddColumn _ -> 2;
       case ColumnAction.SetDefault set -> set.value().isEmpty() ? 0 : 3;
+      case ColumnAction.SetNotNull _,
+          ColumnAction.TuneColumn _,
+          ColumnAction.AddConstraint _,
+          ColumnAction.AdoptIndex _ ->
+          3;
     };
   }
 
@@ -76,12 +123,29 @@ public final class ColumnActionBinder {
       case ColumnAction.AddColumn add when exists && add.ifNotExists() -> {}
       case ColumnAction.AddColumn add -> add(add);
       case ColumnAction.DropColumn drop when !exists && drop.ifExists() -> {}
-      case ColumnAction.DropColumn drop -> fields.remove(positionOf(drop.column()));
+      case ColumnAction.DropColumn drop -> {
+        constraints.dropField(positionOf(drop.column()));
+        fields.remove(positionOf(drop.column()));
+      }
       case ColumnAction.RenameColumn rename ->
           change(rename.column(), field -> field.withName(unusedName(rename.newName())));
       case ColumnAction.SetDefault set ->
           change(set.column(), field -> withDefault(field, set.value()));
       case ColumnAction.SetType set -> change(set.column(), field -> withType(field, set));
+      case ColumnAction.AddConstraint add -> constraints.add(add);
+      case ColumnAction.AdoptIndex adopt -> constraints.adopt(adopt);
+      case ColumnAction.DropConstraint drop -> constraints.drop(drop);
+      case ColumnAction.RenameConstraint rename -> constraints.rename(rename);
+      case ColumnAction.TuneColumn tune -> change(tune.column(), field -> field);
+      case ColumnAction.SetNotNull set ->
+          change(set.column(), field -> field.withRules(field.rules().withRequired(true)));
+      case ColumnAction.DropNotNull drop
+          when constraints.isInPrimaryKey(positionOf(drop.column())) ->
+          throw drop.column()
+              .error(
+                  SqlState.INVALID_TABLE_DEFINITION,
+                  "column \"%s\" is in the primary key; drop that first"
+                      .formatted(drop.column().value()));
       case ColumnAction.DropNotNull drop ->
           change(drop.column(), field -> field.withRules(field.rules().withRequired(false)));
     }
@@ -89,11 +153,15 @@ public final class ColumnActionBinder {
 
   private void add(ColumnAction.AddColumn add) {
     Field field = add.definition().field().withName(unusedName(add.column()));
-    Value initial = field.rules().fallback();
+    Value initial =
+        field.rules().computedDefault().isEmpty()
+            ? field.rules().fallback()
+            : ConstantFolder.compute(AnalyzedQuery.defaultOf(field, environment).value()).value();
     fields.add(
         field.withIdentity(
             Optional.of(FieldIdentity.added(table.layoutVersion(), fields.size(), initial))));
     Field.requireFewEnough(fields);
+    add.constraints().forEach(this::apply);
   }
 
   /** As in PostgreSQL, the DEFAULT is converted as in an assignment, and never by the USING. */
@@ -106,7 +174,11 @@ public final class ColumnActionBinder {
             .field()
             .withIdentity(old.identity());
     if (old.rules().fallback().equals(Value.NULL)) {
-      return field;
+      return field.withRules(
+          old.rules()
+              .computedDefault()
+              .map(field.rules()::withComputedDefault)
+              .orElse(field.rules()));
     }
     if (!TypeCoercion.isAssignable(old.type(), field.type())) {
       throw set.column()
@@ -143,7 +215,7 @@ public final class ColumnActionBinder {
                     field.name()));
   }
 
-  private static Field withDefault(Field field, Optional<UntypedConstant> written) {
+  private static Field withDefault(Field field, Optional<ColumnDefault> written) {
     return written
         .map(constant -> constant.asDefaultOf(field))
         .orElseGet(() -> field.withRules(field.rules().withFallback(Value.NULL)));

@@ -7,27 +7,32 @@ import io.stowage.model.expr.Literal;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.LogicalWrite;
+import io.stowage.model.plan.ResultSink;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.FieldIdentity;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
+import io.stowage.model.table.TableConstraint;
 import io.stowage.model.type.Value;
 import io.stowage.sql.analyzer.AnalyzedQuery;
 import io.stowage.sql.analyzer.BindingEnvironment;
+import io.stowage.sql.planbuilder.GroupByPlanner;
 import io.stowage.sql.rewrite.PlanNormalizer;
 import io.stowage.sql.statement.ColumnAction;
 import io.stowage.sql.typing.BoundExpression;
 import io.stowage.sql.typing.DeclaredTypeCasts;
 import io.stowage.sql.typing.TypeCoercion;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Binds an ALTER TABLE that has to write every row again, because a column changes its type. */
+/** Binds an ALTER TABLE that has to write every row again, or to check every row. */
 public final class ColumnRewrite {
   private final StatementBinder binder;
   private final Table table;
@@ -39,12 +44,15 @@ public final class ColumnRewrite {
   /** For each old field its new position, or -1 if it is dropped. */
   private final List<Integer> positions;
 
-  /** {@code fields} are those that {@link ColumnActionBinder} makes of the actions. */
+  private final TableDefinition definition;
+
+  /** {@code definition} is what {@link ColumnActionBinder} makes of the actions. */
   public ColumnRewrite(
-      StatementBinder binder, Table table, List<ColumnAction> actions, List<Field> fields) {
+      StatementBinder binder, Table table, List<ColumnAction> actions, TableDefinition definition) {
     this.binder = binder;
     this.table = table;
-    this.fields = fields;
+    this.definition = definition;
+    this.fields = definition.fields();
     List<Long> ids = Field.idsOf(fields);
     List<String> names = table.fields().stream().map(Field::name).toList();
     this.positions =
@@ -60,13 +68,14 @@ public final class ColumnRewrite {
 
   /** Whether some value may change or be refused. Making a VARCHAR longer changes none. */
   public boolean isNeeded() {
-    return conversions.entrySet().stream()
-        .anyMatch(
-            each ->
-                each.getValue().using().isPresent()
-                    || table.fields().get(each.getKey()).rules().fewestPlaces().isPresent()
-                    || !DeclaredTypeCasts.keepsEveryValue(
-                        table.fields().get(each.getKey()).type(), after(each.getKey()).type()));
+    return IntStream.range(0, fields.size()).anyMatch(this::getsRandomValues)
+        || conversions.entrySet().stream()
+            .anyMatch(
+                each ->
+                    each.getValue().using().isPresent()
+                        || table.fields().get(each.getKey()).rules().fewestPlaces().isPresent()
+                        || !DeclaredTypeCasts.keepsEveryValue(
+                            table.fields().get(each.getKey()).type(), after(each.getKey()).type()));
   }
 
   /** The table's fields from now on. No file lacks one of them, so none has an initial value. */
@@ -79,27 +88,84 @@ public final class ColumnRewrite {
         .toList();
   }
 
-  /** The write of all rows, in the table's layout as it is for the new types. */
-  public LogicalQuery query() {
+  private boolean getsRandomValues(int position) {
+    return !positions.contains(position)
+        && AnalyzedQuery.defaultOf(fields.get(position), environment()).isRandom();
+  }
+
+  private BindingEnvironment environment() {
+    return new BindingEnvironment(binder.tables(), List.of(), binder.now(), binder.user());
+  }
+
+  /** A query that fails unless the rows, which are not written again, meet the new constraints. */
+  public Optional<LogicalQuery> validation() {
+    List<Integer> notNull =
+        IntStream.range(0, positions.size())
+            .filter(
+                old -> after(old).rules().required() && !table.fields().get(old).rules().required())
+            .mapToObj(positions::get)
+            .toList();
+    if (notNull.isEmpty() && definition.added().isEmpty()) {
+      return Optional.empty();
+    }
+    AnalyzedQuery rows = oldRows();
+    var _ = checkedRow(rows, definition.added(), notNull);
+    GroupByPlanner all = new GroupByPlanner(rows.plan(), List.of());
+    Column count = (Column) all.accumulator().count(Optional.empty());
+    all.finish();
+    return Optional.of(
+        PlanNormalizer.normalize(
+            rows.rootedIn(
+                new ResultSink(
+                    List.of(new Field(count.name(), count.type())), List.of(count), List.of()))));
+  }
+
+  private AnalyzedQuery oldRows() {
+    return AnalyzedQuery.of(
+        table,
+        computed().stream().map(old -> conversion(old).using().orElseThrow()).toList(),
+        environment());
+  }
+
+  private List<Column> checkedRow(
+      AnalyzedQuery rows, List<TableConstraint> constraints, List<Integer> notNull) {
     List<Integer> computed = computed();
-    AnalyzedQuery rows =
-        AnalyzedQuery.of(
-            table,
-            computed.stream().map(old -> conversion(old).using().orElseThrow()).toList(),
-            new BindingEnvironment(binder.tables(), List.of(), binder.now(), binder.user()));
     List<Column> columns = new ArrayList<>();
     for (Field field : fields) {
       int old = positions.indexOf(columns.size());
       Expr value =
-          old < 0
-              ? new Literal(field.identity().orElseThrow().initialValue(), field.type())
-              : valueOf(
-                  old,
-                  rows.fields()
-                      .get(
-                          computed.contains(old) ? positions.size() + computed.indexOf(old) : old));
+          getsRandomValues(columns.size())
+              ? rows.defaultOf(field)
+              : old < 0
+                  ? new Literal(field.identity().orElseThrow().initialValue(), field.type())
+                  : valueOf(
+                      old,
+                      rows.fields()
+                          .get(
+                              computed.contains(old)
+                                  ? positions.size() + computed.indexOf(old)
+                                  : old));
       columns.add(rows.plan().column(value, field.name()));
     }
+    rows.requireConstraints(
+        TableDefinition.standIn(table.name(), fields, constraints), columns, notNull);
+    return columns;
+  }
+
+  /** The write of all rows, in the table's layout as it is for the new types. */
+  public LogicalQuery query() {
+    AnalyzedQuery rows = oldRows();
+    List<Integer> changed = converted().stream().map(positions::get).toList();
+    List<Column> columns =
+        checkedRow(
+            rows,
+            definition.constraints().stream()
+                .filter(
+                    each ->
+                        definition.added().contains(each)
+                            || !Collections.disjoint(each.fields(), changed))
+                .toList(),
+            List.of());
     Layout layout =
         retyper(IntStream.range(0, positions.size()).boxed().toList())
             .apply(table.layout().withOnly(this::isKept));

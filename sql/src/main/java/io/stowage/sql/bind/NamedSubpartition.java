@@ -1,7 +1,9 @@
 package io.stowage.sql.bind;
 
 import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.layout.ClusterShape;
 import io.stowage.model.layout.Subpartitioning;
 import io.stowage.model.table.DataFile;
@@ -11,6 +13,8 @@ import io.stowage.model.type.Value;
 import io.stowage.sql.statement.UntypedConstant;
 import io.stowage.sql.typing.BoundExpression;
 import io.stowage.sql.typing.ComparisonKeys;
+import io.stowage.sql.typing.ConditionalFunctionResolver;
+import io.stowage.sql.typing.DeclaredTypeCasts;
 import java.util.List;
 
 /**
@@ -33,6 +37,15 @@ public record NamedSubpartition(Literal value) {
 
   public boolean has(DataFile file) {
     return file.subpartition().filter(other -> key(other).equals(key(value.value()))).isPresent();
+  }
+
+  /** Tests whether a row belongs to another subpartition, given its value of the expression. */
+  Expr excludes(Expr ofRow) {
+    Expr key =
+        ComparisonKeys.groupable(
+            BoundExpression.of(DeclaredTypeCasts.relabeled(ofRow, value.type())));
+    return ConditionalFunctionResolver.not(
+        FunctionCall.predicate(ScalarFunction.NOT_DISTINCT, key, key(value.value())));
   }
 
   private Expr key(Value of) {

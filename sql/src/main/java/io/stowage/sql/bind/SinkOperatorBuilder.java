@@ -4,6 +4,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.layout.ClusterShape;
 import io.stowage.model.layout.Layout;
@@ -154,24 +155,24 @@ record SinkOperatorBuilder(ClusterShape cluster) {
             .formatted(write.table()));
   }
 
-  /** {@code positions} are those of the fields that the query's columns go into. */
-  LogicalQuery insert(
-      SqlStatement.Insert insert, Table table, List<Integer> positions, AnalyzedQuery query) {
-    int given = query.fields().size();
-    if (given > positions.size() || (given < positions.size() && !insert.columns().isEmpty())) {
-      throw new StowageException(
-          SqlState.SYNTAX_ERROR,
-          "INSERT has %d values for %d columns".formatted(given, positions.size()));
-    }
-    List<Column> columns = new ArrayList<>();
-    for (Field field : table.fields()) {
-      int source = positions.indexOf(columns.size());
-      BoundExpression value =
-          source < 0 || source >= given
-              ? BoundExpression.defaultOf(field)
-              : query.fields().get(source);
-      columns.add(query.plan().column(TypeCoercion.assign(value, field), field.name()));
-    }
+  LogicalQuery insert(SqlStatement.Insert insert, Table table, AnalyzedQuery query) {
+    List<Column> columns =
+        query.insertedInto(
+            table,
+            insert.columns(),
+            stored ->
+                insert
+                    .replacedSubpartition()
+                    .flatMap(
+                        value ->
+                            table
+                                .layout()
+                                .subpartitioning()
+                                .map(
+                                    by ->
+                                        NamedSubpartition.of(value, by, table.fields(), cluster)
+                                            .excludes(by.over(stored::get))))
+                    .orElse(Literal.TRUE));
     return write(table, table.layout(), columns, query);
   }
 

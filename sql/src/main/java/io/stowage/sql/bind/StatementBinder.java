@@ -263,7 +263,7 @@ public record StatementBinder(TableLookup tables, ClusterShape cluster, Instant 
             insert.query(),
             environment,
             targets,
-            query -> readings.writingOutputs(() -> roots.insert(insert, table, positions, query)));
+            query -> readings.writingOutputs(() -> roots.insert(insert, table, query)));
       }
       case SqlStatement.ChangeRows change -> {
         Table table = tables.get(change.table());

@@ -8,9 +8,7 @@ import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.layout.ClusterShape;
 import io.stowage.model.layout.FunctionHistory;
-import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.Subpartitioning;
-import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.Project;
 import io.stowage.model.plan.ResultSink;
@@ -18,9 +16,7 @@ import io.stowage.model.plan.Scan;
 import io.stowage.model.schema.NameResolution;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.SqlIdentifiers;
-import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
-import io.stowage.model.table.TableStatistics;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.NumericType;
 import io.stowage.sql.analyzer.AnalyzedQuery;
@@ -44,7 +40,7 @@ import java.util.Set;
 record SubpartitioningBinder(List<Field> fields, ClusterShape cluster) {
   private static final String TABLE = "subpartitioned";
   private static final int MOST_TOKENS = 200;
-  private static final Set<String> SESSION_VALUES =
+  static final Set<String> SESSION_VALUES =
       SqlToken.words(
           "now transaction_timestamp statement_timestamp current_date current_timestamp localtime localtimestamp current_user session_user current_role current_schema");
   private static final Set<String> BEFORE_TYPE_NAME = SqlToken.words(":: as");
@@ -141,16 +137,7 @@ record SubpartitioningBinder(List<Field> fields, ClusterShape cluster) {
   }
 
   private TableLookup tables() {
-    return TableLookup.of(
-        List.of(
-            new Table(
-                TABLE,
-                fields,
-                new Layout(new TablePartitioning.Unpartitioned(1), List.of()),
-                0,
-                0,
-                List.of(),
-                TableStatistics.empty(fields.size()))));
+    return TableLookup.of(List.of(TableDefinition.standIn(TABLE, fields, List.of())));
   }
 
   private static Expr valueOf(Column column, Project project) {

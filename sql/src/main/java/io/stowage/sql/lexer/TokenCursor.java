@@ -124,6 +124,14 @@ public final class TokenCursor {
     return List.copyOf(elements);
   }
 
+  /** Takes a pair of parentheses, and returns what is in them. The closing one marks its end. */
+  public List<SqlToken> takeParenthesized() {
+    expect("(");
+    List<SqlToken> inside = takeBalancedUntil(Set.of());
+    expect(")");
+    return inside;
+  }
+
   /** Takes everything before the first token that fits, which marks the end of the result. */
   public List<SqlToken> takeUntil(Predicate<SqlToken> isEnd) {
     int first = next;
@@ -139,7 +147,7 @@ public final class TokenCursor {
     for (int depth = 0;
         !atEnd() && (depth > 0 || !(peek().is(")") || peek().isOneOf(ends)));
         next++) {
-      depth += peek().is("(") ? 1 : peek().is(")") ? -1 : 0;
+      depth += peek().is("(") || peek().is("[") ? 1 : peek().is(")") || peek().is("]") ? -1 : 0;
     }
     return tokens.subList(first, next + 1);
   }

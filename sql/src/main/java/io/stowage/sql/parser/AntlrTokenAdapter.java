@@ -59,6 +59,10 @@ final class AntlrTokenAdapter {
           isOnlyName(typed.size())
               ? QueryGrammarParser.NAME
               : startsPastPoint(typed.size()) ? QueryGrammarParser.FOR_PAST : type(token);
+      type =
+          ParsedRowChange.startsOnConflict(tokens, typed.size())
+              ? QueryGrammarParser.ON_CONFLICT
+              : type;
       typed.add(new CommonToken(aroundQuery ? QueryGrammarParser.QUERY_PARENTHESIS : type, ""));
     }
     typed.add(new CommonToken(QueryGrammarParser.EOF, ""));

@@ -2,6 +2,7 @@ package io.stowage.sql.parser;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.parser.grammar.QueryGrammarParser;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.AllColumnsContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.AssignmentContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.AssignmentsContext;
@@ -43,7 +44,9 @@ final class RowChangeAstBuilder {
 
   ParsedRowChange build(SingleChangeContext statement) {
     if (statement.returning != null) {
-      throw tokens.at(statement.returning).unsupported("RETURNING");
+      throw tokens
+          .at(statement.returning)
+          .unsupported("RETURNING", "select the rows in a query of their own");
     }
     List<QueryExpression.WithQuery> with =
         statement.with() == null ? List.of() : queries.with(statement.with());
@@ -73,6 +76,7 @@ final class RowChangeAstBuilder {
                   List.of(merge.fromItem()),
                   merge.expression(),
                   clauses(merge));
+          case QueryGrammarParser.UpsertContext upsert -> upsert(with, upsert);
           default -> throw tokens.first(statement).syntaxError();
         };
     return new ParsedRowChange(
@@ -95,7 +99,50 @@ final class RowChangeAstBuilder {
         target.label() != null || target.name() != null,
         queries.from(source),
         expressions.optional(condition),
-        clauses);
+        clauses,
+        Optional.empty());
+  }
+
+  private RowChangeSyntax upsert(
+      List<QueryExpression.WithQuery> with, QueryGrammarParser.UpsertContext insert) {
+    if (insert.word != null && !tokens.at(insert.word).is("constraint")) {
+      throw tokens.at(insert.word).syntaxError("CONSTRAINT");
+    }
+    List<WhenClause> clauses = new ArrayList<>();
+    if (insert.assignments() != null) {
+      if (insert.row() == null && insert.name() == null) {
+        throw tokens
+            .first(insert.assignments())
+            .error(
+                SqlState.SYNTAX_ERROR,
+                "ON CONFLICT DO UPDATE needs the columns of a key, or ON CONSTRAINT and its name");
+      }
+      clauses.add(
+          new WhenClause(
+              true,
+              expressions.optional(insert.condition),
+              Action.UPDATE,
+              assignments(insert.assignments())));
+    }
+    clauses.add(new WhenClause(false, Optional.empty(), Action.INSERT, List.of()));
+    var upsert =
+        new RowChangeSyntax.Upsert(
+            queries.names(insert.names()),
+            Optional.ofNullable(insert.query()).map(queries::query),
+            insert.row() == null ? List.of() : expressions.row(insert.row()).fields(),
+            expressions.optional(insert.predicate),
+            Optional.ofNullable(insert.name()).map(tokens::first));
+    return new RowChangeSyntax(
+        Verb.INSERT,
+        with,
+        insert.label() == null
+            ? tokens.last(insert.qualifiedName())
+            : expressions.label(insert.label()),
+        insert.label() != null,
+        Optional.empty(),
+        Optional.empty(),
+        List.copyOf(clauses),
+        Optional.of(upsert));
   }
 
   private static List<WhenClause> always(Action action, List<SetClause> assignments) {

@@ -114,6 +114,11 @@ public final class GroupByPlanner {
     };
   }
 
+  /** Whether every grouping set has the key at this position. */
+  public boolean isAlwaysGrouped(int position) {
+    return sets.stream().allMatch(set -> set.get(position));
+  }
+
   LogicalPlanBuilder input() {
     return input;
   }
@@ -175,7 +180,7 @@ public final class GroupByPlanner {
    */
   private Column outputKey(int position) {
     Column key = keys.get(position);
-    if (sets.stream().allMatch(set -> set.get(position))) {
+    if (isAlwaysGrouped(position)) {
       return key;
     }
     Column column = input.ids().like(key);

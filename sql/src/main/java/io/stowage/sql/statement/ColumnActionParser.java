@@ -4,9 +4,8 @@ import io.stowage.model.type.DataType;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.lexer.TypeNameParser;
+import io.stowage.sql.parser.ParsedExpression;
 import io.stowage.sql.syntax.ExpressionSyntax;
-import io.stowage.sql.syntax.QueryBody;
-import io.stowage.sql.syntax.SelectItem;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -16,23 +15,35 @@ import java.util.Set;
 record ColumnActionParser(TokenCursor tokens) {
   private static final Set<String> VERBS = SqlToken.words("add drop alter rename");
 
-  private static final Set<String> SUBQUERY_STARTS = SqlToken.words("select values table");
+  private static final Set<String> TUNING =
+      SqlToken.words("statistics storage compression ( logged unlogged");
 
   boolean isAtAction() {
-    return tokens.peek().isOneOf(VERBS);
+    return tokens.peek().isOneOf(VERBS) || isAtTuning();
+  }
+
+  private boolean isAtTuning() {
+    return (tokens.peek().is("set") || tokens.peek().is("reset")) && tokens.peek(1).isOneOf(TUNING);
   }
 
   /** As in PostgreSQL, a RENAME cannot be combined with other actions. */
   List<ColumnAction> actions() {
     if (tokens.accept("rename")) {
-      tokens.accept("column");
+      boolean isConstraint = !tokens.accept("column") && tokens.accept("constraint");
       SqlToken column = tokens.name();
       tokens.expect("to");
-      return List.of(new ColumnAction.RenameColumn(column, tokens.name()));
+      return List.of(
+          isConstraint
+              ? new ColumnAction.RenameConstraint(column, tokens.name())
+              : new ColumnAction.RenameColumn(column, tokens.name()));
     }
     List<ColumnAction> actions = new ArrayList<>();
     do {
-      actions.add(action());
+      if (isAtTuning()) {
+        tokens.takeBalancedUntil(Set.of(","));
+      } else {
+        actions.add(action());
+      }
     } while (tokens.accept(","));
     return List.copyOf(actions);
   }
@@ -49,23 +60,31 @@ record ColumnActionParser(TokenCursor tokens) {
   }
 
   private ColumnAction add() {
+    ConstraintParser parser = new ConstraintParser(tokens);
+    if (parser.isAtConstraint()) {
+      return parser.ofTable();
+    }
     boolean ifNotExists = tokens.accept("if", "not", "exists");
-    SqlToken column = tokens.peek();
+    SqlToken column = tokens.name();
+    List<ColumnAction> constraints = new ArrayList<>();
     return new ColumnAction.AddColumn(
-        column, ColumnDefinitionParser.parse(tokens, tokens::name), ifNotExists);
+        column,
+        ColumnDefinitionParser.parse(tokens, column, constraints::add),
+        constraints,
+        ifNotExists);
   }
 
   private ColumnAction drop() {
-    if (tokens.peek().is("constraint")) {
-      throw tokens.peek().unsupported("DROP CONSTRAINT", "use ALTER COLUMN ... DROP NOT NULL");
-    }
+    boolean isConstraint = tokens.accept("constraint");
     boolean ifExists = tokens.accept("if", "exists");
     SqlToken column = tokens.name();
     boolean cascade = tokens.accept("cascade");
     if (!cascade) {
       tokens.accept("restrict");
     }
-    return new ColumnAction.DropColumn(column, ifExists, cascade);
+    return isConstraint
+        ? new ColumnAction.DropConstraint(column, ifExists)
+        : new ColumnAction.DropColumn(column, ifExists, cascade);
   }
 
   private ColumnAction alter() {
@@ -85,6 +104,13 @@ record ColumnActionParser(TokenCursor tokens) {
       return new ColumnAction.SetType(
           column, type, tokens.accept("using") ? Optional.of(using()) : Optional.empty());
     }
+    if (tokens.accept("set", "not", "null")) {
+      return new ColumnAction.SetNotNull(column);
+    }
+    if (isAtTuning()) {
+      tokens.takeBalancedUntil(Set.of(","));
+      return new ColumnAction.TuneColumn(column);
+    }
     if (tokens.accept("drop", "not", "null")) {
       return new ColumnAction.DropNotNull(column);
     }
@@ -94,22 +120,7 @@ record ColumnActionParser(TokenCursor tokens) {
             "this form of ALTER COLUMN", "add a new column, fill it, and drop the old one");
   }
 
-  /** The grammar of queries reads the expression, as that of {@code SELECT (expression)}. */
   private ExpressionSyntax using() {
-    List<SqlToken> written = tokens.takeBalancedUntil(Set.of(","));
-    for (SqlToken token : written) {
-      if (token.isOneOf(SUBQUERY_STARTS)) {
-        throw token.unsupported("a subquery in USING");
-      }
-    }
-    SqlToken end = written.getLast();
-    List<SqlToken> query = new ArrayList<>(written.subList(0, written.size() - 1));
-    query.addAll(
-        0,
-        List.of(
-            end.synthetic(SqlToken.Kind.WORD, "select"), end.synthetic(SqlToken.Kind.SYMBOL, "(")));
-    query.addAll(List.of(end.synthetic(SqlToken.Kind.SYMBOL, ")"), end));
-    var select = (QueryBody.Select) new LazilyParsedQuery(query).syntax().body();
-    return ((SelectItem.OneColumn) select.items().getFirst()).value();
+    return ParsedExpression.parse(tokens.takeBalancedUntil(Set.of(","))).tree();
   }
 }

@@ -9,7 +9,7 @@ import java.util.OptionalInt;
 
 /** A column of CREATE TABLE or ADD COLUMN, as it was written. */
 public record ColumnDefinition(
-    String name, DataType type, boolean required, Optional<UntypedConstant> byDefault) {
+    String name, DataType type, boolean required, Optional<ColumnDefault> byDefault) {
   /**
    * The DEFAULT is read only now, since a statement earlier in the same message may have set the
    * time zone.

@@ -90,15 +90,11 @@ public sealed interface ConnectionCommand {
   }
 
   /**
-   * CREATE INDEX, which pandas sends for each table that it writes. An index that is not UNIQUE
-   * changes no answer, so the statement is only checked, by binding a query of its table and
-   * columns.
+   * ANALYZE, VACUUM, or CREATE INDEX without UNIQUE. They change no answer, so only their names are
+   * checked, by binding these queries.
    */
-  record IgnoredIndex(SqlStatement.Select keys) implements ConnectionCommand {
-    @Override
-    public String tag() {
-      return "CREATE INDEX";
-    }
+  record OnlyChecked(String tag, List<SqlStatement.Select> queries) implements ConnectionCommand {
+    public static final String CREATE_INDEX = "CREATE INDEX";
   }
 
   /** A statement that undoes what cannot be done here, such as the UNLISTEN that pools send. */

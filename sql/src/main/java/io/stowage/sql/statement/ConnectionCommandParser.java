@@ -10,7 +10,6 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 
 /**
  * Reads the statements about prepared statements and cursors.
@@ -33,8 +32,7 @@ record ConnectionCommandParser(
           case "fetch", "move" -> fetch(verb.is("move"));
           case "close" -> new ConnectionCommand.Close(nameOrAll());
           case "discard" -> discard();
-          case "create" -> tokens.accept("index") ? createIndex() : null;
-          case "drop" -> tokens.accept("index") ? dropIndex() : null;
+
           case "unlisten" -> {
             tokens.take();
             yield new ConnectionCommand.Ignored("UNLISTEN");
@@ -137,39 +135,6 @@ record ConnectionCommandParser(
     }
     return new ConnectionCommand.Ignored(
         "DISCARD " + tokens.peek(-1).value().toUpperCase(Locale.ROOT));
-  }
-
-  private ConnectionCommand createIndex() {
-    tokens.takeUntil(token -> token.is("on"));
-    SqlToken on = tokens.peek();
-    tokens.expect("on");
-    List<SqlToken> table = tokens.takeUntil(token -> token.is("(") || token.is("using"));
-    if (tokens.accept("using")) {
-      tokens.name();
-    }
-    List<SqlToken> columns = tokens.list(this::indexColumn);
-    if (table.size() == 1) {
-      throw on.syntaxError();
-    }
-    LazilyParsedQuery keys = StatementParser.selectFrom(table, columns);
-    // Under a search path, a statement is parsed again from its text.
-    String text =
-        "SELECT %s FROM %s"
-            .formatted(
-                columns.stream().map(SqlToken::toString).collect(Collectors.joining(", ")),
-                new LazilyParsedQuery(table).text());
-    return new ConnectionCommand.IgnoredIndex(new SqlStatement.Select(text, keys));
-  }
-
-  private SqlToken indexColumn() {
-    SqlToken name = tokens.name();
-    tokens.takeUntil(token -> !token.isOneOf(Set.of("asc", "desc", "nulls", "first", "last")));
-    return name;
-  }
-
-  private ConnectionCommand dropIndex() {
-    tokens.takeUntil(_ -> false);
-    return new ConnectionCommand.Ignored("DROP INDEX");
   }
 
   private Optional<String> nameOrAll() {

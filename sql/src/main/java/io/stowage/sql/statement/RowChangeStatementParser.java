@@ -2,9 +2,11 @@ package io.stowage.sql.statement;
 
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
+import io.stowage.sql.parser.ParsedRowChange;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Parses TRUNCATE, and finds the target of a DELETE, UPDATE or MERGE. The rest of those is left to
@@ -18,21 +20,31 @@ record RowChangeStatementParser(TokenCursor tokens, String text) {
     if (tokens.accept("truncate")) {
       return Optional.of(truncate());
     }
-    int verb = tokens.peek().is("with") ? endOfWith() : 0;
-    if (!tokens.peek(verb).isOneOf(VERBS)) {
+    int verb = positionOfVerb();
+    if (!tokens.peek(verb).isOneOf(VERBS) && !(tokens.peek(verb).is("insert") && hasOnConflict())) {
       return Optional.empty();
     }
     List<SqlToken> all = tokens.takeUntil(_ -> false);
     TokenCursor head = new TokenCursor(all.subList(verb, all.size()));
     switch (head.take().value()) {
       case "delete" -> head.expect("from");
-      case "merge" -> head.expect("into");
+      case "merge", "insert" -> head.expect("into");
       default -> {}
     }
     head.accept("only");
     return Optional.of(
         new SqlStatement.ChangeRows(
             text, StatementParser.target(head), new LazilyParsedRowChange(all)));
+  }
+
+  private boolean hasOnConflict() {
+    List<SqlToken> all = tokens.all().toList();
+    return IntStream.range(0, all.size()).anyMatch(i -> ParsedRowChange.startsOnConflict(all, i));
+  }
+
+  /** How far ahead the statement's verb is. */
+  int positionOfVerb() {
+    return tokens.peek().is("with") ? endOfWith() : 0;
   }
 
   /** How far ahead the token after the last WITH query is. */
@@ -56,14 +68,15 @@ record RowChangeStatementParser(TokenCursor tokens, String text) {
   private SqlStatement truncate() {
     tokens.accept("table");
     tokens.accept("only");
-    String table = StatementParser.target(tokens);
-    if (tokens.peek().is(",")) {
-      throw tokens.peek().unsupported("truncating several tables in one statement");
-    }
+    List<List<SqlToken>> tables = TargetNameParser.several(tokens);
     // There are no sequences and no foreign keys for these to act on.
     var _ = tokens.accept("restart", "identity") || tokens.accept("continue", "identity");
     var _ = tokens.accept("cascade") || tokens.accept("restrict");
     tokens.expectEnd();
-    return new SqlStatement.Truncate(text, table);
+    return SqlStatement.Several.of(
+        text,
+        tables,
+        "TRUNCATE",
+        (own, name) -> new SqlStatement.Truncate(own, TargetNameParser.existing(name)));
   }
 }

@@ -6,6 +6,7 @@ import io.stowage.model.schema.PastTableName;
 import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.SqlIdentifiers;
+import io.stowage.model.table.TableConstraint;
 import io.stowage.sql.lexer.IcebergTableReference;
 import io.stowage.sql.lexer.MaskedPassword;
 import io.stowage.sql.lexer.SqlToken;
@@ -15,6 +16,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -52,15 +54,11 @@ public sealed interface SqlStatement {
 
   /** CREATE TABLE with columns. */
   record CreateTable(
-      String text,
-      String table,
-      IfExists ifExists,
-      List<ColumnDefinition> columns,
-      LayoutClauses layout)
+      String text, String table, IfExists ifExists, TableElements elements, LayoutClauses layout)
       implements SqlStatement {
-    /** Their defaults are read in the current zone. */
+    /** Those that are written out. Their defaults are read in the current zone. */
     public List<Field> fields() {
-      return columns.stream().map(ColumnDefinition::field).toList();
+      return elements.columns().stream().map(ColumnDefinition::field).toList();
     }
   }
 
@@ -82,11 +80,27 @@ public sealed interface SqlStatement {
       List<Field> declared)
       implements Planned {}
 
-  /** INSERT; without {@code columns}, into the table's first ones. */
-  record Insert(String text, String table, List<SqlToken> columns, LazilyParsedQuery query)
-      implements Planned {}
+  /**
+   * INSERT; without {@code columns}, into the table's first ones.
+   *
+   * @param replacedSubpartition present if the same job drops the rows of that subpartition
+   */
+  record Insert(
+      String text,
+      String table,
+      List<SqlToken> columns,
+      LazilyParsedQuery query,
+      Optional<UntypedConstant> replacedSubpartition)
+      implements Planned {
+    public Insert(String text, String table, List<SqlToken> columns, LazilyParsedQuery query) {
+      this(text, table, columns, query, Optional.empty());
+    }
+  }
 
-  /** DELETE, UPDATE or MERGE, which binds to a query for the rows that change. */
+  /**
+   * DELETE, UPDATE, MERGE or INSERT with ON CONFLICT, which binds to a query for the rows that
+   * change.
+   */
   record ChangeRows(String text, String table, LazilyParsedRowChange body) implements Planned {
     public RowChangeSyntax syntax() {
       return body.parsed().tree();
@@ -94,7 +108,10 @@ public sealed interface SqlStatement {
 
     /** Whether it needs the SELECT privilege on its target. */
     public boolean selectsFromTarget() {
-      return body.parsed().namesColumns()
+      return syntax()
+              .upsert()
+              .map(upsert -> !upsert.keys().isEmpty() || upsert.constraint().isPresent())
+              .orElse(body.parsed().namesColumns())
           || body.parsed().tables().contains(table)
           || syntax().verb() == RowChangeSyntax.Verb.MERGE;
     }
@@ -102,6 +119,36 @@ public sealed interface SqlStatement {
 
   /** TRUNCATE. */
   record Truncate(String text, String table) implements SqlStatement {}
+
+  /**
+   * TRUNCATE or DROP INDEX of several objects, which runs as one statement for each, in a
+   * transaction.
+   */
+  record Several(String text, List<SqlStatement> parts) implements SqlStatement {
+    /** {@code part} makes the statement for one name, given the text that it has by itself. */
+    static SqlStatement of(
+        String text,
+        List<List<SqlToken>> names,
+        String verb,
+        BiFunction<String, List<SqlToken>, SqlStatement> part) {
+      return names.size() == 1
+          ? part.apply(text, names.getFirst())
+          : new Several(
+              text,
+              names.stream()
+                  .map(name -> part.apply(verb + " " + TargetNameParser.spelling(name), name))
+                  .toList());
+    }
+  }
+
+  /**
+   * ALTER INDEX ... RENAME, or DROP INDEX if there is no new name. Its table is found when it is
+   * planned.
+   *
+   * @param index its name as if it were a table's
+   */
+  record ChangeIndex(String text, String index, List<SqlToken> written, Optional<SqlToken> newName)
+      implements SqlStatement {}
 
   /** COPY FROM STDIN; without {@code columns}, into all of them. */
   record CopyIn(String text, String table, List<SqlToken> columns, CopyOptions options)
@@ -157,11 +204,19 @@ public sealed interface SqlStatement {
   /** ALTER TABLE ... SET, which binds to a Write of all the table's rows that replaces them. */
   record SetLayout(String text, String table, LayoutClauses layout) implements Planned {}
 
-  /** ALTER TABLE [IF EXISTS] with actions on columns. */
+  /** ALTER TABLE [IF EXISTS] with actions on columns and constraints, or CREATE UNIQUE INDEX. */
   record AlterColumns(String text, String table, boolean ifExists, List<ColumnAction> actions)
       implements SqlStatement {
     public boolean changesTypes() {
       return actions.stream().anyMatch(ColumnAction.SetType.class::isInstance);
+    }
+
+    public boolean createsIndex() {
+      return actions.stream()
+          .anyMatch(
+              action ->
+                  action instanceof ColumnAction.AddConstraint add
+                      && add.kind() == TableConstraint.Kind.UNIQUE_INDEX);
     }
   }
 
@@ -284,6 +339,8 @@ public sealed interface SqlStatement {
       case Insert insert -> Optional.of(insert.table());
       case ChangeRows change -> Optional.of(change.table());
       case Truncate truncate -> Optional.of(truncate.table());
+      case Several several -> several.parts().getFirst().writes();
+      case ChangeIndex change -> Optional.of(change.index());
       case CopyIn copy -> Optional.of(copy.table());
       case DropTable drop -> Optional.of(drop.table());
       case CreateView create -> Optional.of(create.view());
@@ -328,7 +385,11 @@ public sealed interface SqlStatement {
       case ChangeRows change ->
           Stream.concat(Stream.of(change.table()), change.body().parsed().tables().stream())
               .collect(Collectors.toCollection(TreeSet::new));
-      case Truncate _ -> Set.of();
+      case Truncate _, Several _, ChangeIndex _ -> Set.of();
+      case CreateTable create ->
+          create.elements().likes().stream()
+              .map(TableElements.Like::table)
+              .collect(Collectors.toSet());
       case CopyToLocation copy -> copy.query().tables();
       case CreateView create -> create.query().tables();
       case ChangeSchema change -> change.command().reads().map(Set::of).orElse(Set.of());
@@ -347,7 +408,7 @@ public sealed interface SqlStatement {
           Set.copyOf(List.of(add.table(), add.join().get().partner()));
       case ChangeSecondLayout alter -> Set.of(alter.table());
       case Explain explain -> explain.statement().reads();
-      case CreateTable _, CreateTableFrom _, CopyIn _, DropTable _ -> Set.of();
+      case CreateTableFrom _, CopyIn _, DropTable _ -> Set.of();
       case Administer _, SetSetting _, ResetSetting _ -> Set.of();
       case ShowSetting _, Begin _, Commit _, Rollback _, OnConnection _, Empty _ -> Set.of();
     };
@@ -355,6 +416,9 @@ public sealed interface SqlStatement {
 
   /** The tables, views and schemas that running it changes, if only in their owners or grants. */
   default List<String> changes() {
+    if (this instanceof Several several) {
+      return several.parts().stream().flatMap(part -> part.changes().stream()).toList();
+    }
     if (this instanceof ChangeSchema change) {
       return change.command().objects();
     }

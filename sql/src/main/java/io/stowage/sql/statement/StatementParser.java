@@ -10,12 +10,14 @@ import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.statement.SqlStatement.IfExists;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Parses SQL text into statements, without a catalog. Queries within statements have a grammar of
@@ -23,8 +25,18 @@ import java.util.Set;
  */
 public final class StatementParser {
   private static final Set<String> QUERY_STARTS = Set.of("select", "with", "values", "table", "(");
-  private static final Set<String> OTHER_VERBS =
-      SqlToken.words("vacuum analyze call do listen lock");
+  private static final Map<String, String> REFUSED_VERBS =
+      Map.of(
+          "call", "send the procedure's statements in one transaction",
+          "do", "send the block's statements in one transaction, and decide in the client",
+          "cluster", "use ALTER TABLE ... SET SORTED BY",
+          "listen", "poll system.jobs",
+          "lock", "leave it out, since a transaction that conflicts with another fails with 40001");
+  private static final Map<String, String> REFUSED_OBJECTS =
+      Map.of(
+          "sequence", "use row_number() or gen_random_uuid()",
+          "procedure", "send its statements in one transaction",
+          "trigger", "send its statements in the transaction of the write");
 
   private final TokenCursor tokens;
   private final String text;
@@ -98,17 +110,24 @@ public final class StatementParser {
     if (change.isPresent()) {
       return change.get();
     }
+    int verbAt = new RowChangeStatementParser(tokens, text).positionOfVerb();
+    if (tokens.peek(verbAt).is("insert")) {
+      List<SqlToken> with = Stream.generate(tokens::take).limit(verbAt).toList();
+      return icebergNames.wrap(insert(with));
+    }
     if (tokens.peek().isOneOf(QUERY_STARTS)) {
-      return new SqlStatement.Select(text, query());
+      return selectPerhapsInto();
     }
     SqlToken verb = tokens.take(SqlToken.Kind.WORD, "a statement");
-    if (verb.isOneOf(OTHER_VERBS)) {
-      throw verb.unsupported(verb.value().toUpperCase(Locale.ROOT));
+    if (REFUSED_VERBS.containsKey(verb.value())) {
+      throw verb.unsupported(
+          verb.value().toUpperCase(Locale.ROOT), REFUSED_VERBS.get(verb.value()));
     }
     SqlStatement statement =
         new AccessCommandParser(tokens, verb, text)
             .statement()
             .or(new LocationCommandParser(tokens, verb, text)::statement)
+            .or(() -> new MaintenanceStatementParser(tokens, text).statement(verb))
             .or(() -> onConnection(verb))
             .orElseGet(() -> after(verb));
     tokens.expectEnd();
@@ -118,7 +137,7 @@ public final class StatementParser {
   private SqlStatement after(SqlToken verb) {
     return switch (verb.value()) {
       case "create" -> icebergNames.wrap(create());
-      case "insert" -> icebergNames.wrap(insert());
+
       case "copy" -> copy();
       case "drop" -> new SchemaStatementParser(tokens, text).drop();
       case "alter" -> new SchemaStatementParser(tokens, text).alter(this::alter);
@@ -137,13 +156,42 @@ public final class StatementParser {
         .map(command -> new SqlStatement.OnConnection(text, command));
   }
 
+  private SqlStatement selectPerhapsInto() {
+    List<SqlToken> all = tokens.takeUntil(_ -> false);
+    int into =
+        IntStream.range(1, all.size())
+            .filter(
+                i ->
+                    all.get(i).is("into")
+                        && !all.get(i - 1).isOneOf(Set.of("as", ".", "insert", "merge")))
+            .findFirst()
+            .orElse(0);
+    if (into == 0) {
+      return new SqlStatement.Select(text, new LazilyParsedQuery(all));
+    }
+    TokenCursor rest = new TokenCursor(all.subList(into + 1, all.size()));
+    boolean temporary = acceptTemporary(rest);
+    rest.accept("table");
+    String table = TargetNameParser.created(rest, temporary, NameResolution::created);
+    List<SqlToken> query =
+        Stream.concat(all.stream().limit(into), rest.takeUntil(_ -> false).stream()).toList();
+    return new SqlStatement.CreateTableAs(
+        text,
+        table,
+        IfExists.FAIL,
+        List.of(),
+        LayoutClauses.NONE,
+        new LazilyParsedQuery(query),
+        List.of());
+  }
+
   private SqlStatement create() {
     if (tokens.accept("schema")) {
       return new SchemaStatementParser(tokens, text).createSchema();
     }
     boolean orReplace = tokens.accept("or", "replace");
     IfExists ifExists = orReplace ? IfExists.REPLACE : IfExists.FAIL;
-    boolean temporary = acceptTemporary();
+    boolean temporary = acceptTemporary(tokens);
     if (tokens.accept("view")) {
       String view =
           TargetNameParser.created(
@@ -155,7 +203,11 @@ public final class StatementParser {
       return new SqlStatement.CreateView(text, view, orReplace, columns, query());
     }
     if (!tokens.accept("table")) {
-      throw tokens.name().unsupported("CREATE " + tokens.peek(-1));
+      SqlToken kind = tokens.name();
+      String advice = REFUSED_OBJECTS.get(kind.value());
+      throw advice == null
+          ? kind.unsupported("CREATE " + kind)
+          : kind.unsupported("CREATE " + kind, advice);
     }
     if (ifExists == IfExists.FAIL && tokens.accept("if", "not", "exists")) {
       ifExists = IfExists.SKIP;
@@ -171,14 +223,19 @@ public final class StatementParser {
     if (tokens.accept("clone")) {
       return new HistoryStatementParser(tokens, text).cloneInto(table, ifExists);
     }
-    if (tokens.peek().is("(") && tokens.peek(2).isName()) {
-      Set<String> taken = new HashSet<>();
-      List<ColumnDefinition> fields =
-          tokens.list(() -> ColumnDefinitionParser.parse(tokens, () -> newName(taken)));
-      Field.requireFewEnough(fields);
-      var definition = new SqlStatement.CreateTable(text, table, ifExists, fields, layout());
+    TableElementParser elementParser = new TableElementParser(tokens);
+    if (elementParser.isAtElements()) {
+      TableElements elements = elementParser.elements();
+      var definition = new SqlStatement.CreateTable(text, table, ifExists, elements, layout());
       if (!tokens.accept("from")) {
         return definition;
+      }
+      if (!elements.likes().isEmpty() || !elements.constraints().isEmpty()) {
+        throw tokens
+            .peek(-1)
+            .unsupported(
+                "FROM STDIN with LIKE, a key or a CHECK",
+                "create the table, and COPY into it in the same transaction");
       }
       expectClient("stdin");
       return new SqlStatement.CreateTableFrom(text, definition, CopyOptionsParser.parse(tokens));
@@ -191,7 +248,7 @@ public final class StatementParser {
   }
 
   /** UNLOGGED only allows a table to be less durable, and is ignored. */
-  private boolean acceptTemporary() {
+  private static boolean acceptTemporary(TokenCursor tokens) {
     if (tokens.accept("unlogged")) {
       return false;
     }
@@ -199,11 +256,42 @@ public final class StatementParser {
     return tokens.accept("temporary") || tokens.accept("temp");
   }
 
-  private SqlStatement insert() {
-    tokens.expect("into");
+  /** {@code with} is what stands before the word INSERT. */
+  private SqlStatement insert(List<SqlToken> with) {
+    tokens.expect("insert", "into");
     String table = icebergNames.target().orElseGet(this::target);
+    if (tokens.accept("as")) {
+      tokens.name();
+    }
     List<SqlToken> columns = tokens.peek(1).isOneOf(QUERY_STARTS) ? List.of() : columns();
-    return new SqlStatement.Insert(text, table, columns, query());
+    List<SqlToken> query =
+        tokens.takeUntil(
+            token -> token.is("returning") && !tokens.peek(-1).isOneOf(Set.of("as", ".")));
+    if (!tokens.atEnd()) {
+      throw tokens.peek().unsupported("RETURNING", "select the rows in a query of their own");
+    }
+    if (columns.isEmpty()
+        && query.size() == 3
+        && new TokenCursor(query).accept("default", "values")) {
+      query = enclosed(List.of(query.get(1)), List.of(query.getFirst(), query.getLast()));
+    }
+    return new SqlStatement.Insert(
+        text,
+        table,
+        columns,
+        new LazilyParsedQuery(with.isEmpty() ? query : enclosed(with, query)));
+  }
+
+  /** Puts tokens, of which the last marks the end, in parentheses between others. */
+  private static List<SqlToken> enclosed(
+      List<SqlToken> before, List<SqlToken> inner, SqlToken... after) {
+    List<SqlToken> all = new ArrayList<>(before);
+    all.add(inner.getFirst().synthetic(SqlToken.Kind.SYMBOL, "("));
+    all.addAll(inner.subList(0, inner.size() - 1));
+    all.add(inner.getLast().synthetic(SqlToken.Kind.SYMBOL, ")"));
+    all.addAll(List.of(after));
+    all.add(inner.getLast());
+    return all;
   }
 
   private SqlStatement copy() {
@@ -231,7 +319,7 @@ public final class StatementParser {
     return new SqlStatement.CopyOut(text, query, CopyOptionsParser.parse(tokens));
   }
 
-  static LazilyParsedQuery selectFrom(List<SqlToken> table, List<SqlToken> columns) {
+  private static LazilyParsedQuery selectFrom(List<SqlToken> table, List<SqlToken> columns) {
     SqlToken at = table.getFirst();
     List<SqlToken> query = new ArrayList<>(List.of(at.synthetic(SqlToken.Kind.WORD, "select")));
     for (SqlToken column : columns) {
@@ -288,7 +376,8 @@ public final class StatementParser {
           text,
           table,
           value,
-          Optional.of(new SqlStatement.Insert(text, table, List.of(), query())));
+          Optional.of(
+              new SqlStatement.Insert(text, table, List.of(), query(), Optional.of(value))));
     }
     if (tokens.accept("compact")) {
       Optional<String> layout =
@@ -361,20 +450,14 @@ public final class StatementParser {
   }
 
   private List<SqlToken> columns() {
-    Set<String> taken = new HashSet<>();
-    return tokens.peek().is("(") ? tokens.list(() -> newName(taken)) : List.of();
-  }
-
-  private SqlToken newName(Set<String> taken) {
-    SqlToken name = tokens.name();
-    if (!taken.add(name.value())) {
-      throw name.error(
-          SqlState.DUPLICATE_COLUMN, "column \"%s\" is named twice".formatted(name.value()));
-    }
-    return name;
+    return tokens.peek().is("(") ? TableElementParser.distinctNames(tokens) : List.of();
   }
 
   private LayoutClauses layout() {
+    if (tokens.accept("with")) {
+      // Parameters such as fillfactor only tune PostgreSQL's storage.
+      tokens.takeParenthesized();
+    }
     if (tokens.accept("on", "commit") && !tokens.accept("preserve", "rows")) {
       throw tokens
           .peek()
@@ -394,7 +477,13 @@ public final class StatementParser {
         && query.get(end - 1).is("data")
         && query.get(end - 2).is("no")
         && query.get(end - 3).is("with")) {
-      throw query.get(end - 3).unsupported("WITH NO DATA", "end the query with LIMIT 0");
+      SqlToken with = query.get(end - 3);
+      return new LazilyParsedQuery(
+          enclosed(
+              List.of(),
+              query.subList(0, end - 2),
+              with.synthetic(SqlToken.Kind.WORD, "limit"),
+              with.synthetic(SqlToken.Kind.NUMBER, "0")));
     }
     boolean withData = end > 2 && query.get(end - 1).is("data") && query.get(end - 2).is("with");
     return new LazilyParsedQuery(withData ? query.subList(0, end - 1) : query);

@@ -22,6 +22,20 @@ final class TargetNameParser {
     return parts;
   }
 
+  /** Names that commas separate. */
+  static List<List<SqlToken>> several(TokenCursor tokens) {
+    List<List<SqlToken>> names = new ArrayList<>();
+    do {
+      names.add(parts(tokens));
+    } while (tokens.accept(","));
+    return names;
+  }
+
+  /** The text from the first of these tokens to the last. */
+  static String spelling(List<SqlToken> parts) {
+    return parts.getFirst().source().substring(parts.getFirst().start(), parts.getLast().end());
+  }
+
   static String existing(List<SqlToken> parts) {
     return writable(CanonicalTableName.of(parts), parts.getFirst());
   }

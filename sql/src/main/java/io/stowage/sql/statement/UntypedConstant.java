@@ -21,7 +21,8 @@ import java.util.Optional;
  * A value in a bound or a DEFAULT, whose column is not known yet; NULL has no text. {@code casts}
  * are the types written before and after it.
  */
-public record UntypedConstant(SqlToken token, Optional<String> text, List<DataType> casts) {
+public record UntypedConstant(SqlToken token, Optional<String> text, List<DataType> casts)
+    implements ColumnDefault {
   static UntypedConstant parse(TokenCursor tokens) {
     SqlToken first = tokens.peek();
     if (tokens.accept("null")) {
@@ -70,7 +71,7 @@ public record UntypedConstant(SqlToken token, Optional<String> text, List<DataTy
     return casts.isEmpty() ? BoundExpression.Untyped.of(text) : term();
   }
 
-  /** The field with this as its DEFAULT. */
+  @Override
   public Field asDefaultOf(Field field) {
     Value value = token.locateErrors(() -> valueOf(term(), field));
     return field.withRules(

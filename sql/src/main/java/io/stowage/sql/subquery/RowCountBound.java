@@ -18,12 +18,12 @@ import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 
 /** What the shape of a plan says about how many rows it has. */
-enum RowCountBound {
+public enum RowCountBound {
   EXACTLY_ONE,
   AT_MOST_ONE,
   ANY;
 
-  static RowCountBound of(LogicalPlan plan) {
+  public static RowCountBound of(LogicalPlan plan) {
     return switch (plan.operator()) {
       case Aggregate aggregate -> aggregate.keys().isEmpty() ? EXACTLY_ONE : ANY;
       case Values values -> values.rows().size() == 1 ? EXACTLY_ONE : ANY;

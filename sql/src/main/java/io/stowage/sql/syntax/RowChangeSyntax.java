@@ -20,12 +20,28 @@ public record RowChangeSyntax(
     boolean targetIsAlias,
     Optional<FromClauseItem> source,
     Optional<ExpressionSyntax> condition,
-    List<WhenClause> clauses) {
+    List<WhenClause> clauses,
+    Optional<Upsert> upsert) {
+  /**
+   * What an INSERT with ON CONFLICT has in place of a source and a condition. A row matches the one
+   * that it conflicts with.
+   *
+   * @param query absent for DEFAULT VALUES
+   * @param keys with {@code predicate}, or else {@code constraint}, say which conflicts are meant
+   */
+  public record Upsert(
+      List<SqlToken> columns,
+      Optional<QueryExpression> query,
+      List<ExpressionSyntax> keys,
+      Optional<ExpressionSyntax> predicate,
+      Optional<SqlToken> constraint) {}
+
   /** Which statement it is. */
   public enum Verb {
     DELETE,
     UPDATE,
-    MERGE
+    MERGE,
+    INSERT
   }
 
   /** What a clause does with a row. */

@@ -5,11 +5,13 @@
 // EXISTS, is not a function's name.
 grammar QueryGrammar;
 
-tokens { FOR_PAST, NAME, STRING, NUMBER, PARAMETER, QUERY_PARENTHESIS, OPERATOR, UNKNOWN_SYMBOL }
+tokens { FOR_PAST, NAME, STRING, NUMBER, PARAMETER, QUERY_PARENTHESIS, OPERATOR, UNKNOWN_SYMBOL, ON_CONFLICT }
 
 singleQuery : query EOF ;
 
-// DELETE, UPDATE and MERGE
+singleExpression : expression EOF ;
+
+// DELETE, UPDATE, MERGE, and INSERT with ON CONFLICT
 
 singleChange : with? change (returning='returning' selectItem (',' selectItem)*)? EOF ;
 
@@ -17,6 +19,9 @@ change
   : 'delete' 'from' target ('using' fromItem (',' fromItem)*)? ('where' expression)?  # delete
   | 'update' target assignments ('from' fromItem (',' fromItem)*)? ('where' expression)?  # update
   | 'merge' 'into' target 'using' fromItem 'on' expression mergeClause+    # merge
+  | 'insert' 'into' qualifiedName ('as' label)? names? (query | 'default' 'values')
+    ON_CONFLICT NAME (row ('where' predicate=expression)? | 'on' word=NAME name)?
+    'do' ('nothing' | 'update' assignments ('where' condition=expression)?)  # upsert
   ;
 
 target : 'only'? qualifiedName ('as' label | name)? ;

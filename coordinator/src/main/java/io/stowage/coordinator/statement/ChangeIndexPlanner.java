@@ -1,0 +1,102 @@
+package io.stowage.coordinator.statement;
+
+import io.stowage.catalog.access.RequiredPrivilege;
+import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.reply.TableSummary;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.schema.NameResolution;
+import io.stowage.model.schema.ObjectNames;
+import io.stowage.model.table.Table;
+import io.stowage.model.table.TableConstraint;
+import io.stowage.optimizer.OptimizerSettings;
+import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.statement.ColumnAction;
+import io.stowage.sql.statement.SqlStatement;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Plans DROP INDEX and ALTER INDEX as changes to the table that has the index. Only unique indexes
+ * are recorded, so a name that is not found may well be that of another, and is no error.
+ */
+record ChangeIndexPlanner(
+    Catalog catalog,
+    PlanningSnapshot snapshot,
+    OptimizerSettings settings,
+    SqlStatement.ChangeIndex statement) {
+  PlannedStatement plan(NameResolution resolution) {
+    SqlToken name = statement.written().getLast();
+    Map<String, List<Table>> bySchema =
+        catalog
+            .allTables()
+            .map(TableSummary::table)
+            .filter(table -> indexOf(table).isPresent())
+            .collect(Collectors.groupingBy(table -> ObjectNames.schemaOf(table.name())));
+    List<Table> found =
+        schemas(resolution)
+            .map(bySchema::get)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(List.of());
+    if (found.isEmpty()) {
+      return PlannedStatement.withKnownResult(Optional.empty(), AttemptResult.NOTHING);
+    }
+    var _ =
+        catalog.call(
+            new CatalogQuery.ReadTables(
+                snapshot.user(),
+                found.stream()
+                    .map(
+                        table ->
+                            new RequiredPrivilege(table.name(), RequiredPrivilege.Right.OWNERSHIP))
+                    .toList()));
+    if (found.size() > 1) {
+      throw name.error(
+          SqlState.DUPLICATE_OBJECT,
+          "several tables have an index \"%s\"; use ALTER TABLE, which takes it for a constraint"
+              .formatted(name.value()));
+    }
+    Table table = found.getFirst();
+    if (statement.newName().isEmpty()
+        && indexOf(table).orElseThrow().kind() != TableConstraint.Kind.UNIQUE_INDEX) {
+      throw name.error(
+          SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+          "\"%s\" is a constraint of table \"%s\"; use ALTER TABLE ... DROP CONSTRAINT"
+              .formatted(name.value(), table.name()));
+    }
+    ColumnAction action =
+        statement
+            .newName()
+            .<ColumnAction>map(other -> new ColumnAction.RenameConstraint(name, other))
+            .orElse(new ColumnAction.DropConstraint(name, false));
+    return new AlterColumnsPlanner(
+            catalog,
+            snapshot.with(table),
+            settings,
+            new SqlStatement.AlterColumns(statement.text(), table.name(), false, List.of(action)))
+        .planStatement();
+  }
+
+  private Optional<TableConstraint> indexOf(Table table) {
+    return table.declaredKeys().stream()
+        .filter(key -> key.name().equals(statement.written().getLast().value()))
+        .findAny();
+  }
+
+  private Stream<String> schemas(NameResolution resolution) {
+    String own = ObjectNames.schemaOf(statement.index());
+    return statement.written().size() > 1
+        ? Stream.of(own)
+        : Stream.concat(
+            Stream.of(ObjectNames.TEMPORARY_SCHEMA, own),
+            resolution.search().path().stream()
+                .map(
+                    schema ->
+                        schema.equals(ObjectNames.OWN_SCHEMA) ? snapshot.user().name() : schema));
+  }
+}

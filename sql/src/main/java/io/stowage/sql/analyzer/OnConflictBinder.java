@@ -1,0 +1,271 @@
+package io.stowage.sql.analyzer;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.FunctionCall;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.expr.SortKey;
+import io.stowage.model.expr.WindowFrame;
+import io.stowage.model.plan.Filter;
+import io.stowage.model.plan.LogicalPlan;
+import io.stowage.model.plan.UnionAll;
+import io.stowage.model.table.Table;
+import io.stowage.model.table.TableConstraint;
+import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.planbuilder.LogicalPlanBuilder;
+import io.stowage.sql.planbuilder.RelationPlan;
+import io.stowage.sql.planbuilder.WindowPlanner;
+import io.stowage.sql.rewrite.draft.ColumnRenaming;
+import io.stowage.sql.rewrite.scalar.ExpressionSimplifier;
+import io.stowage.sql.subquery.LogicalPlanCopier;
+import io.stowage.sql.subquery.RowCountBound;
+import io.stowage.sql.syntax.RowChangeSyntax;
+import io.stowage.sql.typing.BoundExpression;
+import io.stowage.sql.typing.ConditionalFunctionResolver;
+import io.stowage.sql.typing.FixedScaleColumns;
+import io.stowage.sql.typing.TypeCoercion;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Binds the rows that an INSERT with ON CONFLICT proposes, and finds the keys whose conflicts it
+ * handles, its arbiters. {@link RowChangeBinder} then treats DO UPDATE as a MERGE on the arbiter.
+ * For DO NOTHING, the rows that conflict are left out here.
+ */
+final class OnConflictBinder {
+  /** See {@link #withoutRivals}. */
+  private static final int MOST_ROUNDS = 6;
+
+  private final StatementBindingContext context;
+  private final Table table;
+  private final LogicalPlanBuilder rows;
+  private final List<Column> row;
+  private final List<SortKey> order;
+  private final List<TableConstraint> arbiters;
+
+  /** Rows of the table's fields. Their plan may have other columns too. */
+  record ProposedRows(LogicalPlan plan, List<Column> row) {}
+
+  OnConflictBinder(
+      StatementBindingContext context, RowChangeSyntax change, Table table, NameScope outer) {
+    this.context = context;
+    this.table = table;
+    RowChangeSyntax.Upsert upsert = change.upsert().orElseThrow();
+    var inserted = new InsertedRowBinder(context, table, upsert.columns());
+    BoundQuery query =
+        upsert
+            .query()
+            .map(written -> new QueryBinder(context).bind(written, outer, inserted.targets()))
+            .orElseGet(
+                () -> BoundQuery.of(RelationPlan.of(LogicalPlanBuilder.oneRow()), List.of()));
+    LogicalPlanBuilder plan = new LogicalPlanBuilder(context.ids, query.plan());
+    rows = plan;
+    row =
+        context
+            .environment
+            .readings()
+            .writingOutputs(() -> inserted.complete(plan, query.fields()));
+    order = query.order();
+    arbiters = findArbiters(upsert, change.target());
+  }
+
+  List<TableConstraint> arbiters() {
+    return arbiters;
+  }
+
+  /**
+   * As in PostgreSQL, a proposed row must meet NOT NULL and the CHECKs even if it is not inserted.
+   */
+  ProposedRows proposed() {
+    var checks = new ConstraintCheckPlanner(context, table, rows, row);
+    IntStream.range(0, row.size())
+        .filter(field -> table.fields().get(field).rules().required())
+        .forEach(checks::requireNotNull);
+    checks.requireChecks(Literal.TRUE);
+    return new ProposedRows(
+        context.decorrelator.decorrelate(context.random.resolve(rows.build())), row);
+  }
+
+  /**
+   * The proposed rows that conflict neither with the table's, nor with one that is inserted before
+   * them.
+   */
+  ProposedRows withoutConflicts() {
+    LogicalPlan all = proposed().plan();
+    var identities = new RowIdentityPlanner(context);
+    var identified =
+        arbiters.size() > 1 || identities.isCheap(all)
+            ? identities.identify(all)
+            : new RowIdentityPlanner.Identified(all, List.of());
+    List<SortKey> sequence =
+        Stream.concat(order.stream(), identified.identity().stream().map(SortKey::ascending))
+            .toList();
+    LogicalPlanBuilder kept = new LogicalPlanBuilder(context.ids, identified.plan());
+    var checks = new ConstraintCheckPlanner(context, table, kept, row);
+    for (TableConstraint arbiter : arbiters) {
+      kept.filter(
+          List.of(
+              ConditionalFunctionResolver.not(
+                  checks.isAmong(
+                      checks.bind(arbiter), checks.storedKeys(arbiter, _ -> Literal.TRUE)))));
+    }
+    return RowCountBound.of(all) == RowCountBound.ANY
+        ? withoutRivals(kept, row, sequence, 1)
+        : new ProposedRows(kept.build(), row);
+  }
+
+  /**
+   * Keeps the rows that would be inserted if they came one by one. A row wins if it is the first
+   * with each of its keys. With two keys, a row may also win because the one before it lost: of (1,
+   * a), (2, a) and (2, b), the first and the last are inserted. So the rows that share no key with
+   * a winner go into another round, which is nearly always empty.
+   */
+  private ProposedRows withoutRivals(
+      LogicalPlanBuilder plan, List<Column> fields, List<SortKey> sequence, int round) {
+    var checks = new ConstraintCheckPlanner(context, table, plan, fields);
+    List<BoundKey> keys = arbiters.stream().map(checks::bind).toList();
+    List<Expr> follows = new ArrayList<>(List.of(Literal.FALSE));
+    for (BoundKey key : keys) {
+      Expr number = WindowPlanner.rowNumber(plan, key.groups(plan), sequence);
+      follows.add(
+          Expr.and(
+              List.of(
+                  key.applies(),
+                  FunctionCall.predicate(ScalarFunction.GREATER, number, Literal.bigint(1)))));
+    }
+    Column wins =
+        plan.column(
+            ConditionalFunctionResolver.not(ConditionalFunctionResolver.or(follows)), "is_first");
+    if (keys.size() <= 1) {
+      return new ProposedRows(plan.filter(List.of(wins)).build(), fields);
+    }
+    List<Expr> settled = new ArrayList<>(List.of(wins));
+    for (BoundKey key : keys.reversed()) {
+      WindowPlanner rivals = new WindowPlanner(plan, key.groups(plan), List.of());
+      settled.add(
+          Expr.and(
+              List.of(
+                  key.applies(),
+                  rivals
+                      .call("bool_or", List.of(BoundExpression.of(wins)), WindowFrame.WHOLE)
+                      .value())));
+      rivals.finish();
+    }
+    Column isOpen =
+        plan.column(
+            ConditionalFunctionResolver.not(ConditionalFunctionResolver.or(settled)), "is_open");
+    if (round == MOST_ROUNDS) {
+      checks.refuseIf(
+          isOpen,
+          SqlState.FEATURE_NOT_SUPPORTED,
+          Literal.text(
+              "the new rows conflict with each other in long chains of different keys; name one key after ON CONFLICT, or use DISTINCT ON"));
+      return new ProposedRows(plan.filter(List.of(wins)).build(), fields);
+    }
+    LogicalPlan judged = context.shared.rereadable(plan.build());
+    LogicalPlanCopier.Copy copy = LogicalPlanCopier.copy(context.subqueries, judged);
+    ColumnRenaming renaming = copy.renaming();
+    ProposedRows later =
+        withoutRivals(
+            new LogicalPlanBuilder(context.ids, copy.plan())
+                .filter(List.of(renaming.column(isOpen))),
+            renaming.columns(fields),
+            sequence.stream()
+                .map(key -> new SortKey(renaming.column(key.column()), key.direction()))
+                .toList(),
+            round + 1);
+    List<Column> united = fields.stream().map(context.ids::like).toList();
+    return new ProposedRows(
+        LogicalPlan.of(
+            new UnionAll(united, List.of(fields, later.row())),
+            LogicalPlan.of(new Filter(wins), judged),
+            later.plan()),
+        united);
+  }
+
+  private List<TableConstraint> findArbiters(RowChangeSyntax.Upsert upsert, SqlToken target) {
+    if (upsert.constraint().isPresent()) {
+      return List.of(named(upsert.constraint().get()));
+    }
+    if (upsert.keys().isEmpty()) {
+      return table.declaredKeys();
+    }
+    BoundQuery scan = BoundQuery.scan(table, context.ids);
+    var binder =
+        new ExpressionBinder(
+            context,
+            NameScope.outermost()
+                .nested(
+                    FromClauseNamespace.of(Optional.of(target), scan.names(), scan.fields()),
+                    ClauseContext.plain("ON CONFLICT")));
+    Set<Expr> wanted = formsOf(binder.bind(upsert.keys()).stream());
+    List<Expr> known =
+        ExpressionSimplifier.condition(
+                upsert.predicate().map(binder::condition).orElse(Literal.TRUE))
+            .conjuncts();
+    List<TableConstraint> found =
+        table.declaredKeys().stream()
+            .filter(
+                key -> {
+                  Function<String, BoundExpression> bind =
+                      sql ->
+                          new StoredExpressionBinder(context)
+                              .of(key, sql, table.fields(), scan.plan().columns());
+                  return formsOf(key.keys().stream().map(bind)).equals(wanted)
+                      && key.condition().map(bind).stream()
+                          .allMatch(
+                              condition ->
+                                  known.containsAll(
+                                      ExpressionSimplifier.condition(
+                                              TypeCoercion.condition(condition))
+                                          .conjuncts()));
+                })
+            // The strictest comes first, and a row that conflicts in any of them conflicts in that.
+            .sorted(
+                Comparator.comparing((TableConstraint key) -> key.condition().isPresent())
+                    .thenComparing(key -> !key.nullsEqual()))
+            .toList();
+    if (found.isEmpty()) {
+      throw upsert
+          .keys()
+          .getFirst()
+          .token()
+          .error(
+              SqlState.INVALID_COLUMN_REFERENCE,
+              "table \"%s\" has no key or unique index that matches ON CONFLICT; add one, or use MERGE"
+                  .formatted(table.name()));
+    }
+    return found;
+  }
+
+  private static Set<Expr> formsOf(Stream<BoundExpression> keys) {
+    return keys.map(key -> FixedScaleColumns.stored(key.value())).collect(Collectors.toSet());
+  }
+
+  private TableConstraint named(SqlToken name) {
+    TableConstraint constraint =
+        table.constraints().stream()
+            .filter(each -> each.name().equals(name.value()))
+            .findAny()
+            .orElseThrow(
+                () ->
+                    name.error(
+                        SqlState.UNDEFINED_OBJECT,
+                        "table \"%s\" has no constraint \"%s\""
+                            .formatted(table.name(), name.value())));
+    if (!constraint.kind().isKey()) {
+      throw name.error(
+          SqlState.WRONG_OBJECT_TYPE, "constraint \"%s\" is not a key".formatted(name.value()));
+    }
+    return constraint;
+  }
+}

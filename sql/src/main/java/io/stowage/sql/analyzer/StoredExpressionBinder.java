@@ -1,0 +1,67 @@
+package io.stowage.sql.analyzer;
+
+import io.stowage.model.error.StowageException;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.table.Field;
+import io.stowage.model.table.TableConstraint;
+import io.stowage.model.type.SqlTimeZone;
+import io.stowage.sql.lexer.SqlTextException;
+import io.stowage.sql.lexer.TokenCursor;
+import io.stowage.sql.parser.ParsedExpression;
+import io.stowage.sql.typing.BoundExpression;
+import io.stowage.sql.typing.FixedScaleColumns;
+import io.stowage.sql.typing.TypeCoercion;
+import java.util.List;
+import java.util.Optional;
+
+/** Binds the SQL that a table stores: its defaults, and the expressions of its constraints. */
+record StoredExpressionBinder(StatementBindingContext context) {
+  /** The value that a column gets if a write gives it none. */
+  Expr defaultOf(Field field, NameScope scope) {
+    return TypeCoercion.assign(
+        field
+            .rules()
+            .computedDefault()
+            .map(sql -> bind(sql, scope.nested(FromClauseNamespace.empty(), scope.clause())))
+            .orElseGet(() -> BoundExpression.defaultOf(field)),
+        field);
+  }
+
+  /** One expression of a constraint, for a row with these values in these fields. */
+  BoundExpression of(
+      TableConstraint constraint, String sql, List<Field> fields, List<? extends Expr> row) {
+    Optional<Integer> plain = constraint.fieldOf(sql);
+    if (plain.isPresent()) {
+      return BoundExpression.of(row.get(plain.get()));
+    }
+    FromClauseNamespace names =
+        FromClauseNamespace.of(
+            Optional.empty(),
+            constraint.fields().stream().map(field -> fields.get(field).name()).toList(),
+            constraint.fields().stream()
+                .map(
+                    field ->
+                        BoundExpression.of(
+                            FixedScaleColumns.read(row.get(field), fields.get(field)),
+                            fields.get(field)))
+                .toList());
+    NameScope scope = NameScope.outermost().nested(names, ClauseContext.plain("a constraint"));
+    return SqlTimeZone.ofSetting(constraint.timeZone())
+        .apply(
+            () ->
+                bind(
+                    constraint.sql(
+                        sql, field -> '"' + fields.get(field).name().replace("\"", "\"\"") + '"'),
+                    scope));
+  }
+
+  private BoundExpression bind(String sql, NameScope scope) {
+    try {
+      return new ExpressionBinder(context, scope)
+          .bind(ParsedExpression.parse(TokenCursor.of(sql).takeUntil(_ -> false)).tree());
+    } catch (SqlTextException e) {
+      // The error's position is not in the text that the client sent.
+      throw new StowageException(e.state(), "in %s: %s".formatted(sql, e.getMessage()), e);
+    }
+  }
+}

@@ -155,7 +155,8 @@ public final class CatalogDatabaseListing implements DatabaseListing {
         table.name(),
         summary.owner(),
         table.fields(),
-        new ListedRelation.Stored(table.statistics().rows(), summary.bytes(), row::layout));
+        new ListedRelation.Stored(
+            table.statistics().rows(), summary.bytes(), row::layout, table.constraints()));
   }
 
   private ListedRelation view(SchemaObject object) {

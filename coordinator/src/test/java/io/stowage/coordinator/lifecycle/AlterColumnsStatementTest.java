@@ -139,7 +139,6 @@ class AlterColumnsStatementTest extends InMemoryClusterTestBase {
     assertThat(client.error("ALTER TABLE t DROP v, DROP w")).startsWith("42703");
     assertThat(client.error("ALTER TABLE t ADD w int DEFAULT 'x'")).startsWith("22P02");
     assertThat(client.error("ALTER TABLE t ADD w varchar(1) DEFAULT 'xy'")).startsWith("22001");
-    assertThat(client.error("ALTER TABLE t ALTER v SET NOT NULL")).startsWith("0A000");
     assertThat(client.error("ALTER TABLE t DROP k, DROP v")).startsWith("0A000");
     assertThat(client.error("ALTER TABLE nowhere ADD w int")).startsWith("42P01");
     client.run("ALTER TABLE IF EXISTS nowhere ADD w int");

@@ -4,6 +4,7 @@ import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.type.Value;
 import io.stowage.optimizer.fact.ColumnLiteralComparison;
 import java.util.LinkedHashMap;
@@ -83,8 +84,17 @@ public final class SelectivityEstimator {
           call.arguments().stream().skip(1).mapToDouble(v -> equal(call.argument(0), v)).sum();
       case LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL -> INEQUALITY;
       case LIKE, REGEXP_LIKE, STARTS_WITH -> PATTERN;
+      case CASE -> onlyRefuses(call) ? 1 : ANYTHING;
       default -> ANYTHING;
     };
+  }
+
+  /** The test of a constraint passes every row, or fails the statement. */
+  private static boolean onlyRefuses(FunctionCall choice) {
+    return choice.arguments().size() == 3
+        && choice.argument(1) instanceof FunctionCall result
+        && result.function() == ScalarFunction.REFUSE
+        && choice.argument(2).equals(Literal.TRUE);
   }
 
   private double nullShare(Expr value) {

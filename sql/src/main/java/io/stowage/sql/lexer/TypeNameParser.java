@@ -61,6 +61,10 @@ public final class TypeNameParser {
       case "bytea" -> DataType.BYTEA;
       case "json" -> DataType.JSON;
       case "jsonb" -> DataType.JSONB;
+      case "xml" ->
+          throw name.unsupported(
+              "the type xml",
+              "keep documents as TEXT and read them with regexp_match, or load them as JSONB");
       case "timetz", "bit", "serial", "bigserial" ->
           throw name.unsupported("the type " + name.value(), KNOWN);
       default ->

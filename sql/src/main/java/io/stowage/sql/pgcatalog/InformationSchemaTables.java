@@ -25,7 +25,7 @@ record InformationSchemaTables(PgObjectDirectory objects) {
       case "columns" -> columns();
       case "table_privileges" -> privileges(true);
       case "role_table_grants" -> privileges(false);
-      default -> CatalogRows.none();
+      default -> new ConstraintTables(objects).rows(table);
     };
   }
 
@@ -37,7 +37,7 @@ record InformationSchemaTables(PgObjectDirectory objects) {
   }
 
   private CatalogRows<ListedRelation> tables() {
-    return named(objects.relations().all().stream(), relation -> relation)
+    return named(objects.tablesAndViews(), relation -> relation)
         .with(
             "table_type",
             relation ->
@@ -60,7 +60,8 @@ record InformationSchemaTables(PgObjectDirectory objects) {
   }
 
   private CatalogRows<Attribute> columns() {
-    return named(objects.attributes(), Attribute::relation)
+    return named(
+            objects.attributes().filter(each -> !each.relation().isIndex()), Attribute::relation)
         .with("column_name", attribute -> attribute.column().name())
         .with("ordinal_position", Attribute::number)
         .with("column_default", attribute -> attribute.column().byDefault())
@@ -92,7 +93,8 @@ record InformationSchemaTables(PgObjectDirectory objects) {
 
   private CatalogRows<Holding> privileges(boolean withPublic) {
     Stream<Holding> holdings =
-        objects.relations().all().stream()
+        objects
+            .tablesAndViews()
             .flatMap(objects.privileges()::on)
             .filter(held -> withPublic || !held.isPublic());
     return named(holdings, Holding::relation)
@@ -103,7 +105,7 @@ record InformationSchemaTables(PgObjectDirectory objects) {
         .with("with_hierarchy", held -> yesOrNo(held.privilege().equals("SELECT")));
   }
 
-  private static <T> CatalogRows<T> named(Stream<T> objects, Function<T, ListedRelation> relation) {
+  static <T> CatalogRows<T> named(Stream<T> objects, Function<T, ListedRelation> relation) {
     return CatalogRows.of(objects)
         .constant("table_catalog", ObjectNames.DATABASE)
         .with("table_schema", relation.andThen(ListedRelation::schema))
@@ -148,7 +150,7 @@ record InformationSchemaTables(PgObjectDirectory objects) {
                 !type.isArray() && (type.base().category() == 'D' || type.is(PgBaseType.INTERVAL)));
   }
 
-  private static String yesOrNo(boolean truth) {
+  static String yesOrNo(boolean truth) {
     return truth ? "YES" : "NO";
   }
 }

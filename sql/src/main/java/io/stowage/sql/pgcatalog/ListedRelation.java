@@ -3,6 +3,7 @@ package io.stowage.sql.pgcatalog;
 import com.google.common.collect.Lists;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.Field;
+import io.stowage.model.table.TableConstraint;
 import io.stowage.model.type.Value;
 import io.stowage.sql.pgtype.PgBaseType;
 import io.stowage.sql.pgtype.PgType;
@@ -12,7 +13,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
- * A table or a view.
+ * A table, a view, or the index that stands for a key.
  *
  * @param id as in {@link io.stowage.model.schema.ObjectIds}
  * @param comments by column, and under "" that on the relation itself
@@ -39,9 +40,14 @@ public record ListedRelation(
           field.name(),
           type,
           field.rules().required(),
-          Optional.of(field.rules().fallback())
-              .filter(value -> !value.equals(Value.NULL))
-              .map(value -> asSql(type, field.format(value))));
+          field
+              .rules()
+              .computedDefault()
+              .or(
+                  () ->
+                      Optional.of(field.rules().fallback())
+                          .filter(value -> !value.equals(Value.NULL))
+                          .map(value -> asSql(type, field.format(value)))));
     }
 
     /** Writes a constant as PostgreSQL would. */
@@ -58,8 +64,13 @@ public record ListedRelation(
   /** Where a relation's rows come from. */
   public sealed interface Contents {}
 
-  /** The size of a table, and the clauses of its layout. */
-  public record Stored(long rows, long bytes, Supplier<String> layout) implements Contents {}
+  /** The size of a table, the clauses of its layout, and its constraints. */
+  public record Stored(
+      long rows, long bytes, Supplier<String> layout, List<TableConstraint> constraints)
+      implements Contents {}
+
+  /** An index has no rows of its own. */
+  record Index() implements Contents {}
 
   /**
    * A view's query, if it has one in SQL, and the qualified names of the relations that it reads.
@@ -87,6 +98,18 @@ public record ListedRelation(
     }
     return Optional.ofNullable(
         comments.get(column == 0 ? "" : columns.get((int) column - 1).name()));
+  }
+
+  List<TableConstraint> constraints() {
+    return stored().map(Stored::constraints).orElse(List.of());
+  }
+
+  boolean hasKey() {
+    return constraints().stream().anyMatch(each -> each.kind().isKey());
+  }
+
+  boolean isIndex() {
+    return contents instanceof Index;
   }
 
   boolean isView() {

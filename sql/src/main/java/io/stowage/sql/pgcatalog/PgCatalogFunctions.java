@@ -60,6 +60,10 @@ final class PgCatalogFunctions {
       return objects.relations().withOid(whole(0));
     }
 
+    Optional<ListedConstraint> constraint() {
+      return objects.constraints().withOid(whole(0));
+    }
+
     CatalogSession session() {
       return objects.session();
     }
@@ -67,13 +71,14 @@ final class PgCatalogFunctions {
 
   static {
     defineLookups();
+    defineConstraints();
     defineSizes();
     definePrivileges();
     defineSessionFunctions();
     // These describe objects of which there are none, so no argument can name one.
     for (String name :
         SqlToken.words(
-            "pg_get_indexdef pg_get_constraintdef pg_get_triggerdef pg_get_ruledef pg_get_partkeydef"
+            "pg_get_triggerdef pg_get_ruledef pg_get_partkeydef"
                 + " pg_get_serial_sequence pg_get_statisticsobjdef_columns pg_get_functiondef"
                 + " pg_get_function_result pg_get_function_arguments pg_get_function_identity_arguments"
                 + " pg_tablespace_location shobj_description")) {
@@ -153,6 +158,33 @@ final class PgCatalogFunctions {
     define("pg_encoding_to_char", NAME, List.of(INT4), _ -> "UTF8");
     define("quote_ident", TEXT, List.of(TEXT), call -> PgQuoting.name(call.text(0)));
     define("quote_literal", TEXT, List.of(TEXT), call -> PgQuoting.literal(call.text(0)));
+  }
+
+  private static void defineConstraints() {
+    defineWithOption(
+        "pg_get_constraintdef",
+        TEXT,
+        List.of(OID),
+        BOOL,
+        call ->
+            call.constraint()
+                .map(each -> each.definition(call.arguments().size() > 1 && call.truth(1))));
+    define(
+        "pg_get_indexdef",
+        TEXT,
+        List.of(OID),
+        call -> call.constraint().map(ListedConstraint::indexDefinition));
+    define(
+        "pg_get_indexdef",
+        TEXT,
+        List.of(OID, INT4, BOOL),
+        call ->
+            call.constraint()
+                .map(
+                    key ->
+                        call.whole(1) <= 0
+                            ? key.indexDefinition()
+                            : key.keys().stream().skip(call.whole(1) - 1).findFirst().orElse("")));
   }
 
   private static void defineSizes() {

@@ -1,6 +1,7 @@
 package io.stowage.sql.pgcatalog;
 
 import io.stowage.model.schema.ObjectNames;
+import io.stowage.model.table.TableConstraint;
 import io.stowage.model.type.Value;
 import io.stowage.sql.pgcatalog.DatabaseListing.ListedSchema;
 import io.stowage.sql.pgcatalog.DatabaseListing.ListedUser;
@@ -31,7 +32,7 @@ record PgCatalogTables(PgObjectDirectory objects) {
       case "pg_description" -> descriptions();
       case "pg_rewrite" -> rules();
       case "pg_depend" -> dependencies();
-      case "pg_tables" -> listed(false, "table");
+      case "pg_tables" -> listed(false, "table").with("hasindexes", ListedRelation::hasKey);
       case "pg_views" -> listed(true, "view").with("definition", ListedRelation::query);
       case "pg_roles" -> roles();
       case "pg_user" -> logins();
@@ -45,7 +46,7 @@ record PgCatalogTables(PgObjectDirectory objects) {
       case "pg_collation" ->
           one(PgTypeCatalog.DEFAULT_COLLATION_OID, "collname", "default")
               .constant("collnamespace", PgObjectDirectory.PG_CATALOG_OID);
-      default -> CatalogRows.none();
+      default -> new ConstraintTables(objects).rows(table);
     };
   }
 
@@ -62,7 +63,11 @@ record PgCatalogTables(PgObjectDirectory objects) {
             relation ->
                 new Value.Real(relation.stored().map(table -> (double) table.rows()).orElse(-1.0)))
         .with("relpersistence", relation -> relation.isTemporary() ? "t" : "p")
-        .with("relkind", relation -> relation.isView() ? "v" : "r")
+        .with("relkind", relation -> relation.isView() ? "v" : relation.isIndex() ? "i" : "r")
+        .with("relhasindex", ListedRelation::hasKey)
+        .with("relchecks", relation -> count(relation, TableConstraint.Kind.CHECK))
+        // psql looks for foreign keys only where there are triggers.
+        .with("relhastriggers", relation -> count(relation, TableConstraint.Kind.FOREIGN_KEY) > 0)
         .with("relnatts", relation -> relation.columns().size())
         .constant("relispopulated", true)
         .with("relreplident", relation -> relation.isView() ? "n" : "d")
@@ -70,6 +75,10 @@ record PgCatalogTables(PgObjectDirectory objects) {
         .with(
             "reloptions",
             relation -> relation.stored().map(table -> List.of("layout=" + table.layout().get())));
+  }
+
+  private static long count(ListedRelation table, TableConstraint.Kind kind) {
+    return table.constraints().stream().filter(each -> each.kind() == kind).count();
   }
 
   private static long pages(ListedRelation.Stored table) {
@@ -175,7 +184,7 @@ record PgCatalogTables(PgObjectDirectory objects) {
   }
 
   private CatalogRows<ListedRelation> listed(boolean views, String prefix) {
-    return CatalogRows.of(relations().filter(relation -> relation.isView() == views))
+    return CatalogRows.of(objects.tablesAndViews().filter(relation -> relation.isView() == views))
         .with("schemaname", ListedRelation::schema)
         .with(prefix + "name", ListedRelation::name)
         .with(prefix + "owner", ListedRelation::owner);

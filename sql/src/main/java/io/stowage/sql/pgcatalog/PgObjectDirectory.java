@@ -38,6 +38,7 @@ final class PgObjectDirectory {
 
   private final Optional<CatalogSession> session;
   private final Supplier<ListedObjects<ListedRelation>> relations;
+  private final Supplier<ListedObjects<ListedConstraint>> constraints;
   private final Supplier<ListedObjects<ListedSchema>> schemas;
   private final Supplier<ListedObjects<ListedUser>> users;
   private final Supplier<CatalogPrivileges> privileges;
@@ -55,7 +56,15 @@ final class PgObjectDirectory {
 
   PgObjectDirectory(DatabaseListing listing, Optional<CatalogSession> session) {
     this.session = session;
-    relations = Suppliers.memoize(() -> relationsOf(listing));
+    Supplier<List<ListedRelation>> listed = Suppliers.memoize(listing::relations);
+    constraints =
+        Suppliers.memoize(
+            () ->
+                new ListedObjects<>(
+                    ListedConstraint.allOf(listed.get()).stream(),
+                    each -> each.name() + " " + each.id(),
+                    ListedConstraint::oid));
+    relations = Suppliers.memoize(() -> relationsOf(listed.get()));
     schemas = Suppliers.memoize(() -> schemasOf(listing));
     users =
         Suppliers.memoize(
@@ -82,6 +91,14 @@ final class PgObjectDirectory {
     return relations.get();
   }
 
+  Stream<ListedRelation> tablesAndViews() {
+    return relations().all().stream().filter(relation -> !relation.isIndex());
+  }
+
+  ListedObjects<ListedConstraint> constraints() {
+    return constraints.get();
+  }
+
   ListedObjects<ListedSchema> schemas() {
     return schemas.get();
   }
@@ -95,7 +112,9 @@ final class PgObjectDirectory {
   }
 
   long oidOf(ListedRelation relation) {
-    return relations().oidOf(relation.qualifiedName());
+    return relation.isIndex()
+        ? ObjectIds.oidOf(relation.id())
+        : relations().oidOf(relation.qualifiedName());
   }
 
   Stream<Attribute> attributes() {
@@ -176,9 +195,15 @@ final class PgObjectDirectory {
         .findFirst();
   }
 
-  private static ListedObjects<ListedRelation> relationsOf(DatabaseListing listing) {
+  private ListedObjects<ListedRelation> relationsOf(List<ListedRelation> listed) {
+    Stream<ListedRelation> indexes =
+        constraints().all().stream()
+            .filter(each -> each.declared().kind().isKey())
+            .map(ListedConstraint::index);
     return numbered(
-        Stream.concat(CatalogDefinitions.all().stream(), listing.relations().stream()).toList(),
+        Stream.of(CatalogDefinitions.all().stream(), listed.stream(), indexes)
+            .flatMap(some -> some)
+            .toList(),
         ListedRelation::qualifiedName,
         ListedRelation::id,
         Map.of(

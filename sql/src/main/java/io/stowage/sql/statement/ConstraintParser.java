@@ -102,7 +102,7 @@ record ConstraintParser(TokenCursor tokens) {
         || tokens.accept("not", "enforced")) {
       throw option.unsupported(
           option + " " + tokens.peek(-1),
-          "leave it out, since every statement is checked and every row");
+          "leave it out, since all rows are checked at the end of each statement");
     }
   }
 

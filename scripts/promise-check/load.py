@@ -18,6 +18,7 @@ from retyped import Types
 from service import Hostile, Placement, Stops, export_swap
 from takeover import Takeover
 from together import Founded, Heirs, Lent, Moments
+from unique import Claims, Keys
 from workloads import Columns, Days, Export, Heavy, Iceberg, Ledger, Ordered, Orders, Rights, Sequence, Sessions, Slow, Swap, churn, import_batch
 
 
@@ -27,7 +28,7 @@ class Workloads:
         self.all = [Orders(), Columns(), Days(), Slow(), Rights(), self.ledger, Swap(), Export(f'file://{lake}', 'folder'), Export(f'file://{lake}', 'file.parquet'), Resent()]
         only_when_named = [Heavy(), Ordered(), Iceberg(), Values(lake), Names(), Pages(), Reuse(), Foreign(lake), Deletes(lake), Revoked(), Intruder(lake),
                            Export('s3://b', 's3-folder'), Export('s3://b', 's3-file.parquet'), Stops(), Placement(), Hostile(), Moments(), Lent(), Heirs(), Founded(),
-                           Types(), Erased(), Closed(), Crowded(), Groups(), Splits(), Computed(), Pooled(), Past()]
+                           Types(), Keys(), Claims(), Erased(), Closed(), Crowded(), Groups(), Splits(), Computed(), Pooled(), Past()]
         self.all += [each for each in only_when_named if each.name in (only or [])]
         self.sessions = Sessions(lake) if 'sessions' in (only or []) else None
         self.churns, self.imports = ('churn' in (only or [])), ('imports' in (only or []))
@@ -71,7 +72,7 @@ class Workloads:
 
     def start(self):
         for workload in self.active:
-            for n in range(4 * min(self.crowd, 2) if workload is self.ledger else {'resent': 6 if self.crowd > 1 else 3, 'iceberg': 2, 'revoked': 4, 's3-folder': 2, 's3-file.parquet': 2, 'moments': 2, 'lent': 3, 'founded': 3, 'crowded': 16, 'pooled': 8}.get(workload.name, 1)):
+            for n in range(4 * min(self.crowd, 2) if workload is self.ledger else {'resent': 6 if self.crowd > 1 else 3, 'iceberg': 2, 'revoked': 4, 'claims': 4, 's3-folder': 2, 's3-file.parquet': 2, 'moments': 2, 'lent': 3, 'founded': 3, 'crowded': 16, 'pooled': 8}.get(workload.name, 1)):
                 self._repeat(Client(self.shared, f'{workload.name} writer {n}', getattr(workload, 'writer', 'ann'), getattr(workload, 'rude', .3)), workload.write_one, workload.pause / self.crowd)
             for n in range((2 if workload.name in ('orders', 'ledger') else 1) * self.crowd):
                 self._repeat(Client(self.shared, f'{workload.name} reader {n}', getattr(workload, 'reader', 'ann')), workload.read_one, getattr(workload, 'read_pause', .8) / self.crowd)

@@ -24,6 +24,8 @@ public final class SimulationRunner {
       load("HistoryScenario");
   private static final BiFunction<Long, Boolean, SimulationResult> REGROUPING =
       load("RegroupingScenario");
+  private static final BiFunction<Long, Boolean, SimulationResult> UNIQUE_KEYS =
+      load("UniqueKeyScenario");
 
   /** No monitor: the caller carries the simulated threads, and one that parks would keep it. */
   private static final ReentrantLock RUNNING = new ReentrantLock();
@@ -40,6 +42,10 @@ public final class SimulationRunner {
 
   static SimulationResult runHistory(long seed) {
     return runAlone(HISTORY, seed, false);
+  }
+
+  static SimulationResult runUniqueKeys(long seed) {
+    return runAlone(UNIQUE_KEYS, seed, false);
   }
 
   static SimulationResult runRegrouping(long seed) {

@@ -129,9 +129,13 @@ final class RowChangeComparison {
 
   private void require(boolean agrees, Object expected, Object actual) {
     if (!agrees) {
-      throw new AssertionError(
-          "after%n%s;%n-- PostgreSQL: %s%n-- Stowage:    %s"
-              .formatted(String.join(";\n", history), expected, actual));
+      throw difference(history, expected, actual);
     }
+  }
+
+  static AssertionError difference(List<String> history, Object expected, Object actual) {
+    return new AssertionError(
+        "after%n%s;%n-- PostgreSQL: %s%n-- Stowage:    %s"
+            .formatted(String.join(";\n", history), expected, actual));
   }
 }

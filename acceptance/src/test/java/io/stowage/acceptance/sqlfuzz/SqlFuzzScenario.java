@@ -69,6 +69,7 @@ final class SqlFuzzScenario implements AutoCloseable {
         .run(NUMERIC_QUERIES, new NumericStatementGenerator(choices.fork()));
     new JoinComparison(stowage, references.postgres(), results)
         .run(JOINS, new JoinStatementGenerator(choices.fork()));
+    new KeyComparison(stowage, references.postgres(), results).run(CHANGES, choices.fork());
   }
 
   private void define(String statement) {

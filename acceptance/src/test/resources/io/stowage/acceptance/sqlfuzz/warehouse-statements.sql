@@ -53,3 +53,8 @@ TRUNCATE picked, missing;
 SELECT count(*) FROM picked;
 TRUNCATE TABLE picked, filled RESTART IDENTITY;
 SELECT (SELECT count(*) FROM picked), (SELECT count(*) FROM filled);
+CREATE TABLE preceded (k int, d date default '2020-01-01');
+WITH u AS (SELECT 1) INSERT INTO preceded VALUES ((table u), default), (4, '2024-01-01');
+SELECT * FROM preceded ORDER BY k;
+WITH u AS (SELECT 1) (VALUES (2),((table u))) ORDER BY column1 + 1;
+DROP TABLE preceded;

@@ -46,9 +46,12 @@ record QueryBinder(StatementBindingContext context) {
           : new SelectBinder(context, select, scope).bind(query);
     }
     if (query.orderBy().isEmpty() && query.limit().isEmpty() && query.offset().isEmpty()) {
-      return query.body() instanceof QueryBody.ValuesList values
-          ? values(values, scope, targets)
-          : body(query.body(), scope);
+      return switch (query.body()) {
+        case QueryBody.ValuesList values ->
+            values(values, scope, query.with().isEmpty() ? targets : List.of());
+        case QueryExpression inner -> bind(inner, scope, targets);
+        default -> body(query.body(), scope);
+      };
     }
     return SelectBinder.sorted(context, body(query.body(), scope), query, scope);
   }

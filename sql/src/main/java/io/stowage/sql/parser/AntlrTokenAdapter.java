@@ -30,7 +30,7 @@ final class AntlrTokenAdapter {
   private static final Set<String> CLOSERS = SqlToken.words(") ] end");
   private static final Set<String> QUERY_STARTS = SqlToken.words("select with table");
   private static final Set<String> CHANGES = SqlToken.words("insert update delete");
-private static final Set<String> AFTER_QUERY =
+  private static final Set<String> AFTER_QUERY =
       SqlToken.words(") union intersect except order limit offset fetch");
 
   private static final Set<String> AFTER_ASOF = SqlToken.words("join inner left right full");
@@ -171,7 +171,7 @@ private static final Set<String> AFTER_QUERY =
       }
       if (token.isOneOf(OPENERS)) {
         requireRoom(open.size(), token);
-refuseChangeAsQuery(i);
+        refuseChangeAsQuery(i);
         open.push(i);
         boolean startsValues =
             next.is("values") && i + 2 < tokens.size() && tokens.get(i + 2).is("(");
@@ -190,13 +190,18 @@ refuseChangeAsQuery(i);
   }
 
   private void refuseChangeAsQuery(int opener) {
-SqlToken verb = tokens.get(opener + 1);
-if (opener > 0 && tokens.get(opener - 1).is("as") && verb.isOneOf(CHANGES) && tokens.stream().anyMatch(token -> token.is("returning"))) {
-throw verb.unsupported("a change inside WITH", "use a transaction that first copies the rows with a query, and then changes them");
-}
-}
+    SqlToken verb = tokens.get(opener + 1);
+    if (opener > 0
+        && tokens.get(opener - 1).is("as")
+        && verb.isOneOf(CHANGES)
+        && tokens.stream().anyMatch(token -> token.is("returning"))) {
+      throw verb.unsupported(
+          "a change inside WITH",
+          "use a transaction that first copies the rows with a query, and then changes them");
+    }
+  }
 
-private static void requireRoom(int depth, SqlToken opener) {
+  private static void requireRoom(int depth, SqlToken opener) {
     if (depth == MAX_NESTING) {
       throw opener.error(
           SqlState.STATEMENT_TOO_COMPLEX,

@@ -89,6 +89,14 @@ final class QueryAstBuilder {
             Optional.ofNullable(query.limit()).flatMap(this::limit),
             Optional.ofNullable(query.offset()).map(offset -> expressions.of(offset.expression())));
     withNames.subList(namesOutside, withNames.size()).clear();
+    if (!with.isEmpty()
+        && query.queryBody() instanceof NestedQueryContext
+        && built.body() instanceof QueryBody.ValuesList values) {
+      // A WITH before an INSERT is put outside its query, whose VALUES get the columns' types.
+      var bare =
+          new QueryExpression(List.of(), values, List.of(), Optional.empty(), Optional.empty());
+      return new QueryExpression(with, bare, built.orderBy(), built.limit(), built.offset());
+    }
     return built.body() instanceof QueryExpression inner ? merged(built, inner) : built;
   }
 

@@ -66,8 +66,6 @@ record PgCatalogTables(PgObjectDirectory objects) {
         .with("relkind", relation -> relation.isView() ? "v" : relation.isIndex() ? "i" : "r")
         .with("relhasindex", ListedRelation::hasKey)
         .with("relchecks", relation -> count(relation, TableConstraint.Kind.CHECK))
-        // psql looks for foreign keys only where there are triggers.
-        .with("relhastriggers", relation -> count(relation, TableConstraint.Kind.FOREIGN_KEY) > 0)
         .with("relnatts", relation -> relation.columns().size())
         .constant("relispopulated", true)
         .with("relreplident", relation -> relation.isView() ? "n" : "d")

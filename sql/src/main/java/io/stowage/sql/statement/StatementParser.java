@@ -4,7 +4,6 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.PastTableName;
-import io.stowage.model.table.Field;
 import io.stowage.sql.lexer.AsOfClause;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;

@@ -2,6 +2,7 @@ package io.stowage.catalog.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.job.JobFailure;
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.JobReadWriteSet;
@@ -24,6 +25,7 @@ import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.request.JobCatalogCommand.Begin;
 import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.model.access.Privilege;
+import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.RoutingInterval;
@@ -38,6 +40,7 @@ import io.stowage.model.table.Field;
 import io.stowage.model.table.FieldStatistics;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.Table;
+import io.stowage.model.table.TableLookup;
 import io.stowage.model.table.TableVersionAssumption;
 import io.stowage.model.table.WorkerId;
 import io.stowage.model.type.DataType;
@@ -286,7 +289,10 @@ public final class CatalogTestDriver {
   }
 
   public Table table(String name) {
-    return catalog.tables(List.of(name)).get(name);
+    var need = new RequiredPrivilege(name, RequiredPrivilege.Right.SELECT);
+    return TableLookup.of(
+            catalog.call(new CatalogQuery.ReadTables(UserIdentity.ADMIN, List.of(need))).tables())
+        .get(name);
   }
 
   public List<DataFile> files(String table) {

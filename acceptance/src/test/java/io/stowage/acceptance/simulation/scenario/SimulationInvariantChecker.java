@@ -100,7 +100,8 @@ final class SimulationInvariantChecker implements SimulatedCatalogGroup.CommandO
         }
       }
       case JobCatalogCommand.Finish finish -> layouts.finished(finish.job());
-      case ReplicaCatalogCommand.PinBackup _ when reply.equals(1) -> backedUp = currentFiles();
+      case ReplicaCatalogCommand.PinBackup _ when reply.equals(1) ->
+          backedUp = tableManifests().flatMap(TableManifest::allFiles).toList();
       case JobCatalogCommand.TakeOver _ ->
           ((List<?>) reply).forEach(job -> tookOver((JobRecord) job));
       case ReplicaCatalogCommand.AddReplicas _, MembershipCatalogCommand.ReportInventory _ ->

@@ -13,14 +13,10 @@ final class TextBytesCodec {
   private static final int NIBBLES = 1;
   private static final int LZ4 = 2;
   private static final int ZSTD = 3;
- private static final int ALPHABET = 4;
 
   private static final LZ4Factory LZ4_FACTORY = LZ4Factory.fastestInstance();
   private static final int ZSTD_LEVEL = 1;
   private static final int LEAST_BYTES_TO_COMPRESS = 128;
-
-  /** This much is compressed to learn whether the text has repeats. */
-  private static final int SAMPLE_BYTES = 4096;
 
   /**
    * Values longer than this on average are not ids, and compression may shrink them far more than
@@ -48,33 +44,12 @@ final class TextBytesCodec {
         return;
       }
       out.rewind(start);
-      if (tryAlphabet(bytes, from, length, out) || tryCompress(bytes, from, length, out)) {
+      if (tryCompress(bytes, from, length, out)) {
         return;
       }
     }
     out.writeByte(RAW);
     out.writeBytes(bytes, from, length);
-  }
-
-  /** Packs text of few symbols, unless zstd makes a sample of it a sixth smaller than that. */
-  private static boolean tryAlphabet(byte[] bytes, int from, int length, PageOutput out) {
-    if (length < 4 * SAMPLE_BYTES || out.allows(CodingLevel.ENTROPY)) {
-      return false;
-    }
-    AlphabetTextCodec alphabet = AlphabetTextCodec.of(bytes, from, from + SAMPLE_BYTES);
-    if (alphabet == null) {
-      return false;
-    }
-    int start = out.position();
-    int room = (int) Zstd.compressBound(SAMPLE_BYTES);
-    long compressed = Zstd.compressByteArray(out.reserve(room), start, room, bytes, from, SAMPLE_BYTES, ZSTD_LEVEL);
-    int packed = SAMPLE_BYTES / Byte.SIZE * alphabet.bits();
-    out.writeByte(ALPHABET);
-    if (compressed >= packed - packed / 6 && alphabet.tryWrite(bytes, from, length, out)) {
-      return true;
-    }
-    out.rewind(start);
-    return false;
   }
 
   /** Compresses into the output, beyond the room that the method and the length may need. */
@@ -98,10 +73,7 @@ final class TextBytesCodec {
   }
 
   static byte[] read(int length, PageInput in) {
-    int method = in.readByte(ALPHABET);
- if (method == ALPHABET) {
- return AlphabetTextCodec.read(length, in);
- }
+    int method = in.readByte(ZSTD);
     if (method == NIBBLES) {
       return NibbleTextCodec.read(length, in);
     }

@@ -17,7 +17,8 @@ import java.util.concurrent.atomic.AtomicInteger;
  * memory, and a request that fails or is skipped costs only time.
  *
  * <p>While files are cached already, that would only add a mapping and a change of threads. So the
- * scheduler starts at the first slow read, and rests again after a series of quick requests.
+ * scheduler starts at the second slow read, and rests again after a series of quick requests. A
+ * single slow one among many says only that its thread had to wait for a core.
  */
 final class DiskScheduler {
   static final int LARGEST_REQUEST_BYTES = 2 << 20;
@@ -27,6 +28,9 @@ final class DiskScheduler {
 
   private static final int MOST_WAITING_REQUESTS = 1024;
   private static final int QUICK_REQUESTS_BEFORE_RESTING = 16;
+
+  /** A slow read counts if it follows another within this many quick ones. */
+  private static final int QUICK_READS_TO_FORGET = 4;
 
   /** A read is slow if it takes longer than a short seek and a transfer at 500 MB/s. */
   private static final long SEEK_NANOS = 500_000;
@@ -47,7 +51,9 @@ final class DiskScheduler {
           new ThreadPoolExecutor.AbortPolicy());
   private final AtomicInteger requestsUntilRest = new AtomicInteger(QUICK_REQUESTS_BEFORE_RESTING);
 
-  /** Whether a reader has run out of patience, and no request has ended since. */
+  private final AtomicInteger readsUntilForgotten = new AtomicInteger();
+
+ /** Whether a reader has run out of patience, and no request has ended since. */
   private volatile boolean stuck;
 
   boolean isReadingAhead() {
@@ -73,6 +79,7 @@ final class DiskScheduler {
         file.map(FileChannel.MapMode.READ_ONLY, range.position(), range.length(), mapping).load();
         if (!noteIfSlow(range.length(), System.nanoTime() - start)) {
           requestsUntilRest.decrementAndGet();
+ noteQuick();
         }
       }
     } catch (IOException | UnsupportedOperationException | InternalError | OutOfMemoryError _) {
@@ -110,12 +117,20 @@ final class DiskScheduler {
   void noteOwnRead(long bytes, long nanos) {
     if (noteIfSlow(bytes, nanos)) {
       DiskWaitObserver.current().waited(nanos);
+    } else if (!isReadingAhead()) {
+      noteQuick();
+    }
+  }
+
+  private void noteQuick() {
+    if (readsUntilForgotten.get() > 0) {
+      readsUntilForgotten.decrementAndGet();
     }
   }
 
   private boolean noteIfSlow(long bytes, long nanos) {
     boolean slow = nanos > SEEK_NANOS + bytes * NANOS_PER_BYTE;
-    if (slow) {
+    if (slow && readsUntilForgotten.getAndSet(QUICK_READS_TO_FORGET) > 0) {
       requestsUntilRest.set(QUICK_REQUESTS_BEFORE_RESTING);
     }
     return slow;

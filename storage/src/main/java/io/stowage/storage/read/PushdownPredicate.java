@@ -1,11 +1,13 @@
 package io.stowage.storage.read;
 
+import java.util.Map;
 import io.stowage.columns.vector.Batch;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.storage.format.MinMaxStatistics;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LinkedHashMap;
 import java.util.function.Function;
 
 /**
@@ -15,18 +17,18 @@ import java.util.function.Function;
 public interface PushdownPredicate {
   /** The conjuncts of a filter and then further predicates, in the order of their evaluation. */
   static List<PushdownPredicate> allOf(Expr filter, List<PushdownPredicate> further) {
+    // Ranges go first. They are cheapest on a whole page, and cannot fail.
+    Map<Column, WholeRangePredicate> ranges = new LinkedHashMap<>();
     List<PushdownPredicate> all = new ArrayList<>();
     for (Expr conjunct : filter.conjuncts()) {
       WholeRangePredicate range = WholeRangePredicate.of(conjunct);
-      if (range != null
-          && !all.isEmpty()
-          && all.getLast() instanceof WholeRangePredicate last
-          && last.column().equals(range.column())) {
-        all.set(all.size() - 1, last.and(range));
+      if (range == null) {
+        all.add(ConjunctPredicate.of(conjunct));
       } else {
-        all.add(range == null ? ConjunctPredicate.of(conjunct) : range);
+        ranges.merge(range.column(), range, WholeRangePredicate::and);
       }
     }
+    all.addAll(0, ranges.values());
     all.addAll(further);
     return List.copyOf(all);
   }

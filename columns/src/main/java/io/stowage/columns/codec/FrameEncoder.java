@@ -67,10 +67,7 @@ final class FrameEncoder {
       int[] values, int count, CodeRange range, FramePlan plan, PageOutput out) {
     int width = plan.width();
     if (width < range.width()) {
-      // A sample seldom has the very least value.
-      boolean nearLeast =
-          Integer.compareUnsigned(plan.base() - range.least(), 1 << width >>> 4) <= 0;
-      int base = nearLeast ? range.least() : plan.base();
+      int base = plan.hasBaseNear(range.least()) ? range.least() : plan.base();
       RowBitmap outliers = RowBitmap.within(values, count, base, (1 << width) - 1).invert();
       int highWidth = range.width() - width;
       if (FramePlan.Charges.of(out).ofMarks(count, outliers.count(), highWidth)

@@ -1,5 +1,6 @@
 package io.stowage.columns.codec;
 
+import org.jspecify.annotations.Nullable;
 import io.stowage.columns.vector.CodeRange;
 import java.util.Arrays;
 
@@ -75,6 +76,25 @@ record FramePlan(CodeRange range, CodeTransform transform, int pivot, int base, 
           range, CodeTransform.DIFFERENCES, pivotOf(steps, out), stepped.base, stepped.width);
     }
     return new FramePlan(range, transform, pivotOf(values, out), plain.base, plain.width);
+  }
+
+  /** This plan for other codes, or null unless they seem alike. */
+  @Nullable FramePlan reusedFor(CodeRange other) {
+    if (Math.abs(other.width() - range.width()) > 1) {
+      return null;
+    }
+    if (transform == CodeTransform.DIFFERENCES) {
+      return new FramePlan(other, transform, pivot, base, width);
+    }
+    if (width >= range.width()) {
+      return other.width() > width ? null : new FramePlan(other, transform, pivot, other.least(), width);
+    }
+    return hasBaseNear(range.least()) ? new FramePlan(other, transform, pivot, other.least(), width) : null;
+  }
+
+  /** A sample seldom has the very least value. */
+  boolean hasBaseNear(int least) {
+    return Integer.compareUnsigned(base - least, 1 << width >>> 4) <= 0;
   }
 
   /** Multiples of the golden ratio spread evenly, and follow no period that the rows may have. */

@@ -38,9 +38,12 @@ final class NumberCodec {
     CommonDivisor form = CommonDivisor.of(numbers, out.scratch());
     writeCodes(numbers, form, out);
     int second = out.position();
-    if (!out.allows(CodingLevel.STANDARD)
-        || !dictionaryMayPay(numbers, form, second - start, out)) {
+    EncodingHistory history = out.history();
+    if (!out.allows(CodingLevel.STANDARD) || (history != null && history.advisesAgainstDictionary()) || !dictionaryMayPay(numbers, form, second - start, out)) {
       return;
+    }
+    if (history != null) {
+      history.noteDictionary();
     }
     NumberDictionary dictionary =
         NumberDictionary.of(valuesOf(numbers, out.scratch()), count, count / 2, out.scratch());

@@ -51,11 +51,12 @@ final class NumericCodec {
       NumberCodec.write(wide.high(), count, out);
     }
     if (!numbers.hasOneScale()) {
-      long[] scales = out.scratch().longs(count);
+      byte[] own = numbers.scaleOfEachRow();
+      int[] scales = out.scratch().ints(count);
       for (int row = 0; row < count; row++) {
-        scales[row] = numbers.scale(row);
+        scales[row] = own[row] - NumericVector.EXCEPTIONAL;
       }
-      NumberCodec.write(scales, count, out);
+      NumberCodec.write(LongVector.coded(scales, NumericVector.EXCEPTIONAL, 1, MANY_SCALES, null, count, out.scratch()), out);
       TextVector texts = numbers.exceptionTexts();
       if (texts.size() > 0) {
         TextCodec.write(texts, out);

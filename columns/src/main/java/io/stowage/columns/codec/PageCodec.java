@@ -41,10 +41,18 @@ public final class PageCodec {
   /**
    * As {@link #encode(Vector, CodingLevel, Predictor)}, for rows that were parted at this level.
    */
-  public static byte[] encode(PageValues page, CodingLevel level, @Nullable Predictor predictor) {
+  public static byte[] encode(PageValues page, CodingLevel level, @Nullable Predictor predictor, EncodingHistory history) {
     try (PageOutput out = PageOutput.acquire(level)) {
-      out.scratch().recycle();
-      write(page, predictor, out);
+      // Sampling is a small part of the time of text, and of the entropy coder.
+      boolean follows = !level.includes(CodingLevel.ENTROPY) && !(page.stored() instanceof TextVector);
+      if (follows) {
+        out.follow(history);
+      }
+      do {
+        out.rewind(0);
+        out.scratch().recycle();
+        write(page, predictor, out);
+      } while (follows && !history.accepts(out.position()));
       return out.toArray();
     }
   }

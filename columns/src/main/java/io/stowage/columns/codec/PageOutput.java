@@ -1,5 +1,6 @@
 package io.stowage.columns.codec;
 
+import org.jspecify.annotations.Nullable;
 import io.stowage.columns.vector.VectorArena;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -22,6 +23,7 @@ final class PageOutput implements AutoCloseable {
   private CodingLevel level = CodingLevel.FAST;
   private byte[] bytes = new byte[1024];
   private int position;
+ private @Nullable EncodingHistory history;
 
   private PageOutput() {}
 
@@ -35,9 +37,18 @@ final class PageOutput implements AutoCloseable {
 
   @Override
   public void close() {
+ history = null;
     if (bytes.length > MOST_KEPT_BYTES) {
       OF_THREAD.remove();
     }
+  }
+
+  void follow(EncodingHistory earlierPages) {
+    history = earlierPages;
+  }
+
+  @Nullable EncodingHistory history() {
+    return history;
   }
 
   CodingLevel level() {

@@ -16,6 +16,12 @@ final class TextBytesCodec {
 
   private static final LZ4Factory LZ4_FACTORY = LZ4Factory.fastestInstance();
   private static final int ZSTD_LEVEL = 1;
+
+  /** On words this level saves another 6% in the same time. On ids it only takes 70% longer. */
+  private static final int ZSTD_LEVEL_FOR_WORDS = 3;
+
+  private static final int SAMPLE_BYTES = 256;
+  private static final int LONGEST_MEAN_WORD = 16;
   private static final int LEAST_BYTES_TO_COMPRESS = 128;
 
   /**
@@ -61,7 +67,7 @@ final class TextBytesCodec {
     int at = out.position() + Long.BYTES;
     int stored =
         zstd
-            ? (int) Zstd.compressByteArray(target, at, room, bytes, from, length, ZSTD_LEVEL)
+            ? (int) Zstd.compressByteArray(target, at, room, bytes, from, length, zstdLevelFor(bytes, from, length))
             : lz4.compress(bytes, from, length, target, at, room);
     if (stored > length - length / 8) {
       return false;
@@ -70,6 +76,15 @@ final class TextBytesCodec {
     out.writeNumber(stored);
     out.writeBytes(target, at, stored);
     return true;
+  }
+
+  private static int zstdLevelFor(byte[] bytes, int from, int length) {
+    int sampled = Math.min(length, SAMPLE_BYTES);
+    int blanks = 0;
+    for (int i = from; i < from + sampled; i++) {
+      blanks += bytes[i] == ' ' ? 1 : 0;
+    }
+    return blanks * LONGEST_MEAN_WORD >= sampled ? ZSTD_LEVEL_FOR_WORDS : ZSTD_LEVEL;
   }
 
   static byte[] read(int length, PageInput in) {

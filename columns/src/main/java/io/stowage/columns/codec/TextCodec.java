@@ -15,23 +15,42 @@ final class TextCodec {
   /** If nearly all of this many leading rows are distinct, no dictionary is built. */
   private static final int TRIAL_ROWS = 256;
 
+ private static final int FEWEST_FOR_TRIAL = 32;
+
   private TextCodec() {}
 
   static void write(TextVector text, PageOutput out) {
     int count = text.size();
-    int trial = Math.min(count, TRIAL_ROWS);
+    if (count >= FEWEST_FOR_TRIAL && seemsDistinct(text.head(Math.min(count, TRIAL_ROWS)), out)) {
+      out.writeNumber(0);
+      writeEntries(text, out);
+      return;
+    }
     TextDictionary dictionary =
         new TextDictionary(Math.min(count / 2, MOST_ENTRIES), Integer.MAX_VALUE / 2);
     int[] codes = out.scratch().ints(count);
     boolean repeats =
-        dictionary.encode(text, 0, trial, codes, 0) == trial
-            && dictionary.size() <= TRIAL_ROWS - TRIAL_ROWS / 16
-            && dictionary.encode(text, trial, count, codes, trial) == count;
+        dictionary.encode(text, 0, count, codes, 0) == count;
     out.writeNumber(repeats ? dictionary.size() : 0);
     if (repeats && dictionary.size() > 1) {
       CodeSequenceCodec.write(codes, count, out);
     }
     writeEntries(repeats ? dictionary.entries(dictionary.size()) : text, out);
+  }
+
+  /** Counts by a hash, which takes about four of 256 distinct rows for repeats. */
+  private static boolean seemsDistinct(TextVector trial, PageOutput out) {
+    int rows = trial.size();
+    long[] hashes = out.scratch().longs(rows);
+    FastTextHash.fill(trial, hashes);
+    long[] seen = new long[128];
+    int repeats = 0;
+    for (int row = 0; row < rows; row++) {
+      int bit = (int) ((hashes[row] * 0x9E3779B97F4A7C15L) >>> 51);
+      repeats += (int) (seen[bit / Long.SIZE] >>> bit) & 1;
+      seen[bit / Long.SIZE] |= 1L << bit;
+    }
+    return repeats < Math.min(rows / 4, TRIAL_ROWS / 14);
   }
 
   static TextVector read(int count, PageInput in, VectorArena arena) {

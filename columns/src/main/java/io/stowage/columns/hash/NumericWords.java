@@ -1,5 +1,6 @@
 package io.stowage.columns.hash;
 
+import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.layout.NumericHash;
@@ -26,21 +27,27 @@ final class NumericWords {
   }
 
   static long[] of(NumericVector numbers) {
-    long[] words = new long[numbers.size()];
-    long[] low = numbers.low();
-    if (numbers.isNarrow()) {
-      long factor = NumericHash.factor(numbers.scale());
-      for (int row = 0; row < words.length; row++) {
-        words[row] = NumericHash.word(low[row], factor);
+    int size = numbers.size();
+    long[] words = numbers.arena().longs(size);
+    LongVector aligned = numbers.isAligned() ? numbers.alignedAt(numbers.greatestScale()) : null;
+    if (aligned != null) {
+      aligned.copyTo(0, words, 0, size);
+      long factor = NumericHash.factor(numbers.greatestScale());
+      for (int row = 0; row < size; row++) {
+        words[row] = NumericHash.word(words[row], factor);
       }
       return words;
     }
-    for (int row = 0; row < words.length; row++) {
-      words[row] =
-          numbers.isExceptional(row)
-              ? NumericHash.word(numbers.number(row))
-              : NumericHash.word(
-                  numbers.high(row), low[row], NumericHash.factor(numbers.scale(row)));
+    long[] low = numbers.low();
+    long[] high = numbers.high();
+    byte[] scales = numbers.scaleOfEachRow();
+    for (int row = 0; row < size; row++) {
+      if (scales[row] == NumericVector.EXCEPTIONAL) {
+        words[row] = NumericHash.word(numbers.number(row));
+      } else {
+        long factor = NumericHash.factor(scales[row]);
+        words[row] = high == null ? NumericHash.word(low[row], factor) : NumericHash.word(high[row], low[row], factor);
+      }
     }
     return words;
   }

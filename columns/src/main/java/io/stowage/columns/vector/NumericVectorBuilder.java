@@ -146,7 +146,13 @@ public final class NumericVectorBuilder extends VectorBuilder {
       System.arraycopy(numbers.low(), from, low, size, count);
       return;
     }
+    boolean plain = high == null && numbers.high() == null && !numbers.mayHaveExceptions();
     for (int i = 0; i < count; i++) {
+      if (plain && scales != null) {
+        ((LongVector) numbers.unscaled()).copyTo(from + i, low, size + i, count - i);
+        System.arraycopy(numbers.scaleOfEachRow(), from + i, scales, size + i, count - i);
+        return;
+      }
       copy(numbers, from + i, size + i);
     }
   }
@@ -236,7 +242,7 @@ public final class NumericVectorBuilder extends VectorBuilder {
       return;
     }
     scales = new byte[low.length];
-    Arrays.fill(scales, 0, at, (byte) Math.max(commonScale, 0));
-    scales[at] = (byte) scale;
+ Arrays.fill(scales, 0, at, (byte) Math.max(commonScale, 0));
+ scales[at] = (byte) scale;
   }
 }

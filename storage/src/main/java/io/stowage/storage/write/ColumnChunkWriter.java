@@ -1,5 +1,6 @@
 package io.stowage.storage.write;
 
+import io.stowage.columns.codec.EncodingHistory;
 import io.stowage.columns.codec.CodingLevel;
 import io.stowage.columns.codec.PageCodec;
 import io.stowage.columns.codec.PageValues;
@@ -32,6 +33,7 @@ final class ColumnChunkWriter {
   private final CodingLevel level;
   private final ColumnStatisticsCollector statistics;
   private final PendingPage pending;
+ private final EncodingHistory history = new EncodingHistory();
   private final List<byte[]> pages = new ArrayList<>();
   private final List<MinMaxStatistics> bounds = new ArrayList<>();
   private long bufferedBytes;
@@ -54,7 +56,7 @@ final class ColumnChunkWriter {
   void addPage(Vector stored, @Nullable Predictor predictor, EncodeBuffers buffers) {
     VectorArena scratch = buffers.recycled();
     PageValues page = PageValues.of(stored.drawingFrom(scratch), level, scratch);
-    pages.add(PageCodec.encode(page, level, predictor));
+    pages.add(PageCodec.encode(page, level, predictor, history));
     bufferedBytes += pages.getLast().length + PAGE_OVERHEAD;
     int nulls = page.nullCount();
     int values = stored.size() - nulls;

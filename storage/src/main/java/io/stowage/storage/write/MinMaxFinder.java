@@ -1,5 +1,8 @@
 package io.stowage.storage.write;
 
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import io.stowage.columns.compare.ValueComparators;
 import io.stowage.columns.codec.FastTextHash;
 import io.stowage.columns.compare.NumericOrder;
 import io.stowage.columns.vector.CodeRange;
@@ -39,7 +42,7 @@ final class MinMaxFinder {
     return new MinMaxStatistics(nulls, values, ends.value(0, type), ends.value(1, type));
   }
 
-  private static Vector ofLongs(LongVector longs) {
+  private static LongVector ofLongs(LongVector longs) {
     int count = longs.size();
     int[] codes = longs.codes();
     if (codes != null) {
@@ -81,13 +84,44 @@ final class MinMaxFinder {
     if (numbers.isNarrow()) {
       return NumericVector.of(ofLongs((LongVector) numbers.unscaled()), numbers.scale());
     }
+    LongVector aligned = numbers.alignedAt(numbers.greatestScale());
+    if (aligned != null) {
+      LongVector ends = ofLongs(aligned);
+      return numbers.gather(new int[] {rowOf(ends.get(0), aligned), rowOf(ends.get(1), aligned)}, 2);
+    }
+    long[] low = numbers.low();
+    long[] high = numbers.high();
+    byte[] scales = numbers.scaleOfEachRow();
+    // For each scale, its least and its greatest row, plus one. Those compare without shifting.
+    int[] ends = new int[2 * (NumericVector.MAX_INLINE_SCALE + 1)];
+    for (int row = 0; row < numbers.size(); row++) {
+      int at = 2 * scales[row];
+      if (ends[at] == 0 || isLess(high, low, row, ends[at] - 1)) {
+        ends[at] = row + 1;
+      }
+      if (ends[at + 1] == 0 || isLess(high, low, ends[at + 1] - 1, row)) {
+        ends[at + 1] = row + 1;
+      }
+    }
     int min = 0;
     int max = 0;
-    for (int i = 1; i < numbers.size(); i++) {
-      min = NumericOrder.compare(numbers, i, numbers, min) < 0 ? i : min;
-      max = NumericOrder.compare(numbers, i, numbers, max) > 0 ? i : max;
+    for (int row : IntStream.of(ends).filter(end -> end > 0).map(end -> end - 1).sorted().toArray()) {
+      min = NumericOrder.compare(numbers, row, numbers, min) < 0 ? row : min;
+      max = NumericOrder.compare(numbers, row, numbers, max) > 0 ? row : max;
     }
     return numbers.gather(new int[] {min, max}, 2);
+  }
+
+  private static int rowOf(long value, LongVector numbers) {
+    int row = 0;
+    while (numbers.get(row) != value) {
+      row++;
+    }
+    return row;
+  }
+
+  private static boolean isLess(long @Nullable [] high, long[] low, int a, int b) {
+    return high == null ? low[a] < low[b] : ValueComparators.compare(high[a], low[a], high[b], low[b]) < 0;
   }
 
   /**
@@ -96,10 +130,14 @@ final class MinMaxFinder {
   private static Vector ofTexts(TextVector text) {
     int min = 0;
     int max = 0;
-    long minPrefix = prefix(text, 0);
+    long minPrefix = prefix(text.bytes(), text.start(0), text.end(0));
     long maxPrefix = minPrefix;
-    for (int i = 1; i < text.size(); i++) {
-      long prefix = prefix(text, i);
+    byte[] bytes = text.bytes();
+    int[] offsets = text.entries().offsets();
+    int[] codes = text.codes();
+    for (int i = 1, rows = text.size(); i < rows; i++) {
+      int entry = codes == null ? i : codes[i];
+      long prefix = prefix(bytes, offsets[entry], offsets[entry + 1]);
       if (prefix > maxPrefix || (prefix == maxPrefix && isLess(text, max, i))) {
         max = i;
         maxPrefix = prefix;
@@ -111,8 +149,8 @@ final class MinMaxFinder {
     return text.gather(new int[] {min, max}, 2);
   }
 
-  private static long prefix(TextVector text, int row) {
-    return Long.reverseBytes(FastTextHash.head(text.bytes(), text.start(row), text.end(row)))
+  private static long prefix(byte[] bytes, int from, int to) {
+ return Long.reverseBytes(FastTextHash.head(bytes, from, to))
         ^ Long.MIN_VALUE;
   }
 

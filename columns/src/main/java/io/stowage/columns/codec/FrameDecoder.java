@@ -43,10 +43,9 @@ final class FrameDecoder {
   }
 
   private static void readRuns(int[] codes, int count, PageInput in) {
-    MarkedRows marked = MarkedRows.read(count, false, in);
-    int runs = PageInput.within(marked.count(), 1, count);
-    int[] starts = marked.rows();
-    PageInput.within(starts[0], 0, 0);
+    MarkedRows marked = MarkedRows.readStarts(count, in);
+ int runs = marked.count();
+ int[] starts = marked.rows();
     int[] heads = in.scratch().ints(runs);
     readFrame(heads, runs, in);
     if (runs <= count / SHORTEST_FILLED_RUN) {

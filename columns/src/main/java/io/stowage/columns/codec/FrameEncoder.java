@@ -45,9 +45,7 @@ final class FrameEncoder {
   private static void writeRuns(int[] codes, int count, FramePlan plan, PageOutput out) {
     int[] steps = stepsOf(codes, count, out.scratch());
     steps[0] = 1;
-    RowBitmap changes = RowBitmap.within(steps, count, 0, 0).invert();
-    MarkedRows starts = MarkedRows.of(changes, out.scratch());
-    starts.write(changes, out);
+    MarkedRows starts = MarkedRows.writeNonzero(steps, count, out);
     int[] heads = ArrayGathers.gather(codes, starts.rows(), starts.count(), out.scratch());
     writeFrame(heads, starts.count(), plan.range(), plan, out);
   }

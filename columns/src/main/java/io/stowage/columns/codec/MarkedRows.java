@@ -1,5 +1,6 @@
 package io.stowage.columns.codec;
 
+import io.stowage.columns.vector.CodeRange;
 import io.stowage.columns.vector.RowBitmap;
 import io.stowage.columns.vector.VectorArena;
 
@@ -19,11 +20,27 @@ record MarkedRows(int[] rows, int count) {
     return new MarkedRows(rows, bitmap.list(rows));
   }
 
-  /** Writes the rows, which are those of the bitmap. */
+  /** Writes and returns the rows whose steps are not zero. */
+  static MarkedRows writeNonzero(int[] steps, int count, PageOutput out) {
+    RowBitmap changes = RowBitmap.within(steps, count, 0, 0).invert();
+    MarkedRows marked = of(changes, out.scratch());
+    marked.write(changes, out);
+    return marked;
+  }
+
+  /** Reads the first rows of runs that cover {@code size} rows. */
+  static MarkedRows readStarts(int size, PageInput in) {
+    MarkedRows starts = read(size, false, in);
+    PageInput.within(starts.count, 1, size);
+    PageInput.within(starts.rows[0], 0, 0);
+    return starts;
+  }
+
+  /** Writes at least one row. The bitmap has the same ones. */
   void write(RowBitmap bitmap, PageOutput out) {
     if (count <= bitmap.size() / 4) {
       int[] gaps = gaps(out.scratch());
-      int width = BitPacker.widthOf(anyBits(gaps, count));
+      int width = BitPacker.widthOf(CodeRange.of(gaps, count).most());
       if (count * width < bitmap.size()) {
         out.writeByte(width);
         out.writeNumber(count);
@@ -51,14 +68,6 @@ record MarkedRows(int[] rows, int count) {
       gaps[i] = rows[i] - gaps[i] - 1;
     }
     return gaps;
-  }
-
-  private static int anyBits(int[] numbers, int count) {
-    int bits = 0;
-    for (int i = 0; i < count; i++) {
-      bits |= numbers[i];
-    }
-    return bits;
   }
 
   /** Reads some of {@code size} rows. Those among codes may not be codes themselves. */

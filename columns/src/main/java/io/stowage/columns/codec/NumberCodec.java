@@ -14,6 +14,7 @@ final class NumberCodec {
   private static final int NARROW = 1;
   private static final int WIDE = 2;
   private static final int DICTIONARY = 3;
+ private static final int WIDE_RUNS = 4;
 
   private static final int FEWEST_FOR_DICTIONARY = 64;
 
@@ -36,7 +37,13 @@ final class NumberCodec {
     int start = out.position();
     int count = numbers.size();
     CommonDivisor form = CommonDivisor.of(numbers, out.scratch());
-    writeCodes(numbers, form, out);
+    if (!form.isNarrow() && WideRunCodec.suits(numbers.values(), count)) {
+      out.writeByte(WIDE_RUNS);
+      LongVector heads = WideRunCodec.writeStarts(numbers.values(), count, out);
+      writeCodes(heads, CommonDivisor.of(heads, out.scratch()), out);
+    } else {
+      writeCodes(numbers, form, out);
+    }
     int second = out.position();
     EncodingHistory history = out.history();
     if (!out.allows(CodingLevel.STANDARD) || (history != null && history.advisesAgainstDictionary()) || !dictionaryMayPay(numbers, form, second - start, out)) {
@@ -109,7 +116,12 @@ final class NumberCodec {
   }
 
   static LongVector read(int count, PageInput in, VectorArena arena) {
-    int kind = in.readByte(DICTIONARY);
+    int kind = in.readByte(WIDE_RUNS);
+    if (kind == WIDE_RUNS) {
+      MarkedRows starts = MarkedRows.readStarts(count, in);
+      LongVector heads = readCodes(in.readByte(WIDE), starts.count(), in, in.scratch());
+      return WideRunCodec.expand(starts, heads, count, in, arena);
+    }
     if (kind != DICTIONARY) {
       return readCodes(kind, count, in, arena);
     }

@@ -13,6 +13,7 @@ final class TextBytesCodec {
   private static final int NIBBLES = 1;
   private static final int LZ4 = 2;
   private static final int ZSTD = 3;
+ private static final int NIBBLES_BY_POSITION = 4;
 
   private static final LZ4Factory LZ4_FACTORY = LZ4Factory.fastestInstance();
   private static final int ZSTD_LEVEL = 1;
@@ -20,7 +21,10 @@ final class TextBytesCodec {
   /** On words this level saves another 6% in the same time. On ids it only takes 70% longer. */
   private static final int ZSTD_LEVEL_FOR_WORDS = 3;
 
-  private static final int SAMPLE_BYTES = 256;
+  /** LZ4 is slowest where it finds nothing, so it is tried on this much first. */
+ private static final int LZ4_SAMPLE_BYTES = 8192;
+
+ private static final int SAMPLE_BYTES = 256;
   private static final int LONGEST_MEAN_WORD = 16;
   private static final int LEAST_BYTES_TO_COMPRESS = 128;
 
@@ -46,10 +50,17 @@ final class TextBytesCodec {
       int start = out.position();
       out.writeByte(NIBBLES);
       if (length <= (long) LONGEST_MEAN_TO_PACK * texts
-          && NibbleTextCodec.tryWrite(bytes, from, length, out)) {
-        return;
-      }
+          && NibbleTextCodec.tryWrite(bytes, from, length, 1, out)) { return; }
       out.rewind(start);
+      int period = length / texts;
+      if (length % texts == 0 && period <= NibbleTextCodec.LONGEST_PERIOD && texts >= NibbleTextCodec.SAMPLE) {
+        out.writeByte(NIBBLES_BY_POSITION);
+        out.writeNumber(period);
+        if (NibbleTextCodec.tryWrite(bytes, from, length, period, out)) {
+          return;
+        }
+        out.rewind(start);
+      }
       if (tryCompress(bytes, from, length, out)) {
         return;
       }
@@ -65,6 +76,9 @@ final class TextBytesCodec {
     int room = zstd ? (int) Zstd.compressBound(length) : lz4.maxCompressedLength(length);
     byte[] target = out.reserve((long) Long.BYTES + room);
     int at = out.position() + Long.BYTES;
+    if (!zstd && length > 4 * LZ4_SAMPLE_BYTES && lz4.compress(bytes, from, LZ4_SAMPLE_BYTES, target, at, room) > LZ4_SAMPLE_BYTES - LZ4_SAMPLE_BYTES / 16) {
+      return false;
+    }
     int stored =
         zstd
             ? (int) Zstd.compressByteArray(target, at, room, bytes, from, length, zstdLevelFor(bytes, from, length))
@@ -88,9 +102,10 @@ final class TextBytesCodec {
   }
 
   static byte[] read(int length, PageInput in) {
-    int method = in.readByte(ZSTD);
-    if (method == NIBBLES) {
-      return NibbleTextCodec.read(length, in);
+    int method = in.readByte(NIBBLES_BY_POSITION);
+    if (method == NIBBLES || method == NIBBLES_BY_POSITION) {
+      long period = method == NIBBLES ? 1 : in.readNumber();
+      return NibbleTextCodec.read(length, PageInput.within(period, 1, NibbleTextCodec.LONGEST_PERIOD), in);
     }
     int stored = method == RAW ? length : in.readCount(length);
     int at = in.take(stored);

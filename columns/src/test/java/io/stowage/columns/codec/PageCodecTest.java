@@ -72,14 +72,15 @@ class PageCodecTest {
     Random random = new Random(seed);
     int rows = 1 + random.nextInt(400);
     int length = 1 + random.nextInt(80);
-    int first = random.nextInt(150);
-    int symbols = 1 + random.nextInt(random.nextBoolean() ? 17 : 70);
+    int first = random.nextInt(90);
+    int symbols = 1 + random.nextInt(17);
     int split = random.nextInt(symbols);
-    int gap = random.nextInt(100);
+    int gap = random.nextInt(60);
+ int slope = random.nextInt(2);
     byte[] bytes = new byte[rows * length];
     for (int i = 0; i < bytes.length; i++) {
       int code = random.nextInt(symbols);
-      bytes[i] = (byte) (first + code + (code >= split ? gap : 0));
+      bytes[i] = (byte) (first + i % length * slope % 30 + code + (code >= split ? gap : 0));
     }
     if (random.nextBoolean()) {
       bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();

@@ -17,7 +17,10 @@ final class CodeSequenceCodec {
 
   static void write(int[] codes, int count, CodeRange range, PageOutput out) {
     EncodingHistory history = out.history();
- FramePlan plan = history == null ? FramePlan.of(codes, count, range, out) : history.plan(codes, count, range, out);
+    FramePlan plan =
+        history == null
+            ? FramePlan.of(codes, count, range, out)
+            : history.plan(codes, count, range, out);
     int start = out.position();
     out.writeFlag(false);
     FrameEncoder.write(codes, count, plan, out);

@@ -1,7 +1,7 @@
 package io.stowage.columns.codec;
 
-import java.util.ArrayList;
 import io.stowage.columns.vector.CodeRange;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -23,7 +23,8 @@ public final class EncodingHistory {
 
   /** Plans the page's next sequence of codes. */
   FramePlan plan(int[] codes, int count, CodeRange range, PageOutput out) {
-    FramePlan plan = age > 0 && nextPlan < plans.size() ? plans.get(nextPlan++).reusedFor(range) : null;
+    FramePlan plan =
+        age > 0 && nextPlan < plans.size() ? plans.get(nextPlan++).reusedFor(range) : null;
     if (plan == null) {
       plan = FramePlan.of(codes, count, range, out);
     }
@@ -41,7 +42,10 @@ public final class EncodingHistory {
     triedDictionary = true;
   }
 
-  /** Ends a page. If it returns false, the old choices no longer fit, and the page must be encoded again. */
+  /**
+   * Ends a page. If it returns false, the old choices no longer fit, and the page must be encoded
+   * again.
+   */
   boolean accepts(int bytes) {
     chosenBytes = age == 0 ? bytes : chosenBytes;
     int tolerance = chosenBytes / 8 + Long.SIZE;

@@ -44,8 +44,8 @@ final class FrameDecoder {
 
   private static void readRuns(int[] codes, int count, PageInput in) {
     MarkedRows marked = MarkedRows.readStarts(count, in);
- int runs = marked.count();
- int[] starts = marked.rows();
+    int runs = marked.count();
+    int[] starts = marked.rows();
     int[] heads = in.scratch().ints(runs);
     readFrame(heads, runs, in);
     if (runs <= count / SHORTEST_FILLED_RUN) {

@@ -1,8 +1,8 @@
 package io.stowage.columns.codec;
 
-import org.jspecify.annotations.Nullable;
 import io.stowage.columns.vector.CodeRange;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a page's codes are to be packed, as chosen from a sample of them. A poor plan costs bytes and
@@ -87,9 +87,13 @@ record FramePlan(CodeRange range, CodeTransform transform, int pivot, int base, 
       return new FramePlan(other, transform, pivot, base, width);
     }
     if (width >= range.width()) {
-      return other.width() > width ? null : new FramePlan(other, transform, pivot, other.least(), width);
+      return other.width() > width
+          ? null
+          : new FramePlan(other, transform, pivot, other.least(), width);
     }
-    return hasBaseNear(range.least()) ? new FramePlan(other, transform, pivot, other.least(), width) : null;
+    return hasBaseNear(range.least())
+        ? new FramePlan(other, transform, pivot, other.least(), width)
+        : null;
   }
 
   /** A sample seldom has the very least value. */

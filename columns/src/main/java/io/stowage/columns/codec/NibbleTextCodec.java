@@ -15,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 final class NibbleTextCodec {
   static final int LONGEST_PERIOD = 256;
 
-  /** Each position's ranges are guessed from this many bytes. For most text they show that there are none. */
+  /**
+   * Each position's ranges are guessed from this many bytes. For most text they show that there are
+   * none.
+   */
   static final int SAMPLE = 176;
 
   private static final int SYMBOLS = 16;
@@ -77,7 +80,9 @@ final class NibbleTextCodec {
     return period == 1 || symbols >= FEWEST_MEAN_SYMBOLS * period ? parameters : null;
   }
 
-  /** Finds the ranges that leave out the widest gap between some bytes, and says if they suffice. */
+  /**
+   * Finds the ranges that leave out the widest gap between some bytes, and says if they suffice.
+   */
   private static boolean cover(BitSet seen, byte[] parameters, int at) {
     int first = seen.nextSetBit(0);
     int span = seen.length() - first;
@@ -97,7 +102,8 @@ final class NibbleTextCodec {
     return span - gap <= SYMBOLS;
   }
 
-  private static boolean write(byte[] parameters, byte[] text, int from, int length, PageOutput out) {
+  private static boolean write(
+      byte[] parameters, byte[] text, int from, int length, PageOutput out) {
     NibbleTextCodec codec = new NibbleTextCodec(parameters, 0, parameters.length / PARAMETERS);
     int groups = length / GROUP;
     byte[] bytes = out.reserve(parameters.length + (long) Long.BYTES * groups);
@@ -148,7 +154,8 @@ final class NibbleTextCodec {
 
   private static void expand(long codes, long[] pattern, int p, byte[] text, int at) {
     BitPacker.store(text, at, bytesOf(codes & NIBBLES, pattern, p));
-    BitPacker.store(text, at + Long.BYTES, bytesOf((codes >>> 4) & NIBBLES, pattern, p + PARAMETERS));
+    BitPacker.store(
+        text, at + Long.BYTES, bytesOf((codes >>> 4) & NIBBLES, pattern, p + PARAMETERS));
   }
 
   private static int next(int p, long[] pattern) {

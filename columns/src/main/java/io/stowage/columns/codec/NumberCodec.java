@@ -14,7 +14,7 @@ final class NumberCodec {
   private static final int NARROW = 1;
   private static final int WIDE = 2;
   private static final int DICTIONARY = 3;
- private static final int WIDE_RUNS = 4;
+  private static final int WIDE_RUNS = 4;
 
   private static final int FEWEST_FOR_DICTIONARY = 64;
 
@@ -46,7 +46,9 @@ final class NumberCodec {
     }
     int second = out.position();
     EncodingHistory history = out.history();
-    if (!out.allows(CodingLevel.STANDARD) || (history != null && history.advisesAgainstDictionary()) || !dictionaryMayPay(numbers, form, second - start, out)) {
+    if (!out.allows(CodingLevel.STANDARD)
+        || (history != null && history.advisesAgainstDictionary())
+        || !dictionaryMayPay(numbers, form, second - start, out)) {
       return;
     }
     if (history != null) {

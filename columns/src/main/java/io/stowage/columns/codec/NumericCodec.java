@@ -56,7 +56,10 @@ final class NumericCodec {
       for (int row = 0; row < count; row++) {
         scales[row] = own[row] - NumericVector.EXCEPTIONAL;
       }
-      NumberCodec.write(LongVector.coded(scales, NumericVector.EXCEPTIONAL, 1, MANY_SCALES, null, count, out.scratch()), out);
+      NumberCodec.write(
+          LongVector.coded(
+              scales, NumericVector.EXCEPTIONAL, 1, MANY_SCALES, null, count, out.scratch()),
+          out);
       TextVector texts = numbers.exceptionTexts();
       if (texts.size() > 0) {
         TextCodec.write(texts, out);

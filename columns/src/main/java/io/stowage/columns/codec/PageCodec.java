@@ -41,10 +41,12 @@ public final class PageCodec {
   /**
    * As {@link #encode(Vector, CodingLevel, Predictor)}, for rows that were parted at this level.
    */
-  public static byte[] encode(PageValues page, CodingLevel level, @Nullable Predictor predictor, EncodingHistory history) {
+  public static byte[] encode(
+      PageValues page, CodingLevel level, @Nullable Predictor predictor, EncodingHistory history) {
     try (PageOutput out = PageOutput.acquire(level)) {
       // Sampling is a small part of the time of text, and of the entropy coder.
-      boolean follows = !level.includes(CodingLevel.ENTROPY) && !(page.stored() instanceof TextVector);
+      boolean follows =
+          !level.includes(CodingLevel.ENTROPY) && !(page.stored() instanceof TextVector);
       if (follows) {
         out.follow(history);
       }

@@ -1,10 +1,10 @@
 package io.stowage.columns.codec;
 
-import org.jspecify.annotations.Nullable;
 import io.stowage.columns.vector.VectorArena;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The bytes that are being encoded, and the encoders' working arrays. Each thread reuses one for
@@ -23,7 +23,7 @@ final class PageOutput implements AutoCloseable {
   private CodingLevel level = CodingLevel.FAST;
   private byte[] bytes = new byte[1024];
   private int position;
- private @Nullable EncodingHistory history;
+  private @Nullable EncodingHistory history;
 
   private PageOutput() {}
 
@@ -37,7 +37,7 @@ final class PageOutput implements AutoCloseable {
 
   @Override
   public void close() {
- history = null;
+    history = null;
     if (bytes.length > MOST_KEPT_BYTES) {
       OF_THREAD.remove();
     }

@@ -13,7 +13,7 @@ final class TextBytesCodec {
   private static final int NIBBLES = 1;
   private static final int LZ4 = 2;
   private static final int ZSTD = 3;
- private static final int NIBBLES_BY_POSITION = 4;
+  private static final int NIBBLES_BY_POSITION = 4;
 
   private static final LZ4Factory LZ4_FACTORY = LZ4Factory.fastestInstance();
   private static final int ZSTD_LEVEL = 1;
@@ -22,9 +22,9 @@ final class TextBytesCodec {
   private static final int ZSTD_LEVEL_FOR_WORDS = 3;
 
   /** LZ4 is slowest where it finds nothing, so it is tried on this much first. */
- private static final int LZ4_SAMPLE_BYTES = 8192;
+  private static final int LZ4_SAMPLE_BYTES = 8192;
 
- private static final int SAMPLE_BYTES = 256;
+  private static final int SAMPLE_BYTES = 256;
   private static final int LONGEST_MEAN_WORD = 16;
   private static final int LEAST_BYTES_TO_COMPRESS = 128;
 
@@ -50,10 +50,14 @@ final class TextBytesCodec {
       int start = out.position();
       out.writeByte(NIBBLES);
       if (length <= (long) LONGEST_MEAN_TO_PACK * texts
-          && NibbleTextCodec.tryWrite(bytes, from, length, 1, out)) { return; }
+          && NibbleTextCodec.tryWrite(bytes, from, length, 1, out)) {
+        return;
+      }
       out.rewind(start);
       int period = length / texts;
-      if (length % texts == 0 && period <= NibbleTextCodec.LONGEST_PERIOD && texts >= NibbleTextCodec.SAMPLE) {
+      if (length % texts == 0
+          && period <= NibbleTextCodec.LONGEST_PERIOD
+          && texts >= NibbleTextCodec.SAMPLE) {
         out.writeByte(NIBBLES_BY_POSITION);
         out.writeNumber(period);
         if (NibbleTextCodec.tryWrite(bytes, from, length, period, out)) {
@@ -76,12 +80,17 @@ final class TextBytesCodec {
     int room = zstd ? (int) Zstd.compressBound(length) : lz4.maxCompressedLength(length);
     byte[] target = out.reserve((long) Long.BYTES + room);
     int at = out.position() + Long.BYTES;
-    if (!zstd && length > 4 * LZ4_SAMPLE_BYTES && lz4.compress(bytes, from, LZ4_SAMPLE_BYTES, target, at, room) > LZ4_SAMPLE_BYTES - LZ4_SAMPLE_BYTES / 16) {
+    if (!zstd
+        && length > 4 * LZ4_SAMPLE_BYTES
+        && lz4.compress(bytes, from, LZ4_SAMPLE_BYTES, target, at, room)
+            > LZ4_SAMPLE_BYTES - LZ4_SAMPLE_BYTES / 16) {
       return false;
     }
     int stored =
         zstd
-            ? (int) Zstd.compressByteArray(target, at, room, bytes, from, length, zstdLevelFor(bytes, from, length))
+            ? (int)
+                Zstd.compressByteArray(
+                    target, at, room, bytes, from, length, zstdLevelFor(bytes, from, length))
             : lz4.compress(bytes, from, length, target, at, room);
     if (stored > length - length / 8) {
       return false;
@@ -105,7 +114,8 @@ final class TextBytesCodec {
     int method = in.readByte(NIBBLES_BY_POSITION);
     if (method == NIBBLES || method == NIBBLES_BY_POSITION) {
       long period = method == NIBBLES ? 1 : in.readNumber();
-      return NibbleTextCodec.read(length, PageInput.within(period, 1, NibbleTextCodec.LONGEST_PERIOD), in);
+      return NibbleTextCodec.read(
+          length, PageInput.within(period, 1, NibbleTextCodec.LONGEST_PERIOD), in);
     }
     int stored = method == RAW ? length : in.readCount(length);
     int at = in.take(stored);

@@ -15,7 +15,7 @@ final class TextCodec {
   /** If nearly all of this many leading rows are distinct, no dictionary is built. */
   private static final int TRIAL_ROWS = 256;
 
- private static final int FEWEST_FOR_TRIAL = 32;
+  private static final int FEWEST_FOR_TRIAL = 32;
 
   private TextCodec() {}
 
@@ -29,8 +29,7 @@ final class TextCodec {
     TextDictionary dictionary =
         new TextDictionary(Math.min(count / 2, MOST_ENTRIES), Integer.MAX_VALUE / 2);
     int[] codes = out.scratch().ints(count);
-    boolean repeats =
-        dictionary.encode(text, 0, count, codes, 0) == count;
+    boolean repeats = dictionary.encode(text, 0, count, codes, 0) == count;
     out.writeNumber(repeats ? dictionary.size() : 0);
     if (repeats && dictionary.size() > 1) {
       CodeSequenceCodec.write(codes, count, out);

@@ -1,9 +1,9 @@
 package io.stowage.columns.codec;
 
 import io.stowage.columns.vector.ArrayGathers;
-import java.util.Arrays;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.VectorArena;
+import java.util.Arrays;
 
 /**
  * Encodes runs of numbers that need more than 31 bits, such as the random ids by which a table is
@@ -33,10 +33,14 @@ final class WideRunCodec {
       changes[i] = (int) (step | step >>> Integer.SIZE);
     }
     MarkedRows starts = MarkedRows.writeNonzero(changes, count, out);
-    return new LongVector(ArrayGathers.gather(values, starts.rows(), starts.count(), out.scratch()), null, starts.count());
+    return new LongVector(
+        ArrayGathers.gather(values, starts.rows(), starts.count(), out.scratch()),
+        null,
+        starts.count());
   }
 
-  static LongVector expand(MarkedRows starts, LongVector heads, int count, PageInput in, VectorArena arena) {
+  static LongVector expand(
+      MarkedRows starts, LongVector heads, int count, PageInput in, VectorArena arena) {
     long[] ofRuns = NumberCodec.valuesOf(heads, in.scratch());
     int[] rows = starts.rows();
     long[] values = arena.longs(count);

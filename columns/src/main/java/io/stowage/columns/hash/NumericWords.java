@@ -46,7 +46,10 @@ final class NumericWords {
         words[row] = NumericHash.word(numbers.number(row));
       } else {
         long factor = NumericHash.factor(scales[row]);
-        words[row] = high == null ? NumericHash.word(low[row], factor) : NumericHash.word(high[row], low[row], factor);
+        words[row] =
+            high == null
+                ? NumericHash.word(low[row], factor)
+                : NumericHash.word(high[row], low[row], factor);
       }
     }
     return words;

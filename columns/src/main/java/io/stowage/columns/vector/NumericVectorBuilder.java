@@ -242,7 +242,7 @@ public final class NumericVectorBuilder extends VectorBuilder {
       return;
     }
     scales = new byte[low.length];
- Arrays.fill(scales, 0, at, (byte) Math.max(commonScale, 0));
- scales[at] = (byte) scale;
+    Arrays.fill(scales, 0, at, (byte) Math.max(commonScale, 0));
+    scales[at] = (byte) scale;
   }
 }

@@ -145,7 +145,12 @@ class BlockCodecTest {
                 rows,
                 _ -> new Value.Text("%015x".formatted(random.nextLong() >>> 4))))
         .isLessThan(61);
-    assertThat(bitsPerRow(DataType.TEXT, rows, _ -> new Value.Text("%08x-%08X".formatted(random.nextInt(), random.nextInt())))).isLessThan(69);
+    assertThat(
+            bitsPerRow(
+                DataType.TEXT,
+                rows,
+                _ -> new Value.Text("%08x-%08X".formatted(random.nextInt(), random.nextInt()))))
+        .isLessThan(69);
   }
 
   /** Also checks that the values come back. */

@@ -76,7 +76,7 @@ class PageCodecTest {
     int symbols = 1 + random.nextInt(17);
     int split = random.nextInt(symbols);
     int gap = random.nextInt(60);
- int slope = random.nextInt(2);
+    int slope = random.nextInt(2);
     byte[] bytes = new byte[rows * length];
     for (int i = 0; i < bytes.length; i++) {
       int code = random.nextInt(symbols);

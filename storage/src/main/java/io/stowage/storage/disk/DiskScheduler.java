@@ -53,7 +53,7 @@ final class DiskScheduler {
 
   private final AtomicInteger readsUntilForgotten = new AtomicInteger();
 
- /** Whether a reader has run out of patience, and no request has ended since. */
+  /** Whether a reader has run out of patience, and no request has ended since. */
   private volatile boolean stuck;
 
   boolean isReadingAhead() {
@@ -79,7 +79,7 @@ final class DiskScheduler {
         file.map(FileChannel.MapMode.READ_ONLY, range.position(), range.length(), mapping).load();
         if (!noteIfSlow(range.length(), System.nanoTime() - start)) {
           requestsUntilRest.decrementAndGet();
- noteQuick();
+          noteQuick();
         }
       }
     } catch (IOException | UnsupportedOperationException | InternalError | OutOfMemoryError _) {

@@ -24,8 +24,8 @@ final class DistinctSketchBuilder {
   private static final int LOG_BUCKETS = DistinctSketch.LOG_BUCKETS;
   private static final int BUCKETS = DistinctSketch.BUCKETS;
 
- /** The bits of a hash that do not choose its bucket. */
- private static final long REST = -1L >>> LOG_BUCKETS;
+  /** The bits of a hash that do not choose its bucket. */
+  private static final long REST = -1L >>> LOG_BUCKETS;
 
   /** One row in this many is sampled. */
   private static final int SAMPLED_SHARE = 17;
@@ -41,15 +41,15 @@ final class DistinctSketchBuilder {
    */
   private static final int CHANGES_OF_FEW_VALUES = 1400;
 
- /** A branch is quicker if it is taken for at most one row in this many. */
- private static final int ROWS_PER_MISPREDICTION = 24;
+  /** A branch is quicker if it is taken for at most one row in this many. */
+  private static final int ROWS_PER_MISPREDICTION = 24;
 
   /** For each bucket, the least {@link #REST} of its hashes, which has the most leading zeros. */
   private final long[] least = new long[BUCKETS];
 
   private int changes;
   private boolean sampling;
- private boolean unsettled = true;
+  private boolean unsettled = true;
 
   DistinctSketchBuilder() {
     Arrays.fill(least, Long.MAX_VALUE);
@@ -84,8 +84,9 @@ final class DistinctSketchBuilder {
       case NumericVector _, Int128Vector _ ->
           throw new IllegalArgumentException("NUMERICs come as their words");
     }
-    int changed = unsettled ? registerWithoutBranch(hashes, count, least) : register(hashes, count, least);
- unsettled = changed > count / ROWS_PER_MISPREDICTION;
+    int changed =
+        unsettled ? registerWithoutBranch(hashes, count, least) : register(hashes, count, least);
+    unsettled = changed > count / ROWS_PER_MISPREDICTION;
     changes += changed;
     sampling = changed == 0 && changes <= CHANGES_OF_FEW_VALUES;
   }
@@ -122,7 +123,8 @@ final class DistinctSketchBuilder {
       long hash = hashes[i];
       // The mask spares a check of the bounds, and the branch is soon never taken.
       int bucket = (int) (hash >>> (Long.SIZE - LOG_BUCKETS)) & (least.length - 1);
-      if ((hash & REST) < least[bucket]) { least[bucket] = hash & REST;
+      if ((hash & REST) < least[bucket]) {
+        least[bucket] = hash & REST;
         changed++;
       }
     }
@@ -145,11 +147,7 @@ final class DistinctSketchBuilder {
     byte[] ranks = new byte[BUCKETS];
     for (int bucket = 0; bucket < BUCKETS; bucket++) {
       if (least[bucket] != Long.MAX_VALUE) {
-        ranks[bucket] =
-            (byte)
-                (Long.numberOfLeadingZeros(least[bucket])
-                    - LOG_BUCKETS
-                    + 1);
+        ranks[bucket] = (byte) (Long.numberOfLeadingZeros(least[bucket]) - LOG_BUCKETS + 1);
       }
     }
     return new DistinctSketch(ImmutableBytes.copyOf(ranks));

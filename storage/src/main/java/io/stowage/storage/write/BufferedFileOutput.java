@@ -11,7 +11,7 @@ import java.util.function.Consumer;
  */
 final class BufferedFileOutput {
   /** Linux caches a large aligned write in one piece, from which it reads a fifth faster. */
- private static final int WRITE_BYTES = 1 << 19;
+  private static final int WRITE_BYTES = 1 << 19;
 
   private final Consumer<ByteBuffer> file;
   private final ByteSink buffer;

@@ -1,7 +1,7 @@
 package io.stowage.storage.write;
 
-import io.stowage.columns.codec.EncodingHistory;
 import io.stowage.columns.codec.CodingLevel;
+import io.stowage.columns.codec.EncodingHistory;
 import io.stowage.columns.codec.PageCodec;
 import io.stowage.columns.codec.PageValues;
 import io.stowage.columns.codec.Prediction;
@@ -33,7 +33,7 @@ final class ColumnChunkWriter {
   private final CodingLevel level;
   private final ColumnStatisticsCollector statistics;
   private final PendingPage pending;
- private final EncodingHistory history = new EncodingHistory();
+  private final EncodingHistory history = new EncodingHistory();
   private final List<byte[]> pages = new ArrayList<>();
   private final List<MinMaxStatistics> bounds = new ArrayList<>();
   private long bufferedBytes;

@@ -1,10 +1,8 @@
 package io.stowage.storage.write;
 
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
-import io.stowage.columns.compare.ValueComparators;
 import io.stowage.columns.codec.FastTextHash;
 import io.stowage.columns.compare.NumericOrder;
+import io.stowage.columns.compare.ValueComparators;
 import io.stowage.columns.vector.CodeRange;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.Int128Vector;
@@ -15,6 +13,8 @@ import io.stowage.columns.vector.Vector;
 import io.stowage.model.type.DataType;
 import io.stowage.storage.format.MinMaxStatistics;
 import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the least and the greatest value of a vector without NULLs, in SQL's order. */
 final class MinMaxFinder {
@@ -87,7 +87,8 @@ final class MinMaxFinder {
     LongVector aligned = numbers.alignedAt(numbers.greatestScale());
     if (aligned != null) {
       LongVector ends = ofLongs(aligned);
-      return numbers.gather(new int[] {rowOf(ends.get(0), aligned), rowOf(ends.get(1), aligned)}, 2);
+      return numbers.gather(
+          new int[] {rowOf(ends.get(0), aligned), rowOf(ends.get(1), aligned)}, 2);
     }
     long[] low = numbers.low();
     long[] high = numbers.high();
@@ -105,7 +106,8 @@ final class MinMaxFinder {
     }
     int min = 0;
     int max = 0;
-    for (int row : IntStream.of(ends).filter(end -> end > 0).map(end -> end - 1).sorted().toArray()) {
+    for (int row :
+        IntStream.of(ends).filter(end -> end > 0).map(end -> end - 1).sorted().toArray()) {
       min = NumericOrder.compare(numbers, row, numbers, min) < 0 ? row : min;
       max = NumericOrder.compare(numbers, row, numbers, max) > 0 ? row : max;
     }
@@ -121,7 +123,9 @@ final class MinMaxFinder {
   }
 
   private static boolean isLess(long @Nullable [] high, long[] low, int a, int b) {
-    return high == null ? low[a] < low[b] : ValueComparators.compare(high[a], low[a], high[b], low[b]) < 0;
+    return high == null
+        ? low[a] < low[b]
+        : ValueComparators.compare(high[a], low[a], high[b], low[b]) < 0;
   }
 
   /**
@@ -150,8 +154,7 @@ final class MinMaxFinder {
   }
 
   private static long prefix(byte[] bytes, int from, int to) {
- return Long.reverseBytes(FastTextHash.head(bytes, from, to))
-        ^ Long.MIN_VALUE;
+    return Long.reverseBytes(FastTextHash.head(bytes, from, to)) ^ Long.MIN_VALUE;
   }
 
   private static boolean isLess(TextVector text, int a, int b) {

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -49,7 +50,8 @@ public final class ReplicaSender implements AutoCloseable {
   private final WorkerApiProvider workers;
   private final TransferScheduler transfers;
   private final BooleanSupplier compress;
-  private final Map<Route, Semaphore> turns = new ConcurrentHashMap<>();
+  private final Map<TurnKey, Semaphore> turns = new ConcurrentHashMap<>();
+  private final Set<Route> routesWithALeader = ConcurrentHashMap.newKeySet();
   private final Map<WorkerId, Long> taken = new ConcurrentHashMap<>();
 
   private final Semaphore furtherChunks = new Semaphore(FURTHER_CHUNKS);
@@ -57,6 +59,9 @@ public final class ReplicaSender implements AutoCloseable {
 
   /** Where files go, how urgently, and for whom. */
   public record Route(WorkerId to, TransferPriority priority, LinkUser user) {}
+
+  /** One transfer of each user leads the others, so that nobody queues behind all of another's. */
+  private record TurnKey(WorkerId to, TransferPriority priority, boolean isLeader) {}
 
   /** Chunks are compressed while {@code compress} says so. */
   public ReplicaSender(
@@ -120,7 +125,8 @@ public final class ReplicaSender implements AutoCloseable {
       Route route,
       DoublePredicate givenUp,
       ToDoubleFunction<FileTransfer> run) {
-    Semaphore turn = turnsOf(route);
+    boolean isLeader = routesWithALeader.add(route);
+    Semaphore turn = turnsOf(route, isLeader);
     CompletableFuture<Double> result = new CompletableFuture<>();
     FileTransfer sending =
         new FileTransfer(files, route, unsent -> result.isDone() || givenUp.test(unsent));
@@ -132,6 +138,9 @@ public final class ReplicaSender implements AutoCloseable {
                 return run.applyAsDouble(sending);
               } finally {
                 turn.release();
+                if (isLeader) {
+                  routesWithALeader.remove(route);
+                }
               }
             },
             Thread::startVirtualThread),
@@ -182,7 +191,13 @@ public final class ReplicaSender implements AutoCloseable {
   }
 
   Semaphore turnsOf(Route route) {
-    return turns.computeIfAbsent(route, _ -> new Semaphore(TRANSFERS_PER_PEER, true));
+    return turnsOf(route, false);
+  }
+
+  private Semaphore turnsOf(Route route, boolean isLeader) {
+    return turns.computeIfAbsent(
+        new TurnKey(route.to(), route.priority(), isLeader),
+        _ -> new Semaphore(TRANSFERS_PER_PEER, true));
   }
 
   Semaphore furtherChunks() {

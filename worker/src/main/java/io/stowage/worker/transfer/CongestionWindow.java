@@ -17,7 +17,7 @@ final class CongestionWindow {
    */
   static final Duration TARGET_DELAY = Duration.ofMillis(125);
 
-  private static final long SMALLEST_BYTES = 192 << 10;
+  static final long SMALLEST_BYTES = 192 << 10;
 
   /**
    * Added in each round trip, whatever the delay. Without it any division of a shared link is

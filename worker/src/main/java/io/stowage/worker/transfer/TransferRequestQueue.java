@@ -101,6 +101,10 @@ final class TransferRequestQueue {
     return window.bytes() - foregroundBacklog;
   }
 
+  boolean isEmpty() {
+    return requestsByPeer.isEmpty();
+  }
+
   Entry add(Request request) {
     Entry entry = new Entry(request);
     entry.queue().add(request.rank().user(), entry);
@@ -113,24 +117,25 @@ final class TransferRequestQueue {
    * Starts the first request that may start. It passes over those of a peer that has its share, but
    * not over one that is too large.
    */
-  Optional<Entry> startNext(boolean backgroundToo) {
+  Optional<Entry> startNext(boolean backgroundToo, long leastRoom) {
+    long room = Math.max(window.bytes(), leastRoom);
     Predicate<Entry> isNext =
-        entry -> !hasRoomFor(entry.request) || isBelowItsShare(entry.request.peer());
+        entry -> !hasRoomFor(entry.request, room) || isBelowItsShare(entry.request.peer(), room);
     Optional<Entry> next =
         foreground
             .first(isNext)
             .or(() -> backgroundToo ? background.first(isNext) : Optional.empty())
-            .filter(entry -> hasRoomFor(entry.request));
+            .filter(entry -> hasRoomFor(entry.request, room));
     next.ifPresent(Entry::start);
     return next;
   }
 
-  private boolean isBelowItsShare(WorkerId peer) {
-    return bytesByPeer.getOrDefault(peer, 0L) < window.bytes() / Math.max(2, requestsByPeer.size());
+  private boolean isBelowItsShare(WorkerId peer, long room) {
+    return bytesByPeer.getOrDefault(peer, 0L) < room / Math.max(2, requestsByPeer.size());
   }
 
-  private boolean hasRoomFor(Request request) {
+  private boolean hasRoomFor(Request request, long room) {
     return requestsInFlight < FEWEST_IN_FLIGHT
-        || (requestsInFlight < MOST_IN_FLIGHT && bytesInFlight + request.bytes() <= window.bytes());
+        || (requestsInFlight < MOST_IN_FLIGHT && bytesInFlight + request.bytes() <= room);
   }
 }

@@ -207,7 +207,12 @@ public final class TransferScheduler {
   }
 
   private synchronized Optional<TransferRequestQueue.Entry> startNext() {
-    return downloads.startNext(false).or(() -> uploads.startNext(!isBacklogged()));
+    // A slow link's queue has room for both of the smallest windows, and one alone leaves gaps.
+    long leastRoom =
+        downloads.isEmpty() || uploads.isEmpty() ? 2 * CongestionWindow.SMALLEST_BYTES : 0;
+    return downloads
+        .startNext(false, leastRoom)
+        .or(() -> uploads.startNext(!isBacklogged(), leastRoom));
   }
 
   private synchronized void update(Runnable change) {

@@ -77,7 +77,12 @@ final class RepairDispatcher {
     running().stream()
         .filter(transfer -> !urgent || transfer.priority() == priority)
         .forEach(transfer -> budget.spend(transfer.route(), transfer.bytes()));
-    Set<WorkerId> full = urgent ? Set.of() : load.saturatedLinks().collect(Collectors.toSet());
+    Set<WorkerId> full =
+        urgent
+            ? Set.of()
+            : load.saturatedLinks()
+                .filter(worker -> queue.claim() == Claim.SHARE || load.link(worker).hasNoGaps())
+                .collect(Collectors.toSet());
     full.forEach(budget::exhaust);
 
     RepairPlan.of(queue.waiting(), budget, avoided, round)

@@ -11,6 +11,7 @@ public record NetworkLinkLoad(double pressure) {
 
   private static final double BUSY = 0.1;
   private static final double SATURATED = 0.35;
+  private static final double WITHOUT_GAPS = 0.85;
 
   /** An idle second takes a tenth off the pressure. */
   private static final double LEFT_AFTER_IDLING = 0.92;
@@ -20,9 +21,14 @@ public record NetworkLinkLoad(double pressure) {
     return pressure > BUSY;
   }
 
-  /** Whether copies that can wait should not start. */
+  /** Whether a writer should leave the copies that can wait to repair. */
   public boolean isSaturated() {
     return pressure > SATURATED;
+  }
+
+  /** Whether it is so seldom free that a copy which used only those moments would hardly move. */
+  public boolean hasNoGaps() {
+    return pressure > WITHOUT_GAPS;
   }
 
   /** Whether hardly anything has waited for the link since the heartbeat before. */

@@ -3,7 +3,7 @@ package io.stowage.worker.exchange;
 import io.stowage.worker.output.FingerprintList;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The fingerprints of some blocks: those of single rows, and those of aggregated states. */
@@ -20,18 +20,16 @@ record SenderFingerprints(FingerprintList singles, FingerprintList states) {
 
   /**
    * For each sender, a fingerprint for each of its rows whose group may have several. A state may
-   * stand for several by itself, and so counts twice.
+   * stand for several by itself, and so is always wanted.
    */
   static List<FingerprintList> repeatedOfEach(List<SenderFingerprints> senders) {
-    IntPredicate repeats =
-        FingerprintList.union(
-                senders.stream()
-                    .flatMap(it -> Stream.of(it.singles, it.states, it.states))
-                    .toList())
-            .repeated()
-            .membership();
-    return senders.stream()
-        .map(it -> FingerprintList.union(List.of(it.singles.filter(repeats), it.states)))
+    List<FingerprintList> repeated =
+        FingerprintList.repeatedOfEach(
+            Stream.concat(
+                    senders.stream().map(it -> it.singles), senders.stream().map(it -> it.states))
+                .toList());
+    return IntStream.range(0, senders.size())
+        .mapToObj(i -> repeated.get(i).plus(senders.get(i).states))
         .toList();
   }
 }

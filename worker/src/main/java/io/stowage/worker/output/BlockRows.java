@@ -14,6 +14,9 @@ public sealed interface BlockRows extends CloseableResource {
 
   int rows();
 
+  /** Some of its columns. The result is closed by itself. */
+  BlockRows project(int[] positions);
+
   /** The batch outlasts this block. */
   Batch toBatch(RowUnpacker unpacker, VectorArena arena);
 
@@ -23,6 +26,11 @@ public sealed interface BlockRows extends CloseableResource {
    * @param buckets into how many buckets their sender divided all of its rows
    */
   record Packed(List<RowPage> pages, int buckets) implements BlockRows {
+    @Override
+    public BlockRows project(int[] positions) {
+      return new Packed(pages.stream().map(page -> page.project(positions)).toList(), buckets);
+    }
+
     @Override
     public int rows() {
       int rows = 0;
@@ -45,6 +53,11 @@ public sealed interface BlockRows extends CloseableResource {
   }
 
   record Decoded(Batch batch) implements BlockRows {
+    @Override
+    public BlockRows project(int[] positions) {
+      return new Decoded(batch.project(positions));
+    }
+
     @Override
     public int rows() {
       return batch.rows();

@@ -6,9 +6,7 @@ import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.model.type.DataType;
 import java.io.ByteArrayOutputStream;
-import java.nio.IntBuffer;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -19,7 +17,13 @@ import java.util.stream.IntStream;
  */
 public final class FingerprintList {
   private static final BlockCodec CODEC = new BlockCodec(List.of(DataType.INTEGER));
-  private static final int SIEVE_BITS_PER_ENTRY = 32;
+  private static final int SIEVE_BITS_PER_ENTRY = 128;
+  private static final int DIGIT_BITS = 11;
+
+  /**
+   * Lists are compared through bitmaps of so many fingerprints, which fit the processor's cache.
+   */
+  private static final int WINDOW = 1 << 19;
 
   private final int[] values;
 
@@ -27,10 +31,31 @@ public final class FingerprintList {
     this.values = values;
   }
 
-  /** Sorts the array, and keeps it. */
-  public static FingerprintList of(int[] values) {
-    Arrays.sort(values);
-    return new FingerprintList(values);
+  /** Takes over an array in any order. */
+  static FingerprintList of(int[] values) {
+    if (values.length < 1 << DIGIT_BITS) {
+      Arrays.sort(values);
+      return new FingerprintList(values);
+    }
+    int[] sorted = new int[values.length];
+    sortByDigit(values, sorted, 0);
+    sortByDigit(sorted, values, DIGIT_BITS);
+    sortByDigit(values, sorted, 2 * DIGIT_BITS);
+    return new FingerprintList(sorted);
+  }
+
+  private static void sortByDigit(int[] from, int[] into, int shift) {
+    int[] starts = new int[(1 << DIGIT_BITS) + 1];
+    int mask = (1 << DIGIT_BITS) - 1;
+    for (int value : from) {
+      starts[((value >>> shift) & mask) + 1]++;
+    }
+    for (int digit = 0; digit < mask; digit++) {
+      starts[digit + 1] += starts[digit];
+    }
+    for (int value : from) {
+      into[starts[(value >>> shift) & mask]++] = value;
+    }
   }
 
   public static FingerprintList decode(byte[] blocks) {
@@ -58,36 +83,89 @@ public final class FingerprintList {
     return values.length;
   }
 
-  public static FingerprintList union(List<FingerprintList> lists) {
-    IntBuffer all = IntBuffer.allocate(lists.stream().mapToInt(FingerprintList::size).sum());
-    lists.forEach(list -> all.put(list.values));
-    return of(all.array());
+  /** For each list, those of its fingerprints that occur more than once in all of them together. */
+  public static List<FingerprintList> repeatedOfEach(List<FingerprintList> lists) {
+    List<Cursor> cursors = lists.stream().map(list -> new Cursor(list.values)).toList();
+    int end =
+        lists.stream()
+            .filter(list -> list.size() > 0)
+            .mapToInt(list -> list.values[list.size() - 1])
+            .max()
+            .orElse(-1);
+    long[] once = new long[Math.min(WINDOW - 1, Math.max(0, end)) / Long.SIZE + 1];
+    long[] twice = new long[once.length];
+    for (long start = 0; start <= end; start += WINDOW) {
+      for (Cursor cursor : cursors) {
+        cursor.mark(start + WINDOW, once, twice);
+      }
+      cursors.forEach(cursor -> cursor.collect(twice));
+      Arrays.fill(once, 0);
+      Arrays.fill(twice, 0);
+    }
+    return cursors.stream()
+        .map(cursor -> new FingerprintList(cursor.repeated.build().toArray()))
+        .toList();
   }
 
-  /** The fingerprints that occur more than once. */
-  public FingerprintList repeated() {
-    IntStream.Builder repeated = IntStream.builder();
-    for (int i = 1; i < values.length; i++) {
-      if (values[i] == values[i - 1]) {
-        repeated.add(values[i]);
+  /** Goes through one list, a window at a time. */
+  private static final class Cursor {
+    private final int[] values;
+    private final IntStream.Builder repeated = IntStream.builder();
+    private int from;
+    private int to;
+
+    Cursor(int[] values) {
+      this.values = values;
+    }
+
+    void mark(long end, long[] once, long[] twice) {
+      from = to;
+      for (; to < values.length && values[to] < end; to++) {
+        int word = (values[to] & (WINDOW - 1)) >>> 6;
+        long bit = 1L << values[to];
+        twice[word] |= once[word] & bit;
+        once[word] |= bit;
       }
     }
-    return new FingerprintList(repeated.build().toArray());
+
+    void collect(long[] twice) {
+      for (int i = from; i < to; i++) {
+        if (isSet(twice, values[i] & (WINDOW - 1))) {
+          repeated.add(values[i]);
+        }
+      }
+    }
   }
 
-  public FingerprintList filter(IntPredicate isKept) {
-    return new FingerprintList(Arrays.stream(values).filter(isKept).toArray());
+  public FingerprintList plus(FingerprintList other) {
+    return other.size() == 0
+        ? this
+        : of(IntStream.concat(Arrays.stream(values), Arrays.stream(other.values)).toArray());
   }
 
   /** An exact test for this list's fingerprints, which is quickest for those that it lacks. */
-  public IntPredicate membership() {
+  IntPredicate membership() {
     int mask =
-        Integer.highestOneBit(Math.clamp((long) SIEVE_BITS_PER_ENTRY * values.length, 1, 1 << 27))
+        Integer.highestOneBit(
+                Math.clamp((long) SIEVE_BITS_PER_ENTRY * values.length, Long.SIZE, 1 << 24))
             - 1;
-    BitSet sieve = new BitSet(mask + 1);
+    long[] sieve = new long[mask / Long.SIZE + 1];
     for (int value : values) {
-      sieve.set(value & mask);
+      sieve[(value & mask) >>> 6] |= 1L << value;
     }
-    return value -> sieve.get(value & mask) && Arrays.binarySearch(values, value) >= 0;
+    return value -> isSet(sieve, value & mask) && contains(value);
+  }
+
+  /** A binary search without branches, since nothing could predict them. */
+  private boolean contains(int value) {
+    int low = 0;
+    for (int count = values.length; count > 1; count -= count / 2) {
+      low += (count / 2) & ~((value - values[low + count / 2]) >> 31);
+    }
+    return values[low] == value;
+  }
+
+  private static boolean isSet(long[] bitmap, int bit) {
+    return (bitmap[bit >>> 6] & (1L << bit)) != 0;
   }
 }

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * Answers one {@link FingerprintQuery}. Each is answered from the rows themselves, so the holder
@@ -25,6 +26,8 @@ final class FingerprintResponder {
   private final FingerprintQuery query;
   private final CodingLevel level;
   private final int[] keys;
+  private final int[] keysAndMarker;
+  private final RowUnpacker keyUnpacker;
   private final RowUnpacker unpacker;
   private final VectorArena arena = VectorArena.reusing();
   private final long[] hashes = new long[BlockRows.MOST_ROWS];
@@ -34,6 +37,9 @@ final class FingerprintResponder {
     this.query = query;
     this.level = level;
     this.keys = query.keys().stream().mapToInt(Integer::intValue).toArray();
+    this.keysAndMarker =
+        IntStream.concat(Arrays.stream(keys), query.stateMarker().stream()).toArray();
+    this.keyUnpacker = new RowUnpacker(new ColumnSelection(types, keysAndMarker).types());
     this.unpacker = new RowUnpacker(types);
   }
 
@@ -52,9 +58,8 @@ final class FingerprintResponder {
     int singles = 0;
     int states = found.length;
     for (OutputBlock block : blocks) {
-      Batch rows = readAndHash(block);
-      Vector marker =
-          query.stateMarker().isPresent() ? rows.column(query.stateMarker().getAsInt()) : null;
+      Batch rows = readKeys(block);
+      Vector marker = query.stateMarker().isPresent() ? rows.columns().getLast() : null;
       for (int row = 0; row < rows.rows(); row++) {
         int fingerprint = fingerprint(row);
         if (fingerprint < limit) {
@@ -73,7 +78,9 @@ final class FingerprintResponder {
     int[] chosen = new int[BlockRows.MOST_ROWS];
     DataSize collected = DataSize.ZERO;
     for (OutputBlock block : blocks) {
-      Batch rows = readAndHash(block);
+      beginBlock();
+      Batch rows = block.read(unpacker, arena);
+      RowHashes.fill(rows.project(keys), hashes);
       int count = 0;
       for (int row = 0; row < rows.rows(); row++) {
         if (isWanted.test(fingerprint(row))) {
@@ -102,16 +109,24 @@ final class FingerprintResponder {
     return block;
   }
 
+  /** Returns the keys and the marker, and hashes the keys. */
+  private Batch readKeys(OutputBlock block) {
+    beginBlock();
+    try (BlockRows all = block.open();
+        BlockRows wanted = all.project(keysAndMarker)) {
+      Batch rows = wanted.toBatch(keyUnpacker, arena);
+      RowHashes.fill(rows.project(IntStream.range(0, keys.length).toArray()), hashes);
+      return rows;
+    }
+  }
+
   @SuppressWarnings("ThreadPriorityCheck")
-  private Batch readAndHash(OutputBlock block) {
+  private void beginBlock() {
     if (Thread.currentThread().isVirtual()) {
       // Pings and heartbeats share this thread's carrier.
       Thread.yield();
     }
     arena.recycle();
-    Batch rows = block.read(unpacker, arena);
-    RowHashes.fill(rows.project(keys), hashes);
-    return rows;
   }
 
   /** The hash's top bits may have chosen the partition, so this takes the others. */

@@ -1,5 +1,6 @@
 package io.stowage.columns.route;
 
+import java.util.stream.IntStream;
 import java.util.Arrays;
 
 /**
@@ -8,8 +9,8 @@ import java.util.Arrays;
  * binary search is needed only in a bucket that holds several bounds.
  */
 public final class PartitionBoundIndex {
-  /** With 2^5 buckets for each bound, few values fall into a bucket that holds one. */
-  private static final int SPARE_BITS = 5;
+  /** With 2^6 buckets for each bound, few values fall into a bucket that holds one. */
+  private static final int SPARE_BITS = 6;
 
   private static final int MAX_BITS = 15;
 
@@ -17,6 +18,11 @@ public final class PartitionBoundIndex {
   private static final int FEW_BOUNDS = 15;
 
   private final long[] boundaries;
+
+/** For each number of the distinct {@link #boundaries}, the bounds that they stand for. */
+private final int[] withRepeats;
+
+
   private final long origin;
   private final long end;
   private final int shift;
@@ -28,8 +34,9 @@ public final class PartitionBoundIndex {
   private final int[] before;
 
   /** There must be at least one bound. */
-  public PartitionBoundIndex(long[] boundaries) {
-    this.boundaries = boundaries;
+  public PartitionBoundIndex(long[] bounds) {
+withRepeats = IntStream.rangeClosed(0, bounds.length).filter(b -> b == 0 || b == bounds.length || bounds[b] != bounds[b - 1]).toArray();
+boundaries = Arrays.stream(withRepeats, 0, withRepeats.length - 1).mapToLong(b -> bounds[b]).toArray();
     origin = boundaries[0];
     end = boundaries[boundaries.length - 1];
     int bits = Math.min(bitLength(boundaries.length) + SPARE_BITS, MAX_BITS);
@@ -50,7 +57,7 @@ public final class PartitionBoundIndex {
 
   /** Likewise for the first {@code rows} values. Returns {@code counts}. */
   public int[] countUpTo(long[] values, int rows, int[] counts) {
-    if (boundaries.length > FEW_BOUNDS) {
+    if (boundaries.length > FEW_BOUNDS || withRepeats[boundaries.length] > boundaries.length) {
       return lookUp(values, rows, counts);
     }
     Arrays.fill(counts, 0, rows, boundaries.length);
@@ -67,29 +74,25 @@ public final class PartitionBoundIndex {
   }
 
   private int[] lookUp(long[] values, int rows, int[] counts) {
-    for (int i = 0; i < rows; i++) {
-      long value = values[i];
-      int bucket = bucket(value);
-      int low = before[bucket];
-      int high = before[bucket + 1];
-      // The last bucket has the last boundary, so there is always one at low.
-      counts[i] =
-          high - low > 1 ? search(value, low, high) : low + 1 - isLess(value, boundaries[low]);
-    }
-    return counts;
-  }
+ findBuckets(values, rows, counts);
+ for (int i = 0; i < rows; i++) {
+   int low = before[counts[i]];
+   // The last bucket has the last boundary, so there is always one at low.
+   int high = before[counts[i] + 1];
+   counts[i] = withRepeats[high - low > 1 ? search(values[i], low, high) : low + 1 - isLess(values[i], boundaries[low])];
+ }
+ return counts;
+}
 
-  private int search(long value, int low, int high) {
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (boundaries[middle] <= value) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
-  }
+private void findBuckets(long[] values, int rows, int[] buckets) {
+ for (int i = 0; i < rows; i++) { buckets[i] = bucket(values[i]); }
+}
+
+  private int search(long value, int from, int to) {
+ int low = from;
+ for (int length = to - from; length > 1; length -= length >> 1) { low += (length >> 1) & (isLess(value, boundaries[low + (length >> 1)]) - 1); }
+ return low + 1 - isLess(value, boundaries[low]);
+}
 
   /**
    * Returns one or zero without a branch, which the processor could not predict when there are few

@@ -18,10 +18,13 @@ public final class PagePool {
   private static final int FEWEST_WORDS = 1 << 10;
   private static final int MOST_WORDS = 1 << 22;
 
-  /** There are 2^3 sizes for each doubling, so that at most an eighth of an array is wasted. */
+  /** There are 2^3 sizes for each doubling, so that little of an array is wasted. */
   private static final int SIZE_BITS = 3;
 
-  private static final long MOST_IDLE_BYTES = Runtime.getRuntime().maxMemory() / 6;
+  /** An array that is a little too long costs less than a fresh one. */
+private static final int SIZES_THAT_SERVE = 3;
+
+private static final long MOST_IDLE_BYTES = Runtime.getRuntime().maxMemory() / 6;
   private static final boolean POISONS = PagePool.class.desiredAssertionStatus();
 
   private static final AtomicLong IDLE_BYTES = new AtomicLong();
@@ -49,8 +52,12 @@ public final class PagePool {
       return new long[words];
     }
     int length = roundedUp(words);
-    long[] idle = removed(IDLE.get(sizeClass(length)).pollFirst());
-    return idle == null ? new long[length] : idle;
+    int smallest = sizeClass(length);
+for (int size = smallest; size < Math.min(smallest + SIZES_THAT_SERVE, IDLE.size()); size++) {
+ long[] idle = removed(IDLE.get(size).pollFirst());
+ if (idle != null) { return idle; }
+}
+return new long[length];
   }
 
   /** Takes an array that nobody will read again. */

@@ -15,7 +15,7 @@ public final class RadixSort {
   private static final int MOST_PASSES = 3;
 
   /** With this many bits more than it takes to count the words, few of them still tie. */
-  private static final int SPARE_BITS = 6;
+  private static final int SPARE_BITS = 12;
 
   private static final int FEWEST_WORDS_FOR_PASSES = 128;
   private static final int WORDS_PER_CACHED_BUCKET_BITS = 11;

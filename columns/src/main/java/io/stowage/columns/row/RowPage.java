@@ -121,7 +121,7 @@ public final class RowPage implements AutoCloseable {
   }
 
   /** About what these rows take as vectors. */
-  long expandedBytes(int from, int to) {
+  public long expandedBytes(int from, int to) {
     long bytes = (long) fixedBytesPerRow * (to - from);
     for (int c = 0; hasHeapColumns && c < types.size(); c++) {
       bytes +=

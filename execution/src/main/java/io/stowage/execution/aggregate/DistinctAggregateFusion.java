@@ -1,5 +1,7 @@
 package io.stowage.execution.aggregate;
 
+import io.stowage.execution.memory.MemoryReservation;
+import java.util.stream.Stream;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.TextVector;
@@ -148,22 +150,24 @@ public final class DistinctAggregateFusion {
       return new StreamAggregateOperator(
           context, upper, metered.apply(new StreamAggregateOperator(context, lower, input)));
     }
-    MarkDistinctOperator marked =
-        new MarkDistinctOperator(
-            context, lower.aggregate().distinguishingKeys(), lower.segment(), FIRST, input);
-    buckets.ifPresent(cursor -> marked.followBuckets(outer.keys(), cursor));
-    BatchOperator measured =
-        new FilterOperator(
-            batch -> {
-              lowerOutput.accept(measureGroups(batch, marked.columns()));
-              return batch;
-            },
-            marked);
     Aggregate fused = new Aggregate(outer.keys(), calls, Optional.empty(), outer.dependent());
-    BatchOperator groups =
-        new StreamAggregateOperator(context, new StreamAggregate(fused, upper.segment()), measured);
+List<Column> columns = Stream.concat(input.columns().stream(), Stream.of(FIRST)).toList();
+Consumer<Batch> meter = batch -> lowerOutput.accept(measureGroups(batch, columns));
+List<Column> pair = lower.aggregate().distinguishingKeys();
+MemoryReservation memory = context.reserve();
+if (buckets.isPresent() && BucketedDistinctAggregateOperator.reserve(fused, buckets.get(), memory)) {
+ List<Column> distinct = pair.stream().filter(key -> !outer.keys().contains(key)).toList();
+ return withPlannedTypes(new BucketedDistinctAggregateOperator(fused, distinct, columns, input, buckets.get(), memory, meter));
+}
+MarkDistinctOperator marked = new MarkDistinctOperator(context, pair, lower.segment(), FIRST, input);
+buckets.ifPresent(cursor -> marked.followBuckets(outer.keys(), cursor));
+BatchOperator measured = new FilterOperator(batch -> { meter.accept(batch); return batch; }, marked);
+return withPlannedTypes(new StreamAggregateOperator(context, new StreamAggregate(fused, upper.segment()), measured));
+}
+
+private BatchOperator withPlannedTypes(BatchOperator groups) {
     List<Project.Assignment> outputs = new ArrayList<>();
-    for (Column output : outer.columns(List.of())) {
+    for (Column output : upper.aggregate().columns(List.of())) {
       Column computed = groups.columns().get(outputs.size());
       outputs.add(
           new Project.Assignment(

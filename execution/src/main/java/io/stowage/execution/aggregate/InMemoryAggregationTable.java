@@ -92,7 +92,8 @@ final class InMemoryAggregationTable {
     return accumulators;
   }
 
-  private int[] groupsOf(Batch keyValues) {
+  /** Each row's group, which is opened if it is new. */
+int[] groupsOf(Batch keyValues) {
     int[] groups = table.insert(keyValues);
     accumulators.grow(table.size());
     return groups;

@@ -190,15 +190,7 @@ final class MarkDistinctOperator extends SingleInputOperator {
     return rows.beside(Batch.of(count, LongVector.truths(marks, null, count, arena)));
   }
 
-  private void mark(Batch keyValues, int[] marks, int at) {
-    int newest = seen.size() - 1;
-    int[] ids = seen.insert(keyValues);
-    for (int row = 0, rows = keyValues.rows(); row < rows; row++) {
-      int id = ids[row];
-      marks[at + row] = (newest - id) >>> 31;
-      newest = Math.max(newest, id);
-    }
-  }
+  private void mark(Batch keyValues, int[] marks, int at) { FirstValueMarker.markNewKeys(seen, keyValues, marks, at); }
 
   /** Numbers the segments of the first rows. The one that is open in the table has the number 0. */
   private Batch segmentNumbers(int[] starts, int rows) {

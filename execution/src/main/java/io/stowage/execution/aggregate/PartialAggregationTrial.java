@@ -106,10 +106,13 @@ final class PartialAggregationTrial {
 
   /** The keys of the whole input, if those seen are the share of them that recent rows repeated. */
   double estimatedKeys() {
-    return groups.size() * recentRows / recentRepeats;
+    return groups.size() / repeatRate();
   }
 
-  boolean isCommitted() {
+  /** The share of recent rows whose keys had been seen. */
+double repeatRate() { return recentRepeats / recentRows; }
+
+boolean isCommitted() {
     return committed;
   }
 

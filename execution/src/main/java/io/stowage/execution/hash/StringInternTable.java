@@ -1,5 +1,6 @@
 package io.stowage.execution.hash;
 
+import io.stowage.columns.codec.FastTextHash;
 import io.stowage.columns.compare.ValueComparators;
 import io.stowage.columns.vector.TextEntryBuffer;
 import io.stowage.columns.vector.TextVector;
@@ -25,7 +26,7 @@ final class StringInternTable {
   private int longest;
 
   static int hash(TextVector text, int row) {
-    return (int) KeyHash.word(text.bytes(), text.start(row), text.end(row));
+    return (int) HashMixer.mix(FastTextHash.of(text.bytes(), text.start(row), text.end(row)));
   }
 
   /**

@@ -114,7 +114,7 @@ public final class HashJoinOperator implements BatchOperator {
             .filter(key -> roles.join().kind() == JoinKind.INNER && keys.contains(key.on(build)))
             .map(key -> key.on(build.other()));
     return probe.inBuckets(
-        Stream.concat(keys.stream().filter(probe.columns()::contains), equal).toList());
+        Stream.concat(keys.stream().filter(probe.columns()::contains), equal).toList()).map(BucketCursor::unbounded);
   }
 
   @Override

@@ -81,7 +81,13 @@ public final class TestOperatorStreams {
 
       @Override
       public Optional<BucketCursor> inBuckets(List<Column> keys) {
-        return Optional.<BucketCursor>of(buckets::size)
+        BucketCursor bounded = new BucketCursor() {
+@Override public long bucket() { return buckets.size(); }
+
+@Override public long mostRows() { return rows.size(); }
+
+@Override public long mostBytes() { return Batch.ofRows(types(), rows).expandedBytes(); } };
+return Optional.of(samples.below(2) == 0 ? bounded : bounded.unbounded())
             .filter(_ -> keys.contains(columns.getFirst()));
       }
 

@@ -1,5 +1,6 @@
 package io.stowage.worker.exchange;
 
+import java.util.Arrays;
 import io.stowage.columns.row.RowPacker;
 import io.stowage.columns.row.RowPage;
 import io.stowage.columns.row.RowUnpacker;
@@ -188,7 +189,23 @@ final class BucketedInput implements BucketCursor, CloseableResource {
     return bucket;
   }
 
-  @Nullable Batch next(RowUnpacker unpacker, VectorArena arena) {
+  @Override
+public long mostRows() { return largest((page, from) -> page.start(from + step) - page.start(from)); }
+
+@Override
+public long mostBytes() { return largest((page, from) -> page.expandedBytes(page.start(from), page.start(from + step))); }
+
+private interface SliceSize { long of(RowPage page, int firstBucket); }
+
+private long largest(SliceSize size) {
+ long[] totals = new long[Math.ceilDiv(end - bucket, step)];
+ for (int p = 0; p < pages.size(); p++) {
+   for (int merged = (firstBuckets[p] - bucket) / step; merged <= (lastBuckets[p] - bucket) / step; merged++) { totals[merged] += size.of(pages.get(p), bucket + merged * step); }
+ }
+ return Arrays.stream(totals).max().orElse(0);
+}
+
+@Nullable Batch next(RowUnpacker unpacker, VectorArena arena) {
     for (; bucket < end; bucket += step, page = 0) {
       for (; page < pages.size(); page++, taken = 0) {
         if (lastBuckets[page] < bucket || firstBuckets[page] >= bucket + step) {

@@ -1,7 +1,7 @@
 package io.stowage.columns.route;
 
-import java.util.stream.IntStream;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Finds a value's position among ascending partition bounds, which may repeat. The range from the
@@ -19,9 +19,8 @@ public final class PartitionBoundIndex {
 
   private final long[] boundaries;
 
-/** For each number of the distinct {@link #boundaries}, the bounds that they stand for. */
-private final int[] withRepeats;
-
+  /** For each number of the distinct {@link #boundaries}, the bounds that they stand for. */
+  private final int[] withRepeats;
 
   private final long origin;
   private final long end;
@@ -35,8 +34,12 @@ private final int[] withRepeats;
 
   /** There must be at least one bound. */
   public PartitionBoundIndex(long[] bounds) {
-withRepeats = IntStream.rangeClosed(0, bounds.length).filter(b -> b == 0 || b == bounds.length || bounds[b] != bounds[b - 1]).toArray();
-boundaries = Arrays.stream(withRepeats, 0, withRepeats.length - 1).mapToLong(b -> bounds[b]).toArray();
+    withRepeats =
+        IntStream.rangeClosed(0, bounds.length)
+            .filter(b -> b == 0 || b == bounds.length || bounds[b] != bounds[b - 1])
+            .toArray();
+    boundaries =
+        Arrays.stream(withRepeats, 0, withRepeats.length - 1).mapToLong(b -> bounds[b]).toArray();
     origin = boundaries[0];
     end = boundaries[boundaries.length - 1];
     int bits = Math.min(bitLength(boundaries.length) + SPARE_BITS, MAX_BITS);
@@ -74,25 +77,33 @@ boundaries = Arrays.stream(withRepeats, 0, withRepeats.length - 1).mapToLong(b -
   }
 
   private int[] lookUp(long[] values, int rows, int[] counts) {
- findBuckets(values, rows, counts);
- for (int i = 0; i < rows; i++) {
-   int low = before[counts[i]];
-   // The last bucket has the last boundary, so there is always one at low.
-   int high = before[counts[i] + 1];
-   counts[i] = withRepeats[high - low > 1 ? search(values[i], low, high) : low + 1 - isLess(values[i], boundaries[low])];
- }
- return counts;
-}
+    findBuckets(values, rows, counts);
+    for (int i = 0; i < rows; i++) {
+      int low = before[counts[i]];
+      // The last bucket has the last boundary, so there is always one at low.
+      int high = before[counts[i] + 1];
+      counts[i] =
+          withRepeats[
+              high - low > 1
+                  ? search(values[i], low, high)
+                  : low + 1 - isLess(values[i], boundaries[low])];
+    }
+    return counts;
+  }
 
-private void findBuckets(long[] values, int rows, int[] buckets) {
- for (int i = 0; i < rows; i++) { buckets[i] = bucket(values[i]); }
-}
+  private void findBuckets(long[] values, int rows, int[] buckets) {
+    for (int i = 0; i < rows; i++) {
+      buckets[i] = bucket(values[i]);
+    }
+  }
 
   private int search(long value, int from, int to) {
- int low = from;
- for (int length = to - from; length > 1; length -= length >> 1) { low += (length >> 1) & (isLess(value, boundaries[low + (length >> 1)]) - 1); }
- return low + 1 - isLess(value, boundaries[low]);
-}
+    int low = from;
+    for (int length = to - from; length > 1; length -= length >> 1) {
+      low += (length >> 1) & (isLess(value, boundaries[low + (length >> 1)]) - 1);
+    }
+    return low + 1 - isLess(value, boundaries[low]);
+  }
 
   /**
    * Returns one or zero without a branch, which the processor could not predict when there are few

@@ -22,9 +22,9 @@ public final class PagePool {
   private static final int SIZE_BITS = 3;
 
   /** An array that is a little too long costs less than a fresh one. */
-private static final int SIZES_THAT_SERVE = 3;
+  private static final int SIZES_THAT_SERVE = 3;
 
-private static final long MOST_IDLE_BYTES = Runtime.getRuntime().maxMemory() / 6;
+  private static final long MOST_IDLE_BYTES = Runtime.getRuntime().maxMemory() / 6;
   private static final boolean POISONS = PagePool.class.desiredAssertionStatus();
 
   private static final AtomicLong IDLE_BYTES = new AtomicLong();
@@ -53,11 +53,13 @@ private static final long MOST_IDLE_BYTES = Runtime.getRuntime().maxMemory() / 6
     }
     int length = roundedUp(words);
     int smallest = sizeClass(length);
-for (int size = smallest; size < Math.min(smallest + SIZES_THAT_SERVE, IDLE.size()); size++) {
- long[] idle = removed(IDLE.get(size).pollFirst());
- if (idle != null) { return idle; }
-}
-return new long[length];
+    for (int size = smallest; size < Math.min(smallest + SIZES_THAT_SERVE, IDLE.size()); size++) {
+      long[] idle = removed(IDLE.get(size).pollFirst());
+      if (idle != null) {
+        return idle;
+      }
+    }
+    return new long[length];
   }
 
   /** Takes an array that nobody will read again. */

@@ -1,24 +1,24 @@
 package io.stowage.execution.aggregate;
 
-import io.stowage.model.plan.Aggregate;
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.VectorArena;
+import io.stowage.execution.hash.GroupIdHashTable;
+import io.stowage.execution.memory.MemoryReservation;
 import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.operator.BucketCursor;
-import io.stowage.model.expr.Column;
 import io.stowage.execution.operator.ColumnPositions;
-import java.util.function.Consumer;
-import io.stowage.execution.hash.GroupIdHashTable;
-import java.util.List;
-import io.stowage.columns.vector.LongVector;
-import io.stowage.execution.memory.MemoryReservation;
-import org.jspecify.annotations.Nullable;
 import io.stowage.execution.operator.SingleInputOperator;
-import io.stowage.columns.vector.VectorArena;
+import io.stowage.model.expr.Column;
+import io.stowage.model.plan.Aggregate;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Aggregates buckets that are known to fit memory, with some calls filtered by a mark on the first
- * row of each value in its group. Nothing can spill, so the marks can go by the groups' numbers, and
- * the keys are hashed only once.
+ * row of each value in its group. Nothing can spill, so the marks can go by the groups' numbers,
+ * and the keys are hashed only once.
  */
 final class BucketedDistinctAggregateOperator extends SingleInputOperator {
   private static final int COPIES_OF_KEYS = 4;
@@ -46,7 +46,14 @@ final class BucketedDistinctAggregateOperator extends SingleInputOperator {
    * @param marked the input's columns, and then the mark
    * @param observer sees each batch with its marks
    */
-  BucketedDistinctAggregateOperator(Aggregate aggregate, List<Column> distinct, List<Column> marked, BatchOperator input, BucketCursor buckets, MemoryReservation memory, Consumer<Batch> observer) {
+  BucketedDistinctAggregateOperator(
+      Aggregate aggregate,
+      List<Column> distinct,
+      List<Column> marked,
+      BatchOperator input,
+      BucketCursor buckets,
+      MemoryReservation memory,
+      Consumer<Batch> observer) {
     super(AggregateAccumulatorSet.bounded(aggregate, input));
     this.columns = aggregate.columns(List.of());
     this.buckets = buckets;
@@ -58,12 +65,16 @@ final class BucketedDistinctAggregateOperator extends SingleInputOperator {
     this.marker = new FirstValueMarker(ColumnPositions.types(distinct));
   }
 
-  /** Asks for the memory of the largest bucket. States of bytes may be of any size, and get none. */
+  /**
+   * Asks for the memory of the largest bucket. States of bytes may be of any size, and get none.
+   */
   static boolean reserve(Aggregate aggregate, BucketCursor buckets, MemoryReservation memory) {
     if (aggregate.calls().stream().anyMatch(call -> call.stateType().isByteString())) {
       return false;
     }
-    double bytes = (double) COPIES_OF_KEYS * buckets.mostBytes() + (aggregate.calls().size() + 2.0) * BYTES_PER_ROW_AND_TABLE * buckets.mostRows();
+    double bytes =
+        (double) COPIES_OF_KEYS * buckets.mostBytes()
+            + (aggregate.calls().size() + 2.0) * BYTES_PER_ROW_AND_TABLE * buckets.mostRows();
     return bytes <= GroupIdHashTable.LARGEST_BYTES && memory.tryResize((long) bytes);
   }
 
@@ -93,7 +104,9 @@ final class BucketedDistinctAggregateOperator extends SingleInputOperator {
       marker.clear(groups.size());
       groups.clear();
       returned = 0;
-      for (long bucket = buckets.bucket(); ahead != null && buckets.bucket() == bucket; ahead = input.next()) {
+      for (long bucket = buckets.bucket();
+          ahead != null && buckets.bucket() == bucket;
+          ahead = input.next()) {
         add(ahead);
       }
     }

@@ -1,11 +1,10 @@
 package io.stowage.execution.aggregate;
 
-import io.stowage.execution.memory.MemoryReservation;
-import java.util.stream.Stream;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
+import io.stowage.execution.memory.MemoryReservation;
 import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.operator.BucketCursor;
 import io.stowage.execution.operator.ColumnPositions;
@@ -31,6 +30,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -151,21 +151,33 @@ public final class DistinctAggregateFusion {
           context, upper, metered.apply(new StreamAggregateOperator(context, lower, input)));
     }
     Aggregate fused = new Aggregate(outer.keys(), calls, Optional.empty(), outer.dependent());
-List<Column> columns = Stream.concat(input.columns().stream(), Stream.of(FIRST)).toList();
-Consumer<Batch> meter = batch -> lowerOutput.accept(measureGroups(batch, columns));
-List<Column> pair = lower.aggregate().distinguishingKeys();
-MemoryReservation memory = context.reserve();
-if (buckets.isPresent() && BucketedDistinctAggregateOperator.reserve(fused, buckets.get(), memory)) {
- List<Column> distinct = pair.stream().filter(key -> !outer.keys().contains(key)).toList();
- return withPlannedTypes(new BucketedDistinctAggregateOperator(fused, distinct, columns, input, buckets.get(), memory, meter));
-}
-MarkDistinctOperator marked = new MarkDistinctOperator(context, pair, lower.segment(), FIRST, input);
-buckets.ifPresent(cursor -> marked.followBuckets(outer.keys(), cursor));
-BatchOperator measured = new FilterOperator(batch -> { meter.accept(batch); return batch; }, marked);
-return withPlannedTypes(new StreamAggregateOperator(context, new StreamAggregate(fused, upper.segment()), measured));
-}
+    List<Column> columns = Stream.concat(input.columns().stream(), Stream.of(FIRST)).toList();
+    Consumer<Batch> meter = batch -> lowerOutput.accept(measureGroups(batch, columns));
+    List<Column> pair = lower.aggregate().distinguishingKeys();
+    MemoryReservation memory = context.reserve();
+    if (buckets.isPresent()
+        && BucketedDistinctAggregateOperator.reserve(fused, buckets.get(), memory)) {
+      List<Column> distinct = pair.stream().filter(key -> !outer.keys().contains(key)).toList();
+      return withPlannedTypes(
+          new BucketedDistinctAggregateOperator(
+              fused, distinct, columns, input, buckets.get(), memory, meter));
+    }
+    MarkDistinctOperator marked =
+        new MarkDistinctOperator(context, pair, lower.segment(), FIRST, input);
+    buckets.ifPresent(cursor -> marked.followBuckets(outer.keys(), cursor));
+    BatchOperator measured =
+        new FilterOperator(
+            batch -> {
+              meter.accept(batch);
+              return batch;
+            },
+            marked);
+    return withPlannedTypes(
+        new StreamAggregateOperator(
+            context, new StreamAggregate(fused, upper.segment()), measured));
+  }
 
-private BatchOperator withPlannedTypes(BatchOperator groups) {
+  private BatchOperator withPlannedTypes(BatchOperator groups) {
     List<Project.Assignment> outputs = new ArrayList<>();
     for (Column output : upper.aggregate().columns(List.of())) {
       Column computed = groups.columns().get(outputs.size());

@@ -1,19 +1,19 @@
 package io.stowage.execution.aggregate;
 
-import java.util.Arrays;
 import io.stowage.columns.vector.Batch;
-import io.stowage.model.type.DataType;
-import io.stowage.execution.hash.GroupIdHashTable;
-import java.util.stream.IntStream;
-import java.util.List;
 import io.stowage.columns.vector.LongVector;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
 import io.stowage.columns.vector.VectorArena;
+import io.stowage.execution.hash.GroupIdHashTable;
+import io.stowage.model.type.DataType;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the rows that are the first with their value in their group. Up to 64 different values
- * get a bit in each group, as the hours of a day do. Only further ones need a hash table of pairs.
+ * Finds the rows that are the first with their value in their group. Up to 64 different values get
+ * a bit in each group, as the hours of a day do. Only further ones need a hash table of pairs.
  */
 final class FirstValueMarker {
   private final VectorArena scratch = VectorArena.reusing();
@@ -26,13 +26,16 @@ final class FirstValueMarker {
 
   FirstValueMarker(List<DataType> types) {
     values = new GroupIdHashTable(types);
-    pairs = new GroupIdHashTable(Stream.concat(Stream.of(DataType.INTEGER), types.stream()).toList());
+    pairs =
+        new GroupIdHashTable(Stream.concat(Stream.of(DataType.INTEGER), types.stream()).toList());
   }
 
   /** Writes one for each first row, and zero for the others. */
   void mark(Batch batch, int[] groups, int groupCount, int[] marks) {
     int rows = batch.rows();
-    Batch both = Batch.of(rows, LongVector.coded(groups, 0, 1, groupCount, null, rows, scratch)).beside(batch);
+    Batch both =
+        Batch.of(rows, LongVector.coded(groups, 0, 1, groupCount, null, rows, scratch))
+            .beside(batch);
     if (values == null) {
       markNewKeys(pairs, both, marks, 0);
     } else {

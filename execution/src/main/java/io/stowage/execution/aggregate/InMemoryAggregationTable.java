@@ -93,7 +93,7 @@ final class InMemoryAggregationTable {
   }
 
   /** Each row's group, which is opened if it is new. */
-int[] groupsOf(Batch keyValues) {
+  int[] groupsOf(Batch keyValues) {
     int[] groups = table.insert(keyValues);
     accumulators.grow(table.size());
     return groups;

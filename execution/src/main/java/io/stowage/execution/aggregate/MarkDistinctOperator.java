@@ -190,7 +190,9 @@ final class MarkDistinctOperator extends SingleInputOperator {
     return rows.beside(Batch.of(count, LongVector.truths(marks, null, count, arena)));
   }
 
-  private void mark(Batch keyValues, int[] marks, int at) { FirstValueMarker.markNewKeys(seen, keyValues, marks, at); }
+  private void mark(Batch keyValues, int[] marks, int at) {
+    FirstValueMarker.markNewKeys(seen, keyValues, marks, at);
+  }
 
   /** Numbers the segments of the first rows. The one that is open in the table has the number 0. */
   private Batch segmentNumbers(int[] starts, int rows) {

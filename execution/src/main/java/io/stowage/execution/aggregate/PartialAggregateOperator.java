@@ -37,11 +37,13 @@ public final class PartialAggregateOperator extends SingleInputOperator {
   private static final int KEY_BYTES_BEFORE_FIRST_CHECK = 1 << 20;
 
   private static final int HOPELESS_KEYS = 300_000;
-  
-/** A few busy keys make all seem fewer. So many even ones would repeat more by twice those rows. */
-private static final double HOPELESS_REPEAT_RATE = 1 / 3.0;
 
-private static final int MOST_HELD_ROWS = 1 << 20;
+  /**
+   * A few busy keys make all seem fewer. So many even ones would repeat more by twice those rows.
+   */
+  private static final double HOPELESS_REPEAT_RATE = 1 / 3.0;
+
+  private static final int MOST_HELD_ROWS = 1 << 20;
   private static final int FIRST_PAUSE_IN_TRIALS = 8;
   private static final int LONGEST_PAUSE_IN_TRIALS = 128;
 
@@ -120,7 +122,9 @@ private static final int MOST_HELD_ROWS = 1 << 20;
             || (trial.rows() >= 2 * Batch.TARGET_ROWS
                 && trial.keyWeight() >= KEY_BYTES_BEFORE_FIRST_CHECK);
     return !trial.isCommitted()
-        && (trial.rows() >= MOST_HELD_ROWS || (trial.rows() >= 2 * ROWS_BEFORE_FIRST_CHECK && trial.repeatRate() < HOPELESS_REPEAT_RATE)
+        && (trial.rows() >= MOST_HELD_ROWS
+            || (trial.rows() >= 2 * ROWS_BEFORE_FIRST_CHECK
+                && trial.repeatRate() < HOPELESS_REPEAT_RATE)
             || (longEnough && trial.estimatedKeys() > HOPELESS_KEYS));
   }
 

@@ -110,9 +110,11 @@ final class PartialAggregationTrial {
   }
 
   /** The share of recent rows whose keys had been seen. */
-double repeatRate() { return recentRepeats / recentRows; }
+  double repeatRate() {
+    return recentRepeats / recentRows;
+  }
 
-boolean isCommitted() {
+  boolean isCommitted() {
     return committed;
   }
 

@@ -6,8 +6,8 @@ import java.util.Arrays;
  * A hash table for keys of one or two words. A slot is only an id, and the keys lie densely under
  * their ids, so the table of a bucket is sparse and still fits the cache.
  *
- * <p>Whether a key is new cannot be predicted, so no branch depends on it. The probe stops at a
- * slot that is empty or has an equal key, in one test. The key is then written where a new one
+ * <p>Where it cannot be predicted whether a key is new, no branch depends on that. The probe stops
+ * at a slot that is empty or has an equal key, in one test. The key is then written where a new one
  * would go, and counted only if the slot was empty. Only a collision takes the other branch.
  */
 final class CachedKeyIndex implements PackedKeyIndex {
@@ -22,8 +22,11 @@ final class CachedKeyIndex implements PackedKeyIndex {
   /** Each id plus one, or zero if the slot is empty. */
   private final char[] slots;
 
-  /** Whether the last batch had so many new keys that a branch for them would be mispredicted. */
-  private boolean oftenNew = true;
+  /**
+   * Whether the last batch had many new keys and many known ones, so that a branch would be
+   * mispredicted.
+   */
+  private boolean mixed = true;
 
   CachedKeyIndex(int keys) {
     slots = new char[Integer.highestOneBit(SLOTS_PER_KEY * keys - 1) * 2];
@@ -37,17 +40,51 @@ final class CachedKeyIndex implements PackedKeyIndex {
   @Override
   public int insert(long[][] words, int rows, int[] ids, long[][] stored, int size) {
     HashMixer.mix(words, 0, rows, slots.length - 1, ids);
-    int after =
-        words.length == 2
-            ? insertTwoWords(words, rows, ids, stored, size)
-            : oftenNew
-                ? insertOneWord(words[0], rows, ids, stored[0], size)
-                : insertFewNew(words[0], rows, ids, stored[0], size);
-    oftenNew = after - size > rows / 32;
+    int after;
+    if (words.length == 1) {
+      after =
+          mixed
+              ? insertOneWord(words[0], rows, ids, stored[0], size)
+              : insertPredictably(words[0], rows, ids, stored[0], size);
+    } else {
+      after =
+          mixed
+              ? insertTwoWords(words, rows, ids, stored, size)
+              : insertTwoWordsPredictably(words, rows, ids, stored, size);
+    }
+    mixed = Math.min(after - size, rows - (after - size)) > rows / 8;
     return after;
   }
 
-  private int insertFewNew(long[] keys, int rows, int[] ids, long[] known, int size) {
+  private int insertTwoWordsPredictably(
+      long[][] words, int rows, int[] ids, long[][] stored, int size) {
+    char[] table = slots;
+    int mask = table.length - 1;
+    long[] firsts = words[0];
+    long[] seconds = words[1];
+    long[] knownFirsts = stored[0];
+    long[] knownSeconds = stored[1];
+    for (int row = 0; row < rows; row++) {
+      long first = firsts[row];
+      long second = seconds[row];
+      int slot = ids[row];
+      int id = table[slot] - 1;
+      while (id >= 0 && (knownFirsts[id] != first || knownSeconds[id] != second)) {
+        slot = (slot + 1) & mask;
+        id = table[slot] - 1;
+      }
+      if (id < 0) {
+        id = size++;
+        knownFirsts[id] = first;
+        knownSeconds[id] = second;
+        table[slot] = (char) size;
+      }
+      ids[row] = id;
+    }
+    return size;
+  }
+
+  private int insertPredictably(long[] keys, int rows, int[] ids, long[] known, int size) {
     char[] table = slots;
     int mask = table.length - 1;
     for (int row = 0; row < rows; row++) {

@@ -27,14 +27,15 @@ final class NarrowKeyHashIndex extends LinearProbingIndex {
     long[] known = stored[0];
     for (int row = from; row < to; row++) {
       long key = keys[row];
-      int at = slotOf(key, ids[row]);
-      int idAndOne = (int) slots[at] & mask;
-      int empty = (idAndOne - 1) >> 31;
-      known[size] = key;
-      size -= empty;
-      idAndOne |= size & empty;
-      slots[at] = key << idBits | idAndOne;
-      ids[row] = idAndOne - 1;
+      int at = ids[row];
+      while (slots[at] != 0 && slots[at] >>> idBits != key) {
+        at = (at + 1) & mask;
+      }
+      if (slots[at] == 0) {
+        known[size] = key;
+        slots[at] = key << idBits | ++size;
+      }
+      ids[row] = ((int) slots[at] & mask) - 1;
     }
     return size;
   }

@@ -4,7 +4,6 @@ import io.stowage.columns.codec.FastTextHash;
 import io.stowage.columns.compare.ValueComparators;
 import io.stowage.columns.vector.TextEntryBuffer;
 import io.stowage.columns.vector.TextVector;
-import io.stowage.model.layout.KeyHash;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;

@@ -83,7 +83,9 @@ final class TextKeyEncoder implements KeyColumnEncoder {
       return false;
     }
     BitSet used = new BitSet(text.entries().count());
-    Arrays.stream(codes, 0, text.size()).forEach(used::set);
+    for (int row = 0; row < text.size(); row++) {
+      used.set(codes[row]);
+    }
     return used.cardinality() <= text.size() / 2;
   }
 

@@ -113,8 +113,9 @@ public final class HashJoinOperator implements BatchOperator {
         roles.join().keys().stream()
             .filter(key -> roles.join().kind() == JoinKind.INNER && keys.contains(key.on(build)))
             .map(key -> key.on(build.other()));
-    return probe.inBuckets(
-        Stream.concat(keys.stream().filter(probe.columns()::contains), equal).toList()).map(BucketCursor::unbounded);
+    return probe
+        .inBuckets(Stream.concat(keys.stream().filter(probe.columns()::contains), equal).toList())
+        .map(BucketCursor::unbounded);
   }
 
   @Override

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class JoinBuildLoader implements BatchOperator {
   private final Join join;
   private final boolean needsUnmatchable;
+  private final boolean keysOnly;
   private final BatchOperator input;
   private final MemoryReservation memory;
   private final long searchBytesPerRow;
@@ -35,6 +36,8 @@ final class JoinBuildLoader implements BatchOperator {
   JoinBuildLoader(Join join, JoinSide side, BatchOperator input, MemoryReservation memory) {
     this.join = join;
     this.needsUnmatchable = join.kind().keepsUnmatched(side);
+    this.keysOnly =
+        join.kind().isFilter() && side == JoinSide.RIGHT && join.residual().conjuncts().isEmpty();
     this.input = input;
     this.memory = memory;
     this.searchBytesPerRow = JoinSearchIndex.bytesPerRow(join, input.columns());
@@ -70,7 +73,7 @@ final class JoinBuildLoader implements BatchOperator {
 
   /** Makes a table of what has been loaded. */
   JoinHashTable table() {
-    JoinHashTable table = new JoinHashTable(columns(), join.keys().size(), loaded());
+    JoinHashTable table = new JoinHashTable(columns(), join.keys().size(), loaded(), keysOnly);
     loaded.clear();
     memory.resize(table.bytes() + searchBytesPerRow * table.rows().rows());
     return table;

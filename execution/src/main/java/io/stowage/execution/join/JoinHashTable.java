@@ -26,8 +26,13 @@ final class JoinHashTable {
   private final long bytes;
   private final JoinSearchIndex searchIndex = new JoinSearchIndex();
 
-  /** Indexes batches of a {@link JoinInputProjection}. */
-  JoinHashTable(List<Column> columns, int keyCount, List<Batch> batches) {
+  /**
+   * Indexes batches of a {@link JoinInputProjection}.
+   *
+   * @param keysOnly whether probes ask only if a key is there. Their candidates then name no real
+   *     row.
+   */
+  JoinHashTable(List<Column> columns, int keyCount, List<Batch> batches, boolean keysOnly) {
     this.keyCount = keyCount;
     List<DataType> types = ColumnPositions.types(columns);
     if (batches.isEmpty()) {
@@ -41,7 +46,7 @@ final class JoinHashTable {
     int[] ids = new int[all.rows()];
     index =
         new JoinKeyIndex(types.subList(0, keyCount), JoinInputProjection.keys(all, keyCount), ids);
-    if (index.size() == all.rows()) {
+    if (keysOnly || index.size() == all.rows()) {
       rows = all;
       starts = new int[0];
     } else {

@@ -115,7 +115,8 @@ public final class MergeJoinOperator implements BatchOperator {
           new JoinHashTable(
               roles.buildColumns(),
               roles.keyCount(),
-              List.of(build.runs().slice(build.from(), build.to())));
+              List.of(build.runs().slice(build.from(), build.to())),
+              false);
       producer.setBuild(table.rows(), 0, table.rows().rows());
       finder = table.finder();
     }

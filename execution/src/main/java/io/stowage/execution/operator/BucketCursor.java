@@ -8,12 +8,19 @@ public interface BucketCursor {
   /** The bucket of the batch that was returned last. A bucket that has been left never returns. */
   long bucket();
 
-/** No bucket has more rows than this. Like the next, it is asked before the first batch. */
-default long mostRows() { return Long.MAX_VALUE; }
+  /** No bucket has more rows than this. Like the next, it is asked before the first batch. */
+  default long mostRows() {
+    return Long.MAX_VALUE;
+  }
 
-/** No bucket takes more memory than about this as vectors. */
-default long mostBytes() { return Long.MAX_VALUE; }
+  /** No bucket takes more memory than about this as vectors. */
+  default long mostBytes() {
+    return Long.MAX_VALUE;
+  }
 
-/** The same buckets, for an operator that may make their rows more or wider. */
-default BucketCursor unbounded() { return this::bucket; }
+  /** The same buckets, for an operator that may make their rows more or wider. */
+  @SuppressWarnings("UnnecessaryMethodReference") // The new object has none of the bounds.
+  default BucketCursor unbounded() {
+    return this::bucket;
+  }
 }

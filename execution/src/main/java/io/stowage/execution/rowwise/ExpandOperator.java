@@ -44,7 +44,9 @@ public final class ExpandOperator extends SingleInputOperator {
 
   @Override
   public Optional<BucketCursor> inBuckets(List<Column> keys) {
-    return input.inBuckets(keys.stream().filter(keptColumns::contains).toList()).map(BucketCursor::unbounded);
+    return input
+        .inBuckets(keys.stream().filter(keptColumns::contains).toList())
+        .map(BucketCursor::unbounded);
   }
 
   @Override

@@ -73,7 +73,9 @@ public final class ProjectOperator extends SingleInputOperator {
 
   @Override
   public Optional<BucketCursor> inBuckets(List<Column> keys) {
-    return input.inBuckets(keys.stream().filter(kept::contains).toList()).map(BucketCursor::unbounded);
+    return input
+        .inBuckets(keys.stream().filter(kept::contains).toList())
+        .map(BucketCursor::unbounded);
   }
 
   @Override

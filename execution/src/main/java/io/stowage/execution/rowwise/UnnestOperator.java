@@ -64,7 +64,9 @@ public final class UnnestOperator extends SingleInputOperator {
 
   @Override
   public Optional<BucketCursor> inBuckets(List<Column> keys) {
-    return input.inBuckets(keys.stream().filter(plan.kept()::contains).toList()).map(BucketCursor::unbounded);
+    return input
+        .inBuckets(keys.stream().filter(plan.kept()::contains).toList())
+        .map(BucketCursor::unbounded);
   }
 
   @Override

@@ -81,13 +81,24 @@ public final class TestOperatorStreams {
 
       @Override
       public Optional<BucketCursor> inBuckets(List<Column> keys) {
-        BucketCursor bounded = new BucketCursor() {
-@Override public long bucket() { return buckets.size(); }
+        BucketCursor bounded =
+            new BucketCursor() {
+              @Override
+              public long bucket() {
+                return buckets.size();
+              }
 
-@Override public long mostRows() { return rows.size(); }
+              @Override
+              public long mostRows() {
+                return rows.size();
+              }
 
-@Override public long mostBytes() { return Batch.ofRows(types(), rows).expandedBytes(); } };
-return Optional.of(samples.below(2) == 0 ? bounded : bounded.unbounded())
+              @Override
+              public long mostBytes() {
+                return Batch.ofRows(types(), rows).expandedBytes();
+              }
+            };
+        return Optional.of(samples.below(2) == 0 ? bounded : bounded.unbounded())
             .filter(_ -> keys.contains(columns.getFirst()));
       }
 

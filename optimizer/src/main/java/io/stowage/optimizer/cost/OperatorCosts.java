@@ -58,7 +58,7 @@ public final class OperatorCosts {
   }
 
   /** Runs are merged by a radix sort, which takes little longer for many than for two. */
-public static double merge(OutputEstimate rows, double runs) {
+  public static double merge(OutputEstimate rows, double runs) {
     return runs <= 1 ? 0 : rows.rows() * (COMPARISON + log2(runs)) + copy(rows);
   }
 

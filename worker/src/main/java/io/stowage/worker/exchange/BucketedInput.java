@@ -1,6 +1,5 @@
 package io.stowage.worker.exchange;
 
-import java.util.Arrays;
 import io.stowage.columns.row.RowPacker;
 import io.stowage.columns.row.RowPage;
 import io.stowage.columns.row.RowUnpacker;
@@ -20,6 +19,7 @@ import io.stowage.worker.output.BlockRows;
 import io.stowage.worker.output.BucketingPacker;
 import io.stowage.worker.output.RowBuckets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -190,22 +190,32 @@ final class BucketedInput implements BucketCursor, CloseableResource {
   }
 
   @Override
-public long mostRows() { return largest((page, from) -> page.start(from + step) - page.start(from)); }
+  public long mostRows() {
+    return largest((page, from) -> page.start(from + step) - page.start(from));
+  }
 
-@Override
-public long mostBytes() { return largest((page, from) -> page.expandedBytes(page.start(from), page.start(from + step))); }
+  @Override
+  public long mostBytes() {
+    return largest((page, from) -> page.expandedBytes(page.start(from), page.start(from + step)));
+  }
 
-private interface SliceSize { long of(RowPage page, int firstBucket); }
+  private interface SliceSize {
+    long of(RowPage page, int firstBucket);
+  }
 
-private long largest(SliceSize size) {
- long[] totals = new long[Math.ceilDiv(end - bucket, step)];
- for (int p = 0; p < pages.size(); p++) {
-   for (int merged = (firstBuckets[p] - bucket) / step; merged <= (lastBuckets[p] - bucket) / step; merged++) { totals[merged] += size.of(pages.get(p), bucket + merged * step); }
- }
- return Arrays.stream(totals).max().orElse(0);
-}
+  private long largest(SliceSize size) {
+    long[] totals = new long[Math.ceilDiv(end - bucket, step)];
+    for (int p = 0; p < pages.size(); p++) {
+      for (int merged = (firstBuckets[p] - bucket) / step;
+          merged <= (lastBuckets[p] - bucket) / step;
+          merged++) {
+        totals[merged] += size.of(pages.get(p), bucket + merged * step);
+      }
+    }
+    return Arrays.stream(totals).max().orElse(0);
+  }
 
-@Nullable Batch next(RowUnpacker unpacker, VectorArena arena) {
+  @Nullable Batch next(RowUnpacker unpacker, VectorArena arena) {
     for (; bucket < end; bucket += step, page = 0) {
       for (; page < pages.size(); page++, taken = 0) {
         if (lastBuckets[page] < bucket || firstBuckets[page] >= bucket + step) {

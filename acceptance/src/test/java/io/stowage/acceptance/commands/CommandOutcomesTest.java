@@ -1,4 +1,6 @@
 package io.stowage.acceptance.commands;
+import io.stowage.cli.night.RerunRequest;
+import io.stowage.cli.night.NightPlan;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -252,14 +254,14 @@ final class CommandOutcomesTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"SET search_path = yard, public;", "CREATE VIEW stock AS SELECT 2 AS k;"})
-  void aFailedJobRunsAgainOnlyOnceTheNightHasChanged(String correction) throws Exception {
+  void aFailedJobRunsAgainUntilItIsDone(String correction) throws Exception {
     cluster.execute("CREATE SCHEMA yard; CREATE TABLE yard.stock AS SELECT 2 AS k");
     String night = "INSERT INTO t TABLE stock;";
     String failures = "SELECT count(*) FROM system.jobs WHERE state = 'failed'";
     for (String unchanged : List.of(night, night, "insert into t table stock")) {
       assertThat(monday(unchanged).out()).contains("[42P01]");
-      assertThat(cluster.column(failures)).containsExactly("1");
-    }
+      }
+assertThat(cluster.column(failures)).containsExactly("3");
 
     monday(correction + night).succeeded();
     monday(correction + night + "SET broadcast = off; TABLE t").succeeded();
@@ -385,16 +387,11 @@ final class CommandOutcomesTest {
     var coordinators = new CoordinatorConnector(List.of(URI.create(cluster.url())));
     try (var submitter = new RetryingJobSubmitter(coordinators, Duration.ZERO)) {
       var jobs = JobFileParser.parse("f", "/f", night);
-      var history = new NightHistory("n", jobs, Map.of());
-      var steps =
-          JobDependencyGraph.of(
-              jobs,
-              submitter.clusterNames(),
-              _ -> new IcebergIdentities.Identity.Unknown(),
-              history);
-      var endings =
+      var graph = JobDependencyGraph.of(jobs, submitter.clusterNames(), _ -> new IcebergIdentities.Identity.Unknown());
+var plan = NightPlan.of("n", false, graph, new RerunRequest(List.of(), true), submitter);
+var endings =
           CompletableFuture.supplyAsync(
-              () -> new JobGraphRunner(history, submitter, 1, _ -> {}).run(steps));
+              () -> new JobGraphRunner(submitter, 1, false, _ -> {}).run(plan));
       while (cluster.column("SELECT id FROM system.jobs WHERE state = 'running'").isEmpty()) {
         assertThat(endings).isNotDone();
       }

@@ -1,4 +1,9 @@
 package io.stowage.cli.command;
+import java.util.LinkedHashMap;
+import io.stowage.cli.night.NightGraphNotes;
+import java.util.Locale;
+import io.stowage.cli.night.NightPlan;
+import java.util.Optional;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -55,7 +60,7 @@ public final class RunJobFilesCommand extends CliSubcommand {
       names = "--night",
       paramLabel = "NAME",
       description =
-          "Names the job keys. Run again under its name within a day, a night repeats no job that has ended.")
+          "Names the night. Run again under its name, it repeats only the jobs that failed or whose inputs have changed.")
   String name = "night-" + UUID.randomUUID();
 
   @Option(
@@ -64,7 +69,9 @@ public final class RunJobFilesCommand extends CliSubcommand {
       description = "Fills each $${NAME} in the files with the value, as it is.")
   Map<String, String> parameters = new HashMap<>();
 
-  @Mixin ScriptText scriptText;
+  @Mixin NightOptions options;
+
+@Mixin ScriptText scriptText;
 
   @Mixin ProgressOption progressOption;
 
@@ -74,40 +81,79 @@ public final class RunJobFilesCommand extends CliSubcommand {
     require(
         files.stream().map(RunJobFilesCommand::realPath).distinct().count() == files.size(),
         "A file is named twice.");
-    List<ScriptJob> jobs = new ArrayList<>();
+    require(isNamed() || options.forced.isEmpty(), "With --rerun, name the --night.");
+    Map<Path, String> texts = new LinkedHashMap<>();
     for (Path file : files) {
-      String text = ScriptParameters.fill(file.toString(), scriptText.read(file), parameters);
-      jobs.addAll(JobFileParser.parse(file.toString(), realPath(file).toString(), text));
+      texts.put(file, scriptText.read(file));
     }
-    try (var submitter = new RetryingJobSubmitter(target.coordinators(), PATIENCE)) {
-      boolean mayBeResumed = spec.commandLine().getParseResult().hasMatchedOption("--night");
-      var history =
-          new NightHistory(name, jobs, mayBeResumed ? submitter.statesOf(name) : Map.of());
-      List<JobWithDependencies> steps =
-          JobDependencyGraph.of(
-              jobs,
-              submitter.clusterNames(),
-              new IcebergIdentityLookup(target.coordinators()),
-              history);
-      out().printf("Running %d jobs as %s%n", jobs.size(), name);
-      Multiset<JobEndState> endings = HashMultiset.create(run(steps, history, submitter));
-      out()
-          .printf(
-              "%d done, %d failed, %d skipped%n",
-              endings.count(JobEndState.DONE),
-              endings.count(JobEndState.FAILED),
-              endings.count(JobEndState.SKIPPED));
-      if (endings.contains(JobEndState.UNKNOWN)) {
-        out()
-            .printf(
-                "%d unknown, which may be published yet. To find out, run again with --night %s%n",
-                endings.count(JobEndState.UNKNOWN), name);
+    List<NightOptions.BackfillDay> days = options.days();
+    // A mistake in the files is reported without a cluster.
+    List<ScriptJob> first = jobsIn(texts, days.stream().findFirst());
+    if (days.isEmpty()) {
+      return runNight(name, first) ? OK : CommandLine.ExitCode.SOFTWARE;
+    }
+    for (NightOptions.BackfillDay day : days) {
+      if (!runNight(name + "@" + day.date(), jobsIn(texts, Optional.of(day)))) {
+        out().printf("The backfill has stopped at %s. To go on, run it again with --night %s%n", day.date(), name);
+        return CommandLine.ExitCode.SOFTWARE;
       }
-      return endings.count(JobEndState.DONE) == jobs.size() ? OK : CommandLine.ExitCode.SOFTWARE;
+    }
+    return OK;
+  }
+
+  private boolean isNamed() {
+    return spec.commandLine().getParseResult().hasMatchedOption("--night");
+  }
+
+  private List<ScriptJob> jobsIn(Map<Path, String> texts, Optional<NightOptions.BackfillDay> day) {
+    Map<String, String> values = new HashMap<>(parameters);
+    day.ifPresent(it -> {
+      String placeholder = "${" + it.parameter() + "}";
+      require(texts.values().stream().anyMatch(text -> text.contains(placeholder)), "No file has " + placeholder + ", so every date would do the same.");
+      values.put(it.parameter(), it.date());
+    });
+    List<ScriptJob> jobs = new ArrayList<>();
+    texts.forEach((file, text) -> jobs.addAll(JobFileParser.parse(file.toString(), realPath(file).toString(), ScriptParameters.fill(file.toString(), text, values))));
+    return jobs;
+  }
+
+  /** Returns whether all its jobs are done. */
+  private boolean runNight(String night, List<ScriptJob> jobs) throws IOException, SQLException {
+    try (var submitter = new RetryingJobSubmitter(target.coordinators(), PATIENCE)) {
+      options.applyTo(submitter);
+      var graph = JobDependencyGraph.of(jobs, submitter.clusterNames(), new IcebergIdentityLookup(target.coordinators()));
+      NightPlan plan = NightPlan.of(night, isNamed(), graph, options.request(), submitter);
+      if (options.dryRun) {
+        plan.jobs().forEach(this::announce);
+        out().printf("%d of %d jobs would run as %s%n", plan.jobs().stream().filter(NightPlan.PlannedNightJob::runs).count(), jobs.size(), night);
+        return true;
+      }
+      out().printf("Running %d jobs as %s%n", jobs.size(), night);
+      plan.jobs().stream().filter(job -> job.action() == NightPlan.JobAction.RERUN).forEach(this::announce);
+      if (isNamed()) {
+        NightGraphNotes.leave(plan, concurrency, submitter);
+      }
+      Multiset<JobEndState> endings = HashMultiset.create(run(plan, submitter));
+      summarize(endings);
+      return endings.count(JobEndState.DONE) == jobs.size();
     }
   }
 
-  /** A pipe has no real path, and a missing file is reported when it is read. */
+  private void announce(NightPlan.PlannedNightJob job) {
+    out().printf("%s %s: %s%n", job.action().name().toLowerCase(Locale.ROOT), job.step().job().title(), job.reason());
+  }
+
+  private void summarize(Multiset<JobEndState> endings) {
+    out().printf("%d done, %d failed, %d skipped%n", endings.count(JobEndState.DONE), endings.count(JobEndState.FAILED), endings.count(JobEndState.SKIPPED));
+    if (endings.contains(JobEndState.STALE)) {
+      out().printf("%d stale, which cannot run again. To leave them as they are, add --ignore-changes%n", endings.count(JobEndState.STALE));
+    }
+    if (endings.contains(JobEndState.UNKNOWN)) {
+      out().printf("%d unknown, which may be published yet. To find out, run again with --night %s%n", endings.count(JobEndState.UNKNOWN), name);
+    }
+  }
+
+/** A pipe has no real path, and a missing file is reported when it is read. */
   private static Path realPath(Path file) {
     try {
       return file.toRealPath();
@@ -117,7 +163,8 @@ public final class RunJobFilesCommand extends CliSubcommand {
   }
 
   private List<JobEndState> run(
-      List<JobWithDependencies> jobs, NightHistory history, RetryingJobSubmitter submitter) {
+      NightPlan plan, RetryingJobSubmitter submitter) {
+List<NightPlan.PlannedNightJob> jobs = plan.jobs();
     AtomicInteger ended = new AtomicInteger();
     try (ProgressLine bar = progressOption.line(spec)) {
       IntConsumer show =
@@ -127,14 +174,12 @@ public final class RunJobFilesCommand extends CliSubcommand {
                   "%,d of %,d jobs have ended".formatted(count, jobs.size()));
       show.accept(0);
       return new JobGraphRunner(
-              history,
-              submitter,
-              concurrency,
+              submitter, concurrency, isNamed(),
               line -> {
                 bar.printAbove(out(), line);
                 show.accept(ended.incrementAndGet());
               })
-          .run(jobs);
+          .run(plan);
     }
   }
 }

@@ -67,7 +67,10 @@ final class ExternalFileOrder {
         .filter(other -> writesFor(job, other) || writesFor(other, job));
   }
 
-  private Stream<Integer> before(int job) {
+  /** Whether a later job writes files that this one touches. */
+boolean isOverwrittenFrom(int job) { return orderedAfter(job).anyMatch(other -> writesFor(other, job)); }
+
+private Stream<Integer> before(int job) {
     return urls.keySet().stream().takeWhile(other -> urls.containsKey(job) && other < job);
   }
 

@@ -50,6 +50,8 @@ public final class JobDependencyGraph {
       Set<Integer> follows,
       Set<Integer> readers,
       Set<Integer> turn) {
+/** All the jobs that must have ended before it starts. */
+Set<Integer> awaited() { return Sets.union(Sets.union(needs, follows), turn); }
     /**
      * The jobs without which this one must not run. It would read or write the wrong rows, or
      * change those that another has yet to read, once it is corrected and the night is resumed.
@@ -102,53 +104,44 @@ public final class JobDependencyGraph {
     new TreeSet<>(writers.keySet()).forEach(this::noteEarlyReads);
   }
 
-  /** Returns the jobs with their dependencies, in topological order. */
-  public static List<JobWithDependencies> of(
+  public static JobDependencyGraph of(
       List<ScriptJob> jobs,
       ClusterNames cluster,
-      Function<IcebergTableReference, IcebergIdentities.Identity> identityOf,
-      NightHistory history) {
+      Function<IcebergTableReference, IcebergIdentities.Identity> identityOf) {
     IcebergIdentities icebergTables = new IcebergIdentities(jobs, identityOf);
     JobDependencyGraph order = new JobDependencyGraph(jobs, cluster, icebergTables);
     order.breakCycles();
     icebergTables.possibleAliases().forEach(order::keepOrderGiven);
     order.awaited.keySet().forEach(order::requireNoDrop);
-    order.requireResumable(history);
-    return order.steps();
+    return order;
   }
 
-  /**
-   * A job that is new, or corrected so that it names other tables, cannot take its place before one
-   * that is done. Only jobs that add rows to one table may change places, and queries, whose rows
-   * nobody reads.
-   */
-  private void requireResumable(NightHistory history) {
-    Set<Integer> done =
-        IntStream.range(0, jobs.size())
-            .filter(job -> jobs.get(job).isWrite() && history.isDone(jobs.get(job)))
-            .boxed()
-            .collect(Collectors.toSet());
-    for (int job = 0; job < jobs.size() && !done.isEmpty(); job++) {
-      if (done.contains(job) || !jobs.get(job).isWrite() || jobs.get(job).key().isPresent()) {
-        continue;
-      }
-      Optional<Integer> later = mustComeAfter(job).filter(done::contains).findFirst();
-      if (later.isPresent()) {
-        throw new StowageException(
-            SqlState.FEATURE_NOT_SUPPORTED,
-            ("%s must run before %s, which an earlier run of this night has done. To run it on the"
-                    + " tables as they are now, move it behind that job")
-                .formatted(jobs.get(job).origin(), jobs.get(later.get()).origin()));
-      }
-    }
-  }
+  List<ScriptJob> jobs() { return jobs; }
 
-  /** The jobs that would change this one's result if they came first, or whose results it would. */
-  private Stream<Integer> mustComeAfter(int job) {
+ScriptObjectUse objects() { return objects; }
+
+/** In the order given. */
+List<Integer> writersOf(String object) { return writers.get(object); }
+
+/** Whether the night itself goes on to change files or Iceberg tables that a job reads. */
+boolean overwritesExternalInputOf(int job) {
+  return files.isOverwrittenFrom(job) || objects.queriedBy(job).stream().flatMap(object -> laterWriters(job, object)).anyMatch(writer -> jobs.get(writer).statements().getFirst().writesOutside());
+}
+
+/** The jobs that change an object after the version that a job reads, which may include itself. */
+Stream<Integer> laterWriters(int job, String object) {
+  int version = source(job, object).orElse(-1);
+  return writers.get(object).stream().filter(writer -> writer > version);
+}
+
+/** All jobs, each after those that it waits for. */
+Iterable<Integer> inOrder() { return topologicalOrder(IntStream.range(0, jobs.size()).boxed().toList()); }
+
+/** The jobs that would change this one's result if they came first, or whose results it would. */
+  Stream<Integer> mustComeAfter(int job) {
     Stream.Builder<Integer> later = Stream.builder();
     for (String object : objects.queriedBy(job)) {
-      int version = source(job, object).orElse(-1);
-      writers.get(object).stream().filter(writer -> writer > version).forEach(later);
+      laterWriters(job, object).forEach(later);
     }
     for (String object : objects.changedBy(job)) {
       readers.get(object).stream()
@@ -281,11 +274,12 @@ public final class JobDependencyGraph {
         job -> job <= firstWriter && objects.queriesBeforeWriting(job, object));
   }
 
-  private List<JobWithDependencies> steps() {
+  /** The jobs with their dependencies, in topological order. */
+public List<JobWithDependencies> steps() {
     List<JobWithDependencies> steps = new ArrayList<>();
     Map<Integer, Integer> positions = new HashMap<>();
     int lastSystemReader = -1;
-    for (int job : topologicalOrder(IntStream.range(0, jobs.size()).boxed().toList())) {
+    for (int job : inOrder()) {
       positions.put(job, steps.size());
       // A reader of system tables runs alone. This follows the final order, so it adds no cycle.
       int end = systemReaders.contains(job) ? steps.size() : lastSystemReader + 1;
@@ -311,7 +305,7 @@ public final class JobDependencyGraph {
         .depthFirstPostOrder(last);
   }
 
-  private Set<Integer> needs(int job) {
+  Set<Integer> needs(int job) {
     Set<Integer> needs = new TreeSet<>();
     read.get(job).forEach(object -> source(job, object).ifPresent(needs::add));
     changed.get(job).forEach(object -> writerBefore(job, object).ifPresent(needs::add));
@@ -361,7 +355,7 @@ public final class JobDependencyGraph {
    * The writer whose output a job reads. It is empty if the job reads the object as it was before
    * the run.
    */
-  private Optional<Integer> source(int job, String object) {
+  Optional<Integer> source(int job, String object) {
     return writerBefore(job, object)
         .or(() -> Optional.ofNullable(awaited.get(new Read(job, object))));
   }

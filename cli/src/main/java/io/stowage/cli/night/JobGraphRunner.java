@@ -1,10 +1,18 @@
 package io.stowage.cli.night;
+import java.util.Queue;
+import com.google.common.collect.ArrayListMultimap;
+import java.util.Comparator;
+import io.stowage.model.error.StowageException;
+import java.util.PriorityQueue;
+import io.stowage.model.error.SqlState;
+import java.util.Optional;
+import com.google.common.collect.ListMultimap;
 
 import io.stowage.cli.client.SqlErrorClassifier;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.List;
+import java.util.List;import java.util.concurrent.CompletionService;import java.util.concurrent.ExecutorCompletionService;import com.google.common.util.concurrent.Futures;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -15,21 +23,21 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * Runs a graph of jobs, each as soon as the jobs that it depends on have ended.
+ * Runs a graph of jobs, each as soon as the jobs that it depends on have ended. Of those that are ready, the one with the longest chain behind it goes first.
  *
- * @param history gives the job keys, under which nothing is repeated
+ * @param takesNotes whether a later run may need to know what the jobs have read
  * @param progress receives one line for each job that ends
  */
 public record JobGraphRunner(
-    NightHistory history,
     RetryingJobSubmitter submitter,
-    int concurrency,
-    Consumer<String> progress) {
+    int concurrency, boolean takesNotes, Consumer<String> progress) {
   /** How a job ended. */
   public enum JobEndState {
     DONE,
     FAILED,
-    /** The cluster did not say whether it was published. It may be yet. */
+/** It was done, but its inputs have changed since, and it cannot run again. */
+STALE,
+/** The cluster did not say whether it was published. It may be yet. */
     UNKNOWN,
     /** Not sent, because a job that it needs is not done. */
     SKIPPED
@@ -37,65 +45,91 @@ public record JobGraphRunner(
 
   private record Result(JobEndState ending, String detail) {}
 
-  public List<JobEndState> run(List<JobDependencyGraph.JobWithDependencies> steps) {
-    List<CompletableFuture<JobEndState>> endStates = new ArrayList<>();
-    AtomicInteger ended = new AtomicInteger();
-    try (ExecutorService threads =
-        Executors.newFixedThreadPool(concurrency, Thread.ofVirtual().factory())) {
-      for (JobDependencyGraph.JobWithDependencies step : steps) {
-        List<CompletableFuture<JobEndState>> needed =
-            step.prerequisites().stream().map(endStates::get).toList();
-        CompletableFuture<?>[] awaited =
-            Stream.of(step.needs(), step.follows(), step.turn())
-                .flatMap(Set::stream)
-                .map(endStates::get)
-                .toArray(CompletableFuture<?>[]::new);
-        endStates.add(
-            CompletableFuture.allOf(awaited)
-                .thenApplyAsync(
-                    _ ->
-                        needed.stream().allMatch(need -> need.join() == JobEndState.DONE)
-                            ? submit(step.job())
-                            : new Result(
-                                JobEndState.SKIPPED, "a job that must come before it is not done"),
-                    threads)
-                .thenApply(
-                    result -> {
-                      progress.accept(
-                          "[%d/%d] %s %s: %s"
-                              .formatted(
-                                  ended.incrementAndGet(),
-                                  steps.size(),
-                                  result.ending().name().toLowerCase(Locale.ROOT),
-                                  step.job().title(),
-                                  result.detail()));
-                      return result.ending();
-                    }));
+private static final Result SKIPPED = new Result(JobEndState.SKIPPED, "a job that must come before it is not done");
+
+  private record EndedJob(int position, Result result) {}
+
+  public List<JobEndState> run(NightPlan plan) {
+    List<NightPlan.PlannedNightJob> jobs = plan.jobs();
+    long[] chains = plan.chainMillis();
+    Queue<Integer> ready = new PriorityQueue<>(Comparator.<Integer>comparingLong(job -> -chains[job]).thenComparing(job -> job));
+    ListMultimap<Integer, Integer> waiters = ArrayListMultimap.create();
+    int[] awaited = new int[jobs.size()];
+    for (int job = 0; job < jobs.size(); job++) {
+      for (int other : jobs.get(job).step().awaited()) {
+        waiters.put(other, job);
+        awaited[job]++;
       }
-      return endStates.stream().map(CompletableFuture::join).toList();
+      if (awaited[job] == 0) {
+        ready.add(job);
+      }
+    }
+    JobEndState[] endings = new JobEndState[jobs.size()];
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      CompletionService<EndedJob> running = new ExecutorCompletionService<>(threads);
+      for (int started = 0, ended = 0; ended < jobs.size(); ) {
+        for (; started - ended < concurrency && !ready.isEmpty(); started++) {
+          int job = ready.remove();
+          boolean mayRun = jobs.get(job).step().prerequisites().stream().allMatch(need -> endings[need] == JobEndState.DONE);
+          var _ = running.submit(() -> new EndedJob(job, mayRun ? resultOf(jobs.get(job)) : SKIPPED));
+        }
+        EndedJob next = nextOf(running);
+        endings[next.position()] = next.result().ending();
+        progress.accept("[%d/%d] %s %s: %s".formatted(++ended, jobs.size(), next.result().ending().name().toLowerCase(Locale.ROOT),
+            jobs.get(next.position()).step().job().title(), next.result().detail()));
+        for (int waiter : waiters.get(next.position())) {
+          if (--awaited[waiter] == 0) {
+            ready.add(waiter);
+          }
+        }
+      }
+    }
+    return List.of(endings);
+  }
+
+  private static EndedJob nextOf(CompletionService<EndedJob> running) {
+    try {
+      return Futures.getUnchecked(running.take());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new StowageException(SqlState.QUERY_CANCELED, "the night was interrupted", e);
     }
   }
 
-  private Result submit(ScriptJob job) {
-    if (job.leavesKeyFree() && history.isDone(job)) {
+  /** A job that is done is sent all the same while its key lasts, which checks its settings. */
+  private Result resultOf(NightPlan.PlannedNightJob planned) {
+    ScriptJob job = planned.step().job();
+    Optional<NightHistory.EarlierJob> expired = planned.earlier().filter(it -> it.keyMayHaveExpired() && job.key().isEmpty());
+    if (planned.action() == NightPlan.JobAction.STALE) {
+      return new Result(JobEndState.STALE, planned.reason());
+    }
+    if (!planned.runs() && job.key().isEmpty() && (job.leavesKeyFree() || expired.isPresent())) {
       return new Result(JobEndState.DONE, "in an earlier run");
     }
+    if (expired.filter(NightHistory.EarlierJob::isInDoubt).isPresent()) {
+      return new Result(JobEndState.UNKNOWN, "the output of job %d may exist".formatted(expired.get().id()));
+    }
+    boolean isRerun = job.key().isEmpty() && NightHistory.isKeyOfRerun(planned.key());
+    return submit(isRerun ? job.replacing() : job, planned.key(), takesNotes && planned.runs() && job.key().isEmpty());
+  }
+
+  private Result submit(ScriptJob job, String key, boolean notesInputs) {
     long start = System.nanoTime();
     try {
-      long rows = submitter.submit(job, history.keyOf(job));
-      if (job.leavesKeyFree() && job.key().isEmpty()) {
-        submitter.note(history.keyOf(job), "a transaction of this night has only read");
+      if (notesInputs) {
+        submitter.noteInputs(job, key);
       }
-      return new Result(
+      long rows = submitter.submit(job, key);
+      if (job.leavesKeyFree() && job.key().isEmpty()) {
+        submitter.note(key, "a transaction of this night has only read");
+      }
+return new Result(
           JobEndState.DONE,
           String.format(Locale.ROOT, "%,d rows, %.2f s", rows, (System.nanoTime() - start) / 1e9));
     } catch (SQLException e) {
       if (SqlErrorClassifier.leavesOutcomeUnknown(e)) {
         return new Result(JobEndState.UNKNOWN, SqlErrorClassifier.describe(e));
       }
-      history
-          .noteOfFailure(job)
-          .ifPresent(key -> submitter.note(key, "a job of this night has failed"));
       return new Result(JobEndState.FAILED, SqlErrorClassifier.describe(e));
     } catch (IOException e) {
       return new Result(JobEndState.FAILED, e.toString());

@@ -1,62 +1,72 @@
 package io.stowage.cli.night;
-
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.hash.Hasher;
-import com.google.common.hash.Hashing;
-import io.stowage.model.error.SqlState;
-import io.stowage.model.error.StowageException;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
+import java.time.Instant;
+import java.util.regex.Matcher;
+import java.util.Comparator;
+import java.util.regex.Pattern;
 
 /**
- * What earlier runs under a night's name have done, and so under which key each job is sent.
- *
- * <p>A key keeps its failure. But a job may be corrected without a change to its own words, by an
- * earlier SET or CREATE. So a run notes with which edition of the files a job has failed, and a run
- * of another edition gives that job its next key:
+ * What earlier runs under a night's name have done, and so under which key each job is sent. A key
+ * keeps its outcome, so a job that is to run again gets its next key:
  *
  * <pre>
- * monday/1f-0          failed   the job
- * monday/1f-0@77c2     done     the note, which is a query that does nothing
- * monday/1f-0/2        done     the job, once the files have changed
+ * monday/1f-0           failed   its file was late
+ * monday/1f-0/2#77c2    done     a note of the files' fingerprint, which is a query that does nothing
+ * monday/1f-0/2         done
+ * monday/1f-0/rerun-3   done     after the file was corrected
  * </pre>
  */
 public final class NightHistory {
-  /** A row of {@code system.jobs}. Its error code is empty if it has none. */
-  public record EarlierJob(String state, String errorCode) {
-    private static final EarlierJob NONE = new EarlierJob("", "");
+  /**
+   * A row of {@code system.jobs}.
+   *
+   * @param errorCode empty if it has none
+   * @param inputs the versions of tables that it read, as in {@code scans@17, rates@9}
+   * @param keyMayHaveExpired if so, sending it again could run it again
+   */
+  public record EarlierJob(long id, String key, String state, String errorCode, Instant submitted, String inputs, boolean keyMayHaveExpired) {
+    boolean isDone() {
+      return state.equals("done");
+    }
 
     /** One whose output may exist does not count, since under its next key it could write twice. */
     private boolean hasFailed() {
-      return FAILED.contains(state)
-          && !errorCode.equals(SqlState.STATEMENT_COMPLETION_UNKNOWN.code());
+      return (state.equals("failed") || state.equals("cancelled")) && !isInDoubt();
+    }
+
+    boolean isInDoubt() {
+      return errorCode.equals(SqlState.STATEMENT_COMPLETION_UNKNOWN.code());
+    }
+
+    boolean isUnfinished() {
+      return state.equals("queued") || state.equals("running");
     }
   }
 
-  private static final Set<String> FAILED = Set.of("failed", "cancelled");
-  private static final String NOTE = "@";
+  private static final String RERUN = "/rerun-";
+  private static final Pattern LATER_KEY = Pattern.compile("(/|" + RERUN + ")(\\d{1,9})");
+  private static final String NOTE = "#";
 
   private final String name;
-  private final String edition;
-  private final NavigableMap<String, EarlierJob> states;
+  private final NavigableMap<String, EarlierJob> states = new TreeMap<>();
+  private final Set<Long> ids = new HashSet<>();
 
-  /** {@code states} has those of the night's jobs in {@code system.jobs}, by their keys. */
-  public NightHistory(String name, List<ScriptJob> jobs, Map<String, EarlierJob> states) {
+  /** {@code earlier} has the jobs under the night's keys, in the order of their ids. */
+  public NightHistory(String name, List<ScriptJob> jobs, List<EarlierJob> earlier) {
     this.name = name;
-    this.states = new TreeMap<>(states);
-    requireNoOlderKeys(jobs);
-    Hasher hasher = Hashing.murmur3_128().newHasher();
-    for (ScriptJob job : jobs) {
-      hasher.putString(job.identity(), UTF_8);
-      job.settings().forEach(setting -> hasher.putString(setting.text(), UTF_8));
+    for (EarlierJob job : earlier) {
+      states.put(job.key(), job);
+      ids.add(job.id());
     }
-    edition = Long.toHexString(hasher.hash().asLong());
+    requireNoOlderKeys(jobs);
+  }
+
+  /** Whether a key is that of a job of any night. */
+  static boolean isKeyOfNight(String key) {
+    return key.matches("(?s).*/\\p{XDigit}{32}-\\d+(" + LATER_KEY + ")?");
+  }
+
+  static boolean isKeyOfRerun(String key) {
+    return key.matches("(?s).*" + RERUN + "\\d+");
   }
 
   /** The release before version 5 made its keys otherwise, so its jobs would all run again. */
@@ -71,42 +81,67 @@ public final class NightHistory {
     }
   }
 
-  String keyOf(ScriptJob job) {
-    return job.key().orElseGet(() -> derivedKeyOf(job));
+
+  boolean isEmpty() {
+    return keysAfter(name + "/").isEmpty();
   }
 
-  /** A key that a file gives may be that of another night, and so says nothing of this one. */
-  boolean isDone(ScriptJob job) {
-    return job.key().isEmpty()
-        && states.getOrDefault(keyOf(job), EarlierJob.NONE).state().equals("done");
+  boolean has(long jobId) {
+    return ids.contains(jobId);
   }
 
-  /** The key of the note for a job that has just failed, unless it had failed before. */
-  Optional<String> noteOfFailure(ScriptJob job) {
-    String key = keyOf(job);
-    return Optional.of(key + NOTE + edition)
-        .filter(_ -> job.key().isEmpty() && !hasFailed(key) && !isDone(job));
+  /** The key for this run. Unless the job is to run {@code again}, one that is done keeps its key. */
+  String keyOf(ScriptJob job, boolean again) {
+    if (job.key().isPresent()) {
+      return job.key().get();
+    }
+    Map.Entry<Integer, EarlierJob> last = sendingsOf(job).lastEntry();
+    if (last == null) {
+      return firstKeyOf(job) + (again ? RERUN + 2 : "");
+    }
+    EarlierJob latest = last.getValue();
+    if (!latest.hasFailed() && !(again && latest.isDone())) {
+      return latest.key();
+    }
+    return firstKeyOf(job) + (again || isKeyOfRerun(latest.key()) ? RERUN : "/") + (last.getKey() + 1);
   }
 
-  private String derivedKeyOf(ScriptJob job) {
-    String first = name + "/" + job.identity();
-    int latest =
-        keysAfter(first + "/").stream()
-            .map(key -> key.substring(first.length() + 1))
-            .filter(rest -> rest.matches("\\d{1,9}"))
-            .mapToInt(Integer::parseInt)
-            .max()
-            .orElse(1);
-    String key = latest == 1 ? first : first + "/" + latest;
-    boolean isCorrected =
-        hasFailed(key)
-            && !keysAfter(key + NOTE).isEmpty()
-            && !states.containsKey(key + NOTE + edition);
-    return isCorrected ? first + "/" + (latest + 1) : key;
+  Optional<EarlierJob> latest(ScriptJob job) {
+    return sendingsOf(job).descendingMap().values().stream().findFirst();
   }
 
-  private boolean hasFailed(String key) {
-    return states.getOrDefault(key, EarlierJob.NONE).hasFailed();
+  Optional<EarlierJob> lastDone(ScriptJob job) {
+    return sendingsOf(job).descendingMap().values().stream().filter(EarlierJob::isDone).findFirst();
+  }
+
+  /** The key of the note that is left just before a job is sent. */
+  static String noteKey(String key, String fingerprint) {
+    return key + NOTE + fingerprint;
+  }
+
+  static String fingerprintIn(EarlierJob note) {
+    return note.key().substring(note.key().lastIndexOf(NOTE) + 1);
+  }
+
+  Optional<EarlierJob> noteBefore(EarlierJob job) {
+    return keysAfter(job.key() + NOTE).stream().map(states::get)
+        .filter(note -> note.id() < job.id()).max(Comparator.comparingLong(EarlierJob::id));
+  }
+
+  private String firstKeyOf(ScriptJob job) {
+    return job.key().orElse(name + "/" + job.identity());
+  }
+
+  private NavigableMap<Integer, EarlierJob> sendingsOf(ScriptJob job) {
+    String first = firstKeyOf(job);
+    NavigableMap<Integer, EarlierJob> sendings = new TreeMap<>();
+    states.subMap(first, first + Character.MAX_VALUE).forEach((key, sending) -> {
+      Matcher later = LATER_KEY.matcher(key.substring(first.length()));
+      if (key.equals(first) || (job.key().isEmpty() && later.matches())) {
+        sendings.put(key.equals(first) ? 1 : Integer.parseInt(later.group(2)), sending);
+      }
+    });
+    return sendings;
   }
 
   private Set<String> keysAfter(String prefix) {

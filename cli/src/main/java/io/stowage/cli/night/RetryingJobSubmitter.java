@@ -1,4 +1,6 @@
 package io.stowage.cli.night;
+import java.util.List;
+import java.util.ArrayList;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Multimap;
@@ -40,7 +42,9 @@ public final class RetryingJobSubmitter implements AutoCloseable {
   /** Idle connections. There are never more than the number of jobs that ran at once. */
   private final Queue<Connection> idle = new ConcurrentLinkedQueue<>();
 
-  /** Fails at once if the cluster is out of reach from the start. */
+  private final List<String> defaults = new ArrayList<>();
+
+/** Fails at once if the cluster is out of reach from the start. */
   public RetryingJobSubmitter(CoordinatorConnector coordinators, Duration patience)
       throws SQLException {
     this.coordinators = coordinators;
@@ -66,37 +70,53 @@ public final class RetryingJobSubmitter implements AutoCloseable {
     }
   }
 
-  /** The latest job under each of a night's keys. Call it before any job runs. */
-  public Map<String, NightHistory.EarlierJob> statesOf(String night) throws SQLException {
-    String query =
-        """
-        SELECT job_key, state, coalesce(error_code, '') FROM system.jobs
-        WHERE user_name = current_user AND submitted_at > now() - INTERVAL '24 hours' AND job_key LIKE %s
-        ORDER BY id"""
-            .formatted(SqlQuoting.literal(night.replaceAll("[%_\\\\]", "\\\\$0") + "/%"));
-    Map<String, NightHistory.EarlierJob> states = new HashMap<>();
-    try (Statement statement = idle.element().createStatement();
-        ResultSet rows = statement.executeQuery(query)) {
-      while (rows.next()) {
-        states.put(
-            rows.getString(1), new NightHistory.EarlierJob(rows.getString(2), rows.getString(3)));
-      }
+  /** Use it before any job runs. */
+  NightRecords records() {
+    return new NightRecords(idle.element());
+  }
+
+  /** Gives every job a setting that its file can override. It throws if the cluster refuses that. */
+  public void setDefault(String name, String value) throws SQLException {
+    defaults.add("SET %s = %s".formatted(name, SqlQuoting.literal(value)));
+    try (Statement statement = idle.element().createStatement()) {
+      statement.execute(defaults.getLast());
     }
-    return states;
   }
 
   /** Leaves a key in {@code system.jobs}, if the cluster takes it at once. */
   void note(String key, String text) {
-    try (Connection connection = coordinators.connect();
+    try (Connection connection = prepare(coordinators.connect(), List.of(), key);
         Statement statement = connection.createStatement()) {
-      statement.execute("SET job_key = " + SqlQuoting.literal(key));
       statement.execute("SELECT " + SqlQuoting.literal(text));
     } catch (SQLException _) {
-      // Without its note, a resumed night sends the job under the same key, which is safe.
+      // No job is repeated for want of a note.
     }
   }
 
-  /** Returns the number of rows that the job wrote or returned. */
+  /** Notes what {@code system.jobs} will not show: which files a job reads, or when a transaction began. */
+  void noteInputs(ScriptJob job, String key) {
+    if (job.statements().size() == 1 && ExternalInputs.of(job).isEmpty()) {
+      return;
+    }
+    String fingerprint;
+    try {
+      fingerprint = fingerprintOf(job);
+    } catch (SQLException _) {
+      // A later run then takes the files for changed.
+      fingerprint = "unknown";
+    }
+    if (job.statements().size() > 1 || !fingerprint.isEmpty()) {
+      note(NightHistory.noteKey(key, fingerprint), "a job of this night is about to read");
+    }
+  }
+
+  String fingerprintOf(ScriptJob job) throws SQLException {
+    try (Connection connection = prepare(coordinators.connect(), job.settings(), "")) {
+      return ExternalInputs.fingerprint(connection, ExternalInputs.of(job));
+    }
+  }
+
+/** Returns the number of rows that the job wrote or returned. */
   long submit(ScriptJob job, String key) throws SQLException, IOException, InterruptedException {
     boolean isQuery = job.statements().getFirst() instanceof Select;
     Optional<SQLException> unsettled = Optional.empty();
@@ -107,7 +127,8 @@ public final class RetryingJobSubmitter implements AutoCloseable {
         // A query ends with its connection, and its key keeps that failure. It is safe to repeat.
         Connection connection = prepare(job, isQuery && unsettled.isPresent() ? "" : key);
         sent = true;
-        return send(connection, job);
+        long rows = send(connection, job);
+return job.statements().getFirst() instanceof SqlStatement.ReplaceSubpartition ? rowsWrittenUnder(key) : rows;
       } catch (SQLException e) {
         if (sent && SqlErrorClassifier.leavesOutcomeUnknown(e)) {
           unsettled = Optional.of(e);
@@ -123,8 +144,17 @@ public final class RetryingJobSubmitter implements AutoCloseable {
     }
   }
 
-  @Override
-  public void close() throws SQLException {
+  /** The tag of an ALTER TABLE has no count. */
+  private long rowsWrittenUnder(String key) {
+    try (Connection connection = coordinators.connect()) {
+      return new NightRecords(connection).rowsWrittenUnder(key);
+    } catch (SQLException _) {
+      // The job is done all the same.
+      return 0;
+    }
+  }
+
+@Override public void close() throws SQLException {
     for (Connection connection : idle) {
       connection.close();
     }
@@ -133,11 +163,14 @@ public final class RetryingJobSubmitter implements AutoCloseable {
   /** A connection with the job's settings and its key. */
   private Connection prepare(ScriptJob job, String key) throws SQLException {
     Connection spare = idle.poll();
-    Connection connection = spare == null ? coordinators.connect() : spare;
+    return prepare(spare == null ? coordinators.connect() : spare, job.settings(), key); }
+
+private Connection prepare(Connection connection, List<SqlStatement> settings, String key) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
       statement.execute("RESET ALL");
-      for (SqlStatement setting : job.settings()) {
+      for (String setting : defaults) { statement.execute(setting); }
+for (SqlStatement setting : settings) {
         statement.execute(setting.text());
       }
       statement.execute("SET job_key = " + SqlQuoting.literal(key));

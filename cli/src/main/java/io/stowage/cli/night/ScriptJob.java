@@ -1,4 +1,6 @@
 package io.stowage.cli.night;
+import java.util.stream.Stream;
+import io.stowage.sql.statement.StatementParser;
 
 import io.stowage.sql.statement.SqlStatement;
 import java.util.List;
@@ -34,7 +36,17 @@ public record ScriptJob(
         .orElse(origin());
   }
 
-  boolean isWrite() {
+  /** Whether a text is its file or its origin, with or without the folders and the ending. */
+  boolean isAt(String place) {
+    return Stream.of(file, file.replaceFirst("\\.sql$", ""), origin()).anyMatch(own -> own.equals(place) || own.endsWith("/" + place));
+  }
+
+  /** The same job for a second run, which replaces what the first has created. */
+  ScriptJob replacing() {
+    return new ScriptJob(file, line, identity, statements.stream().map(StatementEffect::replacing).map(StatementParser::parseOne).toList(), settings, key);
+  }
+
+boolean isWrite() {
     return statements.stream()
         .map(StatementEffect::withoutExplain)
         .anyMatch(statement -> statement.writesOutside() || !statement.changes().isEmpty());

@@ -137,13 +137,8 @@ final class ScriptObjectUse {
   }
 
   private Stream<String> reads(SqlStatement statement) {
-    List<IcebergTableReference> iceberg = new ArrayList<>();
-    if (!icebergTables.isEmpty()) {
-      iceberg.addAll(IcebergTableReference.allIn(statement.text()));
-      // Only a second mention reads the target.
-      IcebergIdentities.targetOf(statement).ifPresent(iceberg::remove);
-    }
-    return Stream.concat(statement.reads().stream(), iceberg.stream().map(icebergTables::objectOf));
+    List<IcebergTableReference> iceberg = icebergTables.isEmpty() ? List.of() : icebergReadsOf(statement);
+return Stream.concat(statement.reads().stream(), iceberg.stream().map(icebergTables::objectOf));
   }
 
   private Collection<String> changes(SqlStatement statement) {
@@ -230,4 +225,10 @@ final class ScriptObjectUse {
             .toList();
     return new Readings(readings.isEmpty() ? List.of(statement) : readings);
   }
+
+static List<IcebergTableReference> icebergReadsOf(SqlStatement statement) {
+List<IcebergTableReference> tables = new ArrayList<>(IcebergTableReference.allIn(statement.text()));
+// Only a second mention reads the target.
+IcebergIdentities.targetOf(statement).ifPresent(tables::remove);
+return tables; }
 }

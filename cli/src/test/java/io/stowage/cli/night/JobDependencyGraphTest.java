@@ -363,8 +363,7 @@ final class JobDependencyGraphTest {
     return JobDependencyGraph.of(
         jobs,
         new ClusterNames("ana", "public", views),
-        identityOf,
-        new NightHistory("n", jobs, Map.of()));
+        identityOf).steps();
   }
 
   /** Each step's target, what it needs and what it follows. */

@@ -1,0 +1,67 @@
+package io.stowage.cli.night;
+import io.stowage.sql.lexer.TokenCursor;
+import java.sql.SQLException;
+import io.stowage.sql.statement.SqlStatement;
+import io.stowage.cli.client.SqlErrorClassifier;
+import io.stowage.model.external.ExternalTableName;
+import java.sql.ResultSet;
+import io.stowage.sql.lexer.SqlToken;
+import java.util.Map;
+import com.google.common.hash.Hashing;
+import java.util.List;
+import java.sql.Connection;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import io.stowage.model.error.SqlState;
+import io.stowage.coordinator.external.ExternalTable;
+import java.util.ArrayList;
+
+import java.sql.Statement;
+/** Has the cluster take the fingerprint of the files and Iceberg tables that a job reads. */
+final class ExternalInputs {
+  private ExternalInputs() {}
+
+  /** What stands for them in a FROM clause. The name of a column may be among them. */
+  static List<String> of(ScriptJob job) {
+    List<String> inputs = new ArrayList<>();
+    for (SqlStatement statement : job.statements()) {
+      List<SqlToken> tokens = TokenCursor.of(statement.text()).takeUntil(_ -> false);
+      for (int at = 0; at + 1 < tokens.size(); at++) {
+        if (ExternalTableName.FUNCTIONS.contains(tokens.get(at).value()) && tokens.get(at + 1).is("(")) {
+          inputs.add(statement.text().substring(tokens.get(at).start(), closing(tokens, at + 1).end()));
+        }
+      }
+      ScriptObjectUse.icebergReadsOf(statement).forEach(table -> inputs.add(
+          new ExternalTableName(ExternalTableName.READ_ICEBERG, List.of(table.location(), table.path()), Map.of()).toString()));
+    }
+    return inputs;
+  }
+
+  private static SqlToken closing(List<SqlToken> tokens, int opening) {
+    int at = opening;
+    for (int depth = 1; depth > 0; ) {
+      SqlToken token = tokens.get(++at);
+      depth += token.is("(") ? 1 : token.is(")") ? -1 : 0;
+    }
+    return tokens.get(at);
+  }
+
+  /** It is empty if none can be read, so that files which were taken away make no job run again. */
+  static String fingerprint(Connection connection, List<String> inputs) throws SQLException {
+    StringBuilder all = new StringBuilder();
+    for (String input : inputs) {
+      try (Statement statement = connection.createStatement()) {
+        statement.setEscapeProcessing(false);
+        try (ResultSet plan = statement.executeQuery("EXPLAIN SELECT 1 FROM " + input)) {
+          while (plan.next()) {
+            all.append(plan.getString(1).startsWith(ExternalTable.FINGERPRINT) ? plan.getString(1) : "");
+          }
+        }
+      } catch (SQLException e) {
+        if (SqlErrorClassifier.isWorthRetrying(e) || SqlState.IO_ERROR.code().equals(e.getSQLState())) {
+          throw e;
+        }
+      }
+    }
+    return all.isEmpty() ? "" : Long.toHexString(Hashing.murmur3_128().hashString(all, UTF_8).asLong());
+  }
+}

@@ -144,6 +144,7 @@ The entries also use these terms:
 ### Clients
 - [PostgreSQL's catalogs](pg-catalog.md). A small interpreter on the coordinator answers clients' queries of `pg_catalog`, with the parser and kernels of jobs.
 - [The PostgreSQL protocol](gateway.md). We implement the server's half ourselves, with a thread for each session and blocking sockets.
+- [Running a night again](night-reruns.md). The job history is a night's memory, and a job that runs again takes along whatever makes its table anew.
 - [The console and the job API](console.md). HTTP jobs are ordinary sessions, and the console only sends them SQL, so rights and limits are decided in one place.
 - [Seeing what a job does](job-visibility.md). Every operator of every job is timed, and plans and progress stay in the coordinators' memory and out of the catalog.
 - [Users and rights](users-and-rights.md). The catalog checks rights within the three calls that a job already makes.

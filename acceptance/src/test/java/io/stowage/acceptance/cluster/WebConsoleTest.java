@@ -25,6 +25,7 @@ import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AutoClose;
@@ -34,6 +35,7 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.chrome.ChromeDriver;
@@ -198,6 +200,76 @@ final class WebConsoleTest {
     } catch (SQLException e) {
       throw new IllegalStateException(e);
     }
+  }
+
+  @Test
+  void aNightIsShownAsItsGraphAndATableWithItsHistory(@TempDir Path folder) throws Exception {
+    String file =
+        Files.writeString(
+                folder.resolve("n.sql"),
+                """
+        CREATE TABLE heavy AS SELECT id FROM shipments WHERE weight > 900;
+        CREATE TABLE heaviest AS SELECT max(id) AS id FROM heavy;
+        CREATE TABLE slow AS SELECT max(md5((id + i)::text)) AS m FROM heaviest, generate_series(1, 100000000000) g(i);
+        CREATE TABLE after_slow AS SELECT m FROM slow, heavy;
+        CREATE TABLE aside AS SELECT id FROM heaviest; INSERT INTO aside VALUES (1), (2)""")
+            .toString();
+    ChromeDriver browser = openBrowser();
+    var night =
+        CompletableFuture.supplyAsync(
+            () ->
+                CLUSTER.stowage(
+                    "run", "--night", HOSTILE_NAME, "--deadline", "2099-01-01 06:00Z", file));
+    try {
+      String running = "SELECT id FROM system.jobs WHERE target = 'slow' AND running_ms > 2000";
+      String slow = await(() -> rows(ADMIN, running), "[[").replaceAll("\\D", "");
+      browser.get(CONSOLE.toString());
+      logIn(browser, ADMIN);
+      awaitText(browser, "The night");
+      visit(browser, "runs", HOSTILE_NAME, "Last started");
+      browser.findElement(By.cssSelector("main td a")).click();
+      awaitText(browser, "4 of 6");
+      awaitText(browser, "Expected end");
+      awaitText(browser, "in time");
+      await(
+          () ->
+              String.valueOf(
+                  browser.executeScript(
+                      "return [...document.querySelectorAll('.kept .name')].map(job => job.innerText.split(' ')[0])")),
+          "[heavy, heaviest, slow, after_slow]");
+      assertThat(browser.findElements(By.cssSelector(".plan path"))).hasSize(6);
+      screenshot(browser, "run");
+
+      CLUSTER.execute("CANCEL JOB " + slow);
+      awaitText(browser, "and 2 failed, stale or skipped");
+      assertThat(night.get().out()).contains("4 done, 1 failed, 1 skipped");
+      visit(browser, "table/aside", "History", "current");
+      CLUSTER.execute("DROP TABLE aside");
+      awaitText(browser, "It has been dropped");
+      assertThat(browser.findElements(By.cssSelector("tbody tr"))).hasSize(2);
+      assertThat(browser.manage().logs().get(LogType.BROWSER).getAll()).isEmpty();
+    } finally {
+      browser.quit();
+    }
+  }
+
+  @Test
+  void aPlanOutlastsARestartOfItsCoordinator() throws IOException, SQLException {
+    try (Connection other = MultiProcessTestCluster.connect(CLUSTER.urls().getLast());
+        Statement statement = other.createStatement()) {
+      statement.execute(
+          "CREATE TABLE remembered AS SELECT count(DISTINCT customer) FROM shipments");
+    }
+    String plan = "SELECT plan FROM system.plans WHERE job_id = " + jobThatWrote("remembered");
+    List<String> before = CLUSTER.rows(plan);
+    assertThat(before.getFirst()).contains("time_ms");
+
+    CLUSTER.signal("TERM", CLUSTER.nodes().get("coordinator-1"));
+    await(() -> CLUSTER.stowage("status").out(), " down");
+    CLUSTER.stowage("up").succeeded();
+
+    await(() -> rows(ADMIN, plan), "time_ms");
+    assertThat(CLUSTER.rows(plan)).isEqualTo(before);
   }
 
   /** It runs last, because it kills the workers. */

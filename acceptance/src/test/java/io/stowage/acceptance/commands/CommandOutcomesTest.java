@@ -1,6 +1,4 @@
 package io.stowage.acceptance.commands;
-import io.stowage.cli.night.RerunRequest;
-import io.stowage.cli.night.NightPlan;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,7 +10,8 @@ import io.stowage.cli.night.JobDependencyGraph;
 import io.stowage.cli.night.JobFileParser;
 import io.stowage.cli.night.JobGraphRunner;
 import io.stowage.cli.night.JobGraphRunner.JobEndState;
-import io.stowage.cli.night.NightHistory;
+import io.stowage.cli.night.NightPlan;
+import io.stowage.cli.night.RerunRequest;
 import io.stowage.cli.night.RetryingJobSubmitter;
 import java.io.IOException;
 import java.net.URI;
@@ -21,7 +20,6 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -260,8 +258,8 @@ final class CommandOutcomesTest {
     String failures = "SELECT count(*) FROM system.jobs WHERE state = 'failed'";
     for (String unchanged : List.of(night, night, "insert into t table stock")) {
       assertThat(monday(unchanged).out()).contains("[42P01]");
-      }
-assertThat(cluster.column(failures)).containsExactly("3");
+    }
+    assertThat(cluster.column(failures)).containsExactly("3");
 
     monday(correction + night).succeeded();
     monday(correction + night + "SET broadcast = off; TABLE t").succeeded();
@@ -387,9 +385,11 @@ assertThat(cluster.column(failures)).containsExactly("3");
     var coordinators = new CoordinatorConnector(List.of(URI.create(cluster.url())));
     try (var submitter = new RetryingJobSubmitter(coordinators, Duration.ZERO)) {
       var jobs = JobFileParser.parse("f", "/f", night);
-      var graph = JobDependencyGraph.of(jobs, submitter.clusterNames(), _ -> new IcebergIdentities.Identity.Unknown());
-var plan = NightPlan.of("n", false, graph, new RerunRequest(List.of(), true), submitter);
-var endings =
+      var graph =
+          JobDependencyGraph.of(
+              jobs, submitter.clusterNames(), _ -> new IcebergIdentities.Identity.Unknown());
+      var plan = NightPlan.of("n", false, graph, new RerunRequest(List.of(), true), submitter);
+      var endings =
           CompletableFuture.supplyAsync(
               () -> new JobGraphRunner(submitter, 1, false, _ -> {}).run(plan));
       while (cluster.column("SELECT id FROM system.jobs WHERE state = 'running'").isEmpty()) {

@@ -1,21 +1,24 @@
 package io.stowage.acceptance.commands;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
-import java.nio.file.Files;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.io.IOException;
-import java.sql.SQLException;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.BeforeEach;
-import io.stowage.acceptance.cluster.ExternalProcessRun;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.acceptance.cluster.ExternalProcessRun;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** Mends a night after its inputs were late or wrong, with one command each time. */
 final class NightRerunTest {
-  private static final String TOTALS = """
+  private static final String TOTALS =
+      """
       CREATE TABLE priced AS SELECT price FROM prices;
       CREATE TABLE totals AS SELECT sum(price) AS total FROM priced;
       INSERT INTO log VALUES (1);
@@ -31,8 +34,12 @@ final class NightRerunTest {
   }
 
   private ExternalProcessRun monday(String night, String... options) throws IOException {
-    Path file = Files.writeString(folder.resolve("night.sql"), night.replace("@", folder.toRealPath().toString()));
-    return cluster.stowage(Stream.concat(Stream.of("run", "--night", "monday", file.toString()), Stream.of(options)).toArray());
+    Path file =
+        Files.writeString(
+            folder.resolve("night.sql"), night.replace("@", folder.toRealPath().toString()));
+    return cluster.stowage(
+        Stream.concat(Stream.of("run", "--night", "monday", file.toString()), Stream.of(options))
+            .toArray());
   }
 
   private void doublePrices() throws SQLException {
@@ -47,7 +54,9 @@ final class NightRerunTest {
     doublePrices();
 
     assertThat(monday(TOTALS, "--dry-run").succeeded())
-        .containsPattern("rerun priced .*has changed prices").containsPattern("rerun totals .*depends on priced").contains("keep log");
+        .containsPattern("rerun priced .*has changed prices")
+        .containsPattern("rerun totals .*depends on priced")
+        .contains("keep log");
     assertThat(cluster.column("TABLE totals")).containsExactly("10");
 
     monday(TOTALS).succeeded();
@@ -58,7 +67,8 @@ final class NightRerunTest {
 
   @Test
   void aFileIsLateAndThenCorrectedAndThenTakenAway() throws Exception {
-    String night = "CREATE TABLE kilos AS SELECT sum(kg) FROM read_csv('@/in.csv'); INSERT INTO log VALUES (1)";
+    String night =
+        "CREATE TABLE kilos AS SELECT sum(kg) FROM read_csv('@/in.csv'); INSERT INTO log VALUES (1)";
     assertThat(monday(night).out()).contains("does not exist");
     Files.writeString(folder.resolve("in.csv"), "kg\n5\n");
     monday(night).succeeded();
@@ -73,15 +83,17 @@ final class NightRerunTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {
-      "CREATE TABLE r (k int); INSERT INTO r VALUES (1); INSERT INTO r TABLE prices",
-      "CREATE TABLE IF NOT EXISTS r (k int); TRUNCATE r; INSERT INTO r TABLE prices; UPDATE r SET k = k + 1",
-      "CREATE TABLE s AS SELECT 1 AS k; CREATE TABLE r AS SELECT k + price AS k FROM s, prices; DROP TABLE s",
-      "BEGIN; CREATE TABLE r (k int); INSERT INTO r TABLE prices; INSERT INTO r VALUES (1); COMMIT",
-      "CREATE VIEW v AS SELECT price + 1 AS k FROM prices; CREATE TABLE r AS TABLE v",
-      "CREATE TABLE n AS SELECT price + 1 AS k FROM prices; DROP TABLE IF EXISTS r; ALTER TABLE n RENAME TO r",
-      "COPY prices TO '@/p.parquet'; CREATE TABLE r AS SELECT price + 1 AS k FROM read_parquet('@/p.parquet')",
-      "CREATE SCHEMA yard; SET search_path = yard, public; CREATE TABLE s AS TABLE prices; CREATE TABLE public.r AS SELECT price + 1 AS k FROM s"})
+  @ValueSource(
+      strings = {
+        "CREATE TABLE r (k int); INSERT INTO r VALUES (1); INSERT INTO r TABLE prices",
+        "CREATE TABLE IF NOT EXISTS r (k int); TRUNCATE r; INSERT INTO r TABLE prices; UPDATE r SET k = k + 1",
+        "CREATE TABLE s AS SELECT 1 AS k; CREATE TABLE r AS SELECT k + price AS k FROM s, prices; DROP TABLE s",
+        "BEGIN; CREATE TABLE r (k int); INSERT INTO r TABLE prices; INSERT INTO r VALUES (1); COMMIT",
+        "CREATE VIEW v AS SELECT price + 1 AS k FROM prices; CREATE TABLE r AS TABLE v",
+        "CREATE TABLE n AS SELECT price + 1 AS k FROM prices; DROP TABLE IF EXISTS r; ALTER TABLE n RENAME TO r",
+        "COPY prices TO '@/p.parquet'; CREATE TABLE r AS SELECT price + 1 AS k FROM read_parquet('@/p.parquet')",
+        "CREATE SCHEMA yard; SET search_path = yard, public; CREATE TABLE s AS TABLE prices; CREATE TABLE public.r AS SELECT price + 1 AS k FROM s"
+      })
   void aRerunEndsAsAFirstRunWould(String night) throws Exception {
     monday(night).succeeded();
     doublePrices();
@@ -92,11 +104,13 @@ final class NightRerunTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {
-      "INSERT INTO log TABLE prices",
-      "CREATE TABLE s AS TABLE prices; INSERT INTO log TABLE s",
-      "BEGIN; DELETE FROM log WHERE k < 0; INSERT INTO log TABLE prices; COMMIT",
-      "CREATE OR REPLACE TABLE log AS TABLE log UNION ALL TABLE prices"})
+  @ValueSource(
+      strings = {
+        "INSERT INTO log TABLE prices",
+        "CREATE TABLE s AS TABLE prices; INSERT INTO log TABLE s",
+        "BEGIN; DELETE FROM log WHERE k < 0; INSERT INTO log TABLE prices; COMMIT",
+        "CREATE OR REPLACE TABLE log AS TABLE log UNION ALL TABLE prices"
+      })
   void anAppendIsNeverAppliedTwice(String night) throws Exception {
     monday(night).succeeded();
     doublePrices();
@@ -111,7 +125,8 @@ final class NightRerunTest {
 
   @Test
   void aRerunThatFailsHalfwayIsFinishedByTheNextRun() throws Exception {
-    String night = "CREATE TABLE r AS TABLE prices; INSERT INTO r SELECT * FROM read_csv('@/in.csv'); INSERT INTO r VALUES (1)";
+    String night =
+        "CREATE TABLE r AS TABLE prices; INSERT INTO r SELECT * FROM read_csv('@/in.csv'); INSERT INTO r VALUES (1)";
     Path file = Files.writeString(folder.resolve("in.csv"), "kg\n5\n");
     monday(night).succeeded();
     doublePrices();
@@ -142,35 +157,48 @@ final class NightRerunTest {
     monday(TOTALS).succeeded();
     assertThat(monday(TOTALS, "--rerun", "prized").failed()).contains("no job is called prized");
 
-    monday(TOTALS.replace("SELECT price", "SELECT 3 * price AS price"), "--rerun", "priced").succeeded();
+    monday(TOTALS.replace("SELECT price", "SELECT 3 * price AS price"), "--rerun", "priced")
+        .succeeded();
     assertThat(cluster.column("TABLE totals")).containsExactly("30");
     assertThat(cluster.column("TABLE log")).containsExactly("1");
   }
 
   @Test
   void aBackfillGoesOnWhereItStoppedAndEachDayReadsItsOwnRows() throws Exception {
-    cluster.execute("CREATE TABLE daily (day date, k bigint) PARTITIONED BY HASH (k) SUBPARTITIONED BY (day)");
-    String night = """
+    cluster.execute(
+        "CREATE TABLE daily (day date, k bigint) PARTITIONED BY HASH (k) SUBPARTITIONED BY (day)");
+    String night =
+        """
         CREATE OR REPLACE TABLE staged AS SELECT * FROM read_csv('@/${DAY}.csv');
         ALTER TABLE daily REPLACE SUBPARTITION ('${DAY}') AS SELECT DATE '${DAY}', k * price FROM staged, prices""";
     String days = "--backfill=DAY=2027-01-31..2027-02-02";
     Files.writeString(folder.resolve("2027-01-31.csv"), "k\n1\n2\n");
     Files.writeString(folder.resolve("2027-02-02.csv"), "k\n4\n");
-    assertThat(monday(night, days).out()).containsPattern("done daily .*: 2 rows").contains("stopped at 2027-02-01");
+    assertThat(monday(night, days).out())
+        .containsPattern("done daily .*: 2 rows")
+        .contains("stopped at 2027-02-01");
     Files.writeString(folder.resolve("2027-02-01.csv"), "k\n3\n");
     monday(night, days).succeeded();
     assertThat(monday(night, days).succeeded()).doesNotContain("rerun");
 
     doublePrices();
     monday(night, days).succeeded();
-    assertThat(cluster.column("SELECT day || ' ' || k FROM daily")).containsExactly("2027-01-31 20", "2027-01-31 40", "2027-02-01 60", "2027-02-02 80");
+    assertThat(cluster.column("SELECT day || ' ' || k FROM daily"))
+        .containsExactly("2027-01-31 20", "2027-01-31 40", "2027-02-01 60", "2027-02-02 80");
   }
 
   @Test
   void theLongestChainGoesFirstWithTheNightsPriorityAndDeadline() throws Exception {
-    String night = "INSERT INTO log VALUES (1); CREATE TABLE a AS TABLE prices; CREATE TABLE b AS TABLE a";
+    String night =
+        "INSERT INTO log VALUES (1); CREATE TABLE a AS TABLE prices; CREATE TABLE b AS TABLE a";
     assertThat(monday(night, "--priority=urgent").failed()).contains("priority");
-    assertThat(monday(night, "--concurrency=1", "--priority=high", "--deadline=2099-01-01 06:00+01").succeeded()).contains("[1/3] done a ");
-    assertThat(cluster.column("SELECT target FROM system.jobs WHERE target IS NOT NULL AND priority = 'high' AND deadline = '2099-01-01 05:00+00'")).containsExactly("a", "b", "log");
+    assertThat(
+            monday(night, "--concurrency=1", "--priority=high", "--deadline=2099-01-01 06:00+01")
+                .succeeded())
+        .contains("[1/3] done a ");
+    assertThat(
+            cluster.column(
+                "SELECT target FROM system.jobs WHERE target IS NOT NULL AND priority = 'high' AND deadline = '2099-01-01 05:00+00'"))
+        .containsExactly("a", "b", "log");
   }
 }

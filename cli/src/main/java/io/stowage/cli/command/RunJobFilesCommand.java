@@ -1,19 +1,14 @@
 package io.stowage.cli.command;
-import java.util.LinkedHashMap;
-import io.stowage.cli.night.NightGraphNotes;
-import java.util.Locale;
-import io.stowage.cli.night.NightPlan;
-import java.util.Optional;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.stowage.cli.night.IcebergIdentityLookup;
 import io.stowage.cli.night.JobDependencyGraph;
-import io.stowage.cli.night.JobDependencyGraph.JobWithDependencies;
 import io.stowage.cli.night.JobFileParser;
 import io.stowage.cli.night.JobGraphRunner;
 import io.stowage.cli.night.JobGraphRunner.JobEndState;
-import io.stowage.cli.night.NightHistory;
+import io.stowage.cli.night.NightGraphNotes;
+import io.stowage.cli.night.NightPlan;
 import io.stowage.cli.night.RetryingJobSubmitter;
 import io.stowage.cli.night.ScriptJob;
 import io.stowage.cli.night.ScriptParameters;
@@ -24,8 +19,11 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
@@ -71,7 +69,7 @@ public final class RunJobFilesCommand extends CliSubcommand {
 
   @Mixin NightOptions options;
 
-@Mixin ScriptText scriptText;
+  @Mixin ScriptText scriptText;
 
   @Mixin ProgressOption progressOption;
 
@@ -94,7 +92,10 @@ public final class RunJobFilesCommand extends CliSubcommand {
     }
     for (NightOptions.BackfillDay day : days) {
       if (!runNight(name + "@" + day.date(), jobsIn(texts, Optional.of(day)))) {
-        out().printf("The backfill has stopped at %s. To go on, run it again with --night %s%n", day.date(), name);
+        out()
+            .printf(
+                "The backfill has stopped at %s. To go on, run it again with --night %s%n",
+                day.date(), name);
         return CommandLine.ExitCode.SOFTWARE;
       }
     }
@@ -107,13 +108,22 @@ public final class RunJobFilesCommand extends CliSubcommand {
 
   private List<ScriptJob> jobsIn(Map<Path, String> texts, Optional<NightOptions.BackfillDay> day) {
     Map<String, String> values = new HashMap<>(parameters);
-    day.ifPresent(it -> {
-      String placeholder = "${" + it.parameter() + "}";
-      require(texts.values().stream().anyMatch(text -> text.contains(placeholder)), "No file has " + placeholder + ", so every date would do the same.");
-      values.put(it.parameter(), it.date());
-    });
+    day.ifPresent(
+        it -> {
+          String placeholder = "${" + it.parameter() + "}";
+          require(
+              texts.values().stream().anyMatch(text -> text.contains(placeholder)),
+              "No file has " + placeholder + ", so every date would do the same.");
+          values.put(it.parameter(), it.date());
+        });
     List<ScriptJob> jobs = new ArrayList<>();
-    texts.forEach((file, text) -> jobs.addAll(JobFileParser.parse(file.toString(), realPath(file).toString(), ScriptParameters.fill(file.toString(), text, values))));
+    texts.forEach(
+        (file, text) ->
+            jobs.addAll(
+                JobFileParser.parse(
+                    file.toString(),
+                    realPath(file).toString(),
+                    ScriptParameters.fill(file.toString(), text, values))));
     return jobs;
   }
 
@@ -121,15 +131,24 @@ public final class RunJobFilesCommand extends CliSubcommand {
   private boolean runNight(String night, List<ScriptJob> jobs) throws IOException, SQLException {
     try (var submitter = new RetryingJobSubmitter(target.coordinators(), PATIENCE)) {
       options.applyTo(submitter);
-      var graph = JobDependencyGraph.of(jobs, submitter.clusterNames(), new IcebergIdentityLookup(target.coordinators()));
+      var graph =
+          JobDependencyGraph.of(
+              jobs, submitter.clusterNames(), new IcebergIdentityLookup(target.coordinators()));
       NightPlan plan = NightPlan.of(night, isNamed(), graph, options.request(), submitter);
       if (options.dryRun) {
         plan.jobs().forEach(this::announce);
-        out().printf("%d of %d jobs would run as %s%n", plan.jobs().stream().filter(NightPlan.PlannedNightJob::runs).count(), jobs.size(), night);
+        out()
+            .printf(
+                "%d of %d jobs would run as %s%n",
+                plan.jobs().stream().filter(NightPlan.PlannedNightJob::runs).count(),
+                jobs.size(),
+                night);
         return true;
       }
       out().printf("Running %d jobs as %s%n", jobs.size(), night);
-      plan.jobs().stream().filter(job -> job.action() == NightPlan.JobAction.RERUN).forEach(this::announce);
+      plan.jobs().stream()
+          .filter(job -> job.action() == NightPlan.JobAction.RERUN)
+          .forEach(this::announce);
       if (isNamed()) {
         NightGraphNotes.leave(plan, concurrency, submitter);
       }
@@ -140,20 +159,34 @@ public final class RunJobFilesCommand extends CliSubcommand {
   }
 
   private void announce(NightPlan.PlannedNightJob job) {
-    out().printf("%s %s: %s%n", job.action().name().toLowerCase(Locale.ROOT), job.step().job().title(), job.reason());
+    out()
+        .printf(
+            "%s %s: %s%n",
+            job.action().name().toLowerCase(Locale.ROOT), job.step().job().title(), job.reason());
   }
 
   private void summarize(Multiset<JobEndState> endings) {
-    out().printf("%d done, %d failed, %d skipped%n", endings.count(JobEndState.DONE), endings.count(JobEndState.FAILED), endings.count(JobEndState.SKIPPED));
+    out()
+        .printf(
+            "%d done, %d failed, %d skipped%n",
+            endings.count(JobEndState.DONE),
+            endings.count(JobEndState.FAILED),
+            endings.count(JobEndState.SKIPPED));
     if (endings.contains(JobEndState.STALE)) {
-      out().printf("%d stale, which cannot run again. To leave them as they are, add --ignore-changes%n", endings.count(JobEndState.STALE));
+      out()
+          .printf(
+              "%d stale, which cannot run again. To leave them as they are, add --ignore-changes%n",
+              endings.count(JobEndState.STALE));
     }
     if (endings.contains(JobEndState.UNKNOWN)) {
-      out().printf("%d unknown, which may be published yet. To find out, run again with --night %s%n", endings.count(JobEndState.UNKNOWN), name);
+      out()
+          .printf(
+              "%d unknown, which may be published yet. To find out, run again with --night %s%n",
+              endings.count(JobEndState.UNKNOWN), name);
     }
   }
 
-/** A pipe has no real path, and a missing file is reported when it is read. */
+  /** A pipe has no real path, and a missing file is reported when it is read. */
   private static Path realPath(Path file) {
     try {
       return file.toRealPath();
@@ -162,9 +195,8 @@ public final class RunJobFilesCommand extends CliSubcommand {
     }
   }
 
-  private List<JobEndState> run(
-      NightPlan plan, RetryingJobSubmitter submitter) {
-List<NightPlan.PlannedNightJob> jobs = plan.jobs();
+  private List<JobEndState> run(NightPlan plan, RetryingJobSubmitter submitter) {
+    List<NightPlan.PlannedNightJob> jobs = plan.jobs();
     AtomicInteger ended = new AtomicInteger();
     try (ProgressLine bar = progressOption.line(spec)) {
       IntConsumer show =
@@ -174,7 +206,9 @@ List<NightPlan.PlannedNightJob> jobs = plan.jobs();
                   "%,d of %,d jobs have ended".formatted(count, jobs.size()));
       show.accept(0);
       return new JobGraphRunner(
-              submitter, concurrency, isNamed(),
+              submitter,
+              concurrency,
+              isNamed(),
               line -> {
                 bar.printAbove(out(), line);
                 show.accept(ended.incrementAndGet());

@@ -68,9 +68,11 @@ final class ExternalFileOrder {
   }
 
   /** Whether a later job writes files that this one touches. */
-boolean isOverwrittenFrom(int job) { return orderedAfter(job).anyMatch(other -> writesFor(other, job)); }
+  boolean isOverwrittenFrom(int job) {
+    return orderedAfter(job).anyMatch(other -> writesFor(other, job));
+  }
 
-private Stream<Integer> before(int job) {
+  private Stream<Integer> before(int job) {
     return urls.keySet().stream().takeWhile(other -> urls.containsKey(job) && other < job);
   }
 

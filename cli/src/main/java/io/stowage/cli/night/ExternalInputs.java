@@ -1,21 +1,23 @@
 package io.stowage.cli.night;
-import io.stowage.sql.lexer.TokenCursor;
-import java.sql.SQLException;
-import io.stowage.sql.statement.SqlStatement;
-import io.stowage.cli.client.SqlErrorClassifier;
-import io.stowage.model.external.ExternalTableName;
-import java.sql.ResultSet;
-import io.stowage.sql.lexer.SqlToken;
-import java.util.Map;
-import com.google.common.hash.Hashing;
-import java.util.List;
-import java.sql.Connection;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import io.stowage.model.error.SqlState;
-import io.stowage.coordinator.external.ExternalTable;
-import java.util.ArrayList;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import io.stowage.cli.client.SqlErrorClassifier;
+import io.stowage.coordinator.external.ExternalTable;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.external.ExternalTableName;
+import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.lexer.TokenCursor;
+import io.stowage.sql.statement.SqlStatement;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
 /** Has the cluster take the fingerprint of the files and Iceberg tables that a job reads. */
 final class ExternalInputs {
   private ExternalInputs() {}
@@ -26,12 +28,21 @@ final class ExternalInputs {
     for (SqlStatement statement : job.statements()) {
       List<SqlToken> tokens = TokenCursor.of(statement.text()).takeUntil(_ -> false);
       for (int at = 0; at + 1 < tokens.size(); at++) {
-        if (ExternalTableName.FUNCTIONS.contains(tokens.get(at).value()) && tokens.get(at + 1).is("(")) {
-          inputs.add(statement.text().substring(tokens.get(at).start(), closing(tokens, at + 1).end()));
+        if (ExternalTableName.FUNCTIONS.contains(tokens.get(at).value())
+            && tokens.get(at + 1).is("(")) {
+          inputs.add(
+              statement.text().substring(tokens.get(at).start(), closing(tokens, at + 1).end()));
         }
       }
-      ScriptObjectUse.icebergReadsOf(statement).forEach(table -> inputs.add(
-          new ExternalTableName(ExternalTableName.READ_ICEBERG, List.of(table.location(), table.path()), Map.of()).toString()));
+      ScriptObjectUse.icebergReadsOf(statement)
+          .forEach(
+              table ->
+                  inputs.add(
+                      new ExternalTableName(
+                              ExternalTableName.READ_ICEBERG,
+                              List.of(table.location(), table.path()),
+                              Map.of())
+                          .toString()));
     }
     return inputs;
   }
@@ -53,15 +64,19 @@ final class ExternalInputs {
         statement.setEscapeProcessing(false);
         try (ResultSet plan = statement.executeQuery("EXPLAIN SELECT 1 FROM " + input)) {
           while (plan.next()) {
-            all.append(plan.getString(1).startsWith(ExternalTable.FINGERPRINT) ? plan.getString(1) : "");
+            all.append(
+                plan.getString(1).startsWith(ExternalTable.FINGERPRINT) ? plan.getString(1) : "");
           }
         }
       } catch (SQLException e) {
-        if (SqlErrorClassifier.isWorthRetrying(e) || SqlState.IO_ERROR.code().equals(e.getSQLState())) {
+        if (SqlErrorClassifier.isWorthRetrying(e)
+            || SqlState.IO_ERROR.code().equals(e.getSQLState())) {
           throw e;
         }
       }
     }
-    return all.isEmpty() ? "" : Long.toHexString(Hashing.murmur3_128().hashString(all, UTF_8).asLong());
+    return all.isEmpty()
+        ? ""
+        : Long.toHexString(Hashing.murmur3_128().hashString(all, UTF_8).asLong());
   }
 }

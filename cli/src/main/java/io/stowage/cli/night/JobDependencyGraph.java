@@ -50,8 +50,11 @@ public final class JobDependencyGraph {
       Set<Integer> follows,
       Set<Integer> readers,
       Set<Integer> turn) {
-/** All the jobs that must have ended before it starts. */
-Set<Integer> awaited() { return Sets.union(Sets.union(needs, follows), turn); }
+    /** All the jobs that must have ended before it starts. */
+    Set<Integer> awaited() {
+      return Sets.union(Sets.union(needs, follows), turn);
+    }
+
     /**
      * The jobs without which this one must not run. It would read or write the wrong rows, or
      * change those that another has yet to read, once it is corrected and the night is resumed.
@@ -116,28 +119,41 @@ Set<Integer> awaited() { return Sets.union(Sets.union(needs, follows), turn); }
     return order;
   }
 
-  List<ScriptJob> jobs() { return jobs; }
+  List<ScriptJob> jobs() {
+    return jobs;
+  }
 
-ScriptObjectUse objects() { return objects; }
+  ScriptObjectUse objects() {
+    return objects;
+  }
 
-/** In the order given. */
-List<Integer> writersOf(String object) { return writers.get(object); }
+  /** In the order given. */
+  List<Integer> writersOf(String object) {
+    return writers.get(object);
+  }
 
-/** Whether the night itself goes on to change files or Iceberg tables that a job reads. */
-boolean overwritesExternalInputOf(int job) {
-  return files.isOverwrittenFrom(job) || objects.queriedBy(job).stream().flatMap(object -> laterWriters(job, object)).anyMatch(writer -> jobs.get(writer).statements().getFirst().writesOutside());
-}
+  /** Whether the night itself goes on to change files or Iceberg tables that a job reads. */
+  boolean overwritesExternalInputOf(int job) {
+    return files.isOverwrittenFrom(job)
+        || objects.queriedBy(job).stream()
+            .flatMap(object -> laterWriters(job, object))
+            .anyMatch(writer -> jobs.get(writer).statements().getFirst().writesOutside());
+  }
 
-/** The jobs that change an object after the version that a job reads, which may include itself. */
-Stream<Integer> laterWriters(int job, String object) {
-  int version = source(job, object).orElse(-1);
-  return writers.get(object).stream().filter(writer -> writer > version);
-}
+  /**
+   * The jobs that change an object after the version that a job reads, which may include itself.
+   */
+  Stream<Integer> laterWriters(int job, String object) {
+    int version = source(job, object).orElse(-1);
+    return writers.get(object).stream().filter(writer -> writer > version);
+  }
 
-/** All jobs, each after those that it waits for. */
-Iterable<Integer> inOrder() { return topologicalOrder(IntStream.range(0, jobs.size()).boxed().toList()); }
+  /** All jobs, each after those that it waits for. */
+  Iterable<Integer> inOrder() {
+    return topologicalOrder(IntStream.range(0, jobs.size()).boxed().toList());
+  }
 
-/** The jobs that would change this one's result if they came first, or whose results it would. */
+  /** The jobs that would change this one's result if they came first, or whose results it would. */
   Stream<Integer> mustComeAfter(int job) {
     Stream.Builder<Integer> later = Stream.builder();
     for (String object : objects.queriedBy(job)) {
@@ -275,7 +291,7 @@ Iterable<Integer> inOrder() { return topologicalOrder(IntStream.range(0, jobs.si
   }
 
   /** The jobs with their dependencies, in topological order. */
-public List<JobWithDependencies> steps() {
+  public List<JobWithDependencies> steps() {
     List<JobWithDependencies> steps = new ArrayList<>();
     Map<Integer, Integer> positions = new HashMap<>();
     int lastSystemReader = -1;

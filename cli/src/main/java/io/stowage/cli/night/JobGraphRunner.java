@@ -1,43 +1,44 @@
 package io.stowage.cli.night;
-import java.util.Queue;
-import com.google.common.collect.ArrayListMultimap;
-import java.util.Comparator;
-import io.stowage.model.error.StowageException;
-import java.util.PriorityQueue;
-import io.stowage.model.error.SqlState;
-import java.util.Optional;
-import com.google.common.collect.ListMultimap;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.util.concurrent.Futures;
 import io.stowage.cli.client.SqlErrorClassifier;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import java.io.IOException;
 import java.sql.SQLException;
-import java.util.ArrayList;
-import java.util.List;import java.util.concurrent.CompletionService;import java.util.concurrent.ExecutorCompletionService;import com.google.common.util.concurrent.Futures;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Locale;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /**
- * Runs a graph of jobs, each as soon as the jobs that it depends on have ended. Of those that are ready, the one with the longest chain behind it goes first.
+ * Runs a graph of jobs, each as soon as the jobs that it depends on have ended. Of those that are
+ * ready, the one with the longest chain behind it goes first.
  *
  * @param takesNotes whether a later run may need to know what the jobs have read
  * @param progress receives one line for each job that ends
  */
 public record JobGraphRunner(
     RetryingJobSubmitter submitter,
-    int concurrency, boolean takesNotes, Consumer<String> progress) {
+    int concurrency,
+    boolean takesNotes,
+    Consumer<String> progress) {
   /** How a job ended. */
   public enum JobEndState {
     DONE,
     FAILED,
-/** It was done, but its inputs have changed since, and it cannot run again. */
-STALE,
-/** The cluster did not say whether it was published. It may be yet. */
+    /** It was done, but its inputs have changed since, and it cannot run again. */
+    STALE,
+    /** The cluster did not say whether it was published. It may be yet. */
     UNKNOWN,
     /** Not sent, because a job that it needs is not done. */
     SKIPPED
@@ -45,14 +46,17 @@ STALE,
 
   private record Result(JobEndState ending, String detail) {}
 
-private static final Result SKIPPED = new Result(JobEndState.SKIPPED, "a job that must come before it is not done");
+  private static final Result SKIPPED =
+      new Result(JobEndState.SKIPPED, "a job that must come before it is not done");
 
   private record EndedJob(int position, Result result) {}
 
   public List<JobEndState> run(NightPlan plan) {
     List<NightPlan.PlannedNightJob> jobs = plan.jobs();
     long[] chains = plan.chainMillis();
-    Queue<Integer> ready = new PriorityQueue<>(Comparator.<Integer>comparingLong(job -> -chains[job]).thenComparing(job -> job));
+    Queue<Integer> ready =
+        new PriorityQueue<>(
+            Comparator.<Integer>comparingLong(job -> -chains[job]).thenComparing(job -> job));
     ListMultimap<Integer, Integer> waiters = ArrayListMultimap.create();
     int[] awaited = new int[jobs.size()];
     for (int job = 0; job < jobs.size(); job++) {
@@ -70,13 +74,22 @@ private static final Result SKIPPED = new Result(JobEndState.SKIPPED, "a job tha
       for (int started = 0, ended = 0; ended < jobs.size(); ) {
         for (; started - ended < concurrency && !ready.isEmpty(); started++) {
           int job = ready.remove();
-          boolean mayRun = jobs.get(job).step().prerequisites().stream().allMatch(need -> endings[need] == JobEndState.DONE);
-          var _ = running.submit(() -> new EndedJob(job, mayRun ? resultOf(jobs.get(job)) : SKIPPED));
+          boolean mayRun =
+              jobs.get(job).step().prerequisites().stream()
+                  .allMatch(need -> endings[need] == JobEndState.DONE);
+          var _ =
+              running.submit(() -> new EndedJob(job, mayRun ? resultOf(jobs.get(job)) : SKIPPED));
         }
         EndedJob next = nextOf(running);
         endings[next.position()] = next.result().ending();
-        progress.accept("[%d/%d] %s %s: %s".formatted(++ended, jobs.size(), next.result().ending().name().toLowerCase(Locale.ROOT),
-            jobs.get(next.position()).step().job().title(), next.result().detail()));
+        progress.accept(
+            "[%d/%d] %s %s: %s"
+                .formatted(
+                    ++ended,
+                    jobs.size(),
+                    next.result().ending().name().toLowerCase(Locale.ROOT),
+                    jobs.get(next.position()).step().job().title(),
+                    next.result().detail()));
         for (int waiter : waiters.get(next.position())) {
           if (--awaited[waiter] == 0) {
             ready.add(waiter);
@@ -99,7 +112,8 @@ private static final Result SKIPPED = new Result(JobEndState.SKIPPED, "a job tha
   /** A job that is done is sent all the same while its key lasts, which checks its settings. */
   private Result resultOf(NightPlan.PlannedNightJob planned) {
     ScriptJob job = planned.step().job();
-    Optional<NightHistory.EarlierJob> expired = planned.earlier().filter(it -> it.keyMayHaveExpired() && job.key().isEmpty());
+    Optional<NightHistory.EarlierJob> expired =
+        planned.earlier().filter(it -> it.keyMayHaveExpired() && job.key().isEmpty());
     if (planned.action() == NightPlan.JobAction.STALE) {
       return new Result(JobEndState.STALE, planned.reason());
     }
@@ -107,10 +121,14 @@ private static final Result SKIPPED = new Result(JobEndState.SKIPPED, "a job tha
       return new Result(JobEndState.DONE, "in an earlier run");
     }
     if (expired.filter(NightHistory.EarlierJob::isInDoubt).isPresent()) {
-      return new Result(JobEndState.UNKNOWN, "the output of job %d may exist".formatted(expired.get().id()));
+      return new Result(
+          JobEndState.UNKNOWN, "the output of job %d may exist".formatted(expired.get().id()));
     }
     boolean isRerun = job.key().isEmpty() && NightHistory.isKeyOfRerun(planned.key());
-    return submit(isRerun ? job.replacing() : job, planned.key(), takesNotes && planned.runs() && job.key().isEmpty());
+    return submit(
+        isRerun ? job.replacing() : job,
+        planned.key(),
+        takesNotes && planned.runs() && job.key().isEmpty());
   }
 
   private Result submit(ScriptJob job, String key, boolean notesInputs) {
@@ -123,7 +141,7 @@ private static final Result SKIPPED = new Result(JobEndState.SKIPPED, "a job tha
       if (job.leavesKeyFree() && job.key().isEmpty()) {
         submitter.note(key, "a transaction of this night has only read");
       }
-return new Result(
+      return new Result(
           JobEndState.DONE,
           String.format(Locale.ROOT, "%,d rows, %.2f s", rows, (System.nanoTime() - start) / 1e9));
     } catch (SQLException e) {

@@ -1,13 +1,14 @@
 package io.stowage.cli.night;
-import com.google.common.base.Splitter;
-import java.util.Base64;
-import java.io.IOException;
-import java.util.concurrent.ThreadLocalRandom;
+
 import com.fasterxml.jackson.databind.ObjectMapper;
-import java.io.OutputStream;
-import java.util.Map;
-import java.util.List;
+import com.google.common.base.Splitter;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.zip.GZIPOutputStream;
 
 /**
@@ -21,12 +22,22 @@ public final class NightGraphNotes {
 
   private NightGraphNotes() {}
 
-  public static void leave(NightPlan plan, int concurrency, RetryingJobSubmitter cluster) throws IOException {
+  public static void leave(NightPlan plan, int concurrency, RetryingJobSubmitter cluster)
+      throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (OutputStream compressed = new GZIPOutputStream(bytes)) {
-      new ObjectMapper().writeValue(compressed, Map.of("concurrency", concurrency, "jobs", plan.jobs().stream().map(NightGraphNotes::describe).toList()));
+      new ObjectMapper()
+          .writeValue(
+              compressed,
+              Map.of(
+                  "concurrency",
+                  concurrency,
+                  "jobs",
+                  plan.jobs().stream().map(NightGraphNotes::describe).toList()));
     }
-    List<String> parts = Splitter.fixedLength(PART_CHARS).splitToList(Base64.getEncoder().encodeToString(bytes.toByteArray()));
+    List<String> parts =
+        Splitter.fixedLength(PART_CHARS)
+            .splitToList(Base64.getEncoder().encodeToString(bytes.toByteArray()));
     String prefix = "%s/graph/%08x/".formatted(plan.name(), ThreadLocalRandom.current().nextInt());
     for (int part = parts.size() - 1; part >= 0; part--) {
       cluster.note(prefix + part, parts.get(part));
@@ -34,7 +45,20 @@ public final class NightGraphNotes {
   }
 
   private static Map<String, Object> describe(NightPlan.PlannedNightJob job) {
-    return Map.of("title", job.step().job().title(), "key", job.key(), "action", job.action(), "reason", job.reason(),
-        "ms", job.millis(), "after", job.step().awaited(), "needs", job.step().prerequisites());
+    return Map.of(
+        "title",
+        job.step().job().title(),
+        "key",
+        job.key(),
+        "action",
+        job.action(),
+        "reason",
+        job.reason(),
+        "ms",
+        job.millis(),
+        "after",
+        job.step().awaited(),
+        "needs",
+        job.step().prerequisites());
   }
 }

@@ -1,7 +1,17 @@
 package io.stowage.cli.night;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import java.time.Instant;
-import java.util.regex.Matcher;
 import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -23,7 +33,14 @@ public final class NightHistory {
    * @param inputs the versions of tables that it read, as in {@code scans@17, rates@9}
    * @param keyMayHaveExpired if so, sending it again could run it again
    */
-  public record EarlierJob(long id, String key, String state, String errorCode, Instant submitted, String inputs, boolean keyMayHaveExpired) {
+  public record EarlierJob(
+      long id,
+      String key,
+      String state,
+      String errorCode,
+      Instant submitted,
+      String inputs,
+      boolean keyMayHaveExpired) {
     boolean isDone() {
       return state.equals("done");
     }
@@ -81,7 +98,6 @@ public final class NightHistory {
     }
   }
 
-
   boolean isEmpty() {
     return keysAfter(name + "/").isEmpty();
   }
@@ -90,7 +106,9 @@ public final class NightHistory {
     return ids.contains(jobId);
   }
 
-  /** The key for this run. Unless the job is to run {@code again}, one that is done keeps its key. */
+  /**
+   * The key for this run. Unless the job is to run {@code again}, one that is done keeps its key.
+   */
   String keyOf(ScriptJob job, boolean again) {
     if (job.key().isPresent()) {
       return job.key().get();
@@ -103,7 +121,9 @@ public final class NightHistory {
     if (!latest.hasFailed() && !(again && latest.isDone())) {
       return latest.key();
     }
-    return firstKeyOf(job) + (again || isKeyOfRerun(latest.key()) ? RERUN : "/") + (last.getKey() + 1);
+    return firstKeyOf(job)
+        + (again || isKeyOfRerun(latest.key()) ? RERUN : "/")
+        + (last.getKey() + 1);
   }
 
   Optional<EarlierJob> latest(ScriptJob job) {
@@ -124,8 +144,10 @@ public final class NightHistory {
   }
 
   Optional<EarlierJob> noteBefore(EarlierJob job) {
-    return keysAfter(job.key() + NOTE).stream().map(states::get)
-        .filter(note -> note.id() < job.id()).max(Comparator.comparingLong(EarlierJob::id));
+    return keysAfter(job.key() + NOTE).stream()
+        .map(states::get)
+        .filter(note -> note.id() < job.id())
+        .max(Comparator.comparingLong(EarlierJob::id));
   }
 
   private String firstKeyOf(ScriptJob job) {
@@ -135,12 +157,15 @@ public final class NightHistory {
   private NavigableMap<Integer, EarlierJob> sendingsOf(ScriptJob job) {
     String first = firstKeyOf(job);
     NavigableMap<Integer, EarlierJob> sendings = new TreeMap<>();
-    states.subMap(first, first + Character.MAX_VALUE).forEach((key, sending) -> {
-      Matcher later = LATER_KEY.matcher(key.substring(first.length()));
-      if (key.equals(first) || (job.key().isEmpty() && later.matches())) {
-        sendings.put(key.equals(first) ? 1 : Integer.parseInt(later.group(2)), sending);
-      }
-    });
+    states
+        .subMap(first, first + Character.MAX_VALUE)
+        .forEach(
+            (key, sending) -> {
+              Matcher later = LATER_KEY.matcher(key.substring(first.length()));
+              if (key.equals(first) || (job.key().isEmpty() && later.matches())) {
+                sendings.put(key.equals(first) ? 1 : Integer.parseInt(later.group(2)), sending);
+              }
+            });
     return sendings;
   }
 

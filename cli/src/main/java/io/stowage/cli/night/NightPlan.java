@@ -1,19 +1,19 @@
 package io.stowage.cli.night;
-import java.sql.SQLException;
-import java.util.stream.IntStream;
-import io.stowage.model.error.StowageException;
-import com.google.common.collect.Multimaps;
-import java.util.List;
-import java.util.TreeSet;
-import java.util.Set;
-import io.stowage.model.error.SqlState;
-import java.util.Optional;
-import com.google.common.collect.ListMultimap;
-import java.util.function.IntToLongFunction;
-import java.util.ArrayList;
 
-import io.stowage.cli.night.NightHistory.EarlierJob;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import io.stowage.cli.night.JobDependencyGraph.JobWithDependencies;
+import io.stowage.cli.night.NightHistory.EarlierJob;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 
 /**
  * What one run of a night is going to do.
@@ -40,19 +40,40 @@ public record NightPlan(String name, List<PlannedNightJob> jobs) {
    * @param earlier what has been sent under its key before
    * @param millis how long it took the last time
    */
-  public record PlannedNightJob(JobWithDependencies step, String key, JobAction action, String reason, Optional<EarlierJob> earlier, long millis) {
+  public record PlannedNightJob(
+      JobWithDependencies step,
+      String key,
+      JobAction action,
+      String reason,
+      Optional<EarlierJob> earlier,
+      long millis) {
     public boolean runs() {
       return action == JobAction.RUN || action == JobAction.RERUN;
     }
   }
 
   /** Plans a run. Only a night whose name {@code mayBeUsed} has a history to read. */
-  public static NightPlan of(String name, boolean mayBeUsed, JobDependencyGraph graph, RerunRequest request, RetryingJobSubmitter cluster) throws SQLException {
-    var history = new NightHistory(name, graph.jobs(), mayBeUsed ? cluster.records().jobsOf(name, graph.jobs()) : List.of());
+  public static NightPlan of(
+      String name,
+      boolean mayBeUsed,
+      JobDependencyGraph graph,
+      RerunRequest request,
+      RetryingJobSubmitter cluster)
+      throws SQLException {
+    var history =
+        new NightHistory(
+            name,
+            graph.jobs(),
+            mayBeUsed ? cluster.records().jobsOf(name, graph.jobs()) : List.of());
     if (history.isEmpty() && !request.forced().isEmpty()) {
-      throw new StowageException(SqlState.UNDEFINED_OBJECT, "the job history has no night %s of yours, so --rerun would run all its jobs; check the name, or leave --rerun out".formatted(name));
+      throw new StowageException(
+          SqlState.UNDEFINED_OBJECT,
+          "the job history has no night %s of yours, so --rerun would run all its jobs; check the name, or leave --rerun out"
+              .formatted(name));
     }
-    var reruns = new RerunPlanner(graph, OutsideChanges.find(graph, history, cluster, request.followsChanges()), request);
+    var reruns =
+        new RerunPlanner(
+            graph, OutsideChanges.find(graph, history, cluster, request.followsChanges()), request);
     IntToLongFunction millis = durations(graph, cluster.records());
     List<JobWithDependencies> steps = graph.steps();
     List<PlannedNightJob> jobs = new ArrayList<>();
@@ -62,22 +83,36 @@ public record NightPlan(String name, List<PlannedNightJob> jobs) {
       Optional<String> stale = reruns.staleness(job);
       Optional<EarlierJob> latest = history.latest(step.job());
       String key = history.keyOf(step.job(), again.isPresent());
-      JobAction action = again.map(_ -> JobAction.RERUN).or(() -> stale.map(_ -> JobAction.STALE))
-          .or(() -> latest.filter(EarlierJob::isDone).map(_ -> JobAction.KEEP)).orElse(JobAction.RUN);
-      String reason = again.or(() -> stale).or(() -> latest.map(NightPlan::describe)).orElse("it has not run");
-      jobs.add(new PlannedNightJob(step, key, action, reason, latest.filter(it -> it.key().equals(key)), millis.applyAsLong(job)));
+      JobAction action =
+          again
+              .map(_ -> JobAction.RERUN)
+              .or(() -> stale.map(_ -> JobAction.STALE))
+              .or(() -> latest.filter(EarlierJob::isDone).map(_ -> JobAction.KEEP))
+              .orElse(JobAction.RUN);
+      String reason =
+          again.or(() -> stale).or(() -> latest.map(NightPlan::describe)).orElse("it has not run");
+      jobs.add(
+          new PlannedNightJob(
+              step,
+              key,
+              action,
+              reason,
+              latest.filter(it -> it.key().equals(key)),
+              millis.applyAsLong(job)));
     }
     return new NightPlan(name, jobs);
   }
 
   private static String describe(EarlierJob job) {
-    return (job.isUnfinished() ? "job %d is %s, and is waited for" : "job %d ended as %s").formatted(job.id(), job.state());
+    return (job.isUnfinished() ? "job %d is %s, and is waited for" : "job %d ended as %s")
+        .formatted(job.id(), job.state());
   }
 
   /** A job whose words have changed, as by a parameter, is known by the tables that it writes. */
   private static IntToLongFunction durations(JobDependencyGraph graph, NightRecords records) {
     Set<String> targets = new TreeSet<>();
-    IntStream.range(0, graph.jobs().size()).forEach(job -> targets.addAll(graph.objects().changedBy(job)));
+    IntStream.range(0, graph.jobs().size())
+        .forEach(job -> targets.addAll(graph.objects().changedBy(job)));
     ListMultimap<String, NightRecords.PastDuration> past;
     try {
       past = Multimaps.index(records.durationsOf(targets), NightRecords.PastDuration::target);
@@ -85,9 +120,19 @@ public record NightPlan(String name, List<PlannedNightJob> jobs) {
       // The order of the jobs is not worth failing for.
       return _ -> USUAL_MILLIS;
     }
-    return job -> graph.objects().changedBy(job).stream().map(past::get).filter(writers -> !writers.isEmpty())
-        .map(writers -> writers.stream().filter(it -> it.key().contains(graph.jobs().get(job).identity())).findFirst().orElse(writers.getFirst()))
-        .mapToLong(writer -> Math.max(1, writer.millis())).reduce(Long::sum).orElse(USUAL_MILLIS);
+    return job ->
+        graph.objects().changedBy(job).stream()
+            .map(past::get)
+            .filter(writers -> !writers.isEmpty())
+            .map(
+                writers ->
+                    writers.stream()
+                        .filter(it -> it.key().contains(graph.jobs().get(job).identity()))
+                        .findFirst()
+                        .orElse(writers.getFirst()))
+            .mapToLong(writer -> Math.max(1, writer.millis()))
+            .reduce(Long::sum)
+            .orElse(USUAL_MILLIS);
   }
 
   /** For each job, the time from its start to the end of the longest chain that waits for it. */

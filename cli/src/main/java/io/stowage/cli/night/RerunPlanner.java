@@ -1,25 +1,25 @@
 package io.stowage.cli.night;
-import java.util.ArrayDeque;
-import io.stowage.sql.statement.SqlStatement;
-import java.util.function.Predicate;
-import io.stowage.model.schema.ObjectNames;
-import java.util.stream.IntStream;
-import java.util.HashMap;
-import java.util.Map;
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.Sets;
-import java.util.NavigableSet;
-import io.stowage.model.error.StowageException;
-import java.util.List;
-import java.util.TreeSet;
-import java.util.HashSet;
-import java.util.Set;
-import io.stowage.model.error.SqlState;
-import java.util.Deque;
-import java.util.Optional;
-import com.google.common.collect.ListMultimap;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Sets;
 import io.stowage.cli.night.NightHistory.EarlierJob;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.ObjectNames;
+import io.stowage.sql.statement.SqlStatement;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Decides which jobs of a night run again. That is sound only if each finds its inputs and its
@@ -69,14 +69,17 @@ final class RerunPlanner {
     }
     request.forced().forEach(name -> forced.addAll(jobsCalled(name)));
     for (int job : graph.inOrder()) {
-      reasonFor(job, request).filter(_ -> !reasons.containsKey(job)).ifPresent(reason -> repeat(job, reason));
+      reasonFor(job, request)
+          .filter(_ -> !reasons.containsKey(job))
+          .ifPresent(reason -> repeat(job, reason));
     }
     requireResumable();
   }
 
   /** Why a job runs again, if it does. */
   Optional<String> reasonToRepeat(int job) {
-    return Optional.ofNullable(reasons.get(job)).filter(_ -> done.get(job).isPresent() || forced.contains(job));
+    return Optional.ofNullable(reasons.get(job))
+        .filter(_ -> done.get(job).isPresent() || forced.contains(job));
   }
 
   /** Why a job should run again and cannot. */
@@ -85,18 +88,32 @@ final class RerunPlanner {
   }
 
   private List<Integer> jobsCalled(String name) {
-    List<Integer> called = IntStream.range(0, jobs.size()).boxed()
-        .filter(job -> jobs.get(job).isAt(name) || objects.changedBy(job).stream().anyMatch(object -> isCalled(object, name)))
-        .filter(job -> objects.changedBy(job).isEmpty() || !objects.changedBy(job).stream().allMatch(ObjectNames::isSchema))
-        .toList();
+    List<Integer> called =
+        IntStream.range(0, jobs.size())
+            .boxed()
+            .filter(
+                job ->
+                    jobs.get(job).isAt(name)
+                        || objects.changedBy(job).stream()
+                            .anyMatch(object -> isCalled(object, name)))
+            .filter(
+                job ->
+                    objects.changedBy(job).isEmpty()
+                        || !objects.changedBy(job).stream().allMatch(ObjectNames::isSchema))
+            .toList();
     if (called.isEmpty()) {
-      throw new StowageException(SqlState.UNDEFINED_OBJECT, "no job is called %s; give --rerun a table that a job writes, a file, or FILE:LINE".formatted(name));
+      throw new StowageException(
+          SqlState.UNDEFINED_OBJECT,
+          "no job is called %s; give --rerun a table that a job writes, a file, or FILE:LINE"
+              .formatted(name));
     }
     return called;
   }
 
   private static boolean isCalled(String object, String name) {
-    return name.equalsIgnoreCase(ObjectNames.localName(object)) || name.equalsIgnoreCase(ObjectNames.schemaOf(object) + "." + ObjectNames.localName(object));
+    return name.equalsIgnoreCase(ObjectNames.localName(object))
+        || name.equalsIgnoreCase(
+            ObjectNames.schemaOf(object) + "." + ObjectNames.localName(object));
   }
 
   private Optional<String> reasonFor(int job, RerunRequest request) {
@@ -107,15 +124,26 @@ final class RerunPlanner {
       return Optional.empty();
     }
     EarlierJob last = done.get(job).get();
-    boolean isLeftBehind = graph.needs(job).stream().flatMap(need -> done.get(need).stream())
-        .anyMatch(need -> need.id() > last.id() && NightHistory.isKeyOfRerun(need.key()));
+    boolean isLeftBehind =
+        graph.needs(job).stream()
+            .flatMap(need -> done.get(need).stream())
+            .anyMatch(need -> need.id() > last.id() && NightHistory.isKeyOfRerun(need.key()));
     if (isLeftBehind || !history.latest(jobs.get(job)).equals(done.get(job))) {
       return Optional.of("an earlier rerun did not finish it");
     }
     // Whoever changes a job's own target afterwards builds on its output, and corrects no input.
-return Sets.difference(objects.queriedBy(job), objects.changedBy(job)).stream().flatMap(table -> outside.correctionSince(last, table).map(other -> "job %d has changed %s".formatted(other, table)).stream())
+    return Sets.difference(objects.queriedBy(job), objects.changedBy(job)).stream()
+        .flatMap(
+            table ->
+                outside
+                    .correctionSince(last, table)
+                    .map(other -> "job %d has changed %s".formatted(other, table))
+                    .stream())
         .findFirst()
-        .or(() -> Optional.of("its files have changed").filter(_ -> outside.withChangedFiles().contains(job)))
+        .or(
+            () ->
+                Optional.of("its files have changed")
+                    .filter(_ -> outside.withChangedFiles().contains(job)))
         .filter(_ -> request.followsChanges());
   }
 
@@ -129,7 +157,10 @@ return Sets.difference(objects.queriedBy(job), objects.changedBy(job)).stream().
       reasons.putAll(trial.added);
     } catch (ObstacleException e) {
       if (forced.contains(first)) {
-        throw new StowageException(SqlState.FEATURE_NOT_SUPPORTED, "%s cannot run again: %s".formatted(jobs.get(first).title(), e.getMessage()), e);
+        throw new StowageException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "%s cannot run again: %s".formatted(jobs.get(first).title(), e.getMessage()),
+            e);
       }
       stale.put(first, "%s, but %s".formatted(reason, e.getMessage()));
     }
@@ -148,7 +179,9 @@ return Sets.difference(objects.queriedBy(job), objects.changedBy(job)).stream().
           added.put(next.getKey(), next.getValue());
           unchecked.add(next.getKey());
           String why = "it depends on " + jobs.get(next.getKey()).title();
-          dependents.get(next.getKey()).forEach(dependent -> reached.add(Map.entry(dependent, why)));
+          dependents
+              .get(next.getKey())
+              .forEach(dependent -> reached.add(Map.entry(dependent, why)));
         }
       }
     }
@@ -159,19 +192,36 @@ return Sets.difference(objects.queriedBy(job), objects.changedBy(job)).stream().
 
     void check(int job) throws ObstacleException {
       String title = jobs.get(job).title();
-      if (history.latest(jobs.get(job)).filter(EarlierJob::isUnfinished).isPresent() && graph.needs(job).stream().anyMatch(this::runs)) {
+      if (history.latest(jobs.get(job)).filter(EarlierJob::isUnfinished).isPresent()
+          && graph.needs(job).stream().anyMatch(this::runs)) {
         throw new ObstacleException(title + " is still running; wait for it, or cancel it");
       }
       if (done.get(job).isPresent() && jobs.get(job).key().isPresent()) {
         throw new ObstacleException(title + " has a job_key of its own, and so runs only once");
       }
-      if (done.get(job).isPresent()) { for (String object : objects.changedBy(job)) { checkTarget(job, object); } }
+      if (done.get(job).isPresent()) {
+        for (String object : objects.changedBy(job)) {
+          checkTarget(job, object);
+        }
+      }
       for (String object : objects.queriedBy(job)) {
         int source = graph.source(job, object).orElse(-1);
-        boolean isOverwritten = graph.laterWriters(job, object).anyMatch(writer -> doneId(writer) > doneId(source) && !allChanges(writer, object, StatementEffect::keepsRows))
-            || done.get(job).filter(last -> outside.anotherNightWroteSince(last, object)).isPresent();
+        boolean isOverwritten =
+            graph
+                    .laterWriters(job, object)
+                    .anyMatch(
+                        writer ->
+                            doneId(writer) > doneId(source)
+                                && !allChanges(writer, object, StatementEffect::keepsRows))
+                || done.get(job)
+                    .filter(last -> outside.anotherNightWroteSince(last, object))
+                    .isPresent();
         if (isOverwritten && objects.queriesBeforeWriting(job, object)) {
-          rebuild(object, source, job, "%s read %s, which this night or another has changed since".formatted(title, object));
+          rebuild(
+              object,
+              source,
+              job,
+              "%s read %s, which this night or another has changed since".formatted(title, object));
         }
       }
       if (done.get(job).isPresent() && graph.overwritesExternalInputOf(job)) {
@@ -183,27 +233,51 @@ return Sets.difference(objects.queriedBy(job), objects.changedBy(job)).stream().
       String title = jobs.get(job).title();
       SqlStatement first = objects.changesOf(job, object).getFirst();
       List<Integer> writers = graph.writersOf(object);
-      if (StatementEffect.of(first) == StatementEffect.CREATES && !forced.contains(job) && writers.getFirst() == job
-          && outside.changesSince(done.get(job).orElseThrow(), object).anyMatch(other -> !isDroppedAtLast(object) || !outside.otherNights().contains(other))) {
-        throw new ObstacleException("%s would replace what others have written to %s since; if it may, add --rerun %s".formatted(title, object, jobs.get(job).origin()));
+      if (StatementEffect.of(first) == StatementEffect.CREATES
+          && !forced.contains(job)
+          && writers.getFirst() == job
+          && outside
+              .changesSince(done.get(job).orElseThrow(), object)
+              .anyMatch(
+                  other -> !isDroppedAtLast(object) || !outside.otherNights().contains(other))) {
+        throw new ObstacleException(
+            "%s would replace what others have written to %s since; if it may, add --rerun %s"
+                .formatted(title, object, jobs.get(job).origin()));
       }
       boolean isRename = StatementEffect.renamed(first).isPresent();
-      boolean isUndone = writers.stream().anyMatch(writer -> writer < job && doneId(writer) > doneId(job) && resets(writer, object));
-      boolean isRepeatable = isRename
-          ? (resets(job, object) ? writers.getFirst() == job : isDroppedAtLast(object))
-          : resets(job, object) || allChanges(job, object, StatementEffect::isIdempotent);
+      boolean isUndone =
+          writers.stream()
+              .anyMatch(
+                  writer -> writer < job && doneId(writer) > doneId(job) && resets(writer, object));
+      boolean isRepeatable =
+          isRename
+              ? (resets(job, object) ? writers.getFirst() == job : isDroppedAtLast(object))
+              : resets(job, object) || allChanges(job, object, StatementEffect::isIdempotent);
       if (!isUndone && !isRepeatable) {
-        rebuild(object, job - 1, job, "%s would append or change rows twice, since no earlier job of the night makes its table anew".formatted(title));
+        rebuild(
+            object,
+            job - 1,
+            job,
+            "%s would append or change rows twice, since no earlier job of the night makes its table anew"
+                .formatted(title));
       }
     }
 
     /** Takes along the last job up to a position that starts an object afresh. */
-    private void rebuild(String object, int upTo, int needer, String otherwise) throws ObstacleException {
-      int maker = graph.writersOf(object).reversed().stream().filter(writer -> writer <= upTo && resets(writer, object))
-          .findFirst().orElseThrow(() -> new ObstacleException(otherwise));
-      Optional<Long> correction = done.get(maker).flatMap(made -> outside.correctionSince(made, object));
+    private void rebuild(String object, int upTo, int needer, String otherwise)
+        throws ObstacleException {
+      int maker =
+          graph.writersOf(object).reversed().stream()
+              .filter(writer -> writer <= upTo && resets(writer, object))
+              .findFirst()
+              .orElseThrow(() -> new ObstacleException(otherwise));
+      Optional<Long> correction =
+          done.get(maker).flatMap(made -> outside.correctionSince(made, object));
       if (correction.isPresent() && !runs(maker) && !forced.contains(maker)) {
-        throw new ObstacleException("%s needs %s made anew, which would undo job %d; if it may, add --rerun %s".formatted(jobs.get(needer).title(), object, correction.get(), jobs.get(maker).origin()));
+        throw new ObstacleException(
+            "%s needs %s made anew, which would undo job %d; if it may, add --rerun %s"
+                .formatted(
+                    jobs.get(needer).title(), object, correction.get(), jobs.get(maker).origin()));
       }
       add(maker, "%s needs its table made anew".formatted(jobs.get(needer).title()));
     }
@@ -223,13 +297,15 @@ return Sets.difference(objects.queriedBy(job), objects.changedBy(job)).stream().
   }
 
   private boolean isDroppedAtLast(String object) {
-    return objects.changesOf(graph.writersOf(object).getLast(), object).getLast() instanceof SqlStatement.DropTable;
+    return objects.changesOf(graph.writersOf(object).getLast(), object).getLast()
+        instanceof SqlStatement.DropTable;
   }
 
   /**
    * A job that is new, or corrected so that it names other tables, cannot take its place before one
-   * that stays done. Only jobs that add rows to one table may change places, and queries, whose rows
-   * nobody reads. A key that a file gives may be that of another night, and so says nothing of this one.
+   * that stays done. Only jobs that add rows to one table may change places, and queries, whose
+   * rows nobody reads. A key that a file gives may be that of another night, and so says nothing of
+   * this one.
    */
   private void requireResumable() {
     Predicate<Integer> counts = job -> jobs.get(job).isWrite() && jobs.get(job).key().isEmpty();
@@ -237,7 +313,12 @@ return Sets.difference(objects.queriedBy(job), objects.changedBy(job)).stream().
       if (done.get(job).isPresent() || !counts.test(job)) {
         continue;
       }
-      Optional<Integer> later = graph.mustComeAfter(job).filter(counts).filter(other -> done.get(other).isPresent() && !reasons.containsKey(other)).findFirst();
+      Optional<Integer> later =
+          graph
+              .mustComeAfter(job)
+              .filter(counts)
+              .filter(other -> done.get(other).isPresent() && !reasons.containsKey(other))
+              .findFirst();
       if (later.isPresent()) {
         throw new StowageException(
             SqlState.FEATURE_NOT_SUPPORTED,

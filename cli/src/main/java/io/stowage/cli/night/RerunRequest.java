@@ -1,4 +1,5 @@
 package io.stowage.cli.night;
+
 import java.util.List;
 
 /**

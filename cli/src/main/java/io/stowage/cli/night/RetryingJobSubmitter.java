@@ -1,6 +1,4 @@
 package io.stowage.cli.night;
-import java.util.List;
-import java.util.ArrayList;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Multimap;
@@ -18,8 +16,8 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -44,7 +42,7 @@ public final class RetryingJobSubmitter implements AutoCloseable {
 
   private final List<String> defaults = new ArrayList<>();
 
-/** Fails at once if the cluster is out of reach from the start. */
+  /** Fails at once if the cluster is out of reach from the start. */
   public RetryingJobSubmitter(CoordinatorConnector coordinators, Duration patience)
       throws SQLException {
     this.coordinators = coordinators;
@@ -75,7 +73,9 @@ public final class RetryingJobSubmitter implements AutoCloseable {
     return new NightRecords(idle.element());
   }
 
-  /** Gives every job a setting that its file can override. It throws if the cluster refuses that. */
+  /**
+   * Gives every job a setting that its file can override. It throws if the cluster refuses that.
+   */
   public void setDefault(String name, String value) throws SQLException {
     defaults.add("SET %s = %s".formatted(name, SqlQuoting.literal(value)));
     try (Statement statement = idle.element().createStatement()) {
@@ -93,7 +93,10 @@ public final class RetryingJobSubmitter implements AutoCloseable {
     }
   }
 
-  /** Notes what {@code system.jobs} will not show: which files a job reads, or when a transaction began. */
+  /**
+   * Notes what {@code system.jobs} will not show: which files a job reads, or when a transaction
+   * began.
+   */
   void noteInputs(ScriptJob job, String key) {
     if (job.statements().size() == 1 && ExternalInputs.of(job).isEmpty()) {
       return;
@@ -116,7 +119,7 @@ public final class RetryingJobSubmitter implements AutoCloseable {
     }
   }
 
-/** Returns the number of rows that the job wrote or returned. */
+  /** Returns the number of rows that the job wrote or returned. */
   long submit(ScriptJob job, String key) throws SQLException, IOException, InterruptedException {
     boolean isQuery = job.statements().getFirst() instanceof Select;
     Optional<SQLException> unsettled = Optional.empty();
@@ -128,7 +131,9 @@ public final class RetryingJobSubmitter implements AutoCloseable {
         Connection connection = prepare(job, isQuery && unsettled.isPresent() ? "" : key);
         sent = true;
         long rows = send(connection, job);
-return job.statements().getFirst() instanceof SqlStatement.ReplaceSubpartition ? rowsWrittenUnder(key) : rows;
+        return job.statements().getFirst() instanceof SqlStatement.ReplaceSubpartition
+            ? rowsWrittenUnder(key)
+            : rows;
       } catch (SQLException e) {
         if (sent && SqlErrorClassifier.leavesOutcomeUnknown(e)) {
           unsettled = Optional.of(e);
@@ -154,7 +159,8 @@ return job.statements().getFirst() instanceof SqlStatement.ReplaceSubpartition ?
     }
   }
 
-@Override public void close() throws SQLException {
+  @Override
+  public void close() throws SQLException {
     for (Connection connection : idle) {
       connection.close();
     }
@@ -163,14 +169,18 @@ return job.statements().getFirst() instanceof SqlStatement.ReplaceSubpartition ?
   /** A connection with the job's settings and its key. */
   private Connection prepare(ScriptJob job, String key) throws SQLException {
     Connection spare = idle.poll();
-    return prepare(spare == null ? coordinators.connect() : spare, job.settings(), key); }
+    return prepare(spare == null ? coordinators.connect() : spare, job.settings(), key);
+  }
 
-private Connection prepare(Connection connection, List<SqlStatement> settings, String key) throws SQLException {
+  private Connection prepare(Connection connection, List<SqlStatement> settings, String key)
+      throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
       statement.execute("RESET ALL");
-      for (String setting : defaults) { statement.execute(setting); }
-for (SqlStatement setting : settings) {
+      for (String setting : defaults) {
+        statement.execute(setting);
+      }
+      for (SqlStatement setting : settings) {
         statement.execute(setting.text());
       }
       statement.execute("SET job_key = " + SqlQuoting.literal(key));

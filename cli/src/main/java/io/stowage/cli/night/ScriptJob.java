@@ -1,10 +1,10 @@
 package io.stowage.cli.night;
-import java.util.stream.Stream;
-import io.stowage.sql.statement.StatementParser;
 
 import io.stowage.sql.statement.SqlStatement;
+import io.stowage.sql.statement.StatementParser;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * What {@code stowage run} submits under one key: a statement, or a whole transaction.
@@ -38,15 +38,22 @@ public record ScriptJob(
 
   /** Whether a text is its file or its origin, with or without the folders and the ending. */
   boolean isAt(String place) {
-    return Stream.of(file, file.replaceFirst("\\.sql$", ""), origin()).anyMatch(own -> own.equals(place) || own.endsWith("/" + place));
+    return Stream.of(file, file.replaceFirst("\\.sql$", ""), origin())
+        .anyMatch(own -> own.equals(place) || own.endsWith("/" + place));
   }
 
   /** The same job for a second run, which replaces what the first has created. */
   ScriptJob replacing() {
-    return new ScriptJob(file, line, identity, statements.stream().map(StatementEffect::replacing).map(StatementParser::parseOne).toList(), settings, key);
+    return new ScriptJob(
+        file,
+        line,
+        identity,
+        statements.stream().map(StatementEffect::replacing).map(StatementParser::parseOne).toList(),
+        settings,
+        key);
   }
 
-boolean isWrite() {
+  boolean isWrite() {
     return statements.stream()
         .map(StatementEffect::withoutExplain)
         .anyMatch(statement -> statement.writesOutside() || !statement.changes().isEmpty());

@@ -137,8 +137,9 @@ final class ScriptObjectUse {
   }
 
   private Stream<String> reads(SqlStatement statement) {
-    List<IcebergTableReference> iceberg = icebergTables.isEmpty() ? List.of() : icebergReadsOf(statement);
-return Stream.concat(statement.reads().stream(), iceberg.stream().map(icebergTables::objectOf));
+    List<IcebergTableReference> iceberg =
+        icebergTables.isEmpty() ? List.of() : icebergReadsOf(statement);
+    return Stream.concat(statement.reads().stream(), iceberg.stream().map(icebergTables::objectOf));
   }
 
   private Collection<String> changes(SqlStatement statement) {
@@ -226,9 +227,11 @@ return Stream.concat(statement.reads().stream(), iceberg.stream().map(icebergTab
     return new Readings(readings.isEmpty() ? List.of(statement) : readings);
   }
 
-static List<IcebergTableReference> icebergReadsOf(SqlStatement statement) {
-List<IcebergTableReference> tables = new ArrayList<>(IcebergTableReference.allIn(statement.text()));
-// Only a second mention reads the target.
-IcebergIdentities.targetOf(statement).ifPresent(tables::remove);
-return tables; }
+  static List<IcebergTableReference> icebergReadsOf(SqlStatement statement) {
+    List<IcebergTableReference> tables =
+        new ArrayList<>(IcebergTableReference.allIn(statement.text()));
+    // Only a second mention reads the target.
+    IcebergIdentities.targetOf(statement).ifPresent(tables::remove);
+    return tables;
+  }
 }

@@ -1,11 +1,11 @@
 package io.stowage.cli.night;
-import io.stowage.sql.lexer.TokenCursor;
-import java.util.Optional;
 
 import io.stowage.model.schema.SchemaCommand;
+import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.SqlStatement.IfExists;
 import io.stowage.sql.syntax.RowChangeSyntax;
+import java.util.Optional;
 
 /** What a statement does to the contents of what it writes. */
 enum StatementEffect {
@@ -57,7 +57,10 @@ enum StatementEffect {
     };
   }
 
-  /** Whether nothing is left of what an object held, also if the statement is sent {@link #replacing}. */
+  /**
+   * Whether nothing is left of what an object held, also if the statement is sent {@link
+   * #replacing}.
+   */
   static boolean resets(SqlStatement statement, String object) {
     return switch (of(statement)) {
       case REPLACES -> true;
@@ -69,18 +72,24 @@ enum StatementEffect {
 
   /** The name that a RENAME takes away. */
   static Optional<String> renamed(SqlStatement statement) {
-    return statement instanceof SqlStatement.ChangeSchema change && change.command() instanceof SchemaCommand.RenameObject rename
-        ? Optional.of(rename.name()) : Optional.empty();
+    return statement instanceof SqlStatement.ChangeSchema change
+            && change.command() instanceof SchemaCommand.RenameObject rename
+        ? Optional.of(rename.name())
+        : Optional.empty();
   }
 
   /** Whether it changes only how the rows are stored. */
   static boolean keepsRows(SqlStatement statement) {
-    return statement instanceof SqlStatement.SetLayout || statement instanceof SqlStatement.CompactTable || statement instanceof SqlStatement.SplitLargePartitions;
+    return statement instanceof SqlStatement.SetLayout
+        || statement instanceof SqlStatement.CompactTable
+        || statement instanceof SqlStatement.SplitLargePartitions;
   }
 
   /** Whether a second run leaves nothing of the first that it would not have done itself. */
   static boolean isIdempotent(SqlStatement statement) {
-    return keepsRows(statement) || statement instanceof SqlStatement.CreateTable || withoutExplain(statement) instanceof SqlStatement.ReplaceSubpartition;
+    return keepsRows(statement)
+        || statement instanceof SqlStatement.CreateTable
+        || withoutExplain(statement) instanceof SqlStatement.ReplaceSubpartition;
   }
 
   /** The statement's text for a second run, in which what it creates exists already. */
@@ -90,10 +99,12 @@ enum StatementEffect {
     }
     TokenCursor tokens = TokenCursor.of(statement.text());
     var _ = tokens.takeUntil(token -> token.is("create"));
-    return tokens.atEnd() ? statement.text() : new StringBuilder(statement.text()).insert(tokens.peek().end(), " OR REPLACE").toString();
+    return tokens.atEnd()
+        ? statement.text()
+        : new StringBuilder(statement.text()).insert(tokens.peek().end(), " OR REPLACE").toString();
   }
 
-boolean creates() {
+  boolean creates() {
     return this == CREATES || this == REPLACES || this == MAY_CREATE;
   }
 

@@ -14,7 +14,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -360,10 +359,8 @@ final class JobDependencyGraphTest {
     for (int file = 0; file < files.length; file++) {
       jobs.addAll(JobFileParser.parse(file + ".sql", "/" + file, files[file]));
     }
-    return JobDependencyGraph.of(
-        jobs,
-        new ClusterNames("ana", "public", views),
-        identityOf).steps();
+    return JobDependencyGraph.of(jobs, new ClusterNames("ana", "public", views), identityOf)
+        .steps();
   }
 
   /** Each step's target, what it needs and what it follows. */

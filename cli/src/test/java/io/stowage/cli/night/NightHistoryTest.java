@@ -1,11 +1,10 @@
 package io.stowage.cli.night;
-import java.time.Instant;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.cli.night.NightHistory.EarlierJob;
+import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -17,6 +16,7 @@ final class NightHistoryTest {
     String key = "monday/" + jobs.getFirst().identity();
     var earlier = new EarlierJob(1, key, state, code, Instant.EPOCH, "", false);
 
-assertThat(new NightHistory("monday", jobs, List.of(earlier)).keyOf(jobs.getFirst(), false)).isEqualTo(key + suffix);
+    assertThat(new NightHistory("monday", jobs, List.of(earlier)).keyOf(jobs.getFirst(), false))
+        .isEqualTo(key + suffix);
   }
 }

@@ -38,6 +38,14 @@ public record ClusterActivity(
     return view.topology().liveCoordinators().stream().map(RegisteredCoordinator::id);
   }
 
+  /** The live coordinator of the same name, which has its folder; or else the same one. */
+  public CoordinatorId successorOf(CoordinatorId coordinator) {
+    return coordinators()
+        .filter(live -> live.name().equals(coordinator.name()))
+        .findAny()
+        .orElse(coordinator);
+  }
+
   /**
    * Asks a coordinator. The answer is empty if it has since died or restarted, or does not answer
    * in time.

@@ -4,6 +4,7 @@ import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobState;
 import io.stowage.protocol.link.CoordinatorActivityApi;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -20,11 +21,33 @@ public final class LocalActivity implements CoordinatorActivityApi {
   private static final long CLOSED_PLAN_BYTES = 8 << 20;
 
   private final Set<WatchedJob> unfinished = ConcurrentHashMap.newKeySet();
-  private final RecentPlanStore recentPlans = new RecentPlanStore(RECENT_PLAN_BYTES);
-  private final RecentPlanStore closedPlans = new RecentPlanStore(CLOSED_PLAN_BYTES);
+  private final RecentPlanStore recentPlans;
+  private final RecentPlanStore closedPlans;
   private final AtomicReference<EndedJobTotals> totals = new AtomicReference<>(EndedJobTotals.NONE);
   private final JobTimeHistogram jobTimes = new JobTimeHistogram();
   private volatile Supplier<List<RepairActivity>> repairs = List::of;
+
+  /** Keeps plans only in memory. */
+  public LocalActivity() {
+    this(Optional.empty());
+  }
+
+  /** Keeps plans in a folder too. */
+  public LocalActivity(Optional<Path> plans) {
+    recentPlans = new RecentPlanStore(RECENT_PLAN_BYTES, plans.map(PlanArchive::new));
+    closedPlans =
+        new RecentPlanStore(
+            CLOSED_PLAN_BYTES, plans.map(folder -> new PlanArchive(folder.resolve("closed"))));
+  }
+
+  /** Deletes the plans of the jobs that have left the history. */
+  public void keepPlansFrom(long oldestJob) {
+    archives().forEach(archive -> archive.keepFrom(oldestJob));
+  }
+
+  private Stream<PlanArchive> archives() {
+    return Stream.of(recentPlans, closedPlans).flatMap(store -> store.archive().stream());
+  }
 
   public void watch(WatchedJob job) {
     unfinished.add(job);
@@ -78,7 +101,9 @@ public final class LocalActivity implements CoordinatorActivityApi {
   public List<Long> jobsWithPlans() {
     return Stream.concat(
             recorded().map(job -> job.id().orElseThrow()).toList().stream(),
-            Stream.of(recentPlans, closedPlans).flatMap(store -> store.jobs().stream()))
+            Stream.concat(
+                Stream.of(recentPlans, closedPlans).flatMap(store -> store.jobs().stream()),
+                archives().flatMap(PlanArchive::jobs)))
         .distinct()
         .toList();
   }

@@ -21,9 +21,10 @@ import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the plans of a coordinator's latest jobs, as compressed JSON, within a limit in bytes. A
- * job only hands its plan over. Writing the JSON is left to {@link #compressPending}, so it delays
- * no job. If jobs end faster than that keeps up, the oldest pending plans are dropped.
+ * Keeps the plans of a coordinator's latest jobs, as compressed JSON, within a limit in bytes, and
+ * passes them on to any {@link PlanArchive}. A job only hands its plan over. Writing the JSON is
+ * left to {@link #compressPending}, so it delays no job. If jobs end faster than that keeps up, the
+ * oldest pending plans are dropped.
  */
 final class RecentPlanStore {
   /** A plan with more operators takes too long to describe, and is too large to look at. */
@@ -34,11 +35,13 @@ final class RecentPlanStore {
   private static final int ENTRY_OVERHEAD_BYTES = 100;
 
   private final long capacityBytes;
+  private final Optional<PlanArchive> archive;
   private final SequencedMap<Long, PlanReport> pending = new LinkedHashMap<>();
   private final SequencedMap<Long, byte[]> compressed = new LinkedHashMap<>();
   private long bytes;
 
-  RecentPlanStore(long capacityBytes) {
+  RecentPlanStore(long capacityBytes, Optional<PlanArchive> archive) {
+    this.archive = archive;
     this.capacityBytes = capacityBytes;
   }
 
@@ -60,7 +63,11 @@ final class RecentPlanStore {
       plan = pending.get(job);
       stored = compressed.get(job);
     }
-    return plan != null ? jsonOf(plan) : Optional.ofNullable(stored).map(RecentPlanStore::inflate);
+    return plan != null
+        ? jsonOf(plan)
+        : Optional.ofNullable(stored)
+            .or(() -> archive.flatMap(it -> it.find(job)))
+            .flatMap(RecentPlanStore::inflate);
   }
 
   /** Compresses the pending plans, oldest first, for as long as {@code hasTime} allows. */
@@ -68,8 +75,15 @@ final class RecentPlanStore {
     for (var next = oldestPending();
         next != null && hasTime.getAsBoolean();
         next = oldestPending()) {
-      store(next.getKey(), jsonOf(next.getValue()).map(RecentPlanStore::deflate));
+      long job = next.getKey();
+      Optional<byte[]> json = jsonOf(next.getValue()).map(RecentPlanStore::deflate);
+      json.ifPresent(plan -> archive.ifPresent(it -> it.add(job, plan)));
+      store(job, json);
     }
+  }
+
+  Optional<PlanArchive> archive() {
+    return archive;
   }
 
   /** Empty for a plan that is too large. */
@@ -117,11 +131,12 @@ final class RecentPlanStore {
     return bytes.toByteArray();
   }
 
-  private static String inflate(byte[] bytes) {
+  /** Empty if the disk has damaged it. */
+  private static Optional<String> inflate(byte[] bytes) {
     try (InputStream in = new InflaterInputStream(new ByteArrayInputStream(bytes))) {
-      return new String(in.readAllBytes(), UTF_8);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      return Optional.of(new String(in.readAllBytes(), UTF_8));
+    } catch (IOException _) {
+      return Optional.empty();
     }
   }
 }

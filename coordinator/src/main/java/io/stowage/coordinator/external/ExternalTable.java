@@ -43,9 +43,9 @@ public interface ExternalTable {
   String NOTE = "Files: ";
 
   /** The start of the line of EXPLAIN that changes whenever the files that a query reads do. */
-String FINGERPRINT = "Fingerprint of the files: ";
+  String FINGERPRINT = "Fingerprint of the files: ";
 
-/** The start of the note that tells an Iceberg table's UUID. */
+  /** The start of the note that tells an Iceberg table's UUID. */
   String UUID_NOTE = "The Iceberg table has the UUID ";
 
   static Optional<String> noteIn(String line) {

@@ -1,10 +1,10 @@
 package io.stowage.coordinator.external;
-import java.util.Objects;
-import com.google.common.hash.Hashing;
-import com.google.common.hash.Hasher;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Suppliers;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import io.stowage.catalog.access.UsableLocation;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.request.CatalogQuery;
@@ -32,6 +32,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
@@ -51,7 +52,8 @@ public final class ExternalTableResolver {
   /** By endpoint, since two stores may each have a bucket of one name. */
   private final Map<Optional<String>, PinnedFiles> listings = new HashMap<>();
 
-  private List<Scan> scans = List.of(); private boolean trustsClaims = true;
+  private List<Scan> scans = List.of();
+  private boolean trustsClaims = true;
   private boolean limitsTime = true;
 
   /** The locations are asked for only if a statement needs one. */
@@ -132,26 +134,40 @@ public final class ExternalTableResolver {
 
   /** Must be called between binding a query and optimizing it. */
   public void prepareFor(LogicalQuery query) {
-    if (opened.isEmpty()) { return; }
-scans = query.nodes().map(LogicalPlan::operator).filter(Scan.class::isInstance).map(Scan.class::cast).filter(scan -> opened.containsKey(scan.table())).toList();
-opened.forEach((name, table) -> table.prepareFor(scans.stream().filter(scan -> scan.table().equals(name)).toList()));
-}
-
-private String fingerprint() {
-  Hasher hasher = Hashing.murmur3_128().newHasher();
-  for (Scan scan : scans) {
-    Objects.requireNonNull(opened.get(scan.table())).files(scan).forEach(file -> hasher.putString(file.object() + " " + file.deletes(), UTF_8));
+    if (opened.isEmpty()) {
+      return;
+    }
+    scans =
+        query
+            .nodes()
+            .map(LogicalPlan::operator)
+            .filter(Scan.class::isInstance)
+            .map(Scan.class::cast)
+            .filter(scan -> opened.containsKey(scan.table()))
+            .toList();
+    opened.forEach(
+        (name, table) ->
+            table.prepareFor(scans.stream().filter(scan -> scan.table().equals(name)).toList()));
   }
-  return scans.isEmpty() ? "" : ExternalTable.FINGERPRINT + hasher.hash() + "\n";
-}
 
-/** The lines of EXPLAIN that say what was decided about the files. */
+  private String fingerprint() {
+    Hasher hasher = Hashing.murmur3_128().newHasher();
+    for (Scan scan : scans) {
+      Objects.requireNonNull(opened.get(scan.table()))
+          .files(scan)
+          .forEach(file -> hasher.putString(file.object() + " " + file.deletes(), UTF_8));
+    }
+    return scans.isEmpty() ? "" : ExternalTable.FINGERPRINT + hasher.hash() + "\n";
+  }
+
+  /** The lines of EXPLAIN that say what was decided about the files. */
   public String notes() {
     return new TreeMap<>(opened)
-        .values().stream()
-            .flatMap(table -> table.notes().stream())
-            .map(note -> ExternalTable.NOTE + note.replaceAll("\\R", " ") + "\n")
-            .collect(Collectors.joining()) + fingerprint();
+            .values().stream()
+                .flatMap(table -> table.notes().stream())
+                .map(note -> ExternalTable.NOTE + note.replaceAll("\\R", " ") + "\n")
+                .collect(Collectors.joining())
+        + fingerprint();
   }
 
   /** The tables that have been opened, by name. */

@@ -3,6 +3,8 @@ package io.stowage.coordinator.node;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.RemoteCatalog;
+import io.stowage.catalog.job.JobFilter;
+import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.coordinator.activity.ClusterActivity;
 import io.stowage.coordinator.activity.ClusterLoadHistory;
 import io.stowage.coordinator.activity.LocalActivity;
@@ -64,7 +66,7 @@ public final class CoordinatorNode implements AutoCloseable {
   private final LoginAccountLookup logins;
   private final ClusterMembership membership;
   private final NativeEngine engine;
-  private final LocalActivity localActivity = new LocalActivity();
+  private final LocalActivity localActivity;
   private final NodeAddress address;
   private final CompletableFuture<RunningServices> running = new CompletableFuture<>();
 
@@ -80,6 +82,7 @@ public final class CoordinatorNode implements AutoCloseable {
 
   private CoordinatorNode(CoordinatorConfig config, FolderLock lock) {
     this.lock = lock;
+    localActivity = new LocalActivity(Optional.of(config.data().resolve("plans")));
     JoinedCatalogIdentityFile joined =
         JoinedCatalogIdentityFile.in(config.data(), config.secrets().clusterId());
     transport = new RpcTransport(config.secrets());
@@ -220,6 +223,16 @@ public final class CoordinatorNode implements AutoCloseable {
               var _ = jobs.workload().catchUp();
               return HISTORY_INTERVAL;
             }));
+    tasks.add(
+        new PeriodicTask(
+            "deleting old plans",
+            () -> {
+              catalog
+                  .jobs(new CatalogQuery.ListJobs(JobFilter.ALL, false, false, 1))
+                  .findFirst()
+                  .ifPresent(oldest -> localActivity.keepPlansFrom(oldest.id()));
+              return Duration.ofMinutes(1);
+            }));
     var viewsAreBound = new CountDownLatch(1);
     tasks.add(
         new PeriodicTask(
@@ -293,6 +306,7 @@ public final class CoordinatorNode implements AutoCloseable {
     if (!running.cancel(false)) {
       running.resultNow().close();
     }
+    localActivity.compressPlans(Duration.ofSeconds(1));
     engine.close();
     membership.close();
     transport.close();

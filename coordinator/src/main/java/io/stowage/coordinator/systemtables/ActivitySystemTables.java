@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 
 /**
  * {@code system.plans}, {@code system.repairs}, {@code system.worker_load} and {@code
- * system.load_history}, whose rows come from the memory of coordinators and not from the catalog.
+ * system.load_history}, whose rows come from coordinators and not from the catalog.
  */
 final class ActivitySystemTables {
   record PlanRow(long job, String json) {}
@@ -101,7 +101,7 @@ final class ActivitySystemTables {
             job -> {
               Optional<Optional<String>> answer =
                   activity.ask(
-                      job.owner(),
+                      activity.successorOf(job.owner()),
                       coordinator -> coordinator.plan(job.id(), pushdown.visibility().readsAll()));
               if (answer.isEmpty()) {
                 silent.add(job.owner());

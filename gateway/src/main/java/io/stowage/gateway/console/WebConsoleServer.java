@@ -41,6 +41,7 @@ public final class WebConsoleServer implements AutoCloseable {
           Map.entry("/api/openapi.json", "openapi.json"),
           Map.entry("/uplot.js", UPLOT + "uPlot.esm.js"),
           Map.entry("/uplot.css", UPLOT + "uPlot.min.css"),
+          Map.entry("/nights.js", "nights.js"),
           Map.entry("/plan.js", "plan.js"),
           Map.entry("/d3.js", "/META-INF/resources/webjars/d3/7.9.0/dist/d3.min.js"));
 

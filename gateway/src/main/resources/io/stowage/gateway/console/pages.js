@@ -1,6 +1,7 @@
 // The console's pages. Each reads system tables as the logged-in user, and returns the elements to show.
 // Queries only filter, sort and limit, which a coordinator does by itself. So the pages work while every worker is busy or down.
 import { query } from './api.js';
+import { nightGraph, nightList } from './nights.js';
 import { planGraph } from './plan.js';
 import {
   badge, barChart, bytes, card, choices, code, count, dateOf, duration, element, facts, heading, link, list, meter, note,
@@ -145,7 +146,7 @@ async function jobs(chosen, act, before) {
   ];
 }
 
-const NO_PLAN = 'There is no plan to show. A job has one once it runs a query, and its coordinator keeps it in memory for a while. '
+const NO_PLAN = 'There is no plan to show. A job has one once it runs a query, and its coordinator must be up to show it. '
   + 'It is shown to the job\'s user and to superusers.';
 
 function planTiles(job, plan) {
@@ -218,12 +219,20 @@ async function tables() {
 }
 
 async function table(name, act) {
-  const [[found], partitions, layouts, writers] = await Promise.all([
+  const [[found], partitions, layouts, writers, versions] = await Promise.all([
     query('SELECT * FROM system.tables WHERE name = $1', name),
     query(`SELECT * FROM system.partitions WHERE table_name = $1 ORDER BY partition_index LIMIT ${MAX_ROWS}`, name),
     query('SELECT * FROM system.layouts WHERE table_name = $1', name),
     jobsWhere('target = $1', 'DESC', name),
+    query(`SELECT * FROM system.table_history WHERE name = $1 ORDER BY published_at DESC LIMIT ${MAX_ROWS}`, name),
   ]);
+  const history = card('History', list(versions, 'None that you may see.',
+    ['Version', (row) => String(row.version)],
+    ['Published', (row) => time(row.published_at)],
+    ['Job', (row) => row.job_id && link('job', row.job_id)],
+    ['Kept until', (row) => (row.kept_until ? time(row.kept_until) : badge('current', 'good'))],
+    figure('Rows', 'row_count', count), figure('Size', 'bytes', bytes)), cutOff(versions));
+  if (!found && versions.length > 0) return [heading(name, 'It has been dropped or renamed.'), history];
   if (!found) return [heading(name, 'There is no such table, or you may not see it.')];
   const column = (key) => partitions.map((partition) => partition[key]);
   return [
@@ -236,6 +245,7 @@ async function table(name, act) {
     card('Partition sizes', barChart({ x: column('partition_index'), xLabel: 'Partition', overTime: false, format: bytes },
       ['Size', TEAL, column('bytes')]), cutOff(partitions)),
     card('Second layouts', layoutList(layouts)),
+    history,
     card('Jobs that wrote it', jobList(writers, 'None that you may see.', act)),
     card('Partitions', list(partitions, 'It has no files yet.',
       ['Partition', (partition) => partition.partition_index],
@@ -287,9 +297,11 @@ async function nodes() {
   ];
 }
 
-// Advice is worked out anew for each query, which takes seconds, so it is read only when it is opened.
+// Advice and the list of runs may take seconds, so they are read only when they are opened.
 export const pages = {
   night: { render: night, section: '#night', refreshes: true },
+  runs: { render: nightList, section: '#runs', refreshes: false },
+  run: { render: nightGraph, section: '#runs', refreshes: true },
   jobs: { render: jobs, section: '#jobs', refreshes: true },
   job: { render: job, section: '#jobs', refreshes: true },
   tables: { render: tables, section: '#tables', refreshes: true },

@@ -22,8 +22,8 @@ export function duration(ms) {
   return ms < 120_000 ? `${(ms / 1000).toFixed(1)} s` : `${Math.round(ms / 60_000)} min`;
 }
 
-/** The catalog's TIMESTAMPs are in UTC. */
-export const dateOf = (timestamp) => new Date(`${timestamp.replace(' ', 'T')}Z`);
+/** The catalog's TIMESTAMPs are in UTC, and its TIMESTAMPTZs end in an offset. */
+export const dateOf = (timestamp) => new Date(timestamp.replace(' ', 'T').replace(/T[\d:.]+$/, '$&Z').replace(/[+-]\d\d$/, '$&:00'));
 
 export const time = (timestamp) =>
   dateOf(timestamp).toLocaleString('en-GB', {

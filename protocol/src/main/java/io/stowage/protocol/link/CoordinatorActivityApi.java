@@ -37,7 +37,7 @@ public interface CoordinatorActivityApi {
   /** Its jobs that have nothing left to do but to send their rows. */
   List<Long> deliveringJobs();
 
-  /** The jobs for which it has a {@link #plan}. */
+  /** The jobs for which it may have a {@link #plan}. */
   List<Long> jobsWithPlans();
 
   /**

@@ -1,0 +1,28 @@
+# Running a night again
+
+## The problem
+After prices were doubled, `run --night` said `done` and left the old totals. After a late file had come, it repeated the stored error. A restart lost every plan.
+
+## Where a night's memory is
+| Option | Outcome (all reasoned) |
+|---|---|
+| A file beside the command, as dbt has | It is lost with the machine, and can disagree with what was published. |
+| A table of the user's | It needs a right and two workers, and a second write for each job that is not atomic with the first. |
+| A new kind of object in the catalog | A stored format, commands and limits, for facts that the catalog has already. |
+| **The job history and the tables' history** | A job's key is published with its output, and each version of a table names its job. |
+
+Two things were missing there: which files a job read, and the graph. Both are left as keyed queries that do nothing, and so get the history's replication, rights and expiry.
+Times of modification would have needed no note, but a file that is moved in keeps its old time.
+
+## Which jobs can run again
+Repeating only `CREATE OR REPLACE` would have left out the plain `CREATE TABLE AS` that most jobs are, and every staging table. So a job takes along whichever earlier job starts its table afresh.
+`DELETE ... WHERE day = ...` followed by an INSERT is usually meant to be repeatable, but nothing proves that it deletes what was inserted, so it is refused.
+
+Refusing the whole night for one such job would have been simpler. But then a source that is loaded all day would keep a failed night from ever being finished. So only that part stays, and is called stale.
+
+The days of a backfill share their staging tables. Taken for a correction, Tuesday's staging table would be loaded as Monday's rows. So a write by another night makes the table's own maker run again, and is no reason by itself.
+
+Nothing records that a rerun is under way. A job whose last success is older than the rerun of a job that it needs is simply due, so a command that dies leaves nothing to clean up.
+
+## Plans
+A plan takes a few kilobytes, and the catalog has 144 MB for 500,000 jobs. So plans go to their coordinator's disk, 256 jobs to a file, which needs no index. They are not synced or copied: a plan is not worth a job's time.

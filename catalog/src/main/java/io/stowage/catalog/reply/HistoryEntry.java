@@ -11,6 +11,7 @@ import java.util.Optional;
  * @param version the table's data version
  * @param jobId the job that began it, or 0 if that was before the history
  * @param bytes of one replica of its data files and deletion vectors
+ * @param sameRows whether it differs from the version before only in its layout
  * @param ending empty while it is current
  */
 public record HistoryEntry(
@@ -22,6 +23,7 @@ public record HistoryEntry(
     long jobId,
     long rows,
     long bytes,
+    boolean sameRows,
     Optional<Ending> ending) {
 
   /**
@@ -75,11 +77,20 @@ public record HistoryEntry(
 
   public HistoryEntry with(Ending other) {
     return new HistoryEntry(
-        serial, tableId, name, version, publishedAt, jobId, rows, bytes, Optional.of(other));
+        serial,
+        tableId,
+        name,
+        version,
+        publishedAt,
+        jobId,
+        rows,
+        bytes,
+        sameRows,
+        Optional.of(other));
   }
 
   public HistoryEntry withBytes(long other) {
     return new HistoryEntry(
-        serial, tableId, name, version, publishedAt, jobId, rows, other, ending);
+        serial, tableId, name, version, publishedAt, jobId, rows, other, sameRows, ending);
   }
 }

@@ -271,6 +271,7 @@ public final class TableHistory {
             job,
             table.statistics().rows(),
             previousBytes + tables.keptVersions().growth(previous, version),
+            rewritten.containsKey(id),
             Optional.empty());
     index.put(entry);
     return entry;

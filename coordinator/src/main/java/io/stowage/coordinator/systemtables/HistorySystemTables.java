@@ -38,7 +38,8 @@ final class HistorySystemTables {
               bigint(
                   "kept_bytes",
                   entry -> entry.ending().map(HistoryEntry.Ending::heldBytes).orElse(0L)),
-              bigint("table_id", HistoryEntry::tableId)),
+              bigint("table_id", HistoryEntry::tableId),
+              SystemTable.truth("same_rows", HistoryEntry::sameRows)),
           HistorySystemTables::entries);
 
   static final SystemTable<HistoryStatus> TOTALS =

@@ -41,5 +41,6 @@ Two workers of two cores read from a store in memory on loopback, which slept 30
 | Reading them all (64 files ahead; 750 s by calculation without) | 100,064 reads on 292 connections | | 21 s |
 | All columns of 3.3 GB of Parquet (joined ranges, reading ahead) | 1,072 reads on 56 connections | 8.2, 8.9, 7.3 s | 8.3, 7.7, 7.3 s |
 | All columns of 1 GB of CSV | 296 reads on 34 connections | 1.8, 1.8, 1.7 s | 2.0, 2.2, 2.2 s |
+| All columns of 2.7 GB of CSV | 752 reads on 46 connections | 5.3, 5.5, 4.6 s | 5.7, 5.6, 5.1 s |
 
 What the delay still costs is about a dozen round trips before the first row, half of them for the sample of CSV. That store gave no ETags, so no sample was cached.

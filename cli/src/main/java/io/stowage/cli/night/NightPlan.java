@@ -90,7 +90,7 @@ public record NightPlan(String name, List<PlannedNightJob> jobs) {
               .or(() -> latest.filter(EarlierJob::isDone).map(_ -> JobAction.KEEP))
               .orElse(JobAction.RUN);
       String reason =
-          again.or(() -> stale).or(() -> latest.map(NightPlan::describe)).orElse("it has not run");
+          again.or(() -> stale).or(() -> latest.map(NightPlan::describe)).orElse("this is its first run");
       jobs.add(
           new PlannedNightJob(
               step,

@@ -120,9 +120,8 @@ final class RerunPlanner {
     if (forced.contains(job)) {
       return Optional.of("--rerun names it");
     }
-    if (done.get(job).isEmpty() || jobs.get(job).key().isPresent()) {
-      return Optional.empty();
-    }
+    if (jobs.get(job).key().isPresent()) { return Optional.empty(); }
+if (done.get(job).isEmpty()) { return objects.queriedBy(job).stream().filter(object -> wasTakenByAnotherNight(job, object)).findFirst().map(object -> "another night has written " + object); }
     EarlierJob last = done.get(job).get();
     boolean isLeftBehind =
         graph.needs(job).stream()
@@ -213,11 +212,9 @@ final class RerunPlanner {
                         writer ->
                             doneId(writer) > doneId(source)
                                 && !allChanges(writer, object, StatementEffect::keepsRows))
-                || done.get(job)
-                    .filter(last -> outside.anotherNightWroteSince(last, object))
-                    .isPresent();
-        if (isOverwritten && objects.queriesBeforeWriting(job, object)) {
-          rebuild(
+                || wasTakenByAnotherNight(job, object);
+if (isOverwritten && objects.computesFrom(job, object)) {
+rebuild(
               object,
               source,
               job,
@@ -263,14 +260,10 @@ final class RerunPlanner {
       }
     }
 
-    /** Takes along the last job up to a position that starts an object afresh. */
+    /** Takes along the {@linkplain #makerOf maker} of an object. */
     private void rebuild(String object, int upTo, int needer, String otherwise)
         throws ObstacleException {
-      int maker =
-          graph.writersOf(object).reversed().stream()
-              .filter(writer -> writer <= upTo && resets(writer, object))
-              .findFirst()
-              .orElseThrow(() -> new ObstacleException(otherwise));
+      int maker = makerOf(object, upTo).orElseThrow(() -> new ObstacleException(otherwise));
       Optional<Long> correction =
           done.get(maker).flatMap(made -> outside.correctionSince(made, object));
       if (correction.isPresent() && !runs(maker) && !forced.contains(maker)) {
@@ -283,7 +276,19 @@ final class RerunPlanner {
     }
   }
 
-  private long doneId(int job) {
+  /** A table that this night only adds to is meant to be shared with other nights. */
+private boolean wasTakenByAnotherNight(int job, String object) {
+  Optional<Integer> source = graph.source(job, object);
+  return done.get(source.orElse(job)).filter(last -> outside.anotherNightWroteSince(last, object)).isPresent()
+      && source.stream().allMatch(writer -> makerOf(object, writer).isPresent());
+}
+
+/** The last job up to a position that starts an object afresh. */
+private Optional<Integer> makerOf(String object, int upTo) {
+  return graph.writersOf(object).reversed().stream().filter(writer -> writer <= upTo && resets(writer, object)).findFirst();
+}
+
+private long doneId(int job) {
     return job < 0 ? 0 : done.get(job).map(EarlierJob::id).orElse(0L);
   }
 

@@ -2,7 +2,7 @@
 import { query } from './api.js';
 import { badge, card, count, dateOf, duration, element, heading, link, list, note, tiles, time } from './widgets.js';
 
-const [WIDTH, HEIGHT, GAP_X, GAP_Y] = [220, 62, 44, 14];
+const [WIDTH, HEIGHT, GAP_X, GAP_Y] = [190, 70, 44, 14];
 const MOST_DRAWN = 300;
 const KEYS_AT_ONCE = 500;
 const SILENCE_MS = 60_000;
@@ -91,14 +91,15 @@ async function draw(jobs, critical) {
   edges.selectAll('path').data(jobs.flatMap((to) => drawnBefore(to).map((from) => ({ from, to })))).join('path')
     .attr('class', ({ from, to }) => (critical.has(to) && to.previous === from ? 'moved' : null))
     .attr('stroke-width', 2)
-    .attr('d', ({ from, to }) => d3.linkHorizontal()({ source: middle(from, WIDTH), target: middle(to, 0) }));
+    .attr('d', ({ from, to }) => d3.linkHorizontal()({ source: middle(from, WIDTH), target: middle(to, 0) }))
+    .filter('.moved').raise();
   const sized = (node, sizes) => {
     Object.entries(sizes).forEach(([name, pixels]) => node.style.setProperty(name, `${pixels}px`));
     return node;
   };
   const boxes = jobs.map((job) => sized(
     element('div', { className: `operator ${critical.has(job) ? 'kept' : ''}`, title: `${job.title}\n${job.row?.error ?? job.reason}` },
-      element(job.row ? 'a' : 'span', { className: 'name', ...(job.row && { href: `#job/${job.row.id}` }) }, job.title),
+      element(job.row ? 'a' : 'span', { className: 'name', ...(job.row && { href: `#job/${job.row.id}` }) }, job.title.replace(/ \([^(]*\)$/, '')),
       element('div', {}, badge(job.state, TONES[job.state]), ' ', element('small', {}, timeOf(job)))),
     { left: places.get(job).x, top: places.get(job).y, width: WIDTH, height: HEIGHT }));
   return element('div', { className: 'plan' }, sized(element('div', {}, edges.node(), boxes), { width, height }));

@@ -25,6 +25,7 @@ import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -264,7 +265,7 @@ final class WebConsoleTest {
     List<String> before = CLUSTER.rows(plan);
     assertThat(before.getFirst()).contains("time_ms");
 
-    CLUSTER.signal("TERM", CLUSTER.nodes().get("coordinator-1"));
+    CLUSTER.signal("TERM", Objects.requireNonNull(CLUSTER.nodes().get("coordinator-1")));
     await(() -> CLUSTER.stowage("status").out(), " down");
     CLUSTER.stowage("up").succeeded();
 

@@ -1,9 +1,4 @@
 package io.stowage.acceptance.commands;
-import java.util.SplittableRandom;
-import java.util.List;
-import java.util.stream.IntStream;
-import java.util.ArrayList;
-import org.junit.jupiter.params.provider.MethodSource;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,12 +7,17 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Mends a night after its inputs were late or wrong, with one command each time. */
@@ -207,44 +207,68 @@ final class NightRerunTest {
         .containsExactly("a", "b", "log");
   }
 
-@Test
-void aFailedJobDoesNotReadWhatTheNextNightHasStaged() throws Exception {
-  String night = "CREATE OR REPLACE TABLE staged AS SELECT ${N} AS k; INSERT INTO log SELECT k FROM staged, late";
-  assertThat(monday(night, "--param=N=1").out()).contains("1 failed");
-  cluster.execute("CREATE TABLE late AS SELECT 0 AS x");
-  cluster.stowage("run", "--night", "tuesday", "--param=N=2", folder.resolve("night.sql")).succeeded();
+  @Test
+  void aFailedJobDoesNotReadWhatTheNextNightHasStaged() throws Exception {
+    String night =
+        "CREATE OR REPLACE TABLE staged AS SELECT ${N} AS k; INSERT INTO log SELECT k FROM staged, late";
+    assertThat(monday(night, "--param=N=1").out()).contains("1 failed");
+    cluster.execute("CREATE TABLE late AS SELECT 0 AS x");
+    cluster
+        .stowage("run", "--night", "tuesday", "--param=N=2", folder.resolve("night.sql"))
+        .succeeded();
 
-  monday(night, "--param=N=1").succeeded();
-  assertThat(cluster.column("TABLE log")).containsExactly("1", "2");
-}
-
-static IntStream seeds() { return IntStream.range(0, Integer.getInteger("seeds", 3)); }
-
-/** The reference runs the statements one by one, on the corrected source, in tables of its own. */
-@ParameterizedTest
-@MethodSource("seeds")
-void aRandomNightIsMendedAsIfItsSourceHadBeenRight(int seed) throws Exception {
-  var random = new SplittableRandom(seed);
-  List<String> tables = new ArrayList<>(List.of("prices", "(SELECT 3 AS price) s"));
-  StringBuilder night = new StringBuilder();
-  for (int job = 0; job < 14; job++) {
-    String table = "t_" + random.nextInt(4);
-    List<String> forms = tables.contains(table)
-        ? List.of("INSERT INTO %s %s", "CREATE OR REPLACE TABLE %s AS %s", "UPDATE %s SET price = price + 7", "TRUNCATE %s", "DROP TABLE %s", "BEGIN; INSERT INTO %s %s; INSERT INTO %1$s VALUES (1); COMMIT")
-        : List.of("CREATE TABLE %s AS %s", "CREATE TABLE %s (price int)");
-    String form = forms.get(random.nextInt(forms.size()));
-    night.append(form.formatted(table, "SELECT price + %d AS price FROM %s".formatted(job, tables.get(random.nextInt(tables.size()))))).append(";\n");
-    tables.remove(table);
-    if (!form.startsWith("DROP")) { tables.add(table); }
+    monday(night, "--param=N=1").succeeded();
+    assertThat(cluster.column("TABLE log")).containsExactly("1", "2");
   }
-  monday(night.toString()).succeeded();
-  doublePrices();
-  monday(night.toString()).succeeded();
 
-  cluster.execute(night.toString().replace("t_", "u_"));
-  for (String table : tables) {
-    String rows = "SELECT price FROM " + table;
-    assertThat(cluster.column(rows)).as("%s after%n%s", table, night).isEqualTo(cluster.column(rows.replace("t_", "u_")));
+  static IntStream seeds() {
+    return IntStream.range(0, Integer.getInteger("seeds", 3));
   }
-}
+
+  /**
+   * The reference runs the statements one by one, on the corrected source, in tables of its own.
+   */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aRandomNightIsMendedAsIfItsSourceHadBeenRight(int seed) throws Exception {
+    var random = new SplittableRandom(seed);
+    List<String> tables = new ArrayList<>(List.of("prices", "(SELECT 3 AS price) s"));
+    StringBuilder night = new StringBuilder();
+    for (int job = 0; job < 14; job++) {
+      String table = "t_" + random.nextInt(4);
+      List<String> forms =
+          tables.contains(table)
+              ? List.of(
+                  "INSERT INTO %s %s",
+                  "CREATE OR REPLACE TABLE %s AS %s",
+                  "UPDATE %s SET price = price + 7",
+                  "TRUNCATE %s",
+                  "DROP TABLE %s",
+                  "BEGIN; INSERT INTO %s %s; INSERT INTO %1$s VALUES (1); COMMIT")
+              : List.of("CREATE TABLE %s AS %s", "CREATE TABLE %s (price int)");
+      String form = forms.get(random.nextInt(forms.size()));
+      night
+          .append(
+              form.formatted(
+                  table,
+                  "SELECT price + %d AS price FROM %s"
+                      .formatted(job, tables.get(random.nextInt(tables.size())))))
+          .append(";\n");
+      tables.remove(table);
+      if (!form.startsWith("DROP")) {
+        tables.add(table);
+      }
+    }
+    monday(night.toString()).succeeded();
+    doublePrices();
+    monday(night.toString()).succeeded();
+
+    cluster.execute(night.toString().replace("t_", "u_"));
+    for (String table : tables) {
+      String rows = "SELECT price FROM " + table;
+      assertThat(cluster.column(rows))
+          .as("%s after%n%s", table, night)
+          .isEqualTo(cluster.column(rows.replace("t_", "u_")));
+    }
+  }
 }

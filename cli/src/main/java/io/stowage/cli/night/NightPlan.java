@@ -90,7 +90,10 @@ public record NightPlan(String name, List<PlannedNightJob> jobs) {
               .or(() -> latest.filter(EarlierJob::isDone).map(_ -> JobAction.KEEP))
               .orElse(JobAction.RUN);
       String reason =
-          again.or(() -> stale).or(() -> latest.map(NightPlan::describe)).orElse("this is its first run");
+          again
+              .or(() -> stale)
+              .or(() -> latest.map(NightPlan::describe))
+              .orElse("this is its first run");
       jobs.add(
           new PlannedNightJob(
               step,

@@ -120,8 +120,15 @@ final class RerunPlanner {
     if (forced.contains(job)) {
       return Optional.of("--rerun names it");
     }
-    if (jobs.get(job).key().isPresent()) { return Optional.empty(); }
-if (done.get(job).isEmpty()) { return objects.queriedBy(job).stream().filter(object -> wasTakenByAnotherNight(job, object)).findFirst().map(object -> "another night has written " + object); }
+    if (jobs.get(job).key().isPresent()) {
+      return Optional.empty();
+    }
+    if (done.get(job).isEmpty()) {
+      return objects.queriedBy(job).stream()
+          .filter(object -> wasTakenByAnotherNight(job, object))
+          .findFirst()
+          .map(object -> "another night has written " + object);
+    }
     EarlierJob last = done.get(job).get();
     boolean isLeftBehind =
         graph.needs(job).stream()
@@ -213,8 +220,8 @@ if (done.get(job).isEmpty()) { return objects.queriedBy(job).stream().filter(obj
                             doneId(writer) > doneId(source)
                                 && !allChanges(writer, object, StatementEffect::keepsRows))
                 || wasTakenByAnotherNight(job, object);
-if (isOverwritten && objects.computesFrom(job, object)) {
-rebuild(
+        if (isOverwritten && objects.computesFrom(job, object)) {
+          rebuild(
               object,
               source,
               job,
@@ -277,18 +284,22 @@ rebuild(
   }
 
   /** A table that this night only adds to is meant to be shared with other nights. */
-private boolean wasTakenByAnotherNight(int job, String object) {
-  Optional<Integer> source = graph.source(job, object);
-  return done.get(source.orElse(job)).filter(last -> outside.anotherNightWroteSince(last, object)).isPresent()
-      && source.stream().allMatch(writer -> makerOf(object, writer).isPresent());
-}
+  private boolean wasTakenByAnotherNight(int job, String object) {
+    Optional<Integer> source = graph.source(job, object);
+    return done.get(source.orElse(job))
+            .filter(last -> outside.anotherNightWroteSince(last, object))
+            .isPresent()
+        && source.stream().allMatch(writer -> makerOf(object, writer).isPresent());
+  }
 
-/** The last job up to a position that starts an object afresh. */
-private Optional<Integer> makerOf(String object, int upTo) {
-  return graph.writersOf(object).reversed().stream().filter(writer -> writer <= upTo && resets(writer, object)).findFirst();
-}
+  /** The last job up to a position that starts an object afresh. */
+  private Optional<Integer> makerOf(String object, int upTo) {
+    return graph.writersOf(object).reversed().stream()
+        .filter(writer -> writer <= upTo && resets(writer, object))
+        .findFirst();
+  }
 
-private long doneId(int job) {
+  private long doneId(int job) {
     return job < 0 ? 0 : done.get(job).map(EarlierJob::id).orElse(0L);
   }
 

@@ -1,5 +1,4 @@
 package io.stowage.cli.night;
-import java.util.function.Function;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
@@ -18,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -66,14 +66,23 @@ final class ScriptObjectUse {
   }
 
   /** A transaction that creates a table and then reads it does not read the old rows. */
-  boolean queriesBeforeWriting(int job, String object) { return queriesBeforeWriting(job, object, this::reads); }
+  boolean queriesBeforeWriting(int job, String object) {
+    return queriesBeforeWriting(job, object, this::reads);
+  }
 
-/** As {@link #queriesBeforeWriting}, but not for rows that an ALTER TABLE only keeps. */
-boolean computesFrom(int job, String object) {
-  return queriesBeforeWriting(job, object, statement -> statement instanceof SqlStatement.ReplaceSubpartition replace
-     ? replace.newRows().stream().flatMap(this::reads) : reads(statement).filter(_ -> !StatementEffect.keepsRows(statement))); }
+  /** As {@link #queriesBeforeWriting}, but not for rows that an ALTER TABLE only keeps. */
+  boolean computesFrom(int job, String object) {
+    return queriesBeforeWriting(
+        job,
+        object,
+        statement ->
+            statement instanceof SqlStatement.ReplaceSubpartition replace
+                ? replace.newRows().stream().flatMap(this::reads)
+                : reads(statement).filter(_ -> !StatementEffect.keepsRows(statement)));
+  }
 
-private boolean queriesBeforeWriting(int job, String object, Function<SqlStatement, Stream<String>> reads) {
+  private boolean queriesBeforeWriting(
+      int job, String object, Function<SqlStatement, Stream<String>> reads) {
     for (Readings readings : jobs.get(job)) {
       List<SqlStatement> all = readings.underEachSchema();
       if (closure(viewInputs, all.stream().flatMap(reads).toList()).contains(object)) {

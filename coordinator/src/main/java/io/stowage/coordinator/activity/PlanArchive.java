@@ -98,11 +98,19 @@ final class PlanArchive {
   void keepFrom(long oldestJob) {
     long bytes = 0;
     for (Map.Entry<Long, Set<Path>> group : files.descendingMap().entrySet()) {
-      bytes += group.getValue().stream().mapToLong(file -> file.toFile().length()).sum();
+      bytes += group.getValue().stream().mapToLong(PlanArchive::sizeOf).sum();
       if (group.getKey() < firstBeside(oldestJob) || bytes > MOST_BYTES) {
         files.remove(group.getKey());
         group.getValue().forEach(this::delete);
       }
+    }
+  }
+
+  private static long sizeOf(Path file) {
+    try {
+      return Files.size(file);
+    } catch (IOException _) {
+      return 0;
     }
   }
 

@@ -1,5 +1,11 @@
 package io.stowage.coordinator.adaptive;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import io.stowage.model.plan.RecursiveRows;
+import java.util.Map;
+import java.util.function.Predicate;
+
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.coordinator.dispatch.AttemptDataTracker;
@@ -55,8 +61,8 @@ public final class AdaptivePlanRunner {
    */
   private static final int LINGERING_OUTPUTS = 32;
 
-  /** Stages that only count rows have ids of their own, apart from the plan's. */
-  private static final int FIRST_COUNT_ID = 1 << 20;
+  /** The stages of recursions, and those that only count rows, have ids apart from the plan's. */
+private static final int FIRST_OTHER_ID = 1 << 20;
 
   private final long attempt;
   private final AttemptDataTracker data;
@@ -64,12 +70,17 @@ public final class AdaptivePlanRunner {
   private final AdaptiveThresholds thresholds;
   private final TaskDispatcher dispatcher;
   private final ShuffleBudget budget;
-  private final MidQueryReplanner replanner;
+  private final ClusterShape cluster; private final DispatchClock clock; private final FinishedStageListener listener; private final MidQueryReplanner ofJob;
+
+/** That of the job, or of the round of a recursion that is running. */
+private MidQueryReplanner replanner;
+
+
   private final PlanProgress progress;
   private TaskCounters counters = TaskCounters.ZERO;
   private final List<StageExecution> running = new ArrayList<>();
   private long excessBytes;
-  private int nextCountId = FIRST_COUNT_ID;
+  private int nextOtherId = FIRST_OTHER_ID;
 
   /**
    * What an attempt works with.
@@ -87,7 +98,7 @@ public final class AdaptivePlanRunner {
       DispatchClock clock,
       int firstTask) {}
 
-  private AdaptivePlanRunner(JobPlan plan, Context context, PlanProgress progress) {
+  private AdaptivePlanRunner(JobPlan plan, Context context, FinishedStageListener listener, PlanProgress progress) { this.listener = listener;
     this.progress = progress;
     attempt = context.attempt();
     data = context.data();
@@ -103,20 +114,7 @@ public final class AdaptivePlanRunner {
             context.firstTask(),
             progress);
     budget = new ShuffleBudget(data);
-    ClusterShape cluster = data.topology().cluster(1, data.group());
-    replanner =
-        new MidQueryReplanner(
-            plan,
-            data,
-            new ClusterShape(
-                cluster.workers(),
-                cluster.sliceBounds(),
-                thresholds.workerMemory(),
-                cluster.group(),
-                cluster.widths()),
-            settings,
-            context.clock());
-  }
+    ClusterShape group = data.topology().cluster(1, data.group()); cluster = new ClusterShape(group.workers(), group.sliceBounds(), thresholds.workerMemory(), group.group(), group.widths()); clock = context.clock(); ofJob = new MidQueryReplanner(plan, data, cluster, settings, clock); replanner = ofJob; }
 
   /**
    * Runs a checked plan. The caller closes the execution when it is done with the output.
@@ -127,9 +125,9 @@ public final class AdaptivePlanRunner {
   public static ExecutedPlan run(
       JobPlan plan, Context context, FinishedStageListener listener, PlanProgress progress)
       throws InterruptedException {
-    var runner = new AdaptivePlanRunner(plan, context, progress);
+    var runner = new AdaptivePlanRunner(plan, context, listener, progress);
     try {
-      return runner.run(listener);
+      return runner.finish(runner.runUntil(stage -> ReadyFragmentFinder.isSame(stage.plan(), runner.replanner.plan().root()), Set.of()));
     } finally {
       runner.dispatcher.stop();
     }
@@ -144,15 +142,16 @@ public final class AdaptivePlanRunner {
         new PlanProgress(plan, context.data().tables(), _ -> {}));
   }
 
-  private ExecutedPlan run(FinishedStageListener listener) throws InterruptedException {
+  /** Runs waves up to a last stage. {@code kept} are outputs that only later plans will read. */
+private StageExecution runUntil(Predicate<StageExecution> isLast, Set<Integer> kept) throws InterruptedException {
     for (int step = 0; step < MOST_STEPS; step++) {
       List<ReadyFragmentFinder.Fragment> ready = readyFragments();
-      List<StageExecution> next = nextWave(ready);
+      if (ready.isEmpty() && running.isEmpty()) { runRecursion(); continue; } List<StageExecution> next = nextWave(ready);
       if (next.isEmpty() && (!ready.isEmpty() || running.isEmpty())) {
         continue;
       }
       running.addAll(next);
-      progress.waveStarted(replanner.plan(), running.size());
+      progress.waveStarted(ofJob.plan(), running.size());
       next.forEach(stage -> stage.payFrom(bytes -> budget.tryGrant(stage.plan(), bytes)));
       dispatcher.start(next, thresholds.relayLimits());
       List<StageExecution> wave = dispatcher.awaitStages();
@@ -167,12 +166,10 @@ public final class AdaptivePlanRunner {
           budget.measured(),
           counters.withShuffledBytes(budget.shuffledBytes()),
           budget.naiveBytes());
-      if (ReadyFragmentFinder.isSame(wave.getLast().plan(), replanner.plan().root())) {
-        return finish(wave.getLast());
-      }
+      if (isLast.test(wave.getLast())) { return wave.getLast(); }
       replanner.advance(wave, running, thresholds.replanning());
       dispatcher.retireAllBut(
-          ReadyFragmentFinder.stillRead(replanner.plan(), replanner.finished()),
+          Sets.union(kept, ReadyFragmentFinder.stillRead(replanner.plan(), replanner.finished())),
           thresholds.workerMemory() / LINGERING_OUTPUTS);
     }
     throw new StowageException(
@@ -180,7 +177,37 @@ public final class AdaptivePlanRunner {
         "the job was re-planned %d times without coming to an end".formatted(MOST_STEPS));
   }
 
-  private List<ReadyFragmentFinder.Fragment> readyFragments() {
+  /** Nothing else can run, so all that the first unfinished recursion reads has finished. */
+private void runRecursion() throws InterruptedException {
+  for (var entry : ofJob.plan().materialized().entrySet()) {
+    int id = entry.getKey();
+    if (entry.getValue().operator() instanceof RecursiveRows rows && rows.rounds().isPresent() && !ofJob.finished().contains(id)) {
+      new RecursionRounds(ofJob.plan(), rows, new RoundsOfJob()).run(id);
+      ofJob.supply(Map.of(id, RecursionRounds.describing(data.stage(id), rows)), true);
+      return;
+    }
+  }
+}
+
+/** Runs the rounds of a recursion with the job's own dispatcher and budget. */
+private final class RoundsOfJob implements RecursionRounds.RoundRunner {
+  @Override public int newOutputId() { return nextOtherId++; }
+
+  @Override public StageExecution stage(int id) { return data.stage(id); }
+
+  @Override public void run(JobPlan plan, Set<Integer> finished, boolean isPlanned, Set<Integer> kept) throws InterruptedException {
+    Set<Integer> last = ReadyFragmentFinder.materializedInputs(plan.root());
+    replanner = new MidQueryReplanner(plan, data, cluster, settings, clock);
+    replanner.supply(Maps.filterKeys(plan.materialized(), finished::contains), !isPlanned);
+    var _ = runUntil(stage -> last.contains(stage.id()), Sets.union(kept, ReadyFragmentFinder.stillRead(ofJob.plan(), ofJob.finished())));
+    replanner = ofJob;
+  }
+}
+
+@SuppressWarnings("ReferenceEquality")
+private int idFor(PhysicalPlan stage, int offset) { return replanner == ofJob ? replanner.idFor(stage, offset) : ReadyFragmentFinder.idOf(replanner.plan(), stage).orElseGet(() -> nextOtherId++); }
+
+private List<ReadyFragmentFinder.Fragment> readyFragments() {
     return ReadyFragmentFinder.ready(
             replanner.plan(), replanner.finished(), newAdapter()::isInputReady)
         .stream()
@@ -216,7 +243,7 @@ public final class AdaptivePlanRunner {
         budget.reserve(launch.stage(), launch.assignments());
         wave.add(
             new StageExecution(
-                replanner.idFor(launch.stage(), wave.size()),
+                idFor(launch.stage(), wave.size()),
                 launch.stage(),
                 launch.sampling(),
                 launch.assignments()));
@@ -256,7 +283,7 @@ public final class AdaptivePlanRunner {
       long rowsPerTask = 1 + (long) (2 * bytes / rowBytes / assignments.size());
       StageExecution stage =
           new StageExecution(
-              nextCountId++, limited(input, rowsPerTask), Optional.empty(), assignments);
+              nextOtherId++, limited(input, rowsPerTask), Optional.empty(), assignments);
       dispatcher.run(List.of(stage), thresholds.relayLimits());
       dispatcher.release(stage);
       count(stage);

@@ -1,5 +1,8 @@
 package io.stowage.coordinator.adaptive;
 
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+
 import io.stowage.coordinator.dispatch.AttemptDataTracker;
 import io.stowage.coordinator.dispatch.DispatchClock;
 import io.stowage.coordinator.dispatch.StageExecution;
@@ -90,7 +93,16 @@ final class MidQueryReplanner {
     }
   }
 
-  /** The id for a subtree's output: its own if it is a shared subplan, or else a new one. */
+  /** Takes finished subplans as they are described, with their sizes. */
+void supply(Map<Integer, PhysicalPlan> outputs, boolean replans) {
+  SequencedMap<Integer, PhysicalPlan> materialized = new LinkedHashMap<>(plan.materialized());
+  materialized.putAll(outputs);
+  plan = new JobPlan(materialized, plan.root());
+  finished.addAll(outputs.keySet());
+  outputs.forEach((id, leaf) -> measured.put(id, leaf.estimate())); if (replans) { replan(Optional.empty()); } else { PlanChecker.checkPinned(plan, tables()); }
+}
+
+/** The id for a subtree's output: its own if it is a shared subplan, or else a new one. */
   int idFor(PhysicalPlan subtree, int offset) {
     return ReadyFragmentFinder.idOf(plan, subtree)
         .orElseGet(

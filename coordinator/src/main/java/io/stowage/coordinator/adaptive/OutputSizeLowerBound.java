@@ -1,5 +1,7 @@
 package io.stowage.coordinator.adaptive;
 
+import io.stowage.model.plan.RecursiveRows;
+
 import io.stowage.coordinator.dispatch.AttemptDataTracker;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Literal;
@@ -56,7 +58,7 @@ record OutputSizeLowerBound(long rows, Map<Column, Long> columnBytes) {
           scan(data.asStored(table.scan()), data.manifestOf(table.scan()).table().statistics());
       case MaterializedScan scan ->
           new OutputSizeLowerBound(data.stage(scan.outputId()).output().rows(), Map.of());
-      case GenerateSeries series ->
+      case RecursiveRows _ -> NOTHING; case GenerateSeries series ->
           new OutputSizeLowerBound(
               series.count(),
               Map.of(series.column(), series.count() * series.column().type().width()));

@@ -1,5 +1,8 @@
 package io.stowage.coordinator.adaptive;
 
+import com.google.common.collect.Sets;
+import io.stowage.model.plan.RecursiveRows;
+
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.Filter;
@@ -39,8 +42,7 @@ final class ReadyFragmentFinder {
 
   static List<Fragment> ready(
       JobPlan plan, Set<Integer> finished, Predicate<PhysicalPlan> isInputReady) {
-    List<Fragment> ready = new ArrayList<>();
-    unfinished(plan, finished)
+    List<Fragment> ready = new ArrayList<>(); unfinished(plan, Sets.union(finished, RecursionRounds.repeatedIn(plan))).filter(top -> !(top.operator() instanceof RecursiveRows))
         .forEach(
             top -> {
               if (waitsForNothing(top, false, finished, isInputReady, ready)) {
@@ -53,7 +55,7 @@ final class ReadyFragmentFinder {
   /** The materialized outputs that the rest of the job reads. */
   static Set<Integer> stillRead(JobPlan plan, Set<Integer> finished) {
     return unfinished(plan, finished)
-        .flatMap(top -> materializedInputs(top).stream())
+        .flatMap(PhysicalPlan::nodes).flatMap(node -> RecursiveRows.scansOf(node.operator())).map(MaterializedScan::outputId)
         .collect(Collectors.toSet());
   }
 

@@ -1,5 +1,7 @@
 package io.stowage.coordinator.admission;
 
+import io.stowage.model.plan.RecursiveRows;
+
 import io.stowage.model.plan.DeletionVectorWrite;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.Expand;
@@ -55,7 +57,7 @@ public record JobMemoryEstimator(int workers) {
       case TableScan _,
           MaterializedScan _,
           Values _,
-          GenerateSeries _,
+          GenerateSeries _, RecursiveRows _,
           Filter _,
           Project _,
           Expand _,

@@ -1,5 +1,7 @@
 package io.stowage.coordinator.taskplanning;
 
+import io.stowage.model.plan.RecursiveRows;
+
 import io.stowage.model.error.SqlState;
 import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.layout.Scheme;
@@ -66,7 +68,7 @@ record StageLeaf(
             : new StageLeaf(
                 node, number, List.of(), _ -> new AssignedInput.AllSenders(scan.outputId()));
       }
-      case Values _, GenerateSeries _ ->
+      case Values _, GenerateSeries _, RecursiveRows _ ->
           new StageLeaf(node, number, List.of(), _ -> new AssignedInput.GeneratedRange(0, 1));
       case PhysicalOperator other -> throw new IllegalArgumentException(other + " is not a leaf");
     };

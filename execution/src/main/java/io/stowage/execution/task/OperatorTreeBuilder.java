@@ -1,5 +1,7 @@
 package io.stowage.execution.task;
 
+import io.stowage.model.plan.RecursiveRows;
+
 import io.stowage.execution.aggregate.DistinctAggregateFusion;
 import io.stowage.execution.aggregate.HashAggregateOperator;
 import io.stowage.execution.aggregate.PartialAggregateOperator;
@@ -123,7 +125,7 @@ final class OperatorTreeBuilder {
           combine(node, leaves.files(context, node, scan.scan(), filters.scanFiltersOf(node)));
       case MaterializedScan _, Exchange _ -> combine(node, leaves.materialized(context, node));
       case Values values -> RowGeneratorOperator.of(values, leaves.portion(node));
-      case GenerateSeries series -> RowGeneratorOperator.of(series, leaves.portion(node));
+      case RecursiveRows _ -> throw new IllegalArgumentException("the coordinator supplies a recursion's rows"); case GenerateSeries series -> RowGeneratorOperator.of(series, leaves.portion(node));
       case Filter filter -> new FilterOperator(filter, input(node));
       case Project project -> ProjectOperator.of(project, input(node));
       case Unnest unnest -> new UnnestOperator(unnest, input(node));

@@ -8,7 +8,7 @@ public sealed interface LogicalOperator extends Operator
     permits Scan,
         MaterializedScan,
         Values,
-        GenerateSeries,
+        GenerateSeries, RecursiveRows,
         Filter,
         Project,
         Expand,

@@ -5,7 +5,7 @@ public sealed interface PhysicalOperator extends Operator
     permits TableScan,
         MaterializedScan,
         Values,
-        GenerateSeries,
+        GenerateSeries, RecursiveRows,
         Filter,
         Project,
         Expand,

@@ -1,5 +1,7 @@
 package io.stowage.model.stage;
 
+import io.stowage.model.plan.RecursiveRows;
+
 import io.stowage.model.plan.DeletionVectorWrite;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.Expand;
@@ -44,7 +46,7 @@ public final class NaiveShuffleMeteringPoints {
       case TableScan _,
           MaterializedScan _,
           Values _,
-          GenerateSeries _,
+          GenerateSeries _, RecursiveRows _,
           Filter _,
           Project _,
           Expand _,

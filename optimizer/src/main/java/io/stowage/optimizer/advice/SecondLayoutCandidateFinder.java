@@ -1,5 +1,7 @@
 package io.stowage.optimizer.advice;
 
+import io.stowage.model.plan.RecursiveRows;
+
 import io.stowage.model.expr.AggregateCall;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
@@ -241,7 +243,7 @@ public final class SecondLayoutCandidateFinder {
           TopN _,
           PartialLimit _,
           Values _,
-          GenerateSeries _,
+          GenerateSeries _, RecursiveRows _,
           ResultSink _,
           TableWrite _,
           DeletionVectorWrite _ -> {}

@@ -1,5 +1,8 @@
 package io.stowage.optimizer.check;
 
+import io.stowage.model.plan.RecursiveRows;
+import io.stowage.model.property.DeliveredProperties;
+
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.SortKey;
@@ -98,7 +101,10 @@ final class LeafOperatorVerifier {
     return new VerifiedOperatorProperties(columns, facts, Distribution.SINGLE, List.of(order));
   }
 
-  private VerifiedFacts factsOf(List<Column> columns) {
+  /** They lie where the plan that made them, which was checked by itself, has left them. */
+VerifiedOperatorProperties recursive(RecursiveRows rows, DeliveredProperties claim) { return new VerifiedOperatorProperties(rows.columns(), factsOf(rows.columns()), claim.distribution(), List.of()); }
+
+private VerifiedFacts factsOf(List<Column> columns) {
     VerifiedFacts facts = new VerifiedFacts(variables);
     facts.define(columns);
     return facts;

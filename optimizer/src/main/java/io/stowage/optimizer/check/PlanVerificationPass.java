@@ -1,5 +1,7 @@
 package io.stowage.optimizer.check;
 
+import io.stowage.model.plan.RecursiveRows;
+
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.DeletionVectorWrite;
 import io.stowage.model.plan.Exchange;
@@ -117,7 +119,7 @@ final class PlanVerificationPass {
     return switch (operator) {
       case TableScan scan -> leaves.scan(scan, claim.distribution());
       case Values values -> leaves.values(values);
-      case GenerateSeries series -> leaves.series(series);
+      case RecursiveRows rows -> leaves.recursive(rows, claim); case GenerateSeries series -> leaves.series(series);
       case MaterializedScan scan -> materialized.read(scan, claim);
       case Filter filter -> FilterAndProjectVerifier.filter(filter, only(inputs));
       case Project project -> FilterAndProjectVerifier.project(project, only(inputs));

@@ -36,7 +36,10 @@ public final class CardinalityEstimator {
   /** Even a semi or anti join that seems to keep nothing is taken to keep this share. */
   private static final double LEAST_KEPT = 0.05;
 
-  private CardinalityEstimator() {}
+  /** A guess, which serves until the rounds have been run and measured. */
+public static final int ROWS_OF_RECURSION = 10_000;
+
+private CardinalityEstimator() {}
 
   /** What a scan reads, before its filter. */
   public static OutputEstimate table(Scan scan, TableStatistics table) {

@@ -1,5 +1,7 @@
 package io.stowage.optimizer.explain;
 
+import io.stowage.model.plan.RecursiveRows;
+
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.notation.PlanPrinter;
@@ -78,7 +80,7 @@ record InputRequirementText(String distribution, Optional<String> order) {
           case TableScan _,
               MaterializedScan _,
               Values _,
-              GenerateSeries _,
+              GenerateSeries _, RecursiveRows _,
               Filter _,
               Project _,
               Expand _,

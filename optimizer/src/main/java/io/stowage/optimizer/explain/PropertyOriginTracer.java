@@ -1,5 +1,7 @@
 package io.stowage.optimizer.explain;
 
+import io.stowage.model.plan.RecursiveRows;
+
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.notation.PlanPrinter;
 import io.stowage.model.plan.DeletionVectorWrite;
@@ -77,7 +79,7 @@ final class PropertyOriginTracer {
       case Exchange(ExchangeKind.Align _) -> distribution(node.input());
       case Exchange _ ->
           Stream.of("an exchange below delivers " + notation.distribution(node.distribution()));
-      case Values _, GenerateSeries _ -> Stream.of("the query makes the rows itself");
+      case Values _, GenerateSeries _, RecursiveRows _ -> Stream.of("the query makes the rows itself");
       case HashJoin _, MergeJoin _, UnionAll _ ->
           node.inputs().stream()
               .filter(input -> isReplicated(input) == isReplicated(node))
@@ -109,7 +111,7 @@ final class PropertyOriginTracer {
       case Sort _, TopN _ ->
           Stream.of(
               "a sort below delivers (%s)".formatted(notation.order(node.delivered().order())));
-      case Values _, GenerateSeries _ -> Stream.of("the query makes the rows in that order");
+      case Values _, GenerateSeries _, RecursiveRows _ -> Stream.of("the query makes the rows in that order");
       case HashJoin _,
           MergeJoin _,
           UnionAll _,

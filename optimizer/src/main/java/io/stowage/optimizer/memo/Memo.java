@@ -1,5 +1,7 @@
 package io.stowage.optimizer.memo;
 
+import io.stowage.model.plan.RecursiveRows;
+
 import io.stowage.model.expr.Column;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Expand;
@@ -226,7 +228,7 @@ public final class Memo {
       case ResultSink _, LogicalWrite _ -> inputs.getFirst();
       case UnionAll _ when SecondLayoutReads.isChosenRead(expression) -> inputs.getFirst();
       // A literal that differs by branch or by variant is not a constant of the whole.
-      case GenerateSeries _, Expand _, UnionAll _ -> LogicalFacts.none(columns);
+      case GenerateSeries _, RecursiveRows _, Expand _, UnionAll _ -> LogicalFacts.none(columns);
     };
   }
 
@@ -245,7 +247,7 @@ public final class Memo {
       case Filter filter ->
           CardinalityEstimator.filter(filter.condition(), columns, inputs.getFirst());
       case Project project -> CardinalityEstimator.project(project, inputs.getFirst());
-      case Unnest unnest -> CardinalityEstimator.unnest(unnest, inputs.getFirst());
+      case RecursiveRows _ -> CardinalityEstimator.distinctRows(CardinalityEstimator.ROWS_OF_RECURSION, columns); case Unnest unnest -> CardinalityEstimator.unnest(unnest, inputs.getFirst());
       case Expand expand -> CardinalityEstimator.expand(expand, inputs.getFirst());
       case Join join -> CardinalityEstimator.join(join, inputs.getFirst(), inputs.getLast());
       case Aggregate aggregate ->
@@ -278,7 +280,7 @@ public final class Memo {
               .offers()
               .normalized(materialized(scan).matcher())
               .renamed(source -> materialized(scan).readAs(source, scan));
-      case Values _ -> OfferedProperties.SINGLE;
+      case Values _ -> OfferedProperties.SINGLE; case RecursiveRows _ -> new OfferedProperties(List.of(), List.of(), false, false);
       case GenerateSeries series ->
           new OfferedProperties(List.of(), List.of(series.order()), false, false);
       case Filter _, Project _, Unnest _ -> expression.input().offers();

@@ -1,5 +1,7 @@
 package io.stowage.optimizer.memo;
 
+import io.stowage.model.plan.RecursiveRows;
+
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
@@ -90,7 +92,7 @@ public final class MemoFingerprint {
             .readerKeys()
             .forEach(keys -> add(keys.fields(), RoundEstimates.of((double) keys.bytes())));
       }
-      case Values _, GenerateSeries _ -> {}
+      case Values _, GenerateSeries _, RecursiveRows _ -> {}
       case MaterializedScan _,
           Expand _,
           Unnest _,

@@ -1,5 +1,8 @@
 package io.stowage.optimizer.rule;
 
+import io.stowage.model.plan.RecursiveRows;
+import io.stowage.optimizer.property.RequiredProperties;
+
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.ExchangeKind;
@@ -75,7 +78,7 @@ public final class ImplementationRules implements AlternativeGenerator {
       case Scan scan -> both(scans.table(goal, scan), secondLayouts.inPlace(goal));
       case MaterializedScan scan -> scans.materialized(goal, scan);
       case Values values -> ScanRules.values(goal, values);
-      case GenerateSeries series -> ScanRules.series(goal, series);
+      case RecursiveRows rows -> goal.required().equals(RequiredProperties.NOTHING) ? List.of(OperatorAlternative.leaf(rows, 0, goal.group().estimate(), goal.required())) : List.of(); case GenerateSeries series -> ScanRules.series(goal, series);
       case Filter filter ->
           FilterAndProjectImplementationRules.passing(goal, filter, expression.input());
       case Project project ->

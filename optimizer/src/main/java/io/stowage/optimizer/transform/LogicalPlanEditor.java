@@ -1,5 +1,7 @@
 package io.stowage.optimizer.transform;
 
+import io.stowage.model.plan.RecursiveRows;
+
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.SortKey;
@@ -102,7 +104,7 @@ public final class LogicalPlanEditor {
     RowSizeAndCancellationGuard.checkCancelled();
     Stream<? extends Expr> read =
         switch (operator) {
-          case Scan _, MaterializedScan _, Values _, GenerateSeries _ -> Stream.empty();
+          case Scan _, MaterializedScan _, Values _, GenerateSeries _, RecursiveRows _ -> Stream.empty();
           case Filter filter -> Stream.of(filter.condition());
           case Project project -> computedBy(project).stream().map(Project.Assignment::value);
           case Unnest unnest -> unnest.sources().stream();

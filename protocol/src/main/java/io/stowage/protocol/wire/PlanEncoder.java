@@ -1,5 +1,7 @@
 package io.stowage.protocol.wire;
 
+import io.stowage.model.plan.RecursiveRows;
+
 import static io.stowage.protocol.wire.ValueMessageCodec.each;
 
 import io.stowage.model.expr.Column;
@@ -76,7 +78,7 @@ final class PlanEncoder {
               PlanProto.Values.newBuilder()
                   .addAllColumns(terms.columns(values.columns()))
                   .addAllRows(each(values.rows(), ExpressionEncoder::row)));
-      case GenerateSeries series ->
+      case RecursiveRows _ -> throw new IllegalArgumentException("the coordinator supplies a recursion's rows"); case GenerateSeries series ->
           message.setSeries(
               PlanProto.GenerateSeries.newBuilder()
                   .setColumn(terms.column(series.column()))

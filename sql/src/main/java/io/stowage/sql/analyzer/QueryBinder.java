@@ -1,5 +1,7 @@
 package io.stowage.sql.analyzer;
 
+import io.stowage.model.plan.MaterializedScan;
+
 import io.stowage.model.error.SqlState;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.LogicalPlan;
@@ -57,7 +59,7 @@ record QueryBinder(StatementBindingContext context) {
   }
 
   /** Copies a WITH query's plan for one more reference to it. */
-  BoundQuery read(BoundQuery withQuery) {
+  BoundQuery read(BoundQuery withQuery) { if (withQuery.plan().operator() instanceof MaterializedScan scan) { context.readsOfRecursions.computeIfPresent(scan, (_, reads) -> reads + 1); }
     LogicalPlanCopier.Copy copy = LogicalPlanCopier.copy(context.subqueries, withQuery.plan());
     List<BoundExpression> fields =
         withQuery.fields().stream().map(f -> f.map(copy.renaming()::expr)).toList();
@@ -76,15 +78,13 @@ record QueryBinder(StatementBindingContext context) {
     NameScope scope = outer;
     Set<String> names = new HashSet<>();
     for (QueryExpression.WithQuery written : queries) {
-      if (written.recursive().isPresent()) {
-        throw written.recursive().get().unsupported("WITH RECURSIVE");
-      }
+      
       SqlToken name = written.name();
       if (!names.add(name.value())) {
         throw name.error(
             SqlState.DUPLICATE_ALIAS, "WITH has two queries named \"%s\"".formatted(name.value()));
       }
-      BoundQuery query = bind(written.query(), scope).renamed(written.columns());
+      BoundQuery query = withQuery(written, scope);
       LogicalPlan plan = query.plan();
       if (context.subqueries.freeColumns(plan).isEmpty()) {
         plan = context.shared.rereadable(context.decorrelator.decorrelate(plan));
@@ -94,7 +94,9 @@ record QueryBinder(StatementBindingContext context) {
     return scope;
   }
 
-  private BoundQuery body(QueryBody body, NameScope scope) {
+  private BoundQuery withQuery(QueryExpression.WithQuery written, NameScope scope) { return written.recursive().flatMap(_ -> new RecursiveQueryBinder(context, written).bind(scope)).orElseGet(() -> bind(written.query(), scope).renamed(written.columns())); }
+
+BoundQuery body(QueryBody body, NameScope scope) {
     return switch (body) {
       case QueryExpression query -> bind(query, scope);
       case QueryBody.Select select -> bind(QueryExpression.of(select), scope);

@@ -2,6 +2,10 @@ package io.stowage.sql.analyzer;
 
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
+import io.stowage.model.plan.MaterializedScan;
+import java.util.HashMap;
+import java.util.Map;
+
 import io.stowage.model.expr.Literal;
 import io.stowage.model.schema.NameResolution;
 import io.stowage.model.table.View;
@@ -34,7 +38,10 @@ final class StatementBindingContext {
    */
   final Set<String> absentColumns = new HashSet<>();
 
-  final ColumnIdAllocator ids = new ColumnIdAllocator();
+  /** How often each recursive query that is being bound has read its previous round. */
+final Map<MaterializedScan, Integer> readsOfRecursions = new HashMap<>();
+
+final ColumnIdAllocator ids = new ColumnIdAllocator();
   final ConstantColumnInliner constants = new ConstantColumnInliner();
   final SubqueryPlaceholders subqueries = new SubqueryPlaceholders(ids);
   final SharedSubplanRegistry shared = new SharedSubplanRegistry(subqueries);

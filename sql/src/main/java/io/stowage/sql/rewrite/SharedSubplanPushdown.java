@@ -1,5 +1,9 @@
 package io.stowage.sql.rewrite;
 
+import java.util.stream.IntStream;
+
+import io.stowage.model.plan.RecursiveRows;
+
 import static io.stowage.model.expr.ScalarFunction.OR;
 
 import io.stowage.model.expr.Column;
@@ -78,8 +82,7 @@ final class SharedSubplanPushdown {
           (_, draft) ->
               DropUnusedColumns.apply(draft.bottomUp(node -> without(filter, id, outputs, node))));
     }
-    List<Integer> read =
-        readers(id).stream()
+    List<Integer> read = plan.operator() instanceof RecursiveRows ? IntStream.range(0, outputs.size()).boxed().toList() : readers(id).stream()
             .flatMap(reader -> reader.scan().positions().stream())
             .distinct()
             .sorted()
@@ -117,7 +120,7 @@ final class SharedSubplanPushdown {
     if (node.operator() instanceof MaterializedScan scan && scan.outputId() == id) {
       readers.add(new Reader(scan, above));
     }
-    Expr condition = node.operator() instanceof Filter filter ? filter.condition() : Literal.TRUE;
+    RecursiveRows.roundsOf(node.operator()).stream().flatMap(RecursiveRows.Rounds::scans).filter(scan -> scan.outputId() == id).forEach(scan -> readers.add(new Reader(scan, Literal.TRUE))); Expr condition = node.operator() instanceof Filter filter ? filter.condition() : Literal.TRUE;
     node.inputs().forEach(input -> findReaders(id, input, condition, readers));
   }
 
@@ -126,9 +129,7 @@ final class SharedSubplanPushdown {
         at(drafts, id)
             .bottomUp(
                 node ->
-                    node.operator() instanceof MaterializedScan scan
-                        ? node.with(repositioned(scan, finished))
-                        : node));
+                    switch (node.operator()) { case MaterializedScan scan -> node.with(repositioned(scan, finished)); case RecursiveRows rows -> node.with(new RecursiveRows(rows.columns(), rows.rounds().map(rounds -> rounds.map(scan -> repositioned(scan, finished))))); default -> node; }));
   }
 
   private MaterializedScan repositioned(MaterializedScan scan, Map<Integer, LogicalPlan> finished) {

@@ -1,5 +1,7 @@
 package io.stowage.sql.subquery;
 
+import io.stowage.model.plan.RecursiveRows;
+
 import io.stowage.model.expr.AggregateCall;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
@@ -92,7 +94,7 @@ public final class LogicalPlanCopier {
       case MaterializedScan scan ->
           new MaterializedScan(scan.outputId(), all(scan.columns()), scan.positions());
       case Values values -> new Values(all(values.columns()), values.rows());
-      case GenerateSeries series ->
+      case RecursiveRows rows -> new RecursiveRows(all(rows.columns()), rows.rounds()); case GenerateSeries series ->
           new GenerateSeries(one(series.column()), series.first(), series.step(), series.count());
       case Project project ->
           new Project(

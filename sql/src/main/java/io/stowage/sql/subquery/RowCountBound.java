@@ -1,5 +1,7 @@
 package io.stowage.sql.subquery;
 
+import io.stowage.model.plan.RecursiveRows;
+
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Expand;
 import io.stowage.model.plan.Filter;
@@ -32,7 +34,7 @@ public enum RowCountBound {
       case Limit limit -> limit.count() <= 1 ? AT_MOST_ONE : ANY;
       case Scan _,
           MaterializedScan _,
-          GenerateSeries _,
+          GenerateSeries _, RecursiveRows _,
           Expand _,
           Unnest _,
           Join _,

@@ -1,5 +1,8 @@
 package io.stowage.sql.subquery;
 
+import io.stowage.model.plan.RecursiveRows;
+import java.util.function.Consumer;
+
 import io.stowage.model.expr.Literal;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Expand;
@@ -29,7 +32,7 @@ import java.util.TreeMap;
 public final class SharedSubplanRegistry {
   private final SubqueryPlaceholders calls;
   private final SortedMap<Integer, LogicalPlan> plans = new TreeMap<>();
-  private final Set<Integer> sealed = new HashSet<>();
+  private final Set<Integer> sealed = new HashSet<>(); private final Set<Integer> ofRecursions = new HashSet<>();
 
   public SharedSubplanRegistry(SubqueryPlaceholders calls) {
     this.calls = calls;
@@ -60,9 +63,21 @@ public final class SharedSubplanRegistry {
     return register(plan);
   }
 
-  /** The subplan that a scan reads. */
+  /** Registers a part of a recursion, which stays a subplan of its own with all its rows. */
+public MaterializedScan apart(LogicalPlan plan) { sealed.add(plans.size()); ofRecursions.add(plans.size()); return (MaterializedScan) register(plan).operator(); }
+
+/** Whether a plan reads a shared subplan, directly or through others. */
+public boolean reads(LogicalPlan plan, int id) {
+  Set<Integer> read = new HashSet<>();
+  Consumer<LogicalPlan> addReadsOf = reader -> reader.nodes().flatMap(node -> RecursiveRows.scansOf(node.operator())).forEach(scan -> read.add(scan.outputId()));
+  addReadsOf.accept(plan);
+  plans.reversed().forEach((other, subplan) -> { if (read.contains(other)) { addReadsOf.accept(subplan); } });
+  return read.contains(id);
+}
+
+/** The subplan that a scan reads, unless it must stay as it is. */
   public Optional<LogicalPlan> find(MaterializedScan scan) {
-    return Optional.ofNullable(plans.get(scan.outputId()));
+    return Optional.ofNullable(plans.get(scan.outputId())).filter(_ -> !ofRecursions.contains(scan.outputId()));
   }
 
   /** Replaces that subplan by one with the same rows, which has more columns after its own. */
@@ -90,7 +105,7 @@ public final class SharedSubplanRegistry {
    */
   static boolean isRereadable(LogicalPlan plan) {
     return switch (plan.operator()) {
-      case Scan _, MaterializedScan _, Values _, GenerateSeries _ -> true;
+      case Scan _, MaterializedScan _, Values _, GenerateSeries _, RecursiveRows _ -> true;
       case Filter _, Project _ -> isRereadable(plan.input());
       case Expand _,
           Unnest _,

@@ -1,5 +1,7 @@
 package io.stowage.sql.subquery;
 
+import io.stowage.model.plan.RecursiveRows;
+
 import io.stowage.columns.function.RuntimeErrorRisk;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
@@ -108,7 +110,7 @@ public final class SubqueryDecorrelator {
   private DecorrelatedPlan byOperator(LogicalPlan plan, OuterQueryRows outer) {
 
     return switch (plan.operator()) {
-      case Scan _, MaterializedScan _, Values _, GenerateSeries _ ->
+      case Scan _, MaterializedScan _, Values _, GenerateSeries _, RecursiveRows _ ->
           new DecorrelatedPlan(outer, plan);
       case Filter filter -> filter(filter.condition(), plan.input(), outer);
       case Project project -> project(project, unnest(plan.input(), outer));

@@ -1,5 +1,7 @@
 package io.stowage.sql.bind;
 
+import io.stowage.model.plan.RecursiveRows;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.model.expr.Column;
@@ -58,7 +60,7 @@ final class ColumnReferenceAssertions {
 
   private static Stream<? extends Expr> reads(LogicalOperator operator) {
     return switch (operator) {
-      case Scan _, MaterializedScan _, Values _, GenerateSeries _ -> Stream.empty();
+      case Scan _, MaterializedScan _, Values _, GenerateSeries _, RecursiveRows _ -> Stream.empty();
       case Filter filter -> Stream.of(filter.condition());
       case Project project -> project.assignments().stream().map(Project.Assignment::value);
       case Unnest unnest -> Stream.concat(unnest.kept().stream(), unnest.sources().stream());

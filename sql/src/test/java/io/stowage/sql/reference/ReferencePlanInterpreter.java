@@ -1,5 +1,7 @@
 package io.stowage.sql.reference;
 
+import io.stowage.model.plan.RecursiveRows;
+
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.SortKey;
@@ -70,7 +72,7 @@ public final class ReferencePlanInterpreter {
               read(held.get(scan.outputId()), scan.columns(), scan.positions());
           case Values values ->
               values.rows().stream().map(row -> InterpretedRow.of(values.columns(), row));
-          case GenerateSeries series -> series(series);
+          case RecursiveRows _ -> throw new IllegalArgumentException("the coordinator supplies a recursion's rows"); case GenerateSeries series -> series(series);
           case Filter filter -> input.stream().filter(row -> row.satisfies(filter.condition()));
           case Project project -> {
             List<Expr> values = project.assignments().stream().map(Assignment::value).toList();

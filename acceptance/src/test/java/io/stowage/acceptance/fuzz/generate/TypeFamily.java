@@ -99,6 +99,7 @@ public enum TypeFamily {
   }
 
   String nullLiteral() {
-    return "CAST(NULL AS %s)".formatted(types.getLast());
-  }
+    return widest("NULL"); }
+
+String widest(String value) { return "CAST(%s AS %s)".formatted(value, types.getLast()); }
 }

@@ -19,7 +19,7 @@ public enum SqlFeature {
   DISTINCT,
   DISTINCT_ON,
   SET_OPERATION,
-  WITH,
+  WITH, RECURSION,
   LIMIT,
   /** The functions of arrays and jsonb, and those that return rows. */
   NESTED_DATA,

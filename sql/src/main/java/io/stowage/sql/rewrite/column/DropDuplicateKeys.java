@@ -1,5 +1,7 @@
 package io.stowage.sql.rewrite.column;
 
+import io.stowage.model.plan.RecursiveRows;
+
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.Aggregate;
@@ -43,7 +45,7 @@ public final class DropDuplicateKeys {
       case Scan _,
           MaterializedScan _,
           Values _,
-          GenerateSeries _,
+          GenerateSeries _, RecursiveRows _,
           Filter _,
           Project _,
           Expand _,

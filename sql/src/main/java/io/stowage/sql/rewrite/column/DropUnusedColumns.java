@@ -1,5 +1,7 @@
 package io.stowage.sql.rewrite.column;
 
+import io.stowage.model.plan.RecursiveRows;
+
 import io.stowage.model.expr.AggregateCall;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.WindowCall;
@@ -91,7 +93,7 @@ public final class DropUnusedColumns {
               window.order(),
               those(window.calls(), WindowCall::output, wanted),
               window.rankLimit());
-      case GenerateSeries _, Filter _, Join _, Limit _, ResultSink _, LogicalWrite _ -> operator;
+      case GenerateSeries _, RecursiveRows _, Filter _, Join _, Limit _, ResultSink _, LogicalWrite _ -> operator;
     };
   }
 

@@ -1,5 +1,7 @@
 package io.stowage.sql.rewrite.column;
 
+import io.stowage.model.plan.RecursiveRows;
+
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
@@ -75,7 +77,7 @@ public final class PropagateConstants {
       case Scan _,
           MaterializedScan _,
           Values _,
-          GenerateSeries _,
+          GenerateSeries _, RecursiveRows _,
           Expand _,
           Unnest _,
           Aggregate _,

@@ -1,5 +1,7 @@
 package io.stowage.sql.rewrite.draft;
 
+import io.stowage.model.plan.RecursiveRows;
+
 import io.stowage.model.expr.AggregateCall;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.ColumnOrLiteral;
@@ -64,7 +66,7 @@ public final class ColumnRenaming {
 
   public LogicalOperator operator(LogicalOperator operator) {
     return switch (operator) {
-      case Scan _, MaterializedScan _, Values _, GenerateSeries _ -> operator;
+      case Scan _, MaterializedScan _, Values _, GenerateSeries _, RecursiveRows _ -> operator;
       case Filter filter -> new Filter(expr(filter.condition()));
       case Project(List<Assignment> assignments) ->
           new Project(map(assignments, one -> new Assignment(one.column(), expr(one.value()))));

@@ -1,5 +1,7 @@
 package io.stowage.sql.rewrite.draft;
 
+import io.stowage.model.plan.RecursiveRows;
+
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
@@ -147,7 +149,7 @@ public record DraftPlan(LogicalOperator operator, List<DraftPlan> inputs, Column
       case Scan _,
           MaterializedScan _,
           Values _,
-          GenerateSeries _,
+          GenerateSeries _, RecursiveRows _,
           Aggregate _,
           UnionAll _,
           ResultSink _,

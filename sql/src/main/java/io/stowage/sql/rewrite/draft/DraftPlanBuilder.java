@@ -1,5 +1,7 @@
 package io.stowage.sql.rewrite.draft;
 
+import io.stowage.model.plan.RecursiveRows;
+
 import static io.stowage.model.expr.ScalarFunction.EQUAL;
 import static io.stowage.model.expr.ScalarFunction.NOT_DISTINCT;
 
@@ -77,7 +79,7 @@ public final class DraftPlanBuilder {
       case Scan _,
           MaterializedScan _,
           Values _,
-          GenerateSeries _,
+          GenerateSeries _, RecursiveRows _,
           Filter _,
           Aggregate _,
           Limit _,
@@ -88,7 +90,7 @@ public final class DraftPlanBuilder {
     };
   }
 
-  private void countReaders(LogicalPlan plan) {
+  private void countReaders(LogicalPlan plan) { RecursiveRows.roundsOf(plan.operator()).ifPresent(rounds -> rounds.scans().forEach(scan -> countReaders(LogicalPlan.of(scan))));
     if (++operators > MOST_OPERATORS) {
       throw new StowageException(
           SqlState.STATEMENT_TOO_COMPLEX,

@@ -1,5 +1,7 @@
 package io.stowage.sql.rewrite.draft;
 
+import io.stowage.model.plan.RecursiveRows;
+
 import io.stowage.model.expr.Column;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Expand;
@@ -40,7 +42,7 @@ public final class DraftToLogicalPlan {
     ColumnIdSet below = wanted.plus(OperatorExpressions.of(node.operator()));
     List<LogicalPlan> inputs = node.inputs().stream().map(input -> plan(input, below)).toList();
     return switch (node.operator()) {
-      case Scan _, MaterializedScan _, Values _, GenerateSeries _, Filter _ ->
+      case Scan _, MaterializedScan _, Values _, GenerateSeries _, RecursiveRows _, Filter _ ->
           new LogicalPlan(node.operator(), inputs);
       case Project project -> {
         Stream<Assignment> kept = passed(inputs, wanted).stream().map(Assignment::keep);

@@ -1,5 +1,7 @@
 package io.stowage.sql.rewrite.draft;
 
+import io.stowage.model.plan.RecursiveRows;
+
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.Aggregate;
@@ -29,7 +31,7 @@ public final class OperatorExpressions {
   public static List<Expr> of(LogicalOperator operator) {
     List<Expr> reads = new ArrayList<>();
     switch (operator) {
-      case Scan _, MaterializedScan _, Values _, GenerateSeries _ -> {}
+      case Scan _, MaterializedScan _, Values _, GenerateSeries _, RecursiveRows _ -> {}
       case Filter filter -> reads.add(filter.condition());
       case Project project -> project.assignments().forEach(one -> reads.add(one.value()));
       case Unnest unnest -> reads.addAll(unnest.sources());

@@ -1,5 +1,7 @@
 package io.stowage.sql.rewrite.filter;
 
+import io.stowage.model.plan.RecursiveRows;
+
 import io.stowage.model.expr.Expr;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Expand;
@@ -68,7 +70,7 @@ public final class InferTransitivePredicates {
       case Filter filter -> addComparisons(filter.condition(), holding);
       case MaterializedScan _,
           Values _,
-          GenerateSeries _,
+          GenerateSeries _, RecursiveRows _,
           Project _,
           Expand _,
           Unnest _,

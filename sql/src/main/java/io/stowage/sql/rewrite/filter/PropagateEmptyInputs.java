@@ -1,5 +1,7 @@
 package io.stowage.sql.rewrite.filter;
 
+import io.stowage.model.plan.RecursiveRows;
+
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.plan.Aggregate;
@@ -31,7 +33,7 @@ public final class PropagateEmptyInputs {
   public static DraftPlan apply(DraftPlan node) {
     return switch (node.operator()) {
       case Scan _, MaterializedScan _, Values _, ResultSink _, LogicalWrite _ -> node;
-      case GenerateSeries series -> emptiedIf(series.count() == 0, node);
+      case RecursiveRows _ -> node; case GenerateSeries series -> emptiedIf(series.count() == 0, node);
       case Filter _, Project _, Expand _, Unnest _, Window _ ->
           emptiedIf(node.input().isEmpty(), node);
       case Limit limit -> emptiedIf(limit.count() == 0 || node.input().isEmpty(), node);

@@ -1,5 +1,7 @@
 package io.stowage.sql.rewrite.filter;
 
+import io.stowage.model.plan.RecursiveRows;
+
 import io.stowage.columns.function.RuntimeErrorRisk;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.ColumnOrLiteral;
@@ -69,7 +71,7 @@ public final class PushDownFilters {
       case Expand expand -> throughExpand(pending, expand, node);
       case UnionAll union -> intoUnion(pending, union, node);
       case Join join -> intoJoin(pending, join, node);
-      case MaterializedScan _, Values _, GenerateSeries _, Limit _, ResultSink _, LogicalWrite _ ->
+      case MaterializedScan _, Values _, GenerateSeries _, RecursiveRows _, Limit _, ResultSink _, LogicalWrite _ ->
           node.mapInputs(PushDownFilters::apply).filtered(pending);
     };
   }

@@ -1,5 +1,7 @@
 package io.stowage.sql.rewrite.filter;
 
+import io.stowage.model.plan.RecursiveRows;
+
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Expand;
 import io.stowage.model.plan.Filter;
@@ -50,7 +52,7 @@ public final class SimplifyExpressions {
                       .toList());
       case MaterializedScan _,
           Values _,
-          GenerateSeries _,
+          GenerateSeries _, RecursiveRows _,
           Expand _,
           Unnest _,
           Aggregate _,

@@ -1,5 +1,7 @@
 package io.stowage.sql.rewrite.filter;
 
+import io.stowage.model.plan.RecursiveRows;
+
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.plan.Aggregate;
@@ -71,7 +73,7 @@ public final class SimplifyOuterJoins {
       case Scan _,
           MaterializedScan _,
           Values _,
-          GenerateSeries _,
+          GenerateSeries _, RecursiveRows _,
           Limit _,
           ResultSink _,
           LogicalWrite _ ->

@@ -1,5 +1,7 @@
 package io.stowage.sql.rewrite.join;
 
+import io.stowage.model.plan.RecursiveRows;
+
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.plan.Aggregate;
@@ -62,7 +64,7 @@ public final class PushDownSemiJoins {
       case Scan scan -> !scan.filter().equals(Literal.TRUE);
       case Filter _, Limit _, Values _ -> true;
       case MaterializedScan _,
-          GenerateSeries _,
+          GenerateSeries _, RecursiveRows _,
           Project _,
           Expand _,
           Unnest _,

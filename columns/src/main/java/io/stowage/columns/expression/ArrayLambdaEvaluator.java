@@ -1,5 +1,7 @@
 package io.stowage.columns.expression;
 
+import io.stowage.columns.vector.ArrayFlattener;
+
 import io.stowage.columns.vector.ArrayVectors;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
@@ -34,14 +36,12 @@ final class ArrayLambdaEvaluator implements ExpressionEvaluator {
   private final List<ExpressionEvaluator> captured;
   private final CompiledProjection body;
 
-  /** Takes the results for each row's elements, and then the end of that row. */
-  private interface Fold {
-    void add(Vector results, int position);
+  /** Combines the results for each row's elements. */
+private interface Fold {
+/** The rows of the results are in {@code rows}, from a position on. */
+void add(Vector results, int[] rows, int from);
 
-    void endRow();
-
-    Vector build();
-  }
+Vector build(int rowCount); }
 
   ArrayLambdaEvaluator(FunctionCall call, ExpressionCompiler compiler) {
     List<Expr> further = call.arguments().subList(2, call.arguments().size());
@@ -87,124 +87,35 @@ final class ArrayLambdaEvaluator implements ExpressionEvaluator {
         isTest
             ? new AnyTrue(input.size())
             : new Collected(new TextVectorBuilder(input.size(), 0, budget.textRoom()));
-    Pass pass = new Pass(others, fold);
-    for (int row = 0; row < input.size(); row++) {
-      for (ArrayCursor element = ArrayVectors.cursor(input, row); element.next(); ) {
-        pass.add(element, row);
-      }
-    }
-    pass.finish(input.size());
+    for (var flattener = new ArrayFlattener(input, elementType); !flattener.isDone(); ) {
+Vector elements = flattener.next();
+int[] rows = flattener.rowOfElement();
+Batch batch = Batch.of(elements.size(), elements).beside(others.select(rows, elements.size()));
+for (int done = 0; done < elements.size(); ) { Vector results = body.apply(batch, done).column(0); fold.add(results, rows, done); done += results.size(); } }
     budget.releaseTo(mark);
-    Vector result = fold.build();
+    Vector result = fold.build(input.size());
     return budget.charge(
         result.withNulls(NullMasks.either(result.nulls(), input.nulls(), input.size())));
   }
 
-  /** One evaluation. It takes a batch of elements at a time, however long the arrays are. */
-  private final class Pass {
-
-    private final Batch others;
-    private final Fold fold;
-    private final int[] rowOfElement = new int[Batch.TARGET_ROWS];
-    private VectorBuilder elements = VectorBuilder.of(elementType, rowOfElement.length);
-    private long bytes;
-    private int endedRows;
-
-    Pass(Batch others, Fold fold) {
-      this.others = others;
-      this.fold = fold;
-    }
-
-    void add(ArrayCursor element, int row) {
-      if (elements.size() == rowOfElement.length || bytes > Batch.TARGET_BYTES) {
-        evaluate();
-        elements = VectorBuilder.of(elementType, rowOfElement.length);
-        bytes = 0;
-      }
-      rowOfElement[elements.size()] = row;
-      bytes += element.length();
-      ArrayVectors.append(element, elements);
-    }
-
-    void finish(int rows) {
-      if (elements.size() > 0) {
-        evaluate();
-      }
-      endRowsBefore(rows);
-    }
-
-    private void evaluate() {
-      int count = elements.size();
-      Batch input =
-          Batch.of(count, elements.build()).beside(others.select(rowOfElement.clone(), count));
-      for (int done = 0; done < count; ) {
-        Vector results = body.apply(input, done).column(0);
-        for (int i = 0; i < results.size(); i++) {
-          endRowsBefore(rowOfElement[done++]);
-          fold.add(results, i);
-        }
-      }
-    }
-
-    private void endRowsBefore(int row) {
-      for (; endedRows < row; endedRows++) {
-        fold.endRow();
-      }
-    }
-  }
-
   private static final class Collected implements Fold {
-    private final ArrayWriter array = new ArrayWriter();
-    private final TextVectorBuilder out;
+private final ArrayWriter array = new ArrayWriter(); private final TextVectorBuilder out;
 
-    Collected(TextVectorBuilder out) {
-      this.out = out;
-    }
+Collected(TextVectorBuilder out) { this.out = out; }
 
-    @Override
-    public void add(Vector results, int position) {
-      ArrayVectors.add(results, position, array);
-    }
+@Override public void add(Vector results, int[] rows, int from) { for (int i = 0; i < results.size(); i++) { endRowsBefore(rows[from + i]); ArrayVectors.add(results, i, array); } }
 
-    @Override
-    public void endRow() {
-      ArrayVectors.finishRow(array.buffer(), out);
-    }
+@Override public Vector build(int rowCount) { endRowsBefore(rowCount); return out.build(); }
 
-    @Override
-    public Vector build() {
-      return out.build();
-    }
-  }
+private void endRowsBefore(int row) { while (out.size() < row) { ArrayVectors.finishRow(array.buffer(), out); } } }
 
-  private static final class AnyTrue implements Fold {
-    private final long[] truths;
-    private final boolean[] unknown;
-    private int row;
+private static final class AnyTrue implements Fold {
+private final long[] truths; private final boolean[] unknown;
 
-    AnyTrue(int rows) {
-      truths = new long[rows];
-      unknown = new boolean[rows];
-    }
+AnyTrue(int rows) { truths = new long[rows]; unknown = new boolean[rows]; }
 
-    @Override
-    public void add(Vector results, int position) {
-      if (results.isNull(position)) {
-        unknown[row] = true;
-      } else {
-        truths[row] |= ((LongVector) results).get(position);
-      }
-    }
+@Override public void add(Vector results, int[] rows, int from) { int[] each = ((LongVector) results).ints();
+for (int i = 0; i < results.size(); i++) { if (results.isNull(i)) { unknown[rows[from + i]] = true; } else { truths[rows[from + i]] |= each[i]; } } }
 
-    @Override
-    public void endRow() {
-      unknown[row] &= truths[row] == 0;
-      row++;
-    }
-
-    @Override
-    public Vector build() {
-      return new LongVector(truths, unknown, row);
-    }
-  }
+@Override public Vector build(int rowCount) { for (int row = 0; row < rowCount; row++) { unknown[row] &= truths[row] == 0; } return new LongVector(truths, unknown, rowCount); } }
 }

@@ -1,5 +1,7 @@
 package io.stowage.execution.rowwise;
 
+import io.stowage.columns.vector.ArrayFlattener;
+
 import io.stowage.columns.vector.ArrayVectors;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
@@ -30,6 +32,9 @@ public final class UnnestOperator extends SingleInputOperator {
 
   /** How many rows the present one has become so far. */
   private long position;
+
+/** Serves the usual case of one array, all of whose rows are its elements. */
+private @Nullable ArrayFlattener flattener;
 
   /** The elements of one source, for one row at a time. */
   private interface ElementReader {
@@ -72,22 +77,30 @@ public final class UnnestOperator extends SingleInputOperator {
   @Override
   public @Nullable Batch next() {
     while (true) {
-      if (row == batch.rows()) {
+      if (flattener == null ? row == batch.rows() : flattener.isDone()) {
         Batch next = input.next();
         if (next == null) {
           return null;
         }
         batch = next;
-        startRow(0);
+        startRow(0); if (readers.length == 1 && readers[0] instanceof ArrayElements && !plan.keepsEmpty()) { flattener = new ArrayFlattener((TextVector) batch.column(sources[0]), plan.elements().getFirst().type()); }
       }
-      Batch output = unnestSome();
+      Batch output = flattener == null ? unnestSome() : flattenSome(flattener);
       if (output.rows() > 0) {
         return output;
       }
     }
   }
 
-  private Batch unnestSome() {
+  private Batch flattenSome(ArrayFlattener arrays) {
+Vector elements = arrays.next(); int[] parents = arrays.rowOfElement(); int count = elements.size();
+Batch output = batch.project(kept).select(parents, count).beside(Batch.of(count, elements));
+if (plan.ordinal().isEmpty()) { return output; }
+long[] ordinals = new long[count];
+for (int i = 0; i < count; i++) { position = parents[i] == row ? position + 1 : 1; row = parents[i]; ordinals[i] = position; }
+return output.beside(Batch.of(count, LongVector.of(ordinals))); }
+
+private Batch unnestSome() {
     int[] parents = new int[Batch.TARGET_ROWS];
     VectorBuilder[] out =
         plan.defined().stream()

@@ -89,13 +89,13 @@ public final class JsonSpan {
 
   /**
    * The value of a key, which is given in UTF-8. If an object has it twice, the last one counts.
-   */
-  public @Nullable JsonSpan field(byte[] key, int keyFrom, int keyTo) {
+ *
+ * @param isNormalized whether it is known to have no key twice
+ */
+public @Nullable JsonSpan field(byte[] key, int keyFrom, int keyTo, boolean isNormalized) {
     JsonSpan found = null;
     for (JsonMembers fields = members(); isObject() && fields.next(); ) {
-      if (fields.key().spells(key, keyFrom, keyTo)) {
-        found = fields.value();
-      }
+      if (fields.hasKey(key, keyFrom, keyTo)) { found = fields.value(); if (isNormalized) { break; } }
     }
     return found;
   }
@@ -119,7 +119,7 @@ public final class JsonSpan {
   /** One step of a path, which is an index for an array, and otherwise a key. */
   public @Nullable JsonSpan step(byte[] step, int stepFrom, int stepTo) {
     if (!isArray()) {
-      return field(step, stepFrom, stepTo);
+      return field(step, stepFrom, stepTo, false);
     }
     OptionalLong index =
         JsonText.index(new String(step, stepFrom, stepTo - stepFrom, StandardCharsets.UTF_8));

@@ -50,6 +50,8 @@ The entries also use these terms:
 - [Narrow vectors, lent arrays and shared runs](narrow-vectors.md). Whole numbers are 32-bit codes whose bounds replace overflow checks, and a consumer that keeps nothing lets its input reuse arrays.
 - [Vectors](vector-forms.md). There are four physical forms of vector, with precompiled kernels that never see a NULL.
 - [Real types](real-types.md). A type may be held as another, and the binder adds a key where equal values differ in their bytes.
+- [Nested data](nested-data.md). An array is one order-preserving string, and every row function is one operator.
+- [Recursion](recursion.md). Each round is a checked plan of its own, over rows that stay where they were made.
 - [Keys](keys.md). The plan of a write checks them with ordinary operators, and the catalog publishes it only over the rows that it checked.
 - [Random values](random-values.md). A function of the job and of the row's identity, so that a repeated task gives the same rows.
 - [Changing the type of a column](column-types.md). One job writes every row again, in the layout that the table had.

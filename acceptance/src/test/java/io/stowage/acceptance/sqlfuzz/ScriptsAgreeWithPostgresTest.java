@@ -78,7 +78,7 @@ class ScriptsAgreeWithPostgresTest {
     "stored-arrays.sql, true",
     "jsonb.sql, false",
     "row-functions.sql, false",
-"recursion.sql, false",
+    "recursion.sql, false",
     "names.sql, false",
     "untyped.sql, false",
     "rare-forms.sql, false",

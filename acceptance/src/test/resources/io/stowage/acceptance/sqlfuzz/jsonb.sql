@@ -25,6 +25,8 @@ SELECT jsonb_agg(j ORDER BY id), json_agg(k ORDER BY id DESC), jsonb_agg(DISTINC
 SELECT json_agg(x ORDER BY id), jsonb_agg(x ORDER BY id) FROM (SELECT id, k FROM papers) x;
 SELECT jsonb_object_agg(k, j ORDER BY id), json_object_agg(id, k ORDER BY id) FROM papers WHERE k IS NOT NULL;
 SELECT jsonb_object_agg(k, id) FROM papers;
+SELECT to_jsonb(y), (SELECT to_json(y)) FROM papers x LEFT JOIN (SELECT id FROM papers) y ON y.id = x.id + 7 ORDER BY x.id;
+SELECT jsonb_agg(y ORDER BY x.id) FROM papers x LEFT JOIN (SELECT id FROM papers) y ON y.id = x.id + 7;
 SELECT jsonb_object_agg(k, id ORDER BY id) FILTER (WHERE k IS NOT NULL) FROM papers;
 SELECT jsonb_agg(k) OVER (ORDER BY id), jsonb_object_agg(k, id) FILTER (WHERE k IS NOT NULL) OVER (ORDER BY id) FROM papers ORDER BY id;
 -- for each zone 'UTC' 'Asia/Kolkata' 'America/New_York'

@@ -32,6 +32,7 @@ SELECT id, x FROM trips, generate_series(id::bigint, 0, -g) x ORDER BY 1, 2;
 SELECT id, x FROM trips, generate_series(1, id / 2.0, 0.25) x ORDER BY 1, 2;
 SELECT count(*), sum(x) FROM trips, generate_series(1, id * 10000) x;
 SELECT x FROM trips, generate_series(1, 2, id - 1) x;
+SELECT count(x), sum(x * n), sum(b[n]) FROM (SELECT array_agg(nullif(i, 9000) ORDER BY i) AS b FROM generate_series(-300, 12000) i GROUP BY i / 5000) l, unnest(b) WITH ORDINALITY u (x, n) WHERE 0 < ANY (b);
 SELECT id, x FROM trips, generate_series(d::timestamp, d + 70, '1 month') x ORDER BY 1, 2;
 SELECT id, i, a[i] FROM trips, generate_subscripts(a, 1) i ORDER BY 1, 2;
 SELECT id, string_to_table(s, ','), regexp_split_to_table(s, '\d'), regexp_matches(s, '([a-z])(\d+)?', 'g') FROM trips ORDER BY id;

@@ -1,7 +1,6 @@
 package io.stowage.columns.expression;
 
 import io.stowage.columns.vector.ArrayFlattener;
-
 import io.stowage.columns.vector.ArrayVectors;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
@@ -10,13 +9,11 @@ import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.TextVectorBuilder;
 import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.VectorArena;
-import io.stowage.columns.vector.VectorBuilder;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
-import io.stowage.model.type.ArrayCursor;
 import io.stowage.model.type.ArrayType;
 import io.stowage.model.type.ArrayWriter;
 import io.stowage.model.type.DataType;
@@ -37,11 +34,12 @@ final class ArrayLambdaEvaluator implements ExpressionEvaluator {
   private final CompiledProjection body;
 
   /** Combines the results for each row's elements. */
-private interface Fold {
-/** The rows of the results are in {@code rows}, from a position on. */
-void add(Vector results, int[] rows, int from);
+  private interface Fold {
+    /** The rows of the results are in {@code rows}, from a position on. */
+    void add(Vector results, int[] rows, int from);
 
-Vector build(int rowCount); }
+    Vector build(int rowCount);
+  }
 
   ArrayLambdaEvaluator(FunctionCall call, ExpressionCompiler compiler) {
     List<Expr> further = call.arguments().subList(2, call.arguments().size());
@@ -88,10 +86,16 @@ Vector build(int rowCount); }
             ? new AnyTrue(input.size())
             : new Collected(new TextVectorBuilder(input.size(), 0, budget.textRoom()));
     for (var flattener = new ArrayFlattener(input, elementType); !flattener.isDone(); ) {
-Vector elements = flattener.next();
-int[] rows = flattener.rowOfElement();
-Batch batch = Batch.of(elements.size(), elements).beside(others.select(rows, elements.size()));
-for (int done = 0; done < elements.size(); ) { Vector results = body.apply(batch, done).column(0); fold.add(results, rows, done); done += results.size(); } }
+      Vector elements = flattener.next();
+      int[] rows = flattener.rowOfElement();
+      Batch batch =
+          Batch.of(elements.size(), elements).beside(others.select(rows, elements.size()));
+      for (int done = 0; done < elements.size(); ) {
+        Vector results = body.apply(batch, done).column(0);
+        fold.add(results, rows, done);
+        done += results.size();
+      }
+    }
     budget.releaseTo(mark);
     Vector result = fold.build(input.size());
     return budget.charge(
@@ -99,23 +103,61 @@ for (int done = 0; done < elements.size(); ) { Vector results = body.apply(batch
   }
 
   private static final class Collected implements Fold {
-private final ArrayWriter array = new ArrayWriter(); private final TextVectorBuilder out;
+    private final ArrayWriter array = new ArrayWriter();
+    private final TextVectorBuilder out;
 
-Collected(TextVectorBuilder out) { this.out = out; }
+    Collected(TextVectorBuilder out) {
+      this.out = out;
+    }
 
-@Override public void add(Vector results, int[] rows, int from) { for (int i = 0; i < results.size(); i++) { endRowsBefore(rows[from + i]); ArrayVectors.add(results, i, array); } }
+    @Override
+    public void add(Vector results, int[] rows, int from) {
+      for (int i = 0; i < results.size(); i++) {
+        endRowsBefore(rows[from + i]);
+        ArrayVectors.add(results, i, array);
+      }
+    }
 
-@Override public Vector build(int rowCount) { endRowsBefore(rowCount); return out.build(); }
+    @Override
+    public Vector build(int rowCount) {
+      endRowsBefore(rowCount);
+      return out.build();
+    }
 
-private void endRowsBefore(int row) { while (out.size() < row) { ArrayVectors.finishRow(array.buffer(), out); } } }
+    private void endRowsBefore(int row) {
+      while (out.size() < row) {
+        ArrayVectors.finishRow(array.buffer(), out);
+      }
+    }
+  }
 
-private static final class AnyTrue implements Fold {
-private final long[] truths; private final boolean[] unknown;
+  private static final class AnyTrue implements Fold {
+    private final long[] truths;
+    private final boolean[] unknown;
 
-AnyTrue(int rows) { truths = new long[rows]; unknown = new boolean[rows]; }
+    AnyTrue(int rows) {
+      truths = new long[rows];
+      unknown = new boolean[rows];
+    }
 
-@Override public void add(Vector results, int[] rows, int from) { int[] each = ((LongVector) results).ints();
-for (int i = 0; i < results.size(); i++) { if (results.isNull(i)) { unknown[rows[from + i]] = true; } else { truths[rows[from + i]] |= each[i]; } } }
+    @Override
+    public void add(Vector results, int[] rows, int from) {
+      int[] each = ((LongVector) results).ints();
+      for (int i = 0; i < results.size(); i++) {
+        if (results.isNull(i)) {
+          unknown[rows[from + i]] = true;
+        } else {
+          truths[rows[from + i]] |= each[i];
+        }
+      }
+    }
 
-@Override public Vector build(int rowCount) { for (int row = 0; row < rowCount; row++) { unknown[row] &= truths[row] == 0; } return new LongVector(truths, unknown, rowCount); } }
+    @Override
+    public Vector build(int rowCount) {
+      for (int row = 0; row < rowCount; row++) {
+        unknown[row] &= truths[row] == 0;
+      }
+      return new LongVector(truths, unknown, rowCount);
+    }
+  }
 }

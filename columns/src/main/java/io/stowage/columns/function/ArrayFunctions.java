@@ -11,6 +11,8 @@ import io.stowage.columns.text.SubstringFunctions;
 import io.stowage.columns.text.Utf8Slice;
 import io.stowage.columns.vector.ArrayVectors;
 import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.TextEntryBuffer;
+import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.TextVectorBuilder;
 import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.VectorBuilder;
@@ -20,6 +22,7 @@ import io.stowage.model.type.ArrayCursor;
 import io.stowage.model.type.ArrayWriter;
 import io.stowage.model.type.DataType;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Defines the functions of arrays. Most need not know the type of the elements. */
 final class ArrayFunctions {
@@ -41,7 +44,7 @@ final class ArrayFunctions {
         define(ScalarFunction.LAMBDA_ARGUMENT, NONE),
         define(ScalarFunction.CARDINALITY, NONE)
             .kernel(_ -> returningLong((in, row) -> in.elements(0, row).skip(Long.MAX_VALUE))),
-        define(ScalarFunction.ARRAY_ELEMENT, NONE).kernel(call -> in -> element(in, call.type())),
+        define(ScalarFunction.ARRAY_ELEMENT, NONE).kernel(call -> new ElementKernel(call.type())),
         define(ScalarFunction.ARRAY_SLICE, NONE).kernel(_ -> writingText(ArrayFunctions::slice)),
         define(ScalarFunction.ARRAY_POSITIONS, NEGLIGIBLE)
             .kernel(_ -> writingArray(ArrayFunctions::positions)),
@@ -80,19 +83,40 @@ final class ArrayFunctions {
     };
   }
 
-  private static Vector element(KernelArguments in, DataType type) {
-    VectorBuilder out = type.isByteString() ? in.newText() : VectorBuilder.of(type, in.rows());
-    LongVector indexes = in.wholes(1);
-    for (int row = 0; row < in.rows(); row++) {
-      ArrayCursor element = in.elements(0, row);
-      long index = indexes.get(row);
-      if (index > 0 && element.skip(index) == index) {
-        ArrayVectors.append(element, out);
-      } else {
-        out.appendNull();
-      }
+  /** Finds an element. Rising indexes into one array go on from the element before. */
+  private static final class ElementKernel implements ScalarKernel {
+    private final DataType type;
+    private @Nullable TextEntryBuffer entries;
+    private int entry;
+    private long position;
+    private ArrayCursor element = new ArrayCursor(new byte[0], 0, 0);
+
+    ElementKernel(DataType type) {
+      this.type = type;
     }
-    return out.build();
+
+    @Override
+    public Vector apply(KernelArguments in) {
+      VectorBuilder out = type.isByteString() ? in.newText() : VectorBuilder.of(type, in.rows());
+      TextVector arrays = in.texts(0);
+      LongVector indexes = in.wholes(1);
+      for (int row = 0; row < in.rows(); row++) {
+        long index = Math.max(indexes.get(row), 0);
+        if (arrays.entries() != entries || arrays.entry(row) != entry || index < position) {
+          entries = arrays.entries();
+          entry = arrays.entry(row);
+          element = in.elements(0, row);
+          position = 0;
+        }
+        position += element.skip(index - position);
+        if (index > 0 && position == index) {
+          ArrayVectors.append(element, out);
+        } else {
+          out.appendNull();
+        }
+      }
+      return out.build();
+    }
   }
 
   private static void slice(KernelArguments in, int row, TextVectorBuilder out) {

@@ -114,7 +114,8 @@ public final class JsonFunctions {
         define(ScalarFunction.JSON_SORT_KEY, ERROR)
             .kernel(
                 _ -> returningText((in, row) -> Utf8Slice.of(JsonbSortKey.of(json(in, 0, row))))),
-        define(ScalarFunction.JSON_FIELD, JsonFunctions::riskOfLookup).kernel(call -> field(isNormalized(call.argument(0)))),
+        define(ScalarFunction.JSON_FIELD, JsonFunctions::riskOfLookup)
+            .kernel(call -> field(isNormalized(call.argument(0)))),
         define(ScalarFunction.JSON_ELEMENT, JsonFunctions::riskOfLookup)
             .kernel(_ -> finding((json, in, row) -> json.element(in.wholes(1).get(row)))),
         define(ScalarFunction.JSONB_ELEMENT, JsonFunctions::riskOfLookup)
@@ -227,17 +228,36 @@ public final class JsonFunctions {
     };
   }
 
-  private static boolean isNormalized(Expr json) { return json.type().equals(DataType.JSONB) || (json instanceof FunctionCall call && call.function() == ScalarFunction.JSON_FIELD && isNormalized(call.argument(0))); }
+  private static boolean isNormalized(Expr json) {
+    return json.type().equals(DataType.JSONB)
+        || (json instanceof FunctionCall call
+            && call.function() == ScalarFunction.JSON_FIELD
+            && isNormalized(call.argument(0)));
+  }
 
-/** The commonest lookup has a loop of its own, in which the compiler can inline it. */
-private static ScalarKernel field(boolean isNormalized) {
-return in -> { TextVector keys = in.texts(1); TextVectorBuilder out = in.newText();
-for (int row = 0; row < in.rows(); row++) { append(json(in, 0, row).field(keys.bytes(), keys.start(row), keys.end(row), isNormalized), out); }
-return out.build(); }; }
+  /** The commonest lookup has a loop of its own, in which the compiler can inline it. */
+  private static ScalarKernel field(boolean isNormalized) {
+    return in -> {
+      TextVector keys = in.texts(1);
+      TextVectorBuilder out = in.newText();
+      for (int row = 0; row < in.rows(); row++) {
+        append(
+            json(in, 0, row).field(keys.bytes(), keys.start(row), keys.end(row), isNormalized),
+            out);
+      }
+      return out.build();
+    };
+  }
 
-private static void append(@Nullable JsonSpan part, TextVectorBuilder out) { if (part == null) { out.appendNull(); } else { out.append(part.bytes(), part.from(), part.to()); } }
+  private static void append(@Nullable JsonSpan part, TextVectorBuilder out) {
+    if (part == null) {
+      out.appendNull();
+    } else {
+      out.append(part.bytes(), part.from(), part.to());
+    }
+  }
 
-private static ScalarKernel finding(PartFinder finder) {
+  private static ScalarKernel finding(PartFinder finder) {
     return in -> {
       TextVectorBuilder out = in.newText();
       for (int row = 0; row < in.rows(); row++) {

@@ -5,7 +5,10 @@ import io.stowage.model.type.DataType;
 import io.stowage.model.type.PhysicalForm;
 import org.jspecify.annotations.Nullable;
 
-/** Puts the elements of a vector's arrays into vectors of their own, a batch at a time, however long the arrays are. */
+/**
+ * Puts the elements of a vector's arrays into vectors of their own, a batch at a time, however long
+ * the arrays are.
+ */
 public final class ArrayFlattener {
   private final TextVector arrays;
   private final DataType element;
@@ -21,7 +24,9 @@ public final class ArrayFlattener {
     this.element = element;
   }
 
-  public boolean isDone() { return row == arrays.size(); }
+  public boolean isDone() {
+    return row == arrays.size();
+  }
 
   /** The next elements, which may be none. */
   public Vector next() {
@@ -32,7 +37,9 @@ public final class ArrayFlattener {
   }
 
   /** For each of the elements that were last returned, the row that it came from. */
-  public int[] rowOfElement() { return rowOfElement; }
+  public int[] rowOfElement() {
+    return rowOfElement;
+  }
 
   /** Takes rows of whole numbers while they are sure to fit, and have no NULL among them. */
   private Vector wholeRows() {
@@ -44,9 +51,16 @@ public final class ArrayFlattener {
     for (; at < arrays.size(); at++) {
       int from = arrays.start(at);
       int to = arrays.isNull(at) ? from : arrays.end(at);
-      int end = to - from <= values.length - count ? ArrayCursor.readWholes(bytes, from, to, values, count) : -1;
-      if (end < 0) { break; }
-      while (count < end) { parents[count++] = at; }
+      int end =
+          to - from <= values.length - count
+              ? ArrayCursor.readWholes(bytes, from, to, values, count)
+              : -1;
+      if (end < 0) {
+        break;
+      }
+      while (count < end) {
+        parents[count++] = at;
+      }
     }
     row = at;
     return new LongVector(values, null, count);
@@ -63,7 +77,9 @@ public final class ArrayFlattener {
         ArrayVectors.append(cursor, out);
       }
       rest = cursor.hasNext() ? cursor : null;
-      if (rest != null) { break; }
+      if (rest != null) {
+        break;
+      }
     }
     return out.build();
   }

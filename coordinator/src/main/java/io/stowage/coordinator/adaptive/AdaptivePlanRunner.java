@@ -2,10 +2,6 @@ package io.stowage.coordinator.adaptive;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
-import io.stowage.model.plan.RecursiveRows;
-import java.util.Map;
-import java.util.function.Predicate;
-
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.coordinator.dispatch.AttemptDataTracker;
@@ -28,6 +24,7 @@ import io.stowage.model.plan.JobPlan;
 import io.stowage.model.plan.PartialLimit;
 import io.stowage.model.plan.PhysicalOperator;
 import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Sort;
 import io.stowage.model.plan.TableWrite;
@@ -42,8 +39,10 @@ import io.stowage.optimizer.PlannerMode;
 import io.stowage.protocol.engine.AttemptExecution;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -62,7 +61,7 @@ public final class AdaptivePlanRunner {
   private static final int LINGERING_OUTPUTS = 32;
 
   /** The stages of recursions, and those that only count rows, have ids apart from the plan's. */
-private static final int FIRST_OTHER_ID = 1 << 20;
+  private static final int FIRST_OTHER_ID = 1 << 20;
 
   private final long attempt;
   private final AttemptDataTracker data;
@@ -70,11 +69,13 @@ private static final int FIRST_OTHER_ID = 1 << 20;
   private final AdaptiveThresholds thresholds;
   private final TaskDispatcher dispatcher;
   private final ShuffleBudget budget;
-  private final ClusterShape cluster; private final DispatchClock clock; private final FinishedStageListener listener; private final MidQueryReplanner ofJob;
+  private final ClusterShape cluster;
+  private final DispatchClock clock;
+  private final FinishedStageListener listener;
+  private final MidQueryReplanner ofJob;
 
-/** That of the job, or of the round of a recursion that is running. */
-private MidQueryReplanner replanner;
-
+  /** That of the job, or of the round of a recursion that is running. */
+  private MidQueryReplanner replanner;
 
   private final PlanProgress progress;
   private TaskCounters counters = TaskCounters.ZERO;
@@ -98,7 +99,9 @@ private MidQueryReplanner replanner;
       DispatchClock clock,
       int firstTask) {}
 
-  private AdaptivePlanRunner(JobPlan plan, Context context, FinishedStageListener listener, PlanProgress progress) { this.listener = listener;
+  private AdaptivePlanRunner(
+      JobPlan plan, Context context, FinishedStageListener listener, PlanProgress progress) {
+    this.listener = listener;
     this.progress = progress;
     attempt = context.attempt();
     data = context.data();
@@ -114,7 +117,18 @@ private MidQueryReplanner replanner;
             context.firstTask(),
             progress);
     budget = new ShuffleBudget(data);
-    ClusterShape group = data.topology().cluster(1, data.group()); cluster = new ClusterShape(group.workers(), group.sliceBounds(), thresholds.workerMemory(), group.group(), group.widths()); clock = context.clock(); ofJob = new MidQueryReplanner(plan, data, cluster, settings, clock); replanner = ofJob; }
+    ClusterShape group = data.topology().cluster(1, data.group());
+    cluster =
+        new ClusterShape(
+            group.workers(),
+            group.sliceBounds(),
+            thresholds.workerMemory(),
+            group.group(),
+            group.widths());
+    clock = context.clock();
+    ofJob = new MidQueryReplanner(plan, data, cluster, settings, clock);
+    replanner = ofJob;
+  }
 
   /**
    * Runs a checked plan. The caller closes the execution when it is done with the output.
@@ -127,7 +141,10 @@ private MidQueryReplanner replanner;
       throws InterruptedException {
     var runner = new AdaptivePlanRunner(plan, context, listener, progress);
     try {
-      return runner.finish(runner.runUntil(stage -> ReadyFragmentFinder.isSame(stage.plan(), runner.replanner.plan().root()), Set.of()));
+      return runner.finish(
+          runner.runUntil(
+              stage -> ReadyFragmentFinder.isSame(stage.plan(), runner.replanner.plan().root()),
+              Set.of()));
     } finally {
       runner.dispatcher.stop();
     }
@@ -143,10 +160,15 @@ private MidQueryReplanner replanner;
   }
 
   /** Runs waves up to a last stage. {@code kept} are outputs that only later plans will read. */
-private StageExecution runUntil(Predicate<StageExecution> isLast, Set<Integer> kept) throws InterruptedException {
+  private StageExecution runUntil(Predicate<StageExecution> isLast, Set<Integer> kept)
+      throws InterruptedException {
     for (int step = 0; step < MOST_STEPS; step++) {
       List<ReadyFragmentFinder.Fragment> ready = readyFragments();
-      if (ready.isEmpty() && running.isEmpty()) { runRecursion(); continue; } List<StageExecution> next = nextWave(ready);
+      if (ready.isEmpty() && running.isEmpty()) {
+        runRecursion();
+        continue;
+      }
+      List<StageExecution> next = nextWave(ready);
       if (next.isEmpty() && (!ready.isEmpty() || running.isEmpty())) {
         continue;
       }
@@ -166,7 +188,9 @@ private StageExecution runUntil(Predicate<StageExecution> isLast, Set<Integer> k
           budget.measured(),
           counters.withShuffledBytes(budget.shuffledBytes()),
           budget.naiveBytes());
-      if (isLast.test(wave.getLast())) { return wave.getLast(); }
+      if (isLast.test(wave.getLast())) {
+        return wave.getLast();
+      }
       replanner.advance(wave, running, thresholds.replanning());
       dispatcher.retireAllBut(
           Sets.union(kept, ReadyFragmentFinder.stillRead(replanner.plan(), replanner.finished())),
@@ -178,36 +202,53 @@ private StageExecution runUntil(Predicate<StageExecution> isLast, Set<Integer> k
   }
 
   /** Nothing else can run, so all that the first unfinished recursion reads has finished. */
-private void runRecursion() throws InterruptedException {
-  for (var entry : ofJob.plan().materialized().entrySet()) {
-    int id = entry.getKey();
-    if (entry.getValue().operator() instanceof RecursiveRows rows && rows.rounds().isPresent() && !ofJob.finished().contains(id)) {
-      new RecursionRounds(ofJob.plan(), rows, new RoundsOfJob()).run(id);
-      ofJob.supply(Map.of(id, RecursionRounds.describing(data.stage(id), rows)), true);
-      return;
+  private void runRecursion() throws InterruptedException {
+    for (var entry : ofJob.plan().materialized().entrySet()) {
+      int id = entry.getKey();
+      if (entry.getValue().operator() instanceof RecursiveRows rows
+          && rows.rounds().isPresent()
+          && !ofJob.finished().contains(id)) {
+        new RecursionRounds(ofJob.plan(), rows, new RoundsOfJob()).run(id);
+        ofJob.supply(Map.of(id, RecursionRounds.describing(data.stage(id), rows)), true);
+        return;
+      }
     }
   }
-}
 
-/** Runs the rounds of a recursion with the job's own dispatcher and budget. */
-private final class RoundsOfJob implements RecursionRounds.RoundRunner {
-  @Override public int newOutputId() { return nextOtherId++; }
+  /** Runs the rounds of a recursion with the job's own dispatcher and budget. */
+  private final class RoundsOfJob implements RecursionRounds.RoundRunner {
+    @Override
+    public int newOutputId() {
+      return nextOtherId++;
+    }
 
-  @Override public StageExecution stage(int id) { return data.stage(id); }
+    @Override
+    public StageExecution stage(int id) {
+      return data.stage(id);
+    }
 
-  @Override public void run(JobPlan plan, Set<Integer> finished, boolean isPlanned, Set<Integer> kept) throws InterruptedException {
-    Set<Integer> last = ReadyFragmentFinder.materializedInputs(plan.root());
-    replanner = new MidQueryReplanner(plan, data, cluster, settings, clock);
-    replanner.supply(Maps.filterKeys(plan.materialized(), finished::contains), !isPlanned);
-    var _ = runUntil(stage -> last.contains(stage.id()), Sets.union(kept, ReadyFragmentFinder.stillRead(ofJob.plan(), ofJob.finished())));
-    replanner = ofJob;
+    @Override
+    public void run(JobPlan plan, Set<Integer> finished, boolean isPlanned, Set<Integer> kept)
+        throws InterruptedException {
+      Set<Integer> last = ReadyFragmentFinder.materializedInputs(plan.root());
+      replanner = new MidQueryReplanner(plan, data, cluster, settings, clock);
+      replanner.supply(Maps.filterKeys(plan.materialized(), finished::contains), !isPlanned);
+      var _ =
+          runUntil(
+              stage -> last.contains(stage.id()),
+              Sets.union(kept, ReadyFragmentFinder.stillRead(ofJob.plan(), ofJob.finished())));
+      replanner = ofJob;
+    }
   }
-}
 
-@SuppressWarnings("ReferenceEquality")
-private int idFor(PhysicalPlan stage, int offset) { return replanner == ofJob ? replanner.idFor(stage, offset) : ReadyFragmentFinder.idOf(replanner.plan(), stage).orElseGet(() -> nextOtherId++); }
+  @SuppressWarnings("ReferenceEquality")
+  private int idFor(PhysicalPlan stage, int offset) {
+    return replanner == ofJob
+        ? replanner.idFor(stage, offset)
+        : ReadyFragmentFinder.idOf(replanner.plan(), stage).orElseGet(() -> nextOtherId++);
+  }
 
-private List<ReadyFragmentFinder.Fragment> readyFragments() {
+  private List<ReadyFragmentFinder.Fragment> readyFragments() {
     return ReadyFragmentFinder.ready(
             replanner.plan(), replanner.finished(), newAdapter()::isInputReady)
         .stream()

@@ -1,8 +1,5 @@
 package io.stowage.coordinator.adaptive;
 
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
-
 import io.stowage.coordinator.dispatch.AttemptDataTracker;
 import io.stowage.coordinator.dispatch.DispatchClock;
 import io.stowage.coordinator.dispatch.StageExecution;
@@ -27,9 +24,11 @@ import io.stowage.optimizer.prune.JoinKeyRangePushdown;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -94,15 +93,20 @@ final class MidQueryReplanner {
   }
 
   /** Takes finished subplans as they are described, with their sizes. */
-void supply(Map<Integer, PhysicalPlan> outputs, boolean replans) {
-  SequencedMap<Integer, PhysicalPlan> materialized = new LinkedHashMap<>(plan.materialized());
-  materialized.putAll(outputs);
-  plan = new JobPlan(materialized, plan.root());
-  finished.addAll(outputs.keySet());
-  outputs.forEach((id, leaf) -> measured.put(id, leaf.estimate())); if (replans) { replan(Optional.empty()); } else { PlanChecker.checkPinned(plan, tables()); }
-}
+  void supply(Map<Integer, PhysicalPlan> outputs, boolean replans) {
+    SequencedMap<Integer, PhysicalPlan> materialized = new LinkedHashMap<>(plan.materialized());
+    materialized.putAll(outputs);
+    plan = new JobPlan(materialized, plan.root());
+    finished.addAll(outputs.keySet());
+    outputs.forEach((id, leaf) -> measured.put(id, leaf.estimate()));
+    if (replans) {
+      replan(Optional.empty());
+    } else {
+      PlanChecker.checkPinned(plan, tables());
+    }
+  }
 
-/** The id for a subtree's output: its own if it is a shared subplan, or else a new one. */
+  /** The id for a subtree's output: its own if it is a shared subplan, or else a new one. */
   int idFor(PhysicalPlan subtree, int offset) {
     return ReadyFragmentFinder.idOf(plan, subtree)
         .orElseGet(

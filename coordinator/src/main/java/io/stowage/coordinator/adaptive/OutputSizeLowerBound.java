@@ -1,7 +1,5 @@
 package io.stowage.coordinator.adaptive;
 
-import io.stowage.model.plan.RecursiveRows;
-
 import io.stowage.coordinator.dispatch.AttemptDataTracker;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Literal;
@@ -20,6 +18,7 @@ import io.stowage.model.plan.PartialLimit;
 import io.stowage.model.plan.PhysicalJoin;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.Project;
+import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.Sort;
@@ -58,7 +57,8 @@ record OutputSizeLowerBound(long rows, Map<Column, Long> columnBytes) {
           scan(data.asStored(table.scan()), data.manifestOf(table.scan()).table().statistics());
       case MaterializedScan scan ->
           new OutputSizeLowerBound(data.stage(scan.outputId()).output().rows(), Map.of());
-      case RecursiveRows _ -> NOTHING; case GenerateSeries series ->
+      case RecursiveRows _ -> NOTHING;
+      case GenerateSeries series ->
           new OutputSizeLowerBound(
               series.count(),
               Map.of(series.column(), series.count() * series.column().type().width()));

@@ -1,8 +1,6 @@
 package io.stowage.coordinator.adaptive;
 
 import com.google.common.collect.Sets;
-import io.stowage.model.plan.RecursiveRows;
-
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.Filter;
@@ -13,6 +11,7 @@ import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.PhysicalOperator;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.Project;
+import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.stage.PlannedExchange;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -42,7 +41,9 @@ final class ReadyFragmentFinder {
 
   static List<Fragment> ready(
       JobPlan plan, Set<Integer> finished, Predicate<PhysicalPlan> isInputReady) {
-    List<Fragment> ready = new ArrayList<>(); unfinished(plan, Sets.union(finished, RecursionRounds.repeatedIn(plan))).filter(top -> !(top.operator() instanceof RecursiveRows))
+    List<Fragment> ready = new ArrayList<>();
+    unfinished(plan, Sets.union(finished, RecursionRounds.repeatedIn(plan)))
+        .filter(top -> !(top.operator() instanceof RecursiveRows))
         .forEach(
             top -> {
               if (waitsForNothing(top, false, finished, isInputReady, ready)) {
@@ -55,7 +56,9 @@ final class ReadyFragmentFinder {
   /** The materialized outputs that the rest of the job reads. */
   static Set<Integer> stillRead(JobPlan plan, Set<Integer> finished) {
     return unfinished(plan, finished)
-        .flatMap(PhysicalPlan::nodes).flatMap(node -> RecursiveRows.scansOf(node.operator())).map(MaterializedScan::outputId)
+        .flatMap(PhysicalPlan::nodes)
+        .flatMap(node -> RecursiveRows.scansOf(node.operator()))
+        .map(MaterializedScan::outputId)
         .collect(Collectors.toSet());
   }
 

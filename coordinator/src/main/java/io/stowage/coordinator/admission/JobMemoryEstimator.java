@@ -1,7 +1,5 @@
 package io.stowage.coordinator.admission;
 
-import io.stowage.model.plan.RecursiveRows;
-
 import io.stowage.model.plan.DeletionVectorWrite;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.Expand;
@@ -17,6 +15,7 @@ import io.stowage.model.plan.PartialAggregate;
 import io.stowage.model.plan.PartialLimit;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.Project;
+import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Sort;
 import io.stowage.model.plan.StreamAggregate;
@@ -57,7 +56,8 @@ public record JobMemoryEstimator(int workers) {
       case TableScan _,
           MaterializedScan _,
           Values _,
-          GenerateSeries _, RecursiveRows _,
+          GenerateSeries _,
+          RecursiveRows _,
           Filter _,
           Project _,
           Expand _,

@@ -1,7 +1,5 @@
 package io.stowage.coordinator.taskplanning;
 
-import io.stowage.model.plan.RecursiveRows;
-
 import io.stowage.model.error.SqlState;
 import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.layout.Scheme;
@@ -12,6 +10,7 @@ import io.stowage.model.plan.GenerateSeries;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.PhysicalOperator;
 import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.TableScan;
 import io.stowage.model.plan.Values;
 import io.stowage.model.stage.TaskInput;

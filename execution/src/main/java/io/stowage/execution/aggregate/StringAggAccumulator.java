@@ -88,7 +88,7 @@ final class StringAggAccumulator extends AggregateAccumulator {
     if (end > entries[group].length) {
       RowSizeAndCancellationGuard guard = RowSizeAndCancellationGuard.current();
       if (end > guard.rowBytes()) {
-        throw guard.exceededBy("a group of string_agg, with its sort keys,");
+        throw guard.exceededBy("a group of string_agg or array_agg, with its sort keys,");
       }
       int capacity = Math.min(grown(entries[group].length, end), guard.rowBytes());
       totalCapacity += capacity - entries[group].length;

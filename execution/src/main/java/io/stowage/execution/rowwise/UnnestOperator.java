@@ -1,7 +1,6 @@
 package io.stowage.execution.rowwise;
 
 import io.stowage.columns.vector.ArrayFlattener;
-
 import io.stowage.columns.vector.ArrayVectors;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
@@ -33,8 +32,8 @@ public final class UnnestOperator extends SingleInputOperator {
   /** How many rows the present one has become so far. */
   private long position;
 
-/** Serves the usual case of one array, all of whose rows are its elements. */
-private @Nullable ArrayFlattener flattener;
+  /** Serves the usual case of one array, all of whose rows are its elements. */
+  private @Nullable ArrayFlattener flattener;
 
   /** The elements of one source, for one row at a time. */
   private interface ElementReader {
@@ -83,7 +82,12 @@ private @Nullable ArrayFlattener flattener;
           return null;
         }
         batch = next;
-        startRow(0); if (readers.length == 1 && readers[0] instanceof ArrayElements && !plan.keepsEmpty()) { flattener = new ArrayFlattener((TextVector) batch.column(sources[0]), plan.elements().getFirst().type()); }
+        startRow(0);
+        if (readers.length == 1 && readers[0] instanceof ArrayElements && !plan.keepsEmpty()) {
+          flattener =
+              new ArrayFlattener(
+                  (TextVector) batch.column(sources[0]), plan.elements().getFirst().type());
+        }
       }
       Batch output = flattener == null ? unnestSome() : flattenSome(flattener);
       if (output.rows() > 0) {
@@ -93,14 +97,23 @@ private @Nullable ArrayFlattener flattener;
   }
 
   private Batch flattenSome(ArrayFlattener arrays) {
-Vector elements = arrays.next(); int[] parents = arrays.rowOfElement(); int count = elements.size();
-Batch output = batch.project(kept).select(parents, count).beside(Batch.of(count, elements));
-if (plan.ordinal().isEmpty()) { return output; }
-long[] ordinals = new long[count];
-for (int i = 0; i < count; i++) { position = parents[i] == row ? position + 1 : 1; row = parents[i]; ordinals[i] = position; }
-return output.beside(Batch.of(count, LongVector.of(ordinals))); }
+    Vector elements = arrays.next();
+    int[] parents = arrays.rowOfElement();
+    int count = elements.size();
+    Batch output = batch.project(kept).select(parents, count).beside(Batch.of(count, elements));
+    if (plan.ordinal().isEmpty()) {
+      return output;
+    }
+    long[] ordinals = new long[count];
+    for (int i = 0; i < count; i++) {
+      position = parents[i] == row ? position + 1 : 1;
+      row = parents[i];
+      ordinals[i] = position;
+    }
+    return output.beside(Batch.of(count, LongVector.of(ordinals)));
+  }
 
-private Batch unnestSome() {
+  private Batch unnestSome() {
     int[] parents = new int[Batch.TARGET_ROWS];
     VectorBuilder[] out =
         plan.defined().stream()

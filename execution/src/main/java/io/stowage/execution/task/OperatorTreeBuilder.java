@@ -1,7 +1,5 @@
 package io.stowage.execution.task;
 
-import io.stowage.model.plan.RecursiveRows;
-
 import io.stowage.execution.aggregate.DistinctAggregateFusion;
 import io.stowage.execution.aggregate.HashAggregateOperator;
 import io.stowage.execution.aggregate.PartialAggregateOperator;
@@ -45,6 +43,7 @@ import io.stowage.model.plan.MergeJoin;
 import io.stowage.model.plan.PartialAggregate;
 import io.stowage.model.plan.PartialLimit;
 import io.stowage.model.plan.Project;
+import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Sort;
 import io.stowage.model.plan.StreamAggregate;
@@ -125,7 +124,9 @@ final class OperatorTreeBuilder {
           combine(node, leaves.files(context, node, scan.scan(), filters.scanFiltersOf(node)));
       case MaterializedScan _, Exchange _ -> combine(node, leaves.materialized(context, node));
       case Values values -> RowGeneratorOperator.of(values, leaves.portion(node));
-      case RecursiveRows _ -> throw new IllegalArgumentException("the coordinator supplies a recursion's rows"); case GenerateSeries series -> RowGeneratorOperator.of(series, leaves.portion(node));
+      case RecursiveRows _ ->
+          throw new IllegalArgumentException("the coordinator supplies a recursion's rows");
+      case GenerateSeries series -> RowGeneratorOperator.of(series, leaves.portion(node));
       case Filter filter -> new FilterOperator(filter, input(node));
       case Project project -> ProjectOperator.of(project, input(node));
       case Unnest unnest -> new UnnestOperator(unnest, input(node));

@@ -1,21 +1,18 @@
 package io.stowage.model.json;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** Steps through the fields of a JSON object, or the elements of an array. */
 public final class JsonMembers {
-  
 
-private final byte[] bytes;
+  private final byte[] bytes;
 
   /** Where the closing bracket is. */
   private final int limit;
 
   private final boolean hasKeys;
-  private boolean sawEscape; private int keyStart;
+  private boolean sawEscape;
+  private int keyStart;
   private int keyEnd;
   private int start;
   private int end;
@@ -53,11 +50,15 @@ private final byte[] bytes;
   }
 
   /** Whether a field's key has these characters. */
-boolean hasKey(byte[] text, int from, int to) {
-if (sawEscape) { return key().spells(text, from, to); }
-return keyEnd - keyStart - 2 == to - from && Arrays.equals(bytes, keyStart + 1, keyEnd - 1, text, from, to); }
+  boolean hasKey(byte[] text, int from, int to) {
+    if (sawEscape) {
+      return key().spells(text, from, to);
+    }
+    return keyEnd - keyStart - 2 == to - from
+        && Arrays.equals(bytes, keyStart + 1, keyEnd - 1, text, from, to);
+  }
 
-public JsonSpan value() {
+  public JsonSpan value() {
     return new JsonSpan(bytes, start, end);
   }
 
@@ -74,7 +75,17 @@ public JsonSpan value() {
     return at;
   }
 
-  private int endOfString(int quote) { for (int at = quote + 1; at < limit; at++) { if (bytes[at] == '"') { return at + 1; } else if (bytes[at] == '\\') { sawEscape = true; at++; } } return limit; }
+  private int endOfString(int quote) {
+    for (int at = quote + 1; at < limit; at++) {
+      if (bytes[at] == '"') {
+        return at + 1;
+      } else if (bytes[at] == '\\') {
+        sawEscape = true;
+        at++;
+      }
+    }
+    return limit;
+  }
 
   private int endOfContainer() {
     int depth = 0;

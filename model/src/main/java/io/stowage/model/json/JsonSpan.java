@@ -89,13 +89,18 @@ public final class JsonSpan {
 
   /**
    * The value of a key, which is given in UTF-8. If an object has it twice, the last one counts.
- *
- * @param isNormalized whether it is known to have no key twice
- */
-public @Nullable JsonSpan field(byte[] key, int keyFrom, int keyTo, boolean isNormalized) {
+   *
+   * @param isNormalized whether it is known to have no key twice
+   */
+  public @Nullable JsonSpan field(byte[] key, int keyFrom, int keyTo, boolean isNormalized) {
     JsonSpan found = null;
     for (JsonMembers fields = members(); isObject() && fields.next(); ) {
-      if (fields.hasKey(key, keyFrom, keyTo)) { found = fields.value(); if (isNormalized) { break; } }
+      if (fields.hasKey(key, keyFrom, keyTo)) {
+        found = fields.value();
+        if (isNormalized) {
+          break;
+        }
+      }
     }
     return found;
   }

@@ -1,7 +1,5 @@
 package io.stowage.model.notation;
 
-import io.stowage.model.plan.RecursiveRows;
-
 import static java.util.stream.Collectors.joining;
 
 import io.stowage.model.expr.Column;
@@ -33,6 +31,7 @@ import io.stowage.model.plan.PartialAggregate;
 import io.stowage.model.plan.PartialLimit;
 import io.stowage.model.plan.Project;
 import io.stowage.model.plan.Project.Assignment;
+import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.Sort;
@@ -77,7 +76,16 @@ final class OperatorPrinter {
           "Series [%s] from %d step %d rows %d".formatted(exprs.of(column), first, step, count);
       case Filter filter -> "Filter " + exprs.of(filter.condition());
       case Project project -> "Project" + brackets(project.assignments(), this::assignment);
-      case RecursiveRows rows -> "Recursive" + columns(rows.columns()) + rows.rounds().map(it -> " first $%d then $%d".formatted(it.first().outputId(), it.next().outputId())).orElse(" so far"); case Unnest unnest ->
+      case RecursiveRows rows ->
+          "Recursive"
+              + columns(rows.columns())
+              + rows.rounds()
+                  .map(
+                      it ->
+                          " first $%d then $%d"
+                              .formatted(it.first().outputId(), it.next().outputId()))
+                  .orElse(" so far");
+      case Unnest unnest ->
           (unnest.keepsEmpty() ? "Unnest left" : "Unnest")
               + columns(unnest.kept())
               + columns(unnest.defined())

@@ -23,7 +23,13 @@ public enum FilterPushability {
       case StreamAggregate stream -> ifAmong(stream.aggregate().keys(), column);
       case Window window -> ifAmong(window.keys(), column);
       case TopNPerGroup top -> ifAmong(top.keys(), column);
-      case TableScan _, MaterializedScan _, Values _, GenerateSeries _, RecursiveRows _, UnionAll _ -> CLOSED;
+      case TableScan _,
+          MaterializedScan _,
+          Values _,
+          GenerateSeries _,
+          RecursiveRows _,
+          UnionAll _ ->
+          CLOSED;
       case Limit _, TopN _, PartialLimit _, ResultSink _, TableWrite _, DeletionVectorWrite _ ->
           CLOSED;
     };

@@ -7,7 +7,8 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
- * Rows of a WITH RECURSIVE. It is a whole shared subplan, which no task runs: the coordinator supplies its rows, round by round.
+ * Rows of a WITH RECURSIVE. It is a whole shared subplan, which no task runs: the coordinator
+ * supplies its rows, round by round.
  *
  * <pre>
  *   $0  the first term
@@ -18,8 +19,11 @@ import java.util.stream.Stream;
  *
  * @param rounds how the rows of all rounds are computed; empty for rows that are only read
  */
-public record RecursiveRows(List<Column> columns, Optional<Rounds> rounds) implements LogicalOperator, PhysicalOperator {
-  public RecursiveRows { columns = List.copyOf(columns); }
+public record RecursiveRows(List<Column> columns, Optional<Rounds> rounds)
+    implements LogicalOperator, PhysicalOperator {
+  public RecursiveRows {
+    columns = List.copyOf(columns);
+  }
 
   /**
    * The shared subplans of a recursion. Each scan has a column for each of the recursion's.
@@ -28,22 +32,44 @@ public record RecursiveRows(List<Column> columns, Optional<Rounds> rounds) imple
    * @param earlier where it reads those of all rounds so far, to leave them out for UNION
    * @param all for UNION, those together with the rows of {@code next}
    */
-  public record Rounds(MaterializedScan first, MaterializedScan next, MaterializedScan previous, Optional<MaterializedScan> earlier, Optional<MaterializedScan> all) {
-    public Stream<MaterializedScan> scans() { return Stream.of(Stream.of(first, next), supplied(), all.stream()).flatMap(scans -> scans); }
+  public record Rounds(
+      MaterializedScan first,
+      MaterializedScan next,
+      MaterializedScan previous,
+      Optional<MaterializedScan> earlier,
+      Optional<MaterializedScan> all) {
+    public Stream<MaterializedScan> scans() {
+      return Stream.of(Stream.of(first, next), supplied(), all.stream()).flatMap(scans -> scans);
+    }
 
     /** The subplans whose rows differ from round to round by themselves. */
-    public Stream<MaterializedScan> supplied() { return Stream.concat(Stream.of(previous), earlier.stream()); }
+    public Stream<MaterializedScan> supplied() {
+      return Stream.concat(Stream.of(previous), earlier.stream());
+    }
 
-    public Rounds map(UnaryOperator<MaterializedScan> change) { return new Rounds(change.apply(first), change.apply(next), change.apply(previous), earlier.map(change), all.map(change)); }
+    public Rounds map(UnaryOperator<MaterializedScan> change) {
+      return new Rounds(
+          change.apply(first),
+          change.apply(next),
+          change.apply(previous),
+          earlier.map(change),
+          all.map(change));
+    }
   }
 
-  public static Optional<Rounds> roundsOf(Operator operator) { return operator instanceof RecursiveRows rows ? rows.rounds : Optional.empty(); }
+  public static Optional<Rounds> roundsOf(Operator operator) {
+    return operator instanceof RecursiveRows rows ? rows.rounds : Optional.empty();
+  }
 
   /** The reads of shared subplans that any operator makes. */
   public static Stream<MaterializedScan> scansOf(Operator operator) {
-    return operator instanceof MaterializedScan scan ? Stream.of(scan) : roundsOf(operator).stream().flatMap(Rounds::scans);
+    return operator instanceof MaterializedScan scan
+        ? Stream.of(scan)
+        : roundsOf(operator).stream().flatMap(Rounds::scans);
   }
 
   @Override
-  public List<Column> columns(List<List<Column>> inputs) { return columns; }
+  public List<Column> columns(List<List<Column>> inputs) {
+    return columns;
+  }
 }

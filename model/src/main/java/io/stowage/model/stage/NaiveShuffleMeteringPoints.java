@@ -1,7 +1,5 @@
 package io.stowage.model.stage;
 
-import io.stowage.model.plan.RecursiveRows;
-
 import io.stowage.model.plan.DeletionVectorWrite;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.Expand;
@@ -16,6 +14,7 @@ import io.stowage.model.plan.PartialAggregate;
 import io.stowage.model.plan.PartialLimit;
 import io.stowage.model.plan.PhysicalOperator;
 import io.stowage.model.plan.Project;
+import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Sort;
 import io.stowage.model.plan.StreamAggregate;
@@ -46,7 +45,8 @@ public final class NaiveShuffleMeteringPoints {
       case TableScan _,
           MaterializedScan _,
           Values _,
-          GenerateSeries _, RecursiveRows _,
+          GenerateSeries _,
+          RecursiveRows _,
           Filter _,
           Project _,
           Expand _,

@@ -45,38 +45,54 @@ public final class ArrayCursor {
     start = end;
     tag = bytes[start] & 0xff;
     end = ArrayWriter.ZERO <= tag && tag < ArrayWriter.POSITIVE ? start + 1 : endOfLonger();
-return true; }
-
-private int endOfLonger() {
-int after = switch (tag) { case ArrayWriter.STRING -> endOfString(); case ArrayWriter.REAL -> start + 1 + Long.BYTES; case ArrayWriter.DECIMAL -> endOfWhole(start + 2); case ArrayWriter.NULL -> start + 1; default -> endOfWhole(start); };
-return Objects.checkIndex(after - 1, limit) + 1; }
-
-/**
- * Reads all elements of an array of whole numbers, from a position of {@code values} on. Returns the position after the last, or -1 if one is NULL.
- */
-public static int readWholes(byte[] bytes, int from, int to, long[] values, int position) {
-  int count = position;
-  for (int at = from; at < to; count++) {
-    int first = bytes[at++] & 0xff;
-    long number = first - (long) ArrayWriter.ZERO;
-    if (first < ArrayWriter.ZERO || first >= ArrayWriter.POSITIVE) {
-      if (first == ArrayWriter.NULL) { return -1; }
-      int end = at + bytesAfter(first);
-      number = longWhole(first, bytes, at, end);
-      at = end;
-    }
-    values[count] = number;
+    return true;
   }
-  return count;
-}
 
-private static long longWhole(int first, byte[] bytes, int from, int to) {
-  long number = first < ArrayWriter.ZERO ? -1 : 0;
-  for (int at = from; at < to; at++) { number = number << Byte.SIZE | (bytes[at] & 0xff); }
-  return number;
-}
+  private int endOfLonger() {
+    int after =
+        switch (tag) {
+          case ArrayWriter.STRING -> endOfString();
+          case ArrayWriter.REAL -> start + 1 + Long.BYTES;
+          case ArrayWriter.DECIMAL -> endOfWhole(start + 2);
+          case ArrayWriter.NULL -> start + 1;
+          default -> endOfWhole(start);
+        };
+    return Objects.checkIndex(after - 1, limit) + 1;
+  }
 
-private static int bytesAfter(int first) { return Math.max(0, Math.max(ArrayWriter.ZERO - first, first - ArrayWriter.POSITIVE + 1)); }
+  /**
+   * Reads all elements of an array of whole numbers, from a position of {@code values} on. Returns
+   * the position after the last, or -1 if one is NULL.
+   */
+  public static int readWholes(byte[] bytes, int from, int to, long[] values, int position) {
+    int count = position;
+    for (int at = from; at < to; count++) {
+      int first = bytes[at++] & 0xff;
+      long number = first - (long) ArrayWriter.ZERO;
+      if (first < ArrayWriter.ZERO || first >= ArrayWriter.POSITIVE) {
+        if (first == ArrayWriter.NULL) {
+          return -1;
+        }
+        int end = at + bytesAfter(first);
+        number = longWhole(first, bytes, at, end);
+        at = end;
+      }
+      values[count] = number;
+    }
+    return count;
+  }
+
+  private static long longWhole(int first, byte[] bytes, int from, int to) {
+    long number = first < ArrayWriter.ZERO ? -1 : 0;
+    for (int at = from; at < to; at++) {
+      number = number << Byte.SIZE | (bytes[at] & 0xff);
+    }
+    return number;
+  }
+
+  private static int bytesAfter(int first) {
+    return Math.max(0, Math.max(ArrayWriter.ZERO - first, first - ArrayWriter.POSITIVE + 1));
+  }
 
   /** Moves on by so many elements, or as far as there are any, and returns by how many. */
   public int skip(long count) {
@@ -113,7 +129,8 @@ private static int bytesAfter(int first) { return Math.max(0, Math.max(ArrayWrit
   public long whole() {
     int at = isShortDecimal() ? start + 2 : start;
     int first = bytes[at++] & 0xff;
-    return at == end ? first - (long) ArrayWriter.ZERO : longWhole(first, bytes, at, end); }
+    return at == end ? first - (long) ArrayWriter.ZERO : longWhole(first, bytes, at, end);
+  }
 
   public double real() {
     long bits = whole();

@@ -1,7 +1,5 @@
 package io.stowage.optimizer.advice;
 
-import io.stowage.model.plan.RecursiveRows;
-
 import io.stowage.model.expr.AggregateCall;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
@@ -30,6 +28,7 @@ import io.stowage.model.plan.PhysicalJoin;
 import io.stowage.model.plan.PhysicalOperator;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.Project;
+import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.Sort;
@@ -243,7 +242,8 @@ public final class SecondLayoutCandidateFinder {
           TopN _,
           PartialLimit _,
           Values _,
-          GenerateSeries _, RecursiveRows _,
+          GenerateSeries _,
+          RecursiveRows _,
           ResultSink _,
           TableWrite _,
           DeletionVectorWrite _ -> {}

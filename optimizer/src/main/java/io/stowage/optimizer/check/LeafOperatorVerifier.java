@@ -1,8 +1,5 @@
 package io.stowage.optimizer.check;
 
-import io.stowage.model.plan.RecursiveRows;
-import io.stowage.model.property.DeliveredProperties;
-
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.SortKey;
@@ -13,9 +10,11 @@ import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.plan.Filter;
 import io.stowage.model.plan.GenerateSeries;
+import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.TableScan;
 import io.stowage.model.plan.Values;
+import io.stowage.model.property.DeliveredProperties;
 import io.stowage.model.property.Distribution;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
@@ -102,9 +101,12 @@ final class LeafOperatorVerifier {
   }
 
   /** They lie where the plan that made them, which was checked by itself, has left them. */
-VerifiedOperatorProperties recursive(RecursiveRows rows, DeliveredProperties claim) { return new VerifiedOperatorProperties(rows.columns(), factsOf(rows.columns()), claim.distribution(), List.of()); }
+  VerifiedOperatorProperties recursive(RecursiveRows rows, DeliveredProperties claim) {
+    return new VerifiedOperatorProperties(
+        rows.columns(), factsOf(rows.columns()), claim.distribution(), List.of());
+  }
 
-private VerifiedFacts factsOf(List<Column> columns) {
+  private VerifiedFacts factsOf(List<Column> columns) {
     VerifiedFacts facts = new VerifiedFacts(variables);
     facts.define(columns);
     return facts;

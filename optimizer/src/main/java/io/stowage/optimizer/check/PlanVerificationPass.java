@@ -1,7 +1,5 @@
 package io.stowage.optimizer.check;
 
-import io.stowage.model.plan.RecursiveRows;
-
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.DeletionVectorWrite;
 import io.stowage.model.plan.Exchange;
@@ -20,6 +18,7 @@ import io.stowage.model.plan.PartialLimit;
 import io.stowage.model.plan.PhysicalOperator;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.Project;
+import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Sort;
 import io.stowage.model.plan.StreamAggregate;
@@ -119,7 +118,8 @@ final class PlanVerificationPass {
     return switch (operator) {
       case TableScan scan -> leaves.scan(scan, claim.distribution());
       case Values values -> leaves.values(values);
-      case RecursiveRows rows -> leaves.recursive(rows, claim); case GenerateSeries series -> leaves.series(series);
+      case RecursiveRows rows -> leaves.recursive(rows, claim);
+      case GenerateSeries series -> leaves.series(series);
       case MaterializedScan scan -> materialized.read(scan, claim);
       case Filter filter -> FilterAndProjectVerifier.filter(filter, only(inputs));
       case Project project -> FilterAndProjectVerifier.project(project, only(inputs));

@@ -37,9 +37,9 @@ public final class CardinalityEstimator {
   private static final double LEAST_KEPT = 0.05;
 
   /** A guess, which serves until the rounds have been run and measured. */
-public static final int ROWS_OF_RECURSION = 10_000;
+  public static final int ROWS_OF_RECURSION = 10_000;
 
-private CardinalityEstimator() {}
+  private CardinalityEstimator() {}
 
   /** What a scan reads, before its filter. */
   public static OutputEstimate table(Scan scan, TableStatistics table) {

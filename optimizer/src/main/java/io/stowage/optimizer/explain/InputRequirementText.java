@@ -1,7 +1,5 @@
 package io.stowage.optimizer.explain;
 
-import io.stowage.model.plan.RecursiveRows;
-
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.notation.PlanPrinter;
@@ -21,6 +19,7 @@ import io.stowage.model.plan.PartialAggregate;
 import io.stowage.model.plan.PartialLimit;
 import io.stowage.model.plan.PhysicalOperator;
 import io.stowage.model.plan.Project;
+import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Sort;
 import io.stowage.model.plan.StreamAggregate;
@@ -80,7 +79,8 @@ record InputRequirementText(String distribution, Optional<String> order) {
           case TableScan _,
               MaterializedScan _,
               Values _,
-              GenerateSeries _, RecursiveRows _,
+              GenerateSeries _,
+              RecursiveRows _,
               Filter _,
               Project _,
               Expand _,

@@ -1,7 +1,5 @@
 package io.stowage.optimizer.explain;
 
-import io.stowage.model.plan.RecursiveRows;
-
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.notation.PlanPrinter;
 import io.stowage.model.plan.DeletionVectorWrite;
@@ -20,6 +18,7 @@ import io.stowage.model.plan.PartialAggregate;
 import io.stowage.model.plan.PartialLimit;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.Project;
+import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Sort;
 import io.stowage.model.plan.StreamAggregate;
@@ -79,7 +78,8 @@ final class PropertyOriginTracer {
       case Exchange(ExchangeKind.Align _) -> distribution(node.input());
       case Exchange _ ->
           Stream.of("an exchange below delivers " + notation.distribution(node.distribution()));
-      case Values _, GenerateSeries _, RecursiveRows _ -> Stream.of("the query makes the rows itself");
+      case Values _, GenerateSeries _, RecursiveRows _ ->
+          Stream.of("the query makes the rows itself");
       case HashJoin _, MergeJoin _, UnionAll _ ->
           node.inputs().stream()
               .filter(input -> isReplicated(input) == isReplicated(node))
@@ -111,7 +111,8 @@ final class PropertyOriginTracer {
       case Sort _, TopN _ ->
           Stream.of(
               "a sort below delivers (%s)".formatted(notation.order(node.delivered().order())));
-      case Values _, GenerateSeries _, RecursiveRows _ -> Stream.of("the query makes the rows in that order");
+      case Values _, GenerateSeries _, RecursiveRows _ ->
+          Stream.of("the query makes the rows in that order");
       case HashJoin _,
           MergeJoin _,
           UnionAll _,

@@ -1,7 +1,5 @@
 package io.stowage.optimizer.memo;
 
-import io.stowage.model.plan.RecursiveRows;
-
 import io.stowage.model.expr.Column;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Expand;
@@ -13,6 +11,7 @@ import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.Project;
+import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
@@ -247,7 +246,9 @@ public final class Memo {
       case Filter filter ->
           CardinalityEstimator.filter(filter.condition(), columns, inputs.getFirst());
       case Project project -> CardinalityEstimator.project(project, inputs.getFirst());
-      case RecursiveRows _ -> CardinalityEstimator.distinctRows(CardinalityEstimator.ROWS_OF_RECURSION, columns); case Unnest unnest -> CardinalityEstimator.unnest(unnest, inputs.getFirst());
+      case RecursiveRows _ ->
+          CardinalityEstimator.distinctRows(CardinalityEstimator.ROWS_OF_RECURSION, columns);
+      case Unnest unnest -> CardinalityEstimator.unnest(unnest, inputs.getFirst());
       case Expand expand -> CardinalityEstimator.expand(expand, inputs.getFirst());
       case Join join -> CardinalityEstimator.join(join, inputs.getFirst(), inputs.getLast());
       case Aggregate aggregate ->
@@ -280,7 +281,8 @@ public final class Memo {
               .offers()
               .normalized(materialized(scan).matcher())
               .renamed(source -> materialized(scan).readAs(source, scan));
-      case Values _ -> OfferedProperties.SINGLE; case RecursiveRows _ -> new OfferedProperties(List.of(), List.of(), false, false);
+      case Values _ -> OfferedProperties.SINGLE;
+      case RecursiveRows _ -> new OfferedProperties(List.of(), List.of(), false, false);
       case GenerateSeries series ->
           new OfferedProperties(List.of(), List.of(series.order()), false, false);
       case Filter _, Project _, Unnest _ -> expression.input().offers();

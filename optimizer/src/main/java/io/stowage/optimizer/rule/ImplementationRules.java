@@ -1,8 +1,5 @@
 package io.stowage.optimizer.rule;
 
-import io.stowage.model.plan.RecursiveRows;
-import io.stowage.optimizer.property.RequiredProperties;
-
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.ExchangeKind;
@@ -14,6 +11,7 @@ import io.stowage.model.plan.Limit;
 import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.Project;
+import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
@@ -24,6 +22,7 @@ import io.stowage.optimizer.memo.Memo;
 import io.stowage.optimizer.memo.MemoExpression;
 import io.stowage.optimizer.memo.StoredJoinReads;
 import io.stowage.optimizer.property.RequiredDistribution;
+import io.stowage.optimizer.property.RequiredProperties;
 import io.stowage.optimizer.search.AlternativeGenerator;
 import io.stowage.optimizer.search.OperatorAlternative;
 import io.stowage.optimizer.search.OptimizationGoal;
@@ -78,7 +77,11 @@ public final class ImplementationRules implements AlternativeGenerator {
       case Scan scan -> both(scans.table(goal, scan), secondLayouts.inPlace(goal));
       case MaterializedScan scan -> scans.materialized(goal, scan);
       case Values values -> ScanRules.values(goal, values);
-      case RecursiveRows rows -> goal.required().equals(RequiredProperties.NOTHING) ? List.of(OperatorAlternative.leaf(rows, 0, goal.group().estimate(), goal.required())) : List.of(); case GenerateSeries series -> ScanRules.series(goal, series);
+      case RecursiveRows rows ->
+          goal.required().equals(RequiredProperties.NOTHING)
+              ? List.of(OperatorAlternative.leaf(rows, 0, goal.group().estimate(), goal.required()))
+              : List.of();
+      case GenerateSeries series -> ScanRules.series(goal, series);
       case Filter filter ->
           FilterAndProjectImplementationRules.passing(goal, filter, expression.input());
       case Project project ->

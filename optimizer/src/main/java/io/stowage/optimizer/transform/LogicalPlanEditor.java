@@ -1,7 +1,5 @@
 package io.stowage.optimizer.transform;
 
-import io.stowage.model.plan.RecursiveRows;
-
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.SortKey;
@@ -18,6 +16,7 @@ import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.Project;
+import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
@@ -104,7 +103,8 @@ public final class LogicalPlanEditor {
     RowSizeAndCancellationGuard.checkCancelled();
     Stream<? extends Expr> read =
         switch (operator) {
-          case Scan _, MaterializedScan _, Values _, GenerateSeries _, RecursiveRows _ -> Stream.empty();
+          case Scan _, MaterializedScan _, Values _, GenerateSeries _, RecursiveRows _ ->
+              Stream.empty();
           case Filter filter -> Stream.of(filter.condition());
           case Project project -> computedBy(project).stream().map(Project.Assignment::value);
           case Unnest unnest -> unnest.sources().stream();

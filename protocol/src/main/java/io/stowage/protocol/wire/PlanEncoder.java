@@ -1,7 +1,5 @@
 package io.stowage.protocol.wire;
 
-import io.stowage.model.plan.RecursiveRows;
-
 import static io.stowage.protocol.wire.ValueMessageCodec.each;
 
 import io.stowage.model.expr.Column;
@@ -27,6 +25,7 @@ import io.stowage.model.plan.PartialLimit;
 import io.stowage.model.plan.PhysicalOperator;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.Project;
+import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.Sort;
@@ -78,7 +77,9 @@ final class PlanEncoder {
               PlanProto.Values.newBuilder()
                   .addAllColumns(terms.columns(values.columns()))
                   .addAllRows(each(values.rows(), ExpressionEncoder::row)));
-      case RecursiveRows _ -> throw new IllegalArgumentException("the coordinator supplies a recursion's rows"); case GenerateSeries series ->
+      case RecursiveRows _ ->
+          throw new IllegalArgumentException("the coordinator supplies a recursion's rows");
+      case GenerateSeries series ->
           message.setSeries(
               PlanProto.GenerateSeries.newBuilder()
                   .setColumn(terms.column(series.column()))

@@ -7,6 +7,7 @@ import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.Subpartitioning;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.plan.LogicalWrite;
+import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.stage.ImmutableBytes;
 import io.stowage.model.table.TablePart;
 import io.stowage.model.type.DataType;
@@ -124,7 +125,7 @@ final class RandomRecordGenerator {
       return pick(List.of(type.getEnumConstants()));
     }
     if (type.isSealed()) {
-      return of(pick(List.of(type.getPermittedSubclasses())), depth);
+      return of(pick(sentCasesOf(type)), depth);
     }
     made.add(type);
     List<RecordComponent> components = List.of(type.getRecordComponents());
@@ -140,5 +141,12 @@ final class RandomRecordGenerator {
 
   private <T> T pick(List<T> choices) {
     return choices.get(random.nextInt(choices.size()));
+  }
+
+  /** The coordinator supplies a recursion's rows itself, so no stage has that operator. */
+  static List<Class<?>> sentCasesOf(Class<?> sealed) {
+    return Stream.<Class<?>>of(sealed.getPermittedSubclasses())
+        .filter(type -> type != RecursiveRows.class)
+        .toList();
   }
 }

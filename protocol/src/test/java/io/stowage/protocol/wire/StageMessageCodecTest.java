@@ -49,7 +49,7 @@ class StageMessageCodecTest {
 
   private static Stream<Class<?>> recordsOf(Class<?> type) {
     return type.isSealed()
-        ? Stream.of(type.getPermittedSubclasses()).flatMap(StageMessageCodecTest::recordsOf)
+        ? RandomRecordGenerator.sentCasesOf(type).stream().flatMap(StageMessageCodecTest::recordsOf)
         : Stream.of(type);
   }
 

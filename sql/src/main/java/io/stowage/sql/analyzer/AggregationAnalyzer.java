@@ -33,6 +33,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -58,6 +59,7 @@ final class AggregationAnalyzer {
   private final Map<List<?>, BoundExpression> results = new HashMap<>();
   private final Map<Expr, Integer> firstKeyWithValue = new HashMap<>();
   private final Map<Expr, Expr> partsOfKeys = new HashMap<>();
+  private final Set<Column> rowMarkers = new LinkedHashSet<>();
   private final Set<Column> ofConstants = new HashSet<>();
 
   /** The keys that can be NULL where the other keys that they are computed from are not. */
@@ -330,8 +332,14 @@ final class AggregationAnalyzer {
       }
     }
     alignCollections();
+    rowMarkers.forEach(marker -> partsOfKeys.put(marker, grouping().accumulator().max(marker)));
     grouping().finish();
     from.planColumns().forEach(this::noteInput);
+  }
+
+  /** Notes a column of {@link WholeRowReferences}, which may be read without being a key. */
+  void noteRowMarker(Column marker) {
+    rowMarkers.add(marker);
   }
 
   /** Notes a column that exists only before the rows are grouped. */

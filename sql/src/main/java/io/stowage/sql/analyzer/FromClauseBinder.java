@@ -8,6 +8,7 @@ import io.stowage.model.external.ExternalTableName;
 import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.JoinSide;
 import io.stowage.model.plan.LogicalPlan;
+import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.Project.Assignment;
 import io.stowage.model.type.DataType;
 import io.stowage.sql.analyzer.FromClauseNamespace.VisibleColumn;
@@ -129,6 +130,9 @@ record FromClauseBinder(StatementBindingContext context, NameScope outer) {
     BoundQuery withQuery =
         name.size() == 1 ? outer.withQueries().get(name.getFirst().value()) : null;
     if (withQuery != null) {
+      if (withQuery.plan().operator() instanceof MaterializedScan scan) {
+        context.readsOfRecursions.getOrDefault(scan, new HashSet<>()).add(name.getFirst());
+      }
       return aliased(new QueryBinder(context).read(withQuery), ownName, alias);
     }
     RelationBinder relations = new RelationBinder(context);
@@ -142,6 +146,13 @@ record FromClauseBinder(StatementBindingContext context, NameScope outer) {
 
   private BoundFrom rowsOf(FromClauseItem.TableFunction function, FromClauseNamespace before) {
     boolean readsFiles = ExternalTableName.FUNCTIONS.contains(function.name().value());
+    if (readsFiles && (function.withOrdinality() || !function.declared().isEmpty())) {
+      throw function
+          .name()
+          .unsupported(
+              "ORDINALITY, or a list of types, for files",
+              "use row_number(), or the option columns");
+    }
     BoundQuery query =
         readsFiles
             ? new ExternalTableCallBinder(context, lateralScope(before)).bind(function)

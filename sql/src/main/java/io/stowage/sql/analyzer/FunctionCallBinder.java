@@ -274,8 +274,9 @@ record FunctionCallBinder(ExpressionBinder expressions, ExpressionSyntax.Functio
                   IntStream.rangeClosed(1, row.fields().size()).mapToObj(i -> "f" + i).toList(),
                   binder.bind(row.fields())));
       case ExpressionSyntax.ColumnName name when name.parts().size() == 1 ->
-          binder.scope().rowAsJson(name.token());
-      case ExpressionSyntax.WholeRow row -> binder.scope().rowAsJson(row.table().getLast());
+          binder.scope().rowAsJson(name.token(), binder.context().wholeRows);
+      case ExpressionSyntax.WholeRow row ->
+          binder.scope().rowAsJson(row.table().getLast(), binder.context().wholeRows);
       default -> Optional.empty();
     };
   }

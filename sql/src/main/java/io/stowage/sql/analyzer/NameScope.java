@@ -1,6 +1,7 @@
 package io.stowage.sql.analyzer;
 
 import io.stowage.model.error.SqlState;
+import io.stowage.model.expr.Expr;
 import io.stowage.model.table.SqlIdentifiers;
 import io.stowage.sql.analyzer.FromClauseNamespace.Schema;
 import io.stowage.sql.lexer.CanonicalTableName;
@@ -8,6 +9,7 @@ import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.syntax.ExpressionSyntax;
 import io.stowage.sql.syntax.SelectItem;
 import io.stowage.sql.typing.BoundExpression;
+import io.stowage.sql.typing.ConditionalFunctionResolver;
 import io.stowage.sql.typing.JsonConstructors;
 import java.util.HashMap;
 import java.util.List;
@@ -99,7 +101,7 @@ record NameScope(
   }
 
   /** The json of a table's row, unless the name is that of a column. */
-  Optional<BoundExpression> rowAsJson(SqlToken name) {
+  Optional<BoundExpression> rowAsJson(SqlToken name, WholeRowReferences rows) {
     if (outwards().anyMatch(scope -> scope.names.column(name).isPresent())) {
       return Optional.empty();
     }
@@ -110,15 +112,17 @@ record NameScope(
                     .names
                     .source(name.value())
                     .filter(source -> !source.isScalar())
-                    .map(
-                        source ->
-                            JsonConstructors.ofRow(
-                                source.columns().stream()
-                                    .map(FromClauseNamespace.VisibleColumn::name)
-                                    .toList(),
-                                source.columns().stream()
-                                    .map(column -> owner.read(column, name))
-                                    .toList())));
+                    .map(source -> owner.jsonOf(source, rows.markerOf(source.name()), name)));
+  }
+
+  private BoundExpression jsonOf(FromClauseNamespace.Source source, Expr isPresent, SqlToken at) {
+    clause
+        .aggregation()
+        .ifPresent(aggregation -> isPresent.columns().forEach(aggregation::noteRowMarker));
+    return JsonConstructors.ofRow(
+            source.columns().stream().map(FromClauseNamespace.VisibleColumn::name).toList(),
+            source.columns().stream().map(column -> read(column, at)).toList())
+        .map(json -> ConditionalFunctionResolver.when(isPresent, json));
   }
 
   /** The headers of files often have capitals. */

@@ -1,6 +1,5 @@
 package io.stowage.sql.analyzer;
 
-import io.stowage.model.plan.MaterializedScan;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.expr.SortKey;
@@ -59,7 +58,7 @@ record QueryBinder(StatementBindingContext context) {
   }
 
   /** Copies a WITH query's plan for one more reference to it. */
-  BoundQuery read(BoundQuery withQuery) { if (withQuery.plan().operator() instanceof MaterializedScan scan) { context.readsOfRecursions.computeIfPresent(scan, (_, reads) -> reads + 1); }
+  BoundQuery read(BoundQuery withQuery) {
     LogicalPlanCopier.Copy copy = LogicalPlanCopier.copy(context.subqueries, withQuery.plan());
     List<BoundExpression> fields =
         withQuery.fields().stream().map(f -> f.map(copy.renaming()::expr)).toList();
@@ -78,7 +77,7 @@ record QueryBinder(StatementBindingContext context) {
     NameScope scope = outer;
     Set<String> names = new HashSet<>();
     for (QueryExpression.WithQuery written : queries) {
-      
+
       SqlToken name = written.name();
       if (!names.add(name.value())) {
         throw name.error(
@@ -94,9 +93,14 @@ record QueryBinder(StatementBindingContext context) {
     return scope;
   }
 
-  private BoundQuery withQuery(QueryExpression.WithQuery written, NameScope scope) { return written.recursive().flatMap(_ -> new RecursiveQueryBinder(context, written).bind(scope)).orElseGet(() -> bind(written.query(), scope).renamed(written.columns())); }
+  private BoundQuery withQuery(QueryExpression.WithQuery written, NameScope scope) {
+    return written
+        .recursive()
+        .flatMap(_ -> new RecursiveQueryBinder(context, written).bind(scope))
+        .orElseGet(() -> bind(written.query(), scope).renamed(written.columns()));
+  }
 
-BoundQuery body(QueryBody body, NameScope scope) {
+  BoundQuery body(QueryBody body, NameScope scope) {
     return switch (body) {
       case QueryExpression query -> bind(query, scope);
       case QueryBody.Select select -> bind(QueryExpression.of(select), scope);

@@ -1,7 +1,5 @@
 package io.stowage.sql.analyzer;
 
-import io.stowage.sql.subquery.LogicalPlanCopier;
-
 import com.google.common.collect.Streams;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.expr.Column;
@@ -14,7 +12,9 @@ import io.stowage.model.plan.RecursiveRows;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
 import io.stowage.sql.planbuilder.RelationPlan;
 import io.stowage.sql.planbuilder.SetOperationPlanner;
+import io.stowage.sql.subquery.LogicalPlanCopier;
 import io.stowage.sql.syntax.QueryBody;
+import io.stowage.sql.syntax.QueryBody.SetOperation;
 import io.stowage.sql.syntax.QueryExpression;
 import io.stowage.sql.typing.BoundExpression;
 import io.stowage.sql.typing.TypeCoercion;
@@ -25,56 +25,114 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 
-import io.stowage.sql.syntax.QueryBody.SetOperation;
-
 /** Binds a query of WITH RECURSIVE that reads itself. {@link RecursiveRows} shows its plan. */
 record RecursiveQueryBinder(StatementBindingContext context, QueryExpression.WithQuery written) {
   /** Empty if the query is not a UNION whose last term reads it. */
   Optional<BoundQuery> bind(NameScope outer) {
     QueryExpression query = written.query();
-    if (!(query.body() instanceof SetOperation union) || union.kind() != SetOperation.Kind.UNION) { return Optional.empty(); }
+    if (!(query.body() instanceof SetOperation union) || union.kind() != SetOperation.Kind.UNION) {
+      return Optional.empty();
+    }
     QueryBinder queries = new QueryBinder(context);
     NameScope scope = queries.with(query.with(), outer);
     List<QueryBody> leading = union.inputs().subList(0, union.inputs().size() - 1);
-    BoundQuery first = queries.body(leading.size() == 1 ? leading.getFirst() : new SetOperation(union.kind(), union.all(), leading), scope).renamed(written.columns());
-    List<Column> shape = Streams.zip(first.names().stream(), first.fields().stream(),
-        (name, field) -> context.ids.fresh(name, TypeCoercion.undeclared(field.value()).type().unmodified())).toList();
+    BoundQuery first =
+        queries
+            .body(
+                leading.size() == 1
+                    ? leading.getFirst()
+                    : new SetOperation(union.kind(), union.all(), leading),
+                scope)
+            .renamed(written.columns());
+    List<Column> shape =
+        Streams.zip(
+                first.names().stream(),
+                first.fields().stream(),
+                (name, field) ->
+                    context.ids.fresh(
+                        name, TypeCoercion.undeclared(field.value()).type().unmodified()))
+            .toList();
 
     MaterializedScan previous = recursiveRows(shape, Optional.empty());
-    context.readsOfRecursions.put(previous, 0);
-    BoundQuery next = queries.body(union.inputs().getLast(), scope.with(written.name().value(), queryOf(previous, first)));
-    int reads = Objects.requireNonNull(context.readsOfRecursions.remove(previous));
-    if (reads == 0) { return Optional.empty(); }
-    if (reads > 1) { throw written.name().error(SqlState.INVALID_RECURSION, "a recursive query may read itself only once"); }
-    if (!query.orderBy().isEmpty() || query.limit().isPresent() || query.offset().isPresent()) { throw written.name().unsupported("ORDER BY, LIMIT or OFFSET in a recursive query"); }
+    context.readsOfRecursions.put(previous, new HashSet<>());
+    BoundQuery next =
+        queries.body(
+            union.inputs().getLast(), scope.with(written.name().value(), queryOf(previous, first)));
+    int reads = Objects.requireNonNull(context.readsOfRecursions.remove(previous)).size();
+    if (reads == 0) {
+      return Optional.empty();
+    }
+    if (reads > 1) {
+      throw written
+          .name()
+          .error(SqlState.INVALID_RECURSION, "a recursive query may read itself only once");
+    }
+    if (!query.orderBy().isEmpty() || query.limit().isPresent() || query.offset().isPresent()) {
+      throw written.name().unsupported("ORDER BY, LIMIT or OFFSET in a recursive query");
+    }
 
-    RelationPlan start = converted(first, shape); RelationPlan step = converted(next, shape);
-RecursiveRows.Rounds rounds = union.all() ? new RecursiveRows.Rounds(apart(start), apart(step), previous, Optional.empty(), Optional.empty()) : withoutRepeats(start, step, previous);
-return Optional.of(queryOf(recursiveRows(shape, Optional.of(rounds)), first)); }
-
-private RecursiveRows.Rounds withoutRepeats(RelationPlan start, RelationPlan step, MaterializedScan previous) {
-SetOperationPlanner sets = new SetOperationPlanner(context.ids);
-MaterializedScan earlier = recursiveRows(previous.columns(), Optional.empty());
-MaterializedScan next = apart(sets.intersectOrExcept(step, reading(earlier), false, false));
-return new RecursiveRows.Rounds(apart(sets.union(List.of(start), false)), next, previous, Optional.of(earlier), Optional.of(apart(sets.union(List.of(reading(next), reading(earlier)), false)))); }
-
-private RelationPlan reading(MaterializedScan scan) { return RelationPlan.of(LogicalPlanCopier.copy(context.subqueries, LogicalPlan.of(scan)).plan()); }
-
-  private MaterializedScan recursiveRows(List<Column> shape, Optional<RecursiveRows.Rounds> rounds) {
-    return context.shared.apart(LogicalPlan.of(new RecursiveRows(shape.stream().map(context.ids::like).toList(), rounds)));
+    RelationPlan start = converted(first, shape);
+    RelationPlan step = converted(next, shape);
+    RecursiveRows.Rounds rounds =
+        union.all()
+            ? new RecursiveRows.Rounds(
+                apart(start), apart(step), previous, Optional.empty(), Optional.empty())
+            : withoutRepeats(start, step, previous);
+    return Optional.of(queryOf(recursiveRows(shape, Optional.of(rounds)), first));
   }
 
-  private static BoundQuery queryOf(MaterializedScan scan, BoundQuery named) { return BoundQuery.of(RelationPlan.of(LogicalPlan.of(scan)), named.names()); }
+  private RecursiveRows.Rounds withoutRepeats(
+      RelationPlan start, RelationPlan step, MaterializedScan previous) {
+    SetOperationPlanner sets = new SetOperationPlanner(context.ids);
+    MaterializedScan earlier = recursiveRows(previous.columns(), Optional.empty());
+    MaterializedScan next = apart(sets.intersectOrExcept(step, reading(earlier), false, false));
+    return new RecursiveRows.Rounds(
+        apart(sets.union(List.of(start), false)),
+        next,
+        previous,
+        Optional.of(earlier),
+        Optional.of(apart(sets.union(List.of(reading(next), reading(earlier)), false))));
+  }
+
+  private RelationPlan reading(MaterializedScan scan) {
+    return RelationPlan.of(LogicalPlanCopier.copy(context.subqueries, LogicalPlan.of(scan)).plan());
+  }
+
+  private MaterializedScan recursiveRows(
+      List<Column> shape, Optional<RecursiveRows.Rounds> rounds) {
+    return context.shared.apart(
+        LogicalPlan.of(new RecursiveRows(shape.stream().map(context.ids::like).toList(), rounds)));
+  }
+
+  private static BoundQuery queryOf(MaterializedScan scan, BoundQuery named) {
+    return BoundQuery.of(RelationPlan.of(LogicalPlan.of(scan)), named.names());
+  }
 
   /** As in PostgreSQL, the first term decides the types, and the other must not widen them. */
   private RelationPlan converted(BoundQuery term, List<Column> shape) {
-    if (term.fields().size() != shape.size()) { throw written.name().error(SqlState.SYNTAX_ERROR, "the queries of UNION differ in their number of columns"); }
+    if (term.fields().size() != shape.size()) {
+      throw written
+          .name()
+          .error(SqlState.SYNTAX_ERROR, "the queries of UNION differ in their number of columns");
+    }
     LogicalPlanBuilder plan = new LogicalPlanBuilder(context.ids, term.plan());
     List<BoundExpression> fields = new ArrayList<>();
     for (Column column : shape) {
-      Expr value = written.name().locateErrors(() -> TypeCoercion.unify(List.of(BoundExpression.of(column), term.fields().get(fields.size()))).getLast());
+      Expr value =
+          written
+              .name()
+              .locateErrors(
+                  () ->
+                      TypeCoercion.unify(
+                              List.of(BoundExpression.of(column), term.fields().get(fields.size())))
+                          .getLast());
       if (!value.type().equals(column.type())) {
-        throw written.name().error(SqlState.DATATYPE_MISMATCH, "column \"%s\" is %s in the first term, but %s overall; cast it there".formatted(column.name(), column.type(), value.type()));
+        throw written
+            .name()
+            .error(
+                SqlState.DATATYPE_MISMATCH,
+                "column \"%s\" is %s in the first term, but %s overall; cast it there"
+                    .formatted(column.name(), column.type(), value.type()));
       }
       fields.add(BoundExpression.of(plan.column(value, column.name())));
     }
@@ -84,13 +142,26 @@ private RelationPlan reading(MaterializedScan scan) { return RelationPlan.of(Log
   /** A term as a shared subplan, with a column of its own for each output. */
   private MaterializedScan apart(RelationPlan term) {
     if (!context.subqueries.freeColumns(term.plan()).isEmpty()) {
-      throw written.name().unsupported("a recursive query that reads an enclosing query's columns", "start it from all their values, carry those along, and join on them");
+      throw written
+          .name()
+          .unsupported(
+              "a recursive query that reads an enclosing query's columns",
+              "start it from all their values, carry those along, and join on them");
     }
     Set<Expr> taken = new HashSet<>();
-    List<Assignment> outputs = term.fields().stream().map(BoundExpression::value)
-        .map(value -> value instanceof Column column && taken.add(column) ? Assignment.keep(column) : new Assignment(context.ids.fresh("copy", value.type()), value)).toList();
-    LogicalPlan plan = LogicalPlan.of(new Project(outputs), context.decorrelator.decorrelate(term.plan()));
-    if (context.readsOfRecursions.keySet().stream().anyMatch(other -> context.shared.reads(plan, other.outputId()))) {
+    List<Assignment> outputs =
+        term.fields().stream()
+            .map(BoundExpression::value)
+            .map(
+                value ->
+                    value instanceof Column column && taken.add(column)
+                        ? Assignment.keep(column)
+                        : new Assignment(context.ids.fresh("copy", value.type()), value))
+            .toList();
+    LogicalPlan plan =
+        LogicalPlan.of(new Project(outputs), context.decorrelator.decorrelate(term.plan()));
+    if (context.readsOfRecursions.keySet().stream()
+        .anyMatch(other -> context.shared.reads(plan, other.outputId()))) {
       throw written.name().unsupported("a recursive query that reads the one around it");
     }
     return context.shared.apart(plan);

@@ -2,15 +2,13 @@ package io.stowage.sql.analyzer;
 
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
-import io.stowage.model.plan.MaterializedScan;
-import java.util.HashMap;
-import java.util.Map;
-
 import io.stowage.model.expr.Literal;
+import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.schema.NameResolution;
 import io.stowage.model.table.View;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.SqlTimeZone;
+import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.planbuilder.ColumnIdAllocator;
 import io.stowage.sql.subquery.SharedSubplanRegistry;
 import io.stowage.sql.subquery.SubqueryDecorrelator;
@@ -38,10 +36,10 @@ final class StatementBindingContext {
    */
   final Set<String> absentColumns = new HashSet<>();
 
-  /** How often each recursive query that is being bound has read its previous round. */
-final Map<MaterializedScan, Integer> readsOfRecursions = new HashMap<>();
+  /** Where each recursive query that is being bound has read its previous round. */
+  final Map<MaterializedScan, Set<SqlToken>> readsOfRecursions = new HashMap<>();
 
-final ColumnIdAllocator ids = new ColumnIdAllocator();
+  final ColumnIdAllocator ids = new ColumnIdAllocator();
   final ConstantColumnInliner constants = new ConstantColumnInliner();
   final SubqueryPlaceholders subqueries = new SubqueryPlaceholders(ids);
   final SharedSubplanRegistry shared = new SharedSubplanRegistry(subqueries);

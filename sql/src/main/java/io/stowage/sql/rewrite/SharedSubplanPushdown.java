@@ -1,9 +1,5 @@
 package io.stowage.sql.rewrite;
 
-import java.util.stream.IntStream;
-
-import io.stowage.model.plan.RecursiveRows;
-
 import static io.stowage.model.expr.ScalarFunction.OR;
 
 import io.stowage.model.expr.Column;
@@ -14,6 +10,7 @@ import io.stowage.model.plan.Filter;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.MaterializedScan;
+import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.type.DataType;
 import io.stowage.sql.rewrite.column.DropUnusedColumns;
@@ -32,6 +29,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * Rewrites the plans of a query, readers before what they read, so that a shared subplan computes
@@ -82,11 +80,14 @@ final class SharedSubplanPushdown {
           (_, draft) ->
               DropUnusedColumns.apply(draft.bottomUp(node -> without(filter, id, outputs, node))));
     }
-    List<Integer> read = plan.operator() instanceof RecursiveRows ? IntStream.range(0, outputs.size()).boxed().toList() : readers(id).stream()
-            .flatMap(reader -> reader.scan().positions().stream())
-            .distinct()
-            .sorted()
-            .toList();
+    List<Integer> read =
+        plan.operator() instanceof RecursiveRows
+            ? IntStream.range(0, outputs.size()).boxed().toList()
+            : readers(id).stream()
+                .flatMap(reader -> reader.scan().positions().stream())
+                .distinct()
+                .sorted()
+                .toList();
     ResultSink result =
         new ResultSink(List.of(), read.stream().map(outputs::get).toList(), List.of());
     positions.put(id, read);
@@ -120,7 +121,11 @@ final class SharedSubplanPushdown {
     if (node.operator() instanceof MaterializedScan scan && scan.outputId() == id) {
       readers.add(new Reader(scan, above));
     }
-    RecursiveRows.roundsOf(node.operator()).stream().flatMap(RecursiveRows.Rounds::scans).filter(scan -> scan.outputId() == id).forEach(scan -> readers.add(new Reader(scan, Literal.TRUE))); Expr condition = node.operator() instanceof Filter filter ? filter.condition() : Literal.TRUE;
+    RecursiveRows.roundsOf(node.operator()).stream()
+        .flatMap(RecursiveRows.Rounds::scans)
+        .filter(scan -> scan.outputId() == id)
+        .forEach(scan -> readers.add(new Reader(scan, Literal.TRUE)));
+    Expr condition = node.operator() instanceof Filter filter ? filter.condition() : Literal.TRUE;
     node.inputs().forEach(input -> findReaders(id, input, condition, readers));
   }
 
@@ -129,7 +134,18 @@ final class SharedSubplanPushdown {
         at(drafts, id)
             .bottomUp(
                 node ->
-                    switch (node.operator()) { case MaterializedScan scan -> node.with(repositioned(scan, finished)); case RecursiveRows rows -> node.with(new RecursiveRows(rows.columns(), rows.rounds().map(rounds -> rounds.map(scan -> repositioned(scan, finished))))); default -> node; }));
+                    switch (node.operator()) {
+                      case MaterializedScan scan -> node.with(repositioned(scan, finished));
+                      case RecursiveRows rows ->
+                          node.with(
+                              new RecursiveRows(
+                                  rows.columns(),
+                                  rows.rounds()
+                                      .map(
+                                          rounds ->
+                                              rounds.map(scan -> repositioned(scan, finished)))));
+                      default -> node;
+                    }));
   }
 
   private MaterializedScan repositioned(MaterializedScan scan, Map<Integer, LogicalPlan> finished) {

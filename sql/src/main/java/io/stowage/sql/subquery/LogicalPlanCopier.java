@@ -1,7 +1,5 @@
 package io.stowage.sql.subquery;
 
-import io.stowage.model.plan.RecursiveRows;
-
 import io.stowage.model.expr.AggregateCall;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
@@ -18,6 +16,7 @@ import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.Project;
 import io.stowage.model.plan.Project.Assignment;
+import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
@@ -94,7 +93,8 @@ public final class LogicalPlanCopier {
       case MaterializedScan scan ->
           new MaterializedScan(scan.outputId(), all(scan.columns()), scan.positions());
       case Values values -> new Values(all(values.columns()), values.rows());
-      case RecursiveRows rows -> new RecursiveRows(all(rows.columns()), rows.rounds()); case GenerateSeries series ->
+      case RecursiveRows rows -> new RecursiveRows(all(rows.columns()), rows.rounds());
+      case GenerateSeries series ->
           new GenerateSeries(one(series.column()), series.first(), series.step(), series.count());
       case Project project ->
           new Project(

@@ -1,7 +1,5 @@
 package io.stowage.sql.subquery;
 
-import io.stowage.model.plan.RecursiveRows;
-
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Expand;
 import io.stowage.model.plan.Filter;
@@ -12,6 +10,7 @@ import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.Project;
+import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
@@ -34,7 +33,8 @@ public enum RowCountBound {
       case Limit limit -> limit.count() <= 1 ? AT_MOST_ONE : ANY;
       case Scan _,
           MaterializedScan _,
-          GenerateSeries _, RecursiveRows _,
+          GenerateSeries _,
+          RecursiveRows _,
           Expand _,
           Unnest _,
           Join _,

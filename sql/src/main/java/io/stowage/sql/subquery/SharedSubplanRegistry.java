@@ -1,8 +1,5 @@
 package io.stowage.sql.subquery;
 
-import io.stowage.model.plan.RecursiveRows;
-import java.util.function.Consumer;
-
 import io.stowage.model.expr.Literal;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Expand;
@@ -16,6 +13,7 @@ import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.Project;
+import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
@@ -27,12 +25,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** The subplans of one statement that are computed once and read several times. */
 public final class SharedSubplanRegistry {
   private final SubqueryPlaceholders calls;
   private final SortedMap<Integer, LogicalPlan> plans = new TreeMap<>();
-  private final Set<Integer> sealed = new HashSet<>(); private final Set<Integer> ofRecursions = new HashSet<>();
+  private final Set<Integer> sealed = new HashSet<>();
+  private final Set<Integer> ofRecursions = new HashSet<>();
 
   public SharedSubplanRegistry(SubqueryPlaceholders calls) {
     this.calls = calls;
@@ -64,20 +64,37 @@ public final class SharedSubplanRegistry {
   }
 
   /** Registers a part of a recursion, which stays a subplan of its own with all its rows. */
-public MaterializedScan apart(LogicalPlan plan) { sealed.add(plans.size()); ofRecursions.add(plans.size()); return (MaterializedScan) register(plan).operator(); }
+  public MaterializedScan apart(LogicalPlan plan) {
+    sealed.add(plans.size());
+    ofRecursions.add(plans.size());
+    return (MaterializedScan) register(plan).operator();
+  }
 
-/** Whether a plan reads a shared subplan, directly or through others. */
-public boolean reads(LogicalPlan plan, int id) {
-  Set<Integer> read = new HashSet<>();
-  Consumer<LogicalPlan> addReadsOf = reader -> reader.nodes().flatMap(node -> RecursiveRows.scansOf(node.operator())).forEach(scan -> read.add(scan.outputId()));
-  addReadsOf.accept(plan);
-  plans.reversed().forEach((other, subplan) -> { if (read.contains(other)) { addReadsOf.accept(subplan); } });
-  return read.contains(id);
-}
+  /** Whether a plan reads a shared subplan, directly or through others. */
+  public boolean reads(LogicalPlan plan, int id) {
+    Set<Integer> read = new HashSet<>();
+    Consumer<LogicalPlan> addReadsOf =
+        reader ->
+            reader
+                .nodes()
+                .flatMap(node -> RecursiveRows.scansOf(node.operator()))
+                .forEach(scan -> read.add(scan.outputId()));
+    addReadsOf.accept(plan);
+    plans
+        .reversed()
+        .forEach(
+            (other, subplan) -> {
+              if (read.contains(other)) {
+                addReadsOf.accept(subplan);
+              }
+            });
+    return read.contains(id);
+  }
 
-/** The subplan that a scan reads, unless it must stay as it is. */
+  /** The subplan that a scan reads, unless it must stay as it is. */
   public Optional<LogicalPlan> find(MaterializedScan scan) {
-    return Optional.ofNullable(plans.get(scan.outputId())).filter(_ -> !ofRecursions.contains(scan.outputId()));
+    return Optional.ofNullable(plans.get(scan.outputId()))
+        .filter(_ -> !ofRecursions.contains(scan.outputId()));
   }
 
   /** Replaces that subplan by one with the same rows, which has more columns after its own. */

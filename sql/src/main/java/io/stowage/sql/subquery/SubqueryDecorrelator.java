@@ -1,7 +1,5 @@
 package io.stowage.sql.subquery;
 
-import io.stowage.model.plan.RecursiveRows;
-
 import io.stowage.columns.function.RuntimeErrorRisk;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
@@ -20,6 +18,7 @@ import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.Project;
 import io.stowage.model.plan.Project.Assignment;
+import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;

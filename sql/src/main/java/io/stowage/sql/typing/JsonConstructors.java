@@ -148,7 +148,10 @@ public final class JsonConstructors {
       if (parts.size() > 1) {
         parts.add(Literal.text(separator));
       }
-      parts.addAll(member instanceof FunctionCall call && call.function() == ScalarFunction.CONCAT ? call.arguments() : List.of(member));
+      parts.addAll(
+          member instanceof FunctionCall call && call.function() == ScalarFunction.CONCAT
+              ? call.arguments()
+              : List.of(member));
     }
     parts.add(Literal.text(close));
     return new FunctionCall(ScalarFunction.CONCAT, parts, DataType.TEXT);

@@ -1,7 +1,5 @@
 package io.stowage.sql.bind;
 
-import io.stowage.model.plan.RecursiveRows;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.model.expr.Column;
@@ -19,6 +17,7 @@ import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.Project;
+import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
@@ -60,7 +59,8 @@ final class ColumnReferenceAssertions {
 
   private static Stream<? extends Expr> reads(LogicalOperator operator) {
     return switch (operator) {
-      case Scan _, MaterializedScan _, Values _, GenerateSeries _, RecursiveRows _ -> Stream.empty();
+      case Scan _, MaterializedScan _, Values _, GenerateSeries _, RecursiveRows _ ->
+          Stream.empty();
       case Filter filter -> Stream.of(filter.condition());
       case Project project -> project.assignments().stream().map(Project.Assignment::value);
       case Unnest unnest -> Stream.concat(unnest.kept().stream(), unnest.sources().stream());

@@ -1,7 +1,5 @@
 package io.stowage.sql.reference;
 
-import io.stowage.model.plan.RecursiveRows;
-
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.SortKey;
@@ -18,6 +16,7 @@ import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.Project;
 import io.stowage.model.plan.Project.Assignment;
+import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
@@ -72,7 +71,9 @@ public final class ReferencePlanInterpreter {
               read(held.get(scan.outputId()), scan.columns(), scan.positions());
           case Values values ->
               values.rows().stream().map(row -> InterpretedRow.of(values.columns(), row));
-          case RecursiveRows _ -> throw new IllegalArgumentException("the coordinator supplies a recursion's rows"); case GenerateSeries series -> series(series);
+          case RecursiveRows _ ->
+              throw new IllegalArgumentException("the coordinator supplies a recursion's rows");
+          case GenerateSeries series -> series(series);
           case Filter filter -> input.stream().filter(row -> row.satisfies(filter.condition()));
           case Project project -> {
             List<Expr> values = project.assignments().stream().map(Assignment::value).toList();

@@ -151,7 +151,9 @@ public final class PlanAdaptationDetector {
 
   private static LogicalPlanPosition position(JobPlan plan, PhysicalPlan node) {
     // The outputs of a recursion's rounds are not part of the job's plan.
-if (node.operator() instanceof MaterializedScan scan && plan.materialized().containsKey(scan.outputId())) { return position(plan, plan.materialized(scan.outputId()));
+    if (node.operator() instanceof MaterializedScan scan
+        && plan.materialized().containsKey(scan.outputId())) {
+      return position(plan, plan.materialized(scan.outputId()));
     }
     if (node.inputs().isEmpty()) {
       return new LogicalPlanPosition(

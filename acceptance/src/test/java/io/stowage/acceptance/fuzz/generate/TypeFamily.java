@@ -99,7 +99,10 @@ public enum TypeFamily {
   }
 
   String nullLiteral() {
-    return widest("NULL"); }
+    return widest("NULL");
+  }
 
-String widest(String value) { return "CAST(%s AS %s)".formatted(value, types.getLast()); }
+  String widest(String value) {
+    return "CAST(%s AS %s)".formatted(value, types.getLast());
+  }
 }

@@ -1,12 +1,11 @@
 package io.stowage.acceptance.fuzz.generate;
 
-import java.util.ArrayList;
-import java.util.Collections;
-
 import static io.stowage.acceptance.fuzz.generate.GeneratedRelation.concat;
 import static io.stowage.acceptance.fuzz.generate.GeneratedRelation.definitions;
 import static io.stowage.acceptance.fuzz.generate.GeneratedRelation.list;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -157,13 +156,32 @@ record UnaryOperatorGenerator(SeededRandom random, ScalarExpressionGenerator sca
         input.rows());
   }
 
-/** Two further rounds, in each of which a key may change places with another column. */
-private GeneratedRelation recursion(GeneratedRelation input) {
-GeneratedColumn key = random.among(input.keys(random));
-GeneratedColumn depth = scalars.fresh(TypeFamily.WHOLE);
-List<String> first = input.columns().stream().map(column -> column.family() == key.family() ? key.family().widest(column.name()) : column.name()).toList();
-List<GeneratedColumn> next = new ArrayList<>(input.columns());
-Collections.swap(next, next.indexOf(key), next.indexOf(random.among(input.columnsOf(key.family()))));
-return new GeneratedRelation("SELECT * FROM (WITH RECURSIVE walk_%1$s (%2$s, %1$s) AS (SELECT %3$s, 0 FROM %4$s %5$s SELECT %6$s, %1$s + 1 FROM walk_%1$s WHERE %1$s < 2) SELECT * FROM walk_%1$s) AS w_%1$s"
- .formatted(depth, list(input.columns()), list(first), input.from(), random.oneOf("UNION", "UNION ALL"), list(next)), concat(input.columns(), List.of(depth)), input.keyHints(), 3 * input.rows()); }
+  /** Two further rounds, in each of which a key may change places with another column. */
+  private GeneratedRelation recursion(GeneratedRelation input) {
+    GeneratedColumn key = random.among(input.keys(random));
+    GeneratedColumn depth = scalars.fresh(TypeFamily.WHOLE);
+    List<String> first =
+        input.columns().stream()
+            .map(
+                column ->
+                    column.family() == key.family()
+                        ? key.family().widest(column.name())
+                        : column.name())
+            .toList();
+    List<GeneratedColumn> next = new ArrayList<>(input.columns());
+    Collections.swap(
+        next, next.indexOf(key), next.indexOf(random.among(input.columnsOf(key.family()))));
+    return new GeneratedRelation(
+        "SELECT * FROM (WITH RECURSIVE walk_%1$s (%2$s, %1$s) AS (SELECT %3$s, 0 FROM %4$s %5$s SELECT %6$s, %1$s + 1 FROM walk_%1$s WHERE %1$s < 2) SELECT * FROM walk_%1$s) AS w_%1$s"
+            .formatted(
+                depth,
+                list(input.columns()),
+                list(first),
+                input.from(),
+                random.oneOf("UNION", "UNION ALL"),
+                list(next)),
+        concat(input.columns(), List.of(depth)),
+        input.keyHints(),
+        3 * input.rows());
+  }
 }

@@ -98,7 +98,11 @@ final class FromClauseGenerator {
                     SqlFeature.NESTED_DATA,
                     preceding.readable().isEmpty() ? 3 : 15,
                     () -> rowFunction(outer.enter(preceding))),
-                grammar.using(SqlFeature.RECURSION, when(outer.depth() == 0, grammar.ifRoom(6)), this::recursion), option(1, this::series)));
+                grammar.using(
+                    SqlFeature.RECURSION,
+                    when(outer.depth() == 0, grammar.ifRoom(6)),
+                    this::recursion),
+                option(1, this::series)));
   }
 
   private FromItem table() {
@@ -147,19 +151,33 @@ final class FromClauseGenerator {
   }
 
   /** A recursive query of two further rounds, each of which joins the rows so far to a table. */
-private FromItem recursion() {
-GeneratedSubquery first = grammar.query(outer, List.of());
-List<GeneratedOutputColumn> outputs = grammar.named(first.types());
-FromClauseGenerator inner = new FromClauseGenerator(grammar, outer);
-GeneratedJoin join = new GeneratedJoin(inner.aliased("walk", inner.alias("walk"), outputs, true), choices.oneOf("", "LEFT "), inner.table());
-FromItem step = join.written("", " ON " + inner.condition(join), List.of());
-GeneratorScope scope = outer.enter(new QueryLevel(step.columns()));
-String sql = "(WITH RECURSIVE walk (depth, %1$s) AS (SELECT 0, %2$s FROM (%3$s) origin (%1$s) %4$s SELECT depth + 1, %5$s FROM %6$s WHERE depth < 2) SELECT %1$s FROM walk)".formatted(
- list(names(outputs)), list(outputs.stream().map(output -> output.type().cast(output.name())).toList()), first.asTable(), choices.oneOf("UNION", "UNION ALL"),
- list(outputs.stream().map(output -> output.type().cast(grammar.expression(scope, output.type()))).toList()), step.sql());
-return aliased(sql, alias(choices.among(ALIASES)), outputs, false); }
+  private FromItem recursion() {
+    GeneratedSubquery first = grammar.query(outer, List.of());
+    List<GeneratedOutputColumn> outputs = grammar.named(first.types());
+    FromClauseGenerator inner = new FromClauseGenerator(grammar, outer);
+    GeneratedJoin join =
+        new GeneratedJoin(
+            inner.aliased("walk", inner.alias("walk"), outputs, true),
+            choices.oneOf("", "LEFT "),
+            inner.table());
+    FromItem step = join.written("", " ON " + inner.condition(join), List.of());
+    GeneratorScope scope = outer.enter(new QueryLevel(step.columns()));
+    String sql =
+        "(WITH RECURSIVE walk (depth, %1$s) AS (SELECT 0, %2$s FROM (%3$s) origin (%1$s) %4$s SELECT depth + 1, %5$s FROM %6$s WHERE depth < 2) SELECT %1$s FROM walk)"
+            .formatted(
+                list(names(outputs)),
+                list(outputs.stream().map(output -> output.type().cast(output.name())).toList()),
+                first.asTable(),
+                choices.oneOf("UNION", "UNION ALL"),
+                list(
+                    outputs.stream()
+                        .map(output -> output.type().cast(grammar.expression(scope, output.type())))
+                        .toList()),
+                step.sql());
+    return aliased(sql, alias(choices.among(ALIASES)), outputs, false);
+  }
 
-private FromItem series() {
+  private FromItem series() {
     String alias = alias(choices.among(ALIASES));
     GeneratedOutputColumn output =
         new GeneratedOutputColumn(grammar.columnName(List.of()), GeneratedSqlType.INTEGER);

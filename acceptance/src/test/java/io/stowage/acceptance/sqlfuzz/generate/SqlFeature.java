@@ -19,7 +19,8 @@ public enum SqlFeature {
   DISTINCT,
   DISTINCT_ON,
   SET_OPERATION,
-  WITH, RECURSION,
+  WITH,
+  RECURSION,
   LIMIT,
   /** The functions of arrays and jsonb, and those that return rows. */
   NESTED_DATA,

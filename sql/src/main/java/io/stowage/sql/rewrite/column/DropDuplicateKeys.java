@@ -1,7 +1,5 @@
 package io.stowage.sql.rewrite.column;
 
-import io.stowage.model.plan.RecursiveRows;
-
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.Aggregate;
@@ -13,6 +11,7 @@ import io.stowage.model.plan.Limit;
 import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.Project;
+import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
@@ -45,7 +44,8 @@ public final class DropDuplicateKeys {
       case Scan _,
           MaterializedScan _,
           Values _,
-          GenerateSeries _, RecursiveRows _,
+          GenerateSeries _,
+          RecursiveRows _,
           Filter _,
           Project _,
           Expand _,

@@ -1,7 +1,5 @@
 package io.stowage.sql.rewrite.column;
 
-import io.stowage.model.plan.RecursiveRows;
-
 import io.stowage.model.expr.AggregateCall;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.WindowCall;
@@ -16,6 +14,7 @@ import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.Project;
 import io.stowage.model.plan.Project.Assignment;
+import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
@@ -93,7 +92,14 @@ public final class DropUnusedColumns {
               window.order(),
               those(window.calls(), WindowCall::output, wanted),
               window.rankLimit());
-      case GenerateSeries _, RecursiveRows _, Filter _, Join _, Limit _, ResultSink _, LogicalWrite _ -> operator;
+      case GenerateSeries _,
+          RecursiveRows _,
+          Filter _,
+          Join _,
+          Limit _,
+          ResultSink _,
+          LogicalWrite _ ->
+          operator;
     };
   }
 

@@ -1,7 +1,5 @@
 package io.stowage.sql.rewrite.column;
 
-import io.stowage.model.plan.RecursiveRows;
-
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
@@ -16,6 +14,7 @@ import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.Project;
 import io.stowage.model.plan.Project.Assignment;
+import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
@@ -77,7 +76,8 @@ public final class PropagateConstants {
       case Scan _,
           MaterializedScan _,
           Values _,
-          GenerateSeries _, RecursiveRows _,
+          GenerateSeries _,
+          RecursiveRows _,
           Expand _,
           Unnest _,
           Aggregate _,

@@ -1,7 +1,5 @@
 package io.stowage.sql.rewrite.draft;
 
-import io.stowage.model.plan.RecursiveRows;
-
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
@@ -18,6 +16,7 @@ import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.Project;
 import io.stowage.model.plan.Project.Assignment;
+import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
@@ -149,7 +148,8 @@ public record DraftPlan(LogicalOperator operator, List<DraftPlan> inputs, Column
       case Scan _,
           MaterializedScan _,
           Values _,
-          GenerateSeries _, RecursiveRows _,
+          GenerateSeries _,
+          RecursiveRows _,
           Aggregate _,
           UnionAll _,
           ResultSink _,

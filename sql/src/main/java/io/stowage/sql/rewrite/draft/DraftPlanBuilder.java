@@ -1,7 +1,5 @@
 package io.stowage.sql.rewrite.draft;
 
-import io.stowage.model.plan.RecursiveRows;
-
 import static io.stowage.model.expr.ScalarFunction.EQUAL;
 import static io.stowage.model.expr.ScalarFunction.NOT_DISTINCT;
 
@@ -23,6 +21,7 @@ import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.Project;
 import io.stowage.model.plan.Project.Assignment;
+import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
@@ -79,7 +78,8 @@ public final class DraftPlanBuilder {
       case Scan _,
           MaterializedScan _,
           Values _,
-          GenerateSeries _, RecursiveRows _,
+          GenerateSeries _,
+          RecursiveRows _,
           Filter _,
           Aggregate _,
           Limit _,
@@ -90,7 +90,9 @@ public final class DraftPlanBuilder {
     };
   }
 
-  private void countReaders(LogicalPlan plan) { RecursiveRows.roundsOf(plan.operator()).ifPresent(rounds -> rounds.scans().forEach(scan -> countReaders(LogicalPlan.of(scan))));
+  private void countReaders(LogicalPlan plan) {
+    RecursiveRows.roundsOf(plan.operator())
+        .ifPresent(rounds -> rounds.scans().forEach(scan -> countReaders(LogicalPlan.of(scan))));
     if (++operators > MOST_OPERATORS) {
       throw new StowageException(
           SqlState.STATEMENT_TOO_COMPLEX,

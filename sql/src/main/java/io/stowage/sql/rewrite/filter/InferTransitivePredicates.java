@@ -1,7 +1,5 @@
 package io.stowage.sql.rewrite.filter;
 
-import io.stowage.model.plan.RecursiveRows;
-
 import io.stowage.model.expr.Expr;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Expand;
@@ -13,6 +11,7 @@ import io.stowage.model.plan.Limit;
 import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.Project;
+import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
@@ -70,7 +69,8 @@ public final class InferTransitivePredicates {
       case Filter filter -> addComparisons(filter.condition(), holding);
       case MaterializedScan _,
           Values _,
-          GenerateSeries _, RecursiveRows _,
+          GenerateSeries _,
+          RecursiveRows _,
           Project _,
           Expand _,
           Unnest _,

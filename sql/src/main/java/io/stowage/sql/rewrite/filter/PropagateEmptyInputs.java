@@ -1,7 +1,5 @@
 package io.stowage.sql.rewrite.filter;
 
-import io.stowage.model.plan.RecursiveRows;
-
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.plan.Aggregate;
@@ -16,6 +14,7 @@ import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.Project;
 import io.stowage.model.plan.Project.Assignment;
+import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
@@ -33,7 +32,8 @@ public final class PropagateEmptyInputs {
   public static DraftPlan apply(DraftPlan node) {
     return switch (node.operator()) {
       case Scan _, MaterializedScan _, Values _, ResultSink _, LogicalWrite _ -> node;
-      case RecursiveRows _ -> node; case GenerateSeries series -> emptiedIf(series.count() == 0, node);
+      case RecursiveRows _ -> node;
+      case GenerateSeries series -> emptiedIf(series.count() == 0, node);
       case Filter _, Project _, Expand _, Unnest _, Window _ ->
           emptiedIf(node.input().isEmpty(), node);
       case Limit limit -> emptiedIf(limit.count() == 0 || node.input().isEmpty(), node);

@@ -1,7 +1,5 @@
 package io.stowage.sql.rewrite.filter;
 
-import io.stowage.model.plan.RecursiveRows;
-
 import io.stowage.columns.function.RuntimeErrorRisk;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.ColumnOrLiteral;
@@ -19,6 +17,7 @@ import io.stowage.model.plan.Limit;
 import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.Project;
+import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
@@ -71,7 +70,13 @@ public final class PushDownFilters {
       case Expand expand -> throughExpand(pending, expand, node);
       case UnionAll union -> intoUnion(pending, union, node);
       case Join join -> intoJoin(pending, join, node);
-      case MaterializedScan _, Values _, GenerateSeries _, RecursiveRows _, Limit _, ResultSink _, LogicalWrite _ ->
+      case MaterializedScan _,
+          Values _,
+          GenerateSeries _,
+          RecursiveRows _,
+          Limit _,
+          ResultSink _,
+          LogicalWrite _ ->
           node.mapInputs(PushDownFilters::apply).filtered(pending);
     };
   }

@@ -1,7 +1,5 @@
 package io.stowage.sql.rewrite.filter;
 
-import io.stowage.model.plan.RecursiveRows;
-
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Expand;
 import io.stowage.model.plan.Filter;
@@ -12,6 +10,7 @@ import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.Project;
 import io.stowage.model.plan.Project.Assignment;
+import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
@@ -52,7 +51,8 @@ public final class SimplifyExpressions {
                       .toList());
       case MaterializedScan _,
           Values _,
-          GenerateSeries _, RecursiveRows _,
+          GenerateSeries _,
+          RecursiveRows _,
           Expand _,
           Unnest _,
           Aggregate _,

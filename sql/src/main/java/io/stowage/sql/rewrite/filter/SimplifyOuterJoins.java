@@ -1,7 +1,5 @@
 package io.stowage.sql.rewrite.filter;
 
-import io.stowage.model.plan.RecursiveRows;
-
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.plan.Aggregate;
@@ -15,6 +13,7 @@ import io.stowage.model.plan.Limit;
 import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.Project;
+import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
@@ -73,7 +72,8 @@ public final class SimplifyOuterJoins {
       case Scan _,
           MaterializedScan _,
           Values _,
-          GenerateSeries _, RecursiveRows _,
+          GenerateSeries _,
+          RecursiveRows _,
           Limit _,
           ResultSink _,
           LogicalWrite _ ->

@@ -1,7 +1,5 @@
 package io.stowage.sql.rewrite.join;
 
-import io.stowage.model.plan.RecursiveRows;
-
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.plan.Aggregate;
@@ -16,6 +14,7 @@ import io.stowage.model.plan.LogicalOperator;
 import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.Project;
+import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
@@ -64,7 +63,8 @@ public final class PushDownSemiJoins {
       case Scan scan -> !scan.filter().equals(Literal.TRUE);
       case Filter _, Limit _, Values _ -> true;
       case MaterializedScan _,
-          GenerateSeries _, RecursiveRows _,
+          GenerateSeries _,
+          RecursiveRows _,
           Project _,
           Expand _,
           Unnest _,

@@ -1,5 +1,6 @@
 package io.stowage.bench.systems;
 
+import io.stowage.model.error.SqlState;
 import io.stowage.protocol.rpc.ClusterConnectionUrl;
 import java.net.URI;
 import java.sql.Connection;
@@ -114,11 +115,27 @@ public final class CoordinatorConnectionPool implements AutoCloseable {
 
   private Connection setUp(Connection connection) throws SQLException {
     try {
+      switchOffReuse(connection);
       execute(connection, setUp);
       return connection;
     } catch (SQLException e) {
       connection.close();
       throw e;
+    }
+  }
+
+  /**
+   * Benchmarks repeat jobs on unchanged tables, and would otherwise measure the reuse of their
+   * outputs. An older release has neither that nor the setting.
+   */
+  public static void switchOffReuse(Connection connection) throws SQLException {
+    try {
+      execute(connection, "SET incremental = off");
+    } catch (SQLException e) {
+      if (!SqlState.UNDEFINED_OBJECT.code().equals(e.getSQLState())) {
+        connection.close();
+        throw e;
+      }
     }
   }
 

@@ -6,6 +6,7 @@ import java.util.Optional;
 /**
  * What a job cost: the measured columns of {@code system.jobs}.
  *
+ * @param reusedRows those of the output rows that were kept from the job's last run
  * @param fallback why the job did not run with the planner that was asked for
  */
 public record JobMetrics(
@@ -19,6 +20,7 @@ public record JobMetrics(
     int exchanges,
     int sorts,
     long outputRows,
+    long reusedRows,
     int replans,
     int retries,
     int workers,
@@ -54,6 +56,7 @@ public record JobMetrics(
         counters.shuffledBytes() > 0 ? 1 : 0,
         0,
         rows,
+        0,
         0,
         retries,
         workers,

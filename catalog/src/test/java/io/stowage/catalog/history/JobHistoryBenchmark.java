@@ -137,6 +137,7 @@ final class JobHistoryBenchmark {
         large(),
         0,
         0,
+        0,
         600,
         Optional.empty(),
         Optional.empty());

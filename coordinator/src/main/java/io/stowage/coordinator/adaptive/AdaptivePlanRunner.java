@@ -411,6 +411,7 @@ public final class AdaptivePlanRunner {
         (int) operators.stream().filter(Exchange.class::isInstance).count(),
         (int) operators.stream().filter(Sort.class::isInstance).count(),
         last.output().rows(),
+        0,
         replanner.changes(),
         dispatcher.retries(),
         dispatcher.workers(),

@@ -53,6 +53,7 @@ public final class JobSubmissionCodec {
   private static final String DEADLINE = "deadline";
   private static final String TRANSFORMATIONS = "transformations";
   private static final String SECOND_LAYOUTS = "second_layouts";
+  private static final String INCREMENTAL = "incremental";
 
   private static final String CURRENT_SCHEMA = "current_schema";
 
@@ -167,6 +168,8 @@ public final class JobSubmissionCodec {
             Boolean.parseBoolean(settings.getOrDefault(SECOND_LAYOUTS, "true")),
             TransformationMode.valueOf(
                 settings.getOrDefault(TRANSFORMATIONS, "on").toUpperCase(Locale.ROOT)),
+            IncrementalMode.valueOf(
+                settings.getOrDefault(INCREMENTAL, "on").toUpperCase(Locale.ROOT)),
             settings.getOrDefault(ENGINE, JobSettings.NATIVE),
             submission.scope().orElse(SessionScope.NONE),
             resolutionIn(settings),
@@ -277,6 +280,9 @@ public final class JobSubmissionCodec {
                 jobSettings.transformations().name().toLowerCase(Locale.ROOT),
                 ENGINE,
                 jobSettings.engine()));
+    if (jobSettings.incremental() != IncrementalMode.ON) {
+      settings.put(INCREMENTAL, jobSettings.incremental().name().toLowerCase(Locale.ROOT));
+    }
     if (!jobSettings.timeZone().equals(SqlTimeZone.UTC)) {
       settings.put(TIME_ZONE, jobSettings.timeZone().name());
     }

@@ -3,6 +3,7 @@ package io.stowage.coordinator.session;
 import com.google.common.base.Splitter;
 import com.google.common.base.Suppliers;
 import io.stowage.coordinator.reply.ResultRowStream;
+import io.stowage.coordinator.request.IncrementalMode;
 import io.stowage.coordinator.request.JobSettings;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
@@ -288,6 +289,7 @@ final class SessionSettings {
         get(SettingDefinition.BROADCAST).equals("on"),
         get(SettingDefinition.SECOND_LAYOUTS).equals("on"),
         TransformationMode.valueOf(get(SettingDefinition.TRANSFORMATIONS).toUpperCase(Locale.ROOT)),
+        IncrementalMode.valueOf(get(SettingDefinition.INCREMENTAL).toUpperCase(Locale.ROOT)),
         get(SettingDefinition.ENGINE),
         SessionScope.NONE,
         NameResolution.PUBLIC,

@@ -42,6 +42,10 @@ record SettingDefinition(
   // rarest rule in 167 of 4,000 fuzzed jobs. It is off because it ignores costs, so turn it on only
   // in tests. See journal/transformation-rules.md.
   static final SettingDefinition TRANSFORMATIONS = oneOf("transformations", "on", "off", "always");
+  // "always" patches an output also where a full run costs less, so that tests reach patches on
+  // tiny
+  // tables. It gains no speed, so turn it on only there. See journal/patched-outputs.md.
+  static final SettingDefinition INCREMENTAL = oneOf("incremental", "on", "off", "always");
   static final SettingDefinition JOB_KEY = free("job_key", "");
   static final SettingDefinition PRIORITY = oneOf("priority", "normal", "low", "high");
   static final SettingDefinition DEADLINE =
@@ -92,6 +96,7 @@ record SettingDefinition(
           BROADCAST,
           SECOND_LAYOUTS,
           TRANSFORMATIONS,
+          INCREMENTAL,
           JOB_KEY,
           PRIORITY,
           DEADLINE,

@@ -45,6 +45,7 @@ public final class JobMetricsCollector {
   private long planningNanos;
   private long catalogNanos;
   private long retryBytes;
+  private long reusedRows;
   private int replans;
   private int retries;
   private Optional<String> fallback = Optional.empty();
@@ -201,6 +202,11 @@ public final class JobMetricsCollector {
     runs.add(run);
   }
 
+  /** Records that the output also has so many rows that this attempt did not write. */
+  synchronized void reused(long rows) {
+    reusedRows = rows;
+  }
+
   void recordLayoutUsage(Optional<LayoutUsage> usage) {
     layoutUsage = usage;
   }
@@ -221,6 +227,7 @@ public final class JobMetricsCollector {
     retries++;
     retryBytes += counters().shuffledBytes();
     runs.clear();
+    reusedRows = 0;
     layoutUsage = Optional.empty();
   }
 
@@ -232,7 +239,7 @@ public final class JobMetricsCollector {
 
   /** The metrics of a job that sends no rows to its client. */
   public synchronized JobMetrics total() {
-    return total(runs.isEmpty() ? 0 : runs.getLast().outputRows(), 0);
+    return total(reusedRows + (runs.isEmpty() ? 0 : runs.getLast().outputRows()), 0);
   }
 
   public synchronized JobMetrics total(long outputRows, long resultBytes) {
@@ -249,6 +256,7 @@ public final class JobMetricsCollector {
         runs.stream().mapToInt(JobMetrics::exchanges).sum(),
         runs.stream().mapToInt(JobMetrics::sorts).sum(),
         outputRows,
+        reusedRows,
         replans,
         retries,
         runs.stream().mapToInt(JobMetrics::workers).max().orElse(0),

@@ -96,7 +96,8 @@ final class JobsSystemTable {
                   "priority",
                   row -> JobSubmissionCodec.urgencyOf(row.job().submission()).priority().setting()),
               new SystemTable.Attribute<>(
-                  new Field("deadline", DataType.TIMESTAMPTZ), JobsSystemTable::deadline)),
+                  new Field("deadline", DataType.TIMESTAMPTZ), JobsSystemTable::deadline),
+              figure("reused_rows", JobMetrics::reusedRows)),
           JobsSystemTable::rows,
           Optional.of("id"));
 

@@ -1,5 +1,6 @@
 package io.stowage.bench.faults.client;
 
+import io.stowage.bench.systems.CoordinatorConnectionPool;
 import io.stowage.protocol.rpc.ClusterConnectionUrl;
 import java.io.IOException;
 import java.net.URI;
@@ -65,7 +66,9 @@ final class FailoverConnection implements AutoCloseable {
     ClusterConnectionUrl cluster = new ClusterConnectionUrl(url());
     Properties properties = cluster.jdbcProperties();
     properties.setProperty("socketTimeout", Long.toString(timeout.toSeconds()));
-    return DriverManager.getConnection(cluster.forJdbc(), properties);
+    Connection opened = DriverManager.getConnection(cluster.forJdbc(), properties);
+    CoordinatorConnectionPool.switchOffReuse(opened);
+    return opened;
   }
 
   @Override

@@ -91,6 +91,8 @@ The entries also use these terms:
 - [The cost of scans](scan-cost.md). Scans reuse their arrays, and do not cache decoded pages.
 - [Compaction](compaction.md). One holder merges at least four runs, so that each at least doubles, and the table keeps its versions.
 - [Goals of a table](table-goals.md). COMPACT records on the table what must be erased, and ordinary background compactions work that off.
+- [A table's history](table-history.md). Kept versions are packed outside the heap, and each holds only the files that left the table after it.
+- [Backups of a whole cluster](cluster-backups.md). Workers copy stored files as they are, and a running cluster takes them over in one command.
 - [Lasting ids](object-ids.md). A directory maps names to ids, and views, grants, pins and copies hold the ids. A write still goes to what its name means at the commit.
 - [Closed by default](closed-by-default.md). A new cluster lets nobody take names in `public`, and gives each user a schema instead.
 - [Deletion vectors](deletion-vectors.md). A change rewrites no file. Deleted rows are listed in a small file beside each run, and the changes of one table are serial.
@@ -756,7 +758,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - **A wrong answer is not ruled out** in [the run on 1,000 machines](#many-machines), whose verdicts were not recorded.
 - Still to be measured: a third round against Spark at scale 10; the second, the changing and the daily-loaded night, and TPC-H, at full length and with stored joins;
   the processor time of a night without repeats; and the test command on 2 cores since bb4ff64.
-- To be tidied: `JobCommandProcessor` (950 lines), `CatalogState` and `ExpressionAstBuilder` should be split, and `Draft`, `Namespace` and `Workspace` need fuller names.
+- To be tidied: `ExpressionAstBuilder` should be split, and `Draft`, `Namespace` and `Workspace` need fuller names.
 - The SQL fuzzer's longest run ended as failed, because of the five timeouts below. Four of them remain. [Its last run](long-runs.md) failed too, for twelve slow plans on an overloaded machine.
 - [The promise check](promise-check.md) reports P30 for joins that move a partition during a fault, as the design allows. They also do so after one, [while coordinators still leave out workers](promise-check.md#the-exchanges-in-seed-928) that jobs had failed to reach.
 - `SlowNetworkTest` [twice came near its limit](bugs/test-slow-network-near-its-limit.md), and we could not make it do so again.

@@ -77,7 +77,7 @@ public final class TableHistoryBenchmark {
   public static void main(String[] arguments) throws IOException {
     var _ = BytePager.startIn(Path.of(System.getProperty("java.io.tmpdir")), 32 << 20);
     new TableHistoryBenchmark().cloneAndRestore();
-    for (boolean keeps : List.of(false, true)) {
+    for (boolean keeps : List.of(true, false)) {
       new TableHistoryBenchmark()
           .replaceTables(Integer.parseInt(arguments[0]), Integer.parseInt(arguments[1]), keeps);
     }

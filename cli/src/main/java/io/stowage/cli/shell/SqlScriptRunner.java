@@ -14,6 +14,7 @@ import java.io.InputStream;
 import java.io.PrintWriter;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.HashMap;
 import java.util.List;
@@ -152,6 +153,11 @@ public final class SqlScriptRunner {
       if (progress.follow(sql, () -> statement.execute(sql))) {
         format.print(statement.getResultSet(), out);
       } else {
+        for (SQLWarning notice = statement.getWarnings();
+            notice != null;
+            notice = notice.getNextWarning()) {
+          System.err.println("Notice: " + notice.getMessage());
+        }
         long rows = statement.getLargeUpdateCount();
         report(rows > 0 ? "Done " + OutputFormat.count(rows) : "Done");
       }

@@ -27,6 +27,10 @@ final class JobRetryLoop {
   private static final int LOST_RACES_BEFORE_ASKING = MOST_LOST_RACES / 2;
 
   private static final int STALE_PLANS_BEFORE_DISTRUST = 2;
+
+  /** History goes a fifth of a disk at a time, and a large write may need nearly all of it. */
+  private static final Duration UNTIL_ALL_EVICTED = Duration.ofMinutes(2);
+
   private static final Duration FIRST_PAUSE = Duration.ofMillis(100);
   private static final Duration LONGEST_PAUSE = Duration.ofSeconds(2);
 
@@ -37,6 +41,8 @@ final class JobRetryLoop {
   private final BooleanSupplier isBehindOlderWriter;
   private final BooleanSupplier isRoomComing;
   private final RetryBackoff outage;
+  private final RetryBackoff eviction =
+      new RetryBackoff(LONGEST_PAUSE, LONGEST_PAUSE, UNTIL_ALL_EVICTED);
   private OptimizerSettings settings;
   private int lostRaces;
   private int stalePlans;
@@ -98,7 +104,7 @@ final class JobRetryLoop {
           fallBack(e);
         } else if (e.state() == SqlState.DISK_FULL
             && isRoomComing.getAsBoolean()
-            && outage.pauseUnlessExhausted(cancellation)) {
+            && eviction.pauseUnlessExhausted(cancellation)) {
           monitor.log("is tried again, since history has been evicted: " + e.getMessage());
           metrics.retried();
         } else {

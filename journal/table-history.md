@@ -29,15 +29,17 @@ All were reasoned, and only the last was built.
 COMPACT promises erasure, but most people run it to merge files. Ending all history would have punished them. Each entry records whether its files have anything that its successor no longer shows, and erasure ends the history up to the last such entry.
 
 ## Measured
-`scripts/table-history`: one member's state machine without its log, 2,000 names, 32 files and 12 columns a job, on a machine at a load of 80 to 100. The pager was given 32 MB. One run each; times are the thread's processor time.
+`scripts/table-history`: one member's state machine without its log, 2,000 names, 32 files and 12 columns a job, on a machine at a load of about 80. The pager was given 32 MB. One run each; times are the thread's processor time.
 
 | | Microseconds a job | And to expire it | Heap | Snapshot |
 |---|---|---|---|---|
 | 100,000 jobs, retention 0 | 506 | | 34 MB | 11 MB |
 | 100,000 jobs, all kept | 539 | 216 | 73 MB | 150 MB, in 0.3 s |
-BIG
+| 500,000 jobs, all kept | 573 | 287 | 119 MB | 739 MB, in 1.5 s |
+| 500,000 jobs, retention 0 | 529 | | 109 MB | 38 MB |
 
-The first line ran first, and so paid for the warm-up; it also still records current versions. At most, then, history costs all 0.76 ms of the second line on each member. A job of the smallest night costs 115 ms
+Each pair ran in one JVM, in this order, so the last heap may still hold the scratch file's cache. The heap includes the history of jobs, and with it grew by 120 bytes a version: under 400 MB for a day.
+A retention of 0 still records current versions, so the 0.3 ms between the lines of a pair is a lower bound. At most, history costs the whole 0.86 ms on each of three members. A job of the smallest night costs 115 ms
 over all nodes ([control-plane.md](control-plane.md)), and one at scale 5 costs the workers 400 ms. So the cost is under 1% of a real night's processor time. That is calculated: no night was timed with and without history.
 
 With 100,000 files, on first use in a JVM, CLONE took 268 and 77 ms in two runs, RESTORE 838 and 290, and UNDROP 32 and 29. The second run builds the lists of holders without a map.

@@ -8,6 +8,7 @@ import com.google.common.graph.Traverser;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.ObjectNames;
+import io.stowage.model.schema.SchemaCommand;
 import io.stowage.sql.lexer.IcebergTableReference;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.ArrayList;
@@ -237,7 +238,12 @@ public final class JobDependencyGraph {
 
   private boolean onlyDropsIfExists(int job, String object) {
     return objects.changesOf(job, object).stream()
-        .allMatch(statement -> statement instanceof SqlStatement.DropTable drop && drop.ifExists());
+        .allMatch(
+            statement ->
+                (statement instanceof SqlStatement.DropTable drop && drop.ifExists())
+                    || (statement
+                            instanceof SqlStatement.ChangeSchema(_, SchemaCommand.PurgeTables purge)
+                        && purge.ifExists()));
   }
 
   /** The reader may be saving the old rows, or waiting for the new. A wrong guess loses either. */

@@ -16,8 +16,8 @@ import java.util.stream.Collectors;
  * the workers themselves. A link has a direction: the reader calls the holder.
  *
  * <p>One failure blames neither end. If A cannot reach B, but C can, only that link is broken. If
- * several workers that were asked to fetch on A's behalf fail too, B is unreachable. If A fails to
- * reach many workers, A is a poor caller.
+ * several workers that were asked to fetch on A's behalf fail too, or many readers do, B is
+ * unreachable. If A fails to reach many workers, A is a poor caller.
  */
 final class BrokenLinks {
   /** Where one link in fifty is broken, three workers fail by chance once in 125,000 times. */
@@ -53,8 +53,15 @@ final class BrokenLinks {
 
   boolean isUnreachable(WorkerId holder) {
     List<WorkerId> others = usable.get().stream().filter(not(holder::equals)).toList();
+    List<WorkerId> failed = others.stream().filter(reader -> isBroken(reader, holder)).toList();
     return failedForwarders.get(holder).size() >= FORWARDERS_TO_GIVE_UP
-        || (others.size() > 1 && others.stream().allMatch(reader -> isBroken(reader, holder)));
+        || (others.size() > 1 && failed.size() == others.size())
+        || failed.stream().filter(reader -> countFrom(reader) < MANY_LINKS).count()
+            >= 2 * manyAmong(others);
+  }
+
+  private static long manyAmong(List<WorkerId> workers) {
+    return Math.max(MANY_LINKS, workers.size() / WORKERS_FOR_EACH_TOLERATED_LINK);
   }
 
   /** Links to workers that have been given up since do not count. */
@@ -64,8 +71,7 @@ final class BrokenLinks {
     }
     List<WorkerId> others = usable.get().stream().filter(not(reader::equals)).toList();
     long broken = others.stream().filter(holder -> isBroken(reader, holder)).count();
-    long many = Math.max(MANY_LINKS, others.size() / WORKERS_FOR_EACH_TOLERATED_LINK);
-    return broken > 1 && (2 * broken > others.size() || broken >= many);
+    return broken > 1 && (2 * broken > others.size() || broken >= manyAmong(others));
   }
 
   List<WorkerId> poorCallers() {

@@ -13,6 +13,7 @@ import io.stowage.model.stage.TaskOutput;
 import io.stowage.model.stage.TaskReport;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.AttemptExecution;
+import io.stowage.protocol.engine.ClusterLoad;
 import io.stowage.protocol.engine.TaskFault;
 import io.stowage.protocol.engine.TaskOutcome;
 import java.time.Duration;
@@ -31,9 +32,11 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -307,6 +310,10 @@ public final class TaskDispatcher {
         Optional<DispatchEvent> call = clock.await(ended, StragglerDetector.SAMPLE_INTERVAL);
         stragglers.sample(running, execution.clusterLoad(), clock.nanos());
         nothingNewToStart = call.isPresent() ? receive(call.get()) : checkRunningTasks();
+        // Routing all waiting tasks anew after each of hundreds of failures would take minutes.
+        while (!nothingNewToStart && !ended.isEmpty()) {
+          var _ = receive(ended.remove());
+        }
         if (clock.nanos() - progressAt >= StragglerDetector.SAMPLE_INTERVAL.toNanos()) {
           progressAt = clock.nanos();
           listener.tasksAdvanced(TaskProgress.of(attempt, wave, running, execution.clusterLoad()));
@@ -346,12 +353,19 @@ public final class TaskDispatcher {
 
   /** Leaves out the tasks that no worker can take. */
   private Map<TaskExecution, TaskRouter.Route> routesOf(Collection<TaskExecution> runs) {
+    return routesOf(runs, router::route);
+  }
+
+  /** The chooser is told how many of these tasks each worker has been given. */
+  private static Map<TaskExecution, TaskRouter.Route> routesOf(
+      Collection<TaskExecution> runs,
+      BiFunction<TaskExecution, ToLongFunction<WorkerId>, Optional<TaskRouter.Route>> chooser) {
     Map<WorkerId, Long> load = new HashMap<>();
     Map<TaskExecution, TaskRouter.Route> routes = new LinkedHashMap<>();
     for (TaskExecution run : runs) {
       if (run.hasLaunchesLeft()) {
-        router
-            .route(run, worker -> load.getOrDefault(worker, 0L))
+        chooser
+            .apply(run, worker -> load.getOrDefault(worker, 0L))
             .ifPresent(
                 route -> {
                   load.merge(route.worker(), 1L, Long::sum);
@@ -541,13 +555,15 @@ public final class TaskDispatcher {
             .filter(
                 run -> run.runners() == 1 && !originals.containsKey(run) && !run.isAvailable(data))
             .toList();
-    Map<TaskExecution, TaskRouter.Route> routes = routesOf(inputs.withAllInputs(alone));
-    routes
-        .values()
-        .removeIf(
-            route ->
-                !route.forwards().isEmpty()
-                    || !stragglers.mayBeOvertakenBy(slow, route.worker(), execution.clusterLoad()));
+    ClusterLoad load = execution.clusterLoad();
+    Map<TaskExecution, TaskRouter.Route> routes =
+        routesOf(
+            inputs.withAllInputs(alone),
+            (run, given) ->
+                router.directRoute(
+                    run,
+                    worker -> given.applyAsLong(worker) + Math.round(load.tasksPerCore(worker)),
+                    worker -> stragglers.mayBeOvertakenBy(slow, worker, load)));
     if (!routes.isEmpty()) {
       listener.tasksRepeated("%s is much slower than the other workers".formatted(slow.worker()));
       launch(routes);

@@ -47,6 +47,17 @@ final class TaskRouter {
         .or(() -> firstRoute(run, candidates(run, load).filter(isPoor)));
   }
 
+  /** A route to one of the {@code wanted} workers that needs nothing forwarded. */
+  Optional<Route> directRoute(
+      TaskExecution run, ToLongFunction<WorkerId> load, Predicate<WorkerId> wanted) {
+    return run.assignment()
+        .candidateWorkers(data, load)
+        .filter(
+            worker -> run.mayTry(worker) && wanted.test(worker) && obstacles(run, worker).isEmpty())
+        .findFirst()
+        .map(worker -> new Route(worker, List.of()));
+  }
+
   /** For a task without a route, a worker whose outputs would have to be made again elsewhere. */
   Optional<WorkerId> blockingHolder(TaskExecution run) {
     return candidates(run, _ -> 0)

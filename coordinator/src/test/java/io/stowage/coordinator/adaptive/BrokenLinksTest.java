@@ -47,7 +47,7 @@ final class BrokenLinksTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {3, 8})
+  @ValueSource(ints = {3, 8, 24})
   void noOtherWorkerCanCallOne(int workers) throws InterruptedException {
     runsDespite(workers, 64, (_, to) -> to.equals(FIRST));
   }

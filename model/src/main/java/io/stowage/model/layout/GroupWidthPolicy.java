@@ -2,8 +2,8 @@ package io.stowage.model.layout;
 
 /**
  * Chooses the width of a {@link ColocationGroup} from the bytes of its largest table, counted as in
- * {@code DataSize}. On 1,000 slices, a table of 50 MB gets 4 slices, one of 1 GB gets 32, and one
- * of 10 GB gets all. See journal/placement-groups.md for the measurements.
+ * {@code DataSize}. On 1,000 slices, a table of 50 MB gets 4 slices, one of 1 GB gets 32, one of 10
+ * GB gets 128, and one of 1 TB gets 512. See journal/placement-groups.md for the measurements.
  *
  * @param narrowest the width of a group of tiny tables
  * @param clusterSlices the slices of the cluster, about one for each core
@@ -28,6 +28,12 @@ public record GroupWidthPolicy(int narrowest, int clusterSlices, int widest, boo
 
   /** In a group of up to this width, even the smallest tables are co-located with the others. */
   private static final int WIDTH_FOR_ANY_TABLE = 128;
+
+  /**
+   * An exchange makes a call for each pair of slices, and usually moves a few percent of a table's
+   * bytes. With less than this for each pair, its calls would cost more than its rows.
+   */
+  private static final double BYTES_PER_PAIR_OF_SLICES = SLICE_BYTES / 8.0;
 
   /** A wider group has only tables that fill at least one part in so many of each slice. */
   private static final int MOST_SPARSE = 256;
@@ -81,8 +87,9 @@ public record GroupWidthPolicy(int narrowest, int clusterSlices, int widest, boo
 
   /** The width of a new group for a table of this size. */
   public int widthFor(double bytes) {
-    int width = rounded(Math.max(narrowest, slicesFilledBy(bytes)));
-    while (width < slicesFilledBy(bytes / FULLNESS_BEYOND_CORES)) {
+    int most = slicesWorthConnecting(bytes);
+    int width = rounded(Math.max(narrowest, Math.min(most, slicesFilledBy(bytes))));
+    while (width < Math.min(most, slicesFilledBy(bytes / FULLNESS_BEYOND_CORES))) {
       width *= 2;
     }
     return Math.min(width, widest);
@@ -121,5 +128,9 @@ public record GroupWidthPolicy(int narrowest, int clusterSlices, int widest, boo
 
   private int slicesFilledBy(double bytes) {
     return (int) Math.min(widest, Math.ceil(bytes / (double) SLICE_BYTES));
+  }
+
+  private static int slicesWorthConnecting(double bytes) {
+    return Math.max(WIDTH_FOR_ANY_TABLE, (int) Math.sqrt(bytes / BYTES_PER_PAIR_OF_SLICES));
   }
 }

@@ -42,7 +42,10 @@ final class WorkerConnection {
   private static final int CHECKS_BEFORE_PING = 2;
   private static final int CHECKS_BETWEEN_PROBES = 2;
 
-  /** After a probe has succeeded. Hundreds of callers may be waiting for one overloaded worker. */
+  /**
+   * After a probe has succeeded, or for as long as the silence has lasted. Hundreds of callers may
+   * be waiting for one overloaded worker.
+   */
   private static final int CHECKS_WITHOUT_PROBES = 4;
 
   /**
@@ -180,7 +183,7 @@ final class WorkerConnection {
             .thenAccept(
                 accepted -> {
                   if (accepted && silentChecks.get() > 0) {
-                    unconnectedChecks.set(-CHECKS_WITHOUT_PROBES);
+                    unconnectedChecks.set(-Math.max(CHECKS_WITHOUT_PROBES, silentChecks.get()));
                   }
                 });
   }

@@ -35,8 +35,8 @@ final class RpcClientConnection extends SimpleChannelInboundHandler<RpcFrame> {
    */
   private static final int IDLE_SILENCES = 180;
 
-  /** The same for a connection of which its node has too many. */
-  private static final int SURPLUS_SILENCES = 1;
+  /** The same for a connection of which its node has too many. It outlasts a large job's stage. */
+  private static final int SURPLUS_SILENCES = 23;
 
   /**
    * Calls are numbered by the multiples of this, modulo 2^64. So damage to a number, on either way,

@@ -10,6 +10,7 @@ import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -44,8 +45,14 @@ public final class RpcTransport implements AutoCloseable {
 
   private static final int CONNECT_MILLIS = 3000;
 
-  /** Beyond so many connections to others, those for rows are closed after twenty idle seconds. */
+  /** Beyond so many connections to others, those for rows are closed after four idle minutes. */
   private static final int KEPT_CONNECTIONS = 128;
+
+  /**
+   * On a busy machine the I/O thread comes round seldom. If it then left connections waiting, the
+   * kernel's queue would fill, and callers' {@linkplain #probe probes} would take the link for cut.
+   */
+  private static final int ACCEPTS_AT_ONCE = 1024;
 
   /** The type of service that Linux's default queue, and many routers, send first. */
   private static final int LOW_DELAY = 0x10;
@@ -92,6 +99,9 @@ public final class RpcTransport implements AutoCloseable {
             .group(ioThreads)
             .channelFactory(NioServerSocketChannel::new)
             .option(ChannelOption.SO_REUSEADDR, true)
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_AT_ONCE))
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override

@@ -109,7 +109,8 @@ final class ShuffleDownloader {
         CompletableFuture.allOf(
             downloads.stream().map(Download::arrival).toArray(CompletableFuture<?>[]::new));
     long unscheduled = exchangeContext.transfers().reserveUnscheduled(allArrived);
-    long byteLimit = SMALLEST_OPENING_BYTES + unscheduled / Math.max(1, queue.size());
+    long byteLimit =
+        SMALLEST_OPENING_BYTES + unscheduled / Math.clamp(queue.size(), 1, MOST_OPENINGS_AT_ONCE);
     for (int i = 0; i < MOST_OPENINGS_AT_ONCE; i++) {
       openNext(queue, byteLimit);
     }

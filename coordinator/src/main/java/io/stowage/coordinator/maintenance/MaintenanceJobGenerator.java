@@ -11,4 +11,9 @@ public interface MaintenanceJobGenerator {
    * current state.
    */
   List<MaintenanceJob> plan();
+
+  /** How many of the planned jobs may run side by side. */
+  default int jobsAtOnce() {
+    return 1;
+  }
 }

@@ -21,17 +21,19 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /**
- * Runs the jobs of {@link MaintenanceJobGenerator}s as the user {@code system}. It has no threads
- * of its own: each planner's thread calls {@link #step}, so a long build does not hold up
- * compaction.
+ * Runs the jobs of {@link MaintenanceJobGenerator}s as the user {@code system}. Each planner's
+ * thread calls {@link #step}, so a long build does not hold up compaction.
  *
  * <p>Maintenance must neither delay users' jobs nor starve on a cluster that is always busy. So it
- * does not compete for admission, and is limited instead. Each planner has one job running at most.
- * While users' jobs are running, that job has one task on each worker at a time, and is followed by
- * a pause as long as itself.
+ * does not compete for admission, and is limited instead. Each planner has few jobs running at a
+ * time. While users' jobs are running, that job has one task on each worker at a time, and is
+ * followed by a pause as long as itself.
  */
 public final class MaintenanceRunner {
   private static final System.Logger LOGGER = System.getLogger(MaintenanceRunner.class.getName());
@@ -81,11 +83,13 @@ public final class MaintenanceRunner {
     }
     List<MaintenanceJob> planned = planner.plan();
     Duration start = clock.get();
-    boolean ranAny = false;
-    for (MaintenanceJob job : planned) {
-      ranAny |= view.isLongestServing() && runIfFree(job);
-    }
-    if (!ranAny) {
+    Function<MaintenanceJob, Boolean> run = job -> view.isLongestServing() && runIfFree(job);
+    int atOnce = planner.jobsAtOnce();
+    Stream<Boolean> ran =
+        atOnce == 1
+            ? planned.stream().map(run)
+            : planned.stream().gather(Gatherers.mapConcurrent(atOnce, run));
+    if (!ran.toList().contains(true)) {
       return WHEN_IDLE;
     }
     return jobs.hasUserJobs()

@@ -22,6 +22,8 @@ public final class RegroupJobGenerator implements MaintenanceJobGenerator {
   /** A group's tables are rewritten for its load only once that has lasted so long. */
   public static final Duration LASTING_LOAD = Duration.ofMinutes(1);
 
+  private static final int WORKERS_FOR_EACH_JOB = 32;
+  private static final int MOST_JOBS_AT_ONCE = 16;
   private static final double BUSY_TASKS_PER_CORE = 2;
 
   /** The search reads every table, so it may take one part in this many of the catalog's time. */
@@ -74,6 +76,12 @@ public final class RegroupJobGenerator implements MaintenanceJobGenerator {
     return misplaced.stream()
         .map(table -> MaintenanceJob.alterTable(table.table(), actionFor(table)))
         .toList();
+  }
+
+  /** Most steps use few workers, and until they have run, their tables' joins move rows. */
+  @Override
+  public int jobsAtOnce() {
+    return Math.clamp(topology.get().up().size() / WORKERS_FOR_EACH_JOB, 1, MOST_JOBS_AT_ONCE);
   }
 
   private List<WorkerId> longBusyWorkers(Duration now) {

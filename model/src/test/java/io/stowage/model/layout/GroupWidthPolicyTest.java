@@ -1,12 +1,22 @@
 package io.stowage.model.layout;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class GroupWidthPolicyTest {
   @ParameterizedTest
-  @CsvSource({"0.05, 4", "1, 32", "10, 128", "60, 128", "70, 256", "800, 512", "2000, 2000", "70000, 8000"})
+  @CsvSource({
+    "0.05, 4",
+    "1, 32",
+    "10, 128",
+    "60, 128",
+    "70, 256",
+    "800, 512",
+    "2000, 2000",
+    "70000, 8000"
+  })
   void beyond128SlicesTheWidthFollowsTheRootOfTheBytes(double gigabytes, int width) {
     var policy = GroupWidthPolicy.of(2000, 2000, 2000, 16_000);
     double bytes = gigabytes * (1 << 30);

@@ -24,7 +24,11 @@ public final class PagePool {
   /** An array that is a little too long costs less than a fresh one. */
   private static final int SIZES_THAT_SERVE = 3;
 
-  private static final long MOST_IDLE_BYTES = Runtime.getRuntime().maxMemory() / 6;
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
+/** In a small heap, idle arrays cause more full collections than they save. */
+private static final long MOST_IDLE_BYTES = Math.max(HEAP_BYTES / 32, (HEAP_BYTES - (1L << 30)) / 5);
+
   private static final boolean POISONS = PagePool.class.desiredAssertionStatus();
 
   private static final AtomicLong IDLE_BYTES = new AtomicLong();

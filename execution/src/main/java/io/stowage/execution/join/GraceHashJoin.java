@@ -109,7 +109,7 @@ final class GraceHashJoin implements BatchOperator {
 
   /** Reads the whole probe input, and returns the join of the buckets that fit one table. */
   private BatchOperator joinFirstBuckets(BatchOperator probe) {
-    int end = endOfBuckets(memory.allowance() * 7 / 8 / tableBytesPerRow);
+    int end = builds.endWithin(0, memory.allowance() * 7 / 8 / tableBytesPerRow);
     JoinBuildLoader loader = loader(0, end);
     if (end >= builds.buckets() / SMALLEST_SHARE && builds.rows(0, end) > 0 && loader.load()) {
       nextBucket = end;
@@ -146,7 +146,7 @@ final class GraceHashJoin implements BatchOperator {
     probes.flush();
     int from = nextBucket;
     long affordable = memory.allowance() / 2 / tableBytesPerRow;
-    nextBucket = Math.max(from + 1, endOfBuckets(Math.min(ROWS_PER_TABLE, affordable)));
+    nextBucket = Math.max(from + 1, builds.endWithin(from, Math.min(ROWS_PER_TABLE, affordable)));
     long buildRows = builds.rows(from, nextBucket);
     if (!canReturnRows(buildRows > 0, probes.rows(from, nextBucket) > 0)) {
       return BatchOperator.of(columns(), List.of());
@@ -165,18 +165,6 @@ final class GraceHashJoin implements BatchOperator {
     SpillableBatchBuffer probeRows = new SpillableBatchBuffer(context, roles.probeColumns());
     probe.forEachLent(probeRows::append);
     return new BlockNestedLoopJoin(context, roles, build, probeRows);
-  }
-
-  /** The end of the next buckets that together have at most this many build rows. */
-  private int endOfBuckets(long mostRows) {
-    int end = nextBucket;
-    for (long rows = 0; end < builds.buckets(); end++) {
-      rows += builds.rows(end, end + 1);
-      if (rows > mostRows) {
-        break;
-      }
-    }
-    return end;
   }
 
   private JoinBuildLoader loader(int from, int to) {

@@ -1,5 +1,7 @@
 package io.stowage.execution.task;
 
+import io.stowage.columns.vector.Batch;
+import io.stowage.execution.spill.BucketingOperator;
 import io.stowage.execution.aggregate.DistinctAggregateFusion;
 import io.stowage.execution.aggregate.HashAggregateOperator;
 import io.stowage.execution.aggregate.PartialAggregateOperator;
@@ -113,12 +115,18 @@ final class OperatorTreeBuilder {
                     () ->
                         fusion.over(
                             context,
-                            input(lower),
+                            distinctInput(node, lower),
                             size -> metrics.add(lower, size),
                             groups -> metrics.meter(lower, groups))));
   }
 
-  private BatchOperator operator(NumberedPlanNode node) {
+  /** An exchange's rows have been kept once already, so keeping them by buckets risks little. */
+private BatchOperator distinctInput(NumberedPlanNode upper, NumberedPlanNode lower) {
+ boolean divides = lower.input().plan().operator() instanceof Exchange && upper.plan().estimate().rows() > lower.input().plan().estimate().rows() / Batch.TARGET_ROWS;
+ return divides ? new BucketingOperator(context, input(lower)) : input(lower);
+}
+
+private BatchOperator operator(NumberedPlanNode node) {
     return switch (node.plan().operator()) {
       case TableScan scan ->
           combine(node, leaves.files(context, node, scan.scan(), filters.scanFiltersOf(node)));

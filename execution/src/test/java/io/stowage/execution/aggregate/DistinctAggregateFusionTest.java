@@ -2,6 +2,7 @@ package io.stowage.execution.aggregate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stowage.execution.spill.BucketingOperator;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.RandomVectors;
 import io.stowage.execution.operator.BatchOperator;
@@ -79,7 +80,7 @@ class DistinctAggregateFusionTest {
       BatchOperator input =
           sorted
               ? TestOperatorStreams.source(samples, columns, rows)
-              : TestOperatorStreams.inBuckets(samples, columns, rows);
+              : samples.below(3) == 0 ? new BucketingOperator(context, TestOperatorStreams.source(samples, columns, rows)) : TestOperatorStreams.inBuckets(samples, columns, rows);
       BatchOperator fused =
           DistinctAggregateFusion.of(upper, lower)
               .orElseThrow()

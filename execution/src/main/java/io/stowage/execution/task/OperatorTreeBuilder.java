@@ -242,13 +242,7 @@ private BatchOperator operator(NumberedPlanNode node) {
           new RuntimeFilterBuilder(context, join.join(), join.build(), build(build));
       List<BatchOperator> inputs =
           join.build().pair(filterBuilder, filtered(probe, filterBuilder::buildFilters));
-      HashJoinOperator operator =
-          new HashJoinOperator(context, join, inputs.getFirst(), inputs.getLast(), keepOrder);
-      List<Column> keys = join.join().keysOn(join.build().other());
-      if (!probe.order().isEmpty() && keys.indexOf(probe.order().getFirst().column()) == 0) {
-        operator.expectSortedProbe(probe.order().getFirst().direction());
-      }
-      return operator;
+      return HashJoinOperator.ofProbeInOrder(context, join, inputs, probe.order(), keepOrder);
     }
     return new LazyOperator(
         node.columns(),

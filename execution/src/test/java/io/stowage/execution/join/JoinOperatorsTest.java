@@ -2,6 +2,8 @@ package io.stowage.execution.join;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stowage.model.plan.Join;
+import io.stowage.model.expr.SortKey;
 import io.stowage.columns.vector.RandomVectors;
 import io.stowage.execution.memory.MemoryPool;
 import io.stowage.execution.operator.BatchOperator;
@@ -60,14 +62,9 @@ class JoinOperatorsTest {
                 build.of(unsorted.rows()), build.other().of(unsorted.sorted(direction).rows())));
     boolean keepOrder = !job.join().kind().tracksMatchesOf(build);
     try (TestTaskContext scratch = new TestTaskContext(samples.pick(List.of(2000L, 15_000L)))) {
-      HashJoinOperator join =
-          new HashJoinOperator(
-              scratch.context(),
-              new HashJoin(job.join(), build),
-              job.source(samples, JoinSide.LEFT),
-              job.source(samples, JoinSide.RIGHT),
-              keepOrder);
-      join.expectSortedProbe(direction.getFirst());
+      Join plan = job.join();
+Join sortedKeyLast = new Join(plan.kind(), plan.keys().reversed(), plan.residual(), plan.output());
+BatchOperator join = HashJoinOperator.ofProbeInOrder(scratch.context(), new HashJoin(sortedKeyLast, build), List.of(job.source(samples, JoinSide.LEFT), job.source(samples, JoinSide.RIGHT)), List.of(new SortKey(plan.keysOn(build.other()).getFirst(), direction.getFirst())), keepOrder);
       check(job, TestOperatorStreams.rows(join), build.other(), keepOrder);
     }
   }

@@ -2,6 +2,7 @@ package io.stowage.execution.join;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stowage.model.expr.SortKey;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.execution.operator.BatchOperator;
@@ -66,10 +67,7 @@ class LargeJoinTest {
       BatchOperator left = TestOperatorStreams.series(LEFT, ROWS, i -> i, i -> i);
       BatchOperator right =
           TestOperatorStreams.series(RIGHT, ROWS, i -> i * 432_631 % ROWS, i -> i * 432_631 % ROWS);
-      HashJoinOperator join =
-          new HashJoinOperator(
-              scratch.context(), new HashJoin(JOIN, JoinSide.RIGHT), left, right, true);
-      join.expectSortedProbe(SortDirection.ASC);
+      BatchOperator join = HashJoinOperator.ofProbeInOrder(scratch.context(), new HashJoin(JOIN, JoinSide.RIGHT), List.of(left, right), List.of(SortKey.ascending(LEFT.getFirst())), true);
 
       for (long[] column : read(join)) {
         assertThat(Arrays.mismatch(column, LongStream.range(0, ROWS).toArray())).isNegative();

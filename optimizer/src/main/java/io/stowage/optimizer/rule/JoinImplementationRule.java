@@ -81,8 +81,9 @@ final class JoinImplementationRule {
     OutputEstimate built = build.of(inputs).estimate();
     OutputEstimate probed = build.other().of(inputs).estimate();
     OutputEstimate rows = goal.group().estimate();
-    double spill =
-        costs.spill(built, build.of(coPartitioning.asked()), built.bytes() + probed.bytes());
+    // A probe that is sorted by a key is joined range by range, and never spills.
+boolean streams = !probeOrder.isEmpty() && join.join().keysOn(build.other()).contains(probeOrder.getFirst().column());
+double spill = costs.spill(built, build.of(coPartitioning.asked()), built.bytes() + (streams ? 0 : probed.bytes()));
     // Each build row causes two cache misses: one to find its slot and one to copy it.
     double misses =
         costs.cacheMisses(

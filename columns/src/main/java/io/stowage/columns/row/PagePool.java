@@ -26,8 +26,9 @@ public final class PagePool {
 
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
-/** In a small heap, idle arrays cause more full collections than they save. */
-private static final long MOST_IDLE_BYTES = Math.max(HEAP_BYTES / 32, (HEAP_BYTES - (1L << 30)) / 5);
+  /** In a small heap, idle arrays cause more full collections than they save. */
+  private static final long MOST_IDLE_BYTES =
+      Math.max(HEAP_BYTES / 32, (HEAP_BYTES - (1L << 30)) / 5);
 
   private static final boolean POISONS = PagePool.class.desiredAssertionStatus();
 

@@ -1,14 +1,14 @@
 package io.stowage.execution.join;
 
-import io.stowage.model.plan.Join;
-import io.stowage.model.expr.SortKey;
 import io.stowage.columns.vector.Batch;
 import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.operator.BucketCursor;
 import io.stowage.execution.operator.CloseableResource;
 import io.stowage.execution.operator.TaskContext;
 import io.stowage.model.expr.Column;
+import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.HashJoin;
+import io.stowage.model.plan.Join;
 import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.JoinSide;
 import io.stowage.model.type.SortDirection;
@@ -99,16 +99,27 @@ public final class HashJoinOperator implements BatchOperator {
   }
 
   /** A join that loads its own build side, and profits if the probe's order begins with a key. */
-public static HashJoinOperator ofProbeInOrder(TaskContext context, HashJoin plan, List<BatchOperator> inputs, List<SortKey> probeOrder, boolean keepOrder) {
- Join join = plan.join();
- int sortedKey = probeOrder.isEmpty() ? -1 : join.keysOn(plan.build().other()).indexOf(probeOrder.getFirst().column());
- List<Join.Key> keys = new ArrayList<>(join.keys());
- Collections.rotate(keys.subList(0, sortedKey + 1), 1);
- HashJoin sortedKeyFirst = new HashJoin(new Join(join.kind(), keys, join.residual(), join.output()), plan.build());
- HashJoinOperator operator = new HashJoinOperator(context, sortedKeyFirst, inputs.getFirst(), inputs.getLast(), keepOrder);
- operator.probeOrder = sortedKey < 0 ? null : probeOrder.getFirst().direction();
- return operator;
-}
+  public static HashJoinOperator ofProbeInOrder(
+      TaskContext context,
+      HashJoin plan,
+      List<BatchOperator> inputs,
+      List<SortKey> probeOrder,
+      boolean keepOrder) {
+    Join join = plan.join();
+    int sortedKey =
+        probeOrder.isEmpty()
+            ? -1
+            : join.keysOn(plan.build().other()).indexOf(probeOrder.getFirst().column());
+    List<Join.Key> keys = new ArrayList<>(join.keys());
+    Collections.rotate(keys.subList(0, sortedKey + 1), 1);
+    HashJoin sortedKeyFirst =
+        new HashJoin(new Join(join.kind(), keys, join.residual(), join.output()), plan.build());
+    HashJoinOperator operator =
+        new HashJoinOperator(
+            context, sortedKeyFirst, inputs.getFirst(), inputs.getLast(), keepOrder);
+    operator.probeOrder = sortedKey < 0 ? null : probeOrder.getFirst().direction();
+    return operator;
+  }
 
   /** A table in memory returns the rows of one probe batch at a time, and so keeps its buckets. */
   @Override

@@ -155,7 +155,8 @@ final class SortedProbeJoin implements BatchOperator {
     while (nextRange > 0 && nextProbeRows() != null) {
       context.checkCancelled();
     }
-    int from = nextRange; nextRange = Math.max(from + 1, builds.endWithin(from, ROWS_PER_TABLE));
+    int from = nextRange;
+    nextRange = Math.max(from + 1, builds.endWithin(from, ROWS_PER_TABLE));
     JoinBuildLoader build =
         new JoinBuildLoader(roles.join(), roles.build(), builds.read(from, nextRange), memory);
     BatchOperator rows =

@@ -104,10 +104,16 @@ public final class BucketedRows implements CloseableResource {
   }
 
   /** The end of the buckets from {@code from} on that together have at most this many rows. */
-public int endWithin(int from, long mostRows) { int end = from; for (long left = mostRows; end < rowCounts.length && rowCounts[end] <= left; end++) { left -= rowCounts[end]; } return end; }
+  public int endWithin(int from, long mostRows) {
+    int end = from;
+    for (long left = mostRows; end < rowCounts.length && rowCounts[end] <= left; end++) {
+      left -= rowCounts[end];
+    }
+    return end;
+  }
 
-/**
- * Reads the buckets from {@code from} up to {@code to}, one after the other. An earlier reader
+  /**
+   * Reads the buckets from {@code from} up to {@code to}, one after the other. An earlier reader
    * must not be used again.
    */
   public BatchOperator read(int from, int to) {

@@ -1,17 +1,17 @@
 package io.stowage.execution.spill;
 
 import io.stowage.columns.vector.Batch;
+import io.stowage.execution.hash.KeyBuckets;
 import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.operator.BucketCursor;
-import io.stowage.model.expr.Column;
-import java.util.stream.IntStream;
-import io.stowage.execution.hash.KeyBuckets;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Optional;
 import io.stowage.execution.operator.SingleInputOperator;
 import io.stowage.execution.operator.TaskContext;
+import io.stowage.model.expr.Column;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Offers buckets for an input that has none, such as an exchange whose rows came coded. If it is
@@ -54,10 +54,11 @@ public final class BucketingOperator extends SingleInputOperator implements Buck
     KeyBuckets buckets = new KeyBuckets(bits, HASH_DEPTH);
     BucketedRows rows = new BucketedRows(context, columns(), bits);
     packed = rows;
-    input.forEachLent(batch -> {
-      rows.add(batch, buckets.of(batch.project(positions)));
-      bytesPerRow = Math.max(bytesPerRow, batch.expandedBytes() / batch.rows());
-    });
+    input.forEachLent(
+        batch -> {
+          rows.add(batch, buckets.of(batch.project(positions)));
+          bytesPerRow = Math.max(bytesPerRow, batch.expandedBytes() / batch.rows());
+        });
     input.close();
     rows.flush();
     current = BatchOperator.of(columns(), List.of());
@@ -72,7 +73,9 @@ public final class BucketingOperator extends SingleInputOperator implements Buck
   @Override
   public long mostRows() {
     BucketedRows rows = Objects.requireNonNull(packed);
-    return IntStream.range(0, rows.buckets()).mapToLong(bucket -> rows.rows(bucket, bucket + 1)).reduce(MERGED_ROWS, Math::max);
+    return IntStream.range(0, rows.buckets())
+        .mapToLong(bucket -> rows.rows(bucket, bucket + 1))
+        .reduce(MERGED_ROWS, Math::max);
   }
 
   @Override

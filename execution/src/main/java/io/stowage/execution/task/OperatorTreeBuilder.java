@@ -1,7 +1,6 @@
 package io.stowage.execution.task;
 
 import io.stowage.columns.vector.Batch;
-import io.stowage.execution.spill.BucketingOperator;
 import io.stowage.execution.aggregate.DistinctAggregateFusion;
 import io.stowage.execution.aggregate.HashAggregateOperator;
 import io.stowage.execution.aggregate.PartialAggregateOperator;
@@ -26,6 +25,7 @@ import io.stowage.execution.sort.SortOperator;
 import io.stowage.execution.sort.SortedMergeOperator;
 import io.stowage.execution.sort.SubpartitionGroupingOperator;
 import io.stowage.execution.sort.TopNOperator;
+import io.stowage.execution.spill.BucketingOperator;
 import io.stowage.execution.window.FirstOfGroupOperator;
 import io.stowage.execution.window.TopNPerGroupOperator;
 import io.stowage.execution.window.WindowOperator;
@@ -121,12 +121,15 @@ final class OperatorTreeBuilder {
   }
 
   /** An exchange's rows have been kept once already, so keeping them by buckets risks little. */
-private BatchOperator distinctInput(NumberedPlanNode upper, NumberedPlanNode lower) {
- boolean divides = lower.input().plan().operator() instanceof Exchange && upper.plan().estimate().rows() > lower.input().plan().estimate().rows() / Batch.TARGET_ROWS;
- return divides ? new BucketingOperator(context, input(lower)) : input(lower);
-}
+  private BatchOperator distinctInput(NumberedPlanNode upper, NumberedPlanNode lower) {
+    boolean divides =
+        lower.input().plan().operator() instanceof Exchange
+            && upper.plan().estimate().rows()
+                > lower.input().plan().estimate().rows() / Batch.TARGET_ROWS;
+    return divides ? new BucketingOperator(context, input(lower)) : input(lower);
+  }
 
-private BatchOperator operator(NumberedPlanNode node) {
+  private BatchOperator operator(NumberedPlanNode node) {
     return switch (node.plan().operator()) {
       case TableScan scan ->
           combine(node, leaves.files(context, node, scan.scan(), filters.scanFiltersOf(node)));

@@ -2,7 +2,6 @@ package io.stowage.execution.aggregate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stowage.execution.spill.BucketingOperator;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.RandomVectors;
 import io.stowage.execution.operator.BatchOperator;
@@ -11,6 +10,7 @@ import io.stowage.execution.rowwise.ExpandOperator;
 import io.stowage.execution.rowwise.ProjectOperator;
 import io.stowage.execution.sample.TestOperatorStreams;
 import io.stowage.execution.sample.TestTaskContext;
+import io.stowage.execution.spill.BucketingOperator;
 import io.stowage.model.expr.AggregateCall;
 import io.stowage.model.expr.AggregateFunction;
 import io.stowage.model.expr.Column;
@@ -80,7 +80,10 @@ class DistinctAggregateFusionTest {
       BatchOperator input =
           sorted
               ? TestOperatorStreams.source(samples, columns, rows)
-              : samples.below(3) == 0 ? new BucketingOperator(context, TestOperatorStreams.source(samples, columns, rows)) : TestOperatorStreams.inBuckets(samples, columns, rows);
+              : samples.below(3) == 0
+                  ? new BucketingOperator(
+                      context, TestOperatorStreams.source(samples, columns, rows))
+                  : TestOperatorStreams.inBuckets(samples, columns, rows);
       BatchOperator fused =
           DistinctAggregateFusion.of(upper, lower)
               .orElseThrow()

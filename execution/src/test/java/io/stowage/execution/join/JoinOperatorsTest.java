@@ -2,15 +2,15 @@ package io.stowage.execution.join;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stowage.model.plan.Join;
-import io.stowage.model.expr.SortKey;
 import io.stowage.columns.vector.RandomVectors;
 import io.stowage.execution.memory.MemoryPool;
 import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.operator.TaskContext;
 import io.stowage.execution.sample.TestOperatorStreams;
 import io.stowage.execution.sample.TestTaskContext;
+import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.HashJoin;
+import io.stowage.model.plan.Join;
 import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.JoinSide;
 import io.stowage.model.plan.MergeJoin;
@@ -63,8 +63,15 @@ class JoinOperatorsTest {
     boolean keepOrder = !job.join().kind().tracksMatchesOf(build);
     try (TestTaskContext scratch = new TestTaskContext(samples.pick(List.of(2000L, 15_000L)))) {
       Join plan = job.join();
-Join sortedKeyLast = new Join(plan.kind(), plan.keys().reversed(), plan.residual(), plan.output());
-BatchOperator join = HashJoinOperator.ofProbeInOrder(scratch.context(), new HashJoin(sortedKeyLast, build), List.of(job.source(samples, JoinSide.LEFT), job.source(samples, JoinSide.RIGHT)), List.of(new SortKey(plan.keysOn(build.other()).getFirst(), direction.getFirst())), keepOrder);
+      Join sortedKeyLast =
+          new Join(plan.kind(), plan.keys().reversed(), plan.residual(), plan.output());
+      BatchOperator join =
+          HashJoinOperator.ofProbeInOrder(
+              scratch.context(),
+              new HashJoin(sortedKeyLast, build),
+              List.of(job.source(samples, JoinSide.LEFT), job.source(samples, JoinSide.RIGHT)),
+              List.of(new SortKey(plan.keysOn(build.other()).getFirst(), direction.getFirst())),
+              keepOrder);
       check(job, TestOperatorStreams.rows(join), build.other(), keepOrder);
     }
   }

@@ -2,7 +2,6 @@ package io.stowage.execution.join;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stowage.model.expr.SortKey;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.execution.operator.BatchOperator;
@@ -13,6 +12,7 @@ import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.HashJoin;
 import io.stowage.model.plan.Join;
 import io.stowage.model.plan.JoinKind;
@@ -67,7 +67,13 @@ class LargeJoinTest {
       BatchOperator left = TestOperatorStreams.series(LEFT, ROWS, i -> i, i -> i);
       BatchOperator right =
           TestOperatorStreams.series(RIGHT, ROWS, i -> i * 432_631 % ROWS, i -> i * 432_631 % ROWS);
-      BatchOperator join = HashJoinOperator.ofProbeInOrder(scratch.context(), new HashJoin(JOIN, JoinSide.RIGHT), List.of(left, right), List.of(SortKey.ascending(LEFT.getFirst())), true);
+      BatchOperator join =
+          HashJoinOperator.ofProbeInOrder(
+              scratch.context(),
+              new HashJoin(JOIN, JoinSide.RIGHT),
+              List.of(left, right),
+              List.of(SortKey.ascending(LEFT.getFirst())),
+              true);
 
       for (long[] column : read(join)) {
         assertThat(Arrays.mismatch(column, LongStream.range(0, ROWS).toArray())).isNegative();

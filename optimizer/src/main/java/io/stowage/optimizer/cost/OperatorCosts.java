@@ -57,9 +57,8 @@ public final class OperatorCosts {
         + cacheMisses(2 * rows.rows(), rows.bytes() * segmentRows / rows.rows());
   }
 
-  /** Runs are merged by a radix sort, which takes little longer for many than for two. */
   public static double merge(OutputEstimate rows, double runs) {
-    return runs <= 1 ? 0 : rows.rows() * (COMPARISON + log2(runs)) + copy(rows);
+    return runs <= 1 ? 0 : rows.rows() * COMPARISON * log2(runs) + copy(rows);
   }
 
   public static double topN(OutputEstimate input, OutputEstimate kept) {

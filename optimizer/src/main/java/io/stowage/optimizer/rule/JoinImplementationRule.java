@@ -82,8 +82,14 @@ final class JoinImplementationRule {
     OutputEstimate probed = build.other().of(inputs).estimate();
     OutputEstimate rows = goal.group().estimate();
     // A probe that is sorted by a key is joined range by range, and never spills.
-boolean streams = !probeOrder.isEmpty() && join.join().keysOn(build.other()).contains(probeOrder.getFirst().column());
-double spill = costs.spill(built, build.of(coPartitioning.asked()), built.bytes() + (streams ? 0 : probed.bytes()));
+    boolean streams =
+        !probeOrder.isEmpty()
+            && join.join().keysOn(build.other()).contains(probeOrder.getFirst().column());
+    double spill =
+        costs.spill(
+            built,
+            build.of(coPartitioning.asked()),
+            built.bytes() + (streams ? 0 : probed.bytes()));
     // Each build row causes two cache misses: one to find its slot and one to copy it.
     double misses =
         costs.cacheMisses(

@@ -5,10 +5,10 @@ import java.util.List;
 /** Finds one kind of maintenance work, such as tables to compact or second layouts to build. */
 public interface MaintenanceJobGenerator {
   /**
-   * The jobs that are worth running now, which are run one at a time in this order. It is called
-   * again when they have ended, or after a short pause if there were none. A job may be skipped or
-   * fail, and the work may pass to another coordinator, so each call must start from the catalog's
-   * current state.
+   * The jobs that are worth running now, which are started in this order. It is called again when
+   * they have ended, or after a short pause if there were none. A job may be skipped or fail, and
+   * the work may pass to another coordinator, so each call must start from the catalog's current
+   * state.
    */
   List<MaintenanceJob> plan();
 

@@ -30,9 +30,9 @@ class RpcClientConnectionTest {
   }
 
   @Test
-  void isClosedSoonIfItIsIdleAndItsNodeHasTooMany() {
+  void isClosedAfterFourIdleMinutesIfItsNodeHasTooMany() {
     surplus = true;
-    staySilent(1);
+    staySilent(23);
     assertThat(channel.isOpen()).isTrue();
 
     staySilent(1);

@@ -54,6 +54,9 @@ class Values(Sequence):
             f'SELECT sum(n * id) FROM (SELECT id, rank() OVER (PARTITION BY {key} ORDER BY f DESC) AS n FROM vt) w',
             f"SELECT count(*), sum(id) FROM vt WHERE f {random.choice(['=', '>', '<=', '<>'])} '{random.choice(DOUBLES)}'",
             f'SELECT sum(1000000 / (id - {random.randrange(1, 4000)})) FROM vt', f'SELECT max(id * {2 ** 63 // random.randrange(1500, 4000)}) FROM vt',
+            'SELECT id % 9, array_agg(t ORDER BY t)::text, jsonb_agg(DISTINCT t)::text FROM vt GROUP BY 1',
+            "SELECT part, n, count(*) FROM vt, unnest(string_to_array(t, ' ')) WITH ORDINALITY u (part, n) GROUP BY 1, 2",
+            'WITH RECURSIVE r (id) AS (SELECT id FROM vt WHERE id % 97 = 0 UNION SELECT vt.id FROM vt JOIN r ON vt.id = r.id / 3) TABLE r',
             'COPY (SELECT * FROM vt WHERE id > 1400) TO STDOUT', 'COPY (SELECT * FROM vt WHERE id > 1400) TO STDOUT (FORMAT csv)']
 
     def next_changes(self, random):

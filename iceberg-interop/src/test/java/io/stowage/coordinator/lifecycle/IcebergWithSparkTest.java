@@ -252,9 +252,7 @@ class IcebergWithSparkTest {
         INSERT INTO disk.db.evolved VALUES (5000000000, 'b2', 0.1, 12345678901234567890.12, NULL, 'c2')""");
     assertAgree("SELECT a, b, c, f, d FROM disk.db.evolved");
     assertAgree("SELECT a FROM disk.db.evolved WHERE c IS NULL AND d < 2");
-    assertThat(client.error("SELECT * FROM disk.db.evolved"))
-        .startsWith("0A000")
-        .contains("\"tags\"", "exclude =>");
+    assertThat(client.run("SELECT tags FROM disk.db.evolved ORDER BY a")).isEqualTo("{1}\nNULL");
     long first = disk.table("db.evolved").history().getFirst().snapshotId();
     String time =
         Instant.ofEpochMilli(disk.table("db.evolved").history().getFirst().timestampMillis())

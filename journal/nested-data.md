@@ -23,6 +23,24 @@ but it exchanges the arrays. So a join whose right side only unnests is stacked 
 Version 5 stored and hashed it so. Each step of a path used to make a String and a Jackson parser. Now Jackson checks a text once, with one parser for 32 KB of rows, and a stored jsonb not at all.
 Parts of checked text are found by counting brackets and quotes.
 
+## Measured
+`bench features --rows 4000000`, as the workers' processor time over DuckDB's. These are single runs on a machine with four times as many busy threads as cores, where a line could differ by half between runs.
+The target was 2. Before this work, the lines for JSON took 3 to 4.5.
+
+| Met | | Missed | |
+|---|---|---|---|
+| array_agg | 0.4 | jsonb path, from a text | 2.5 |
+| series of column | 1.0 | json path | 2.9 |
+| unnest | 1.2 | array element | 3.2 |
+| stored jsonb path | 1.2 | array any | 4.0 |
+| json three fields | 1.6 | scan parquet list | 4.1 |
+| array split and join | 1.7 | scan json lines | 5.6 |
+| jsonb build, jsonb elements | 1.8 | scan parquet field | 22.8 |
+| jsonb contains | 2.0 | (scan parquet, with nothing nested) | 3.4 |
+
+A JSON text is read twice, by Jackson (about 250 ns a row) and then to find its parts. A struct's number is written as JSON, found again and parsed.
+The cure for that is a scan that gives such a field as a typed column of its own, for which the planner must know the types of a struct's fields.
+
 ## What went wrong
 - Looking for the end of a JSON string eight bytes at a time took 108 ms where the plain loop took 39. The strings are too short.
 - `array_agg(id), array_agg(name)` without an ORDER BY would each have sorted their own values, and so paired ids with other rows' names. They now share one order.

@@ -30,14 +30,15 @@ final class SimulationWorkload {
           + " FROM entries e JOIN weights w ON e.k = w.k GROUP BY batch";
 
   /** The same answer, by way of a recursion of two rounds that collects the factors in an array. */
-private static final String DIGEST_IN_ROUNDS = """
+  private static final String DIGEST_IN_ROUNDS =
+"""
 WITH RECURSIVE factors AS (
   SELECT batch, k, ARRAY[v::bigint] AS vs FROM entries
   UNION ALL SELECT batch, k, vs || w.v::bigint FROM factors JOIN weights w USING (k) WHERE cardinality(vs) = 1)
 SELECT batch, count(*) AS n, CAST(sum(vs[1] * weight) AS BIGINT) AS total FROM factors, unnest(vs[2:]) weight GROUP BY batch
 """;
 
-private final SimulationEventLoop simulation;
+  private final SimulationEventLoop simulation;
   private final Set<Long> sent = new TreeSet<>();
   private final Set<Long> confirmed = new TreeSet<>();
   private final Set<Long> failed = new TreeSet<>();
@@ -54,7 +55,8 @@ private final SimulationEventLoop simulation;
   private final List<Integer> mix;
 
   private long increments;
-  private int names; private int reads;
+  private int names;
+  private int reads;
 
   SimulationWorkload(SimulationEventLoop simulation) {
     this.simulation = simulation;
@@ -96,7 +98,12 @@ private final SimulationEventLoop simulation;
     }
   }
 
-  void read(SimulatedSqlClient client) throws InterruptedException { query(client, DIGEST); if (++reads % 4 == 0) { query(client, DIGEST_IN_ROUNDS); } }
+  void read(SimulatedSqlClient client) throws InterruptedException {
+    query(client, DIGEST);
+    if (++reads % 4 == 0) {
+      query(client, DIGEST_IN_ROUNDS);
+    }
+  }
 
   /** Once every write has its outcome, the tables must be exactly what those outcomes say. */
   void verify(SimulatedSqlClient client) throws InterruptedException {

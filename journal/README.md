@@ -54,6 +54,7 @@ The entries also use these terms:
 - [Recursion](recursion.md). Each round is a checked plan of its own, over rows that stay where they were made.
 - [Keys](keys.md). The plan of a write checks them with ordinary operators, and the catalog publishes it only over the rows that it checked.
 - [Random values](random-values.md). A function of the job and of the row's identity, so that a repeated task gives the same rows.
+- [Functions in SQL](sql-functions.md). Stored as views, and inlined by the binder.
 - [Changing the type of a column](column-types.md). One job writes every row again, in the layout that the table had.
 - [Operators and memory](operators-and-memory.md). Operators pull batches, and spill when a reservation would exceed twice the memory that it leaves free.
 - [Bounded memory](bounded-memory.md). Batches, expressions and rows are limited in bytes, so that no statement can exhaust a worker.

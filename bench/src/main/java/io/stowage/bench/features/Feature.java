@@ -38,9 +38,13 @@ record Feature(String name, Statements stowage, Statements duckDb) {
 
   private static Statements statements(String form, String sql) {
     if (form.endsWith("change")) {
-String rows = "SELECT id, depot, price, code FROM parcels";
-return new Statements(form.equals("change") ? List.of("CREATE OR REPLACE TABLE changed AS " + rows)
-: List.of("CREATE OR REPLACE TABLE changed (id BIGINT PRIMARY KEY, depot INTEGER CHECK (depot >= 0), price NUMERIC(12, 2), code TEXT)", "INSERT INTO changed " + rows),
+      String rows = "SELECT id, depot, price, code FROM parcels";
+      return new Statements(
+          form.equals("change")
+              ? List.of("CREATE OR REPLACE TABLE changed AS " + rows)
+              : List.of(
+                  "CREATE OR REPLACE TABLE changed (id BIGINT PRIMARY KEY, depot INTEGER CHECK (depot >= 0), price NUMERIC(12, 2), code TEXT)",
+                  "INSERT INTO changed " + rows),
           sql,
           Optional.of("SELECT count(*), sum(id), sum(price), max(code) FROM changed"));
     }

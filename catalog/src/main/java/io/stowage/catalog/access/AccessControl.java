@@ -563,8 +563,12 @@ public final class AccessControl {
     Optional<String> closedSchema = closedSchema(user, required);
     String key = closedSchema.orElse(required.table());
     String name = nameOf(key);
+    boolean isFunction = name.endsWith(ObjectNames.FUNCTION_MARK);
     String object =
-        (ObjectNames.isSchema(name) ? ObjectKind.SCHEMA : ObjectKind.TABLE).describe(name);
+        (ObjectNames.isSchema(name)
+                ? ObjectKind.SCHEMA
+                : isFunction ? ObjectKind.FUNCTION : ObjectKind.TABLE)
+            .describe(name);
     return new StowageException(
         SqlState.INSUFFICIENT_PRIVILEGE,
         closedSchema.isEmpty() && required.right() == RequiredPrivilege.Right.OWNERSHIP
@@ -573,7 +577,9 @@ public final class AccessControl {
                 .formatted(
                     object,
                     ownerOf(key),
-                    closedSchema.isPresent() ? Privilege.USAGE : required.right()));
+                    closedSchema.isPresent()
+                        ? Privilege.USAGE
+                        : isFunction ? "EXECUTE" : required.right()));
   }
 
   private Set<TableGrant> grantsOn(String key) {

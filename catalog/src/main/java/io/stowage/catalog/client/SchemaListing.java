@@ -41,7 +41,17 @@ public final class SchemaListing {
   }
 
   public List<SchemaObject> views() {
-    return objects.values().stream().filter(object -> object.view().isPresent()).toList();
+    return defined(false);
+  }
+
+  public List<SchemaObject> functions() {
+    return defined(true);
+  }
+
+  private List<SchemaObject> defined(boolean functions) {
+    return objects.values().stream()
+        .filter(object -> object.view().filter(view -> view.isFunction() == functions).isPresent())
+        .toList();
   }
 
   /** The comments on an object, as {@link SchemaObject#comments} has them. */

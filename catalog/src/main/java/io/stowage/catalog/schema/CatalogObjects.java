@@ -70,7 +70,10 @@ public record CatalogObjects(
       return Optional.of(ObjectKind.TABLE);
     }
     return definitions.has(key)
-        ? Optional.of(view(key).isPresent() ? ObjectKind.VIEW : ObjectKind.SCHEMA)
+        ? Optional.of(
+            view(key)
+                .map(view -> view.isFunction() ? ObjectKind.FUNCTION : ObjectKind.VIEW)
+                .orElse(ObjectKind.SCHEMA))
         : Optional.empty();
   }
 

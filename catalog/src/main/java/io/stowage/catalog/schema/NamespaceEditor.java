@@ -102,6 +102,7 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
                 name ->
                     ObjectNames.isSchema(name) && !onSchemas && names.kindOf(name).isPresent()
                         ? names.membersOf(name).stream()
+                            .filter(member -> names.view(member).filter(View::isFunction).isEmpty())
                         : Stream.of(name))
             .toList();
     names.requireRoomToChange(user.name(), changed);

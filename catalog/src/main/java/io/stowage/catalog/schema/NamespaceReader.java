@@ -40,7 +40,8 @@ public record NamespaceReader(Namespace names) {
   /**
    * The keys of the tables that a statement needs, and the views that it needs.
    *
-   * @param closed the inputs of those views that the user may not read directly
+   * @param closed the inputs of those views that the user may not read directly, and likewise a
+   *     table whose keys she has checked
    * @param claimants for a superuser, who has taken the names that the statement uses. Anybody else
    *     can write to another user's table only if it was shared with him.
    * @param expected those of these names under which a superuser may expect his own table
@@ -97,7 +98,8 @@ public record NamespaceReader(Namespace names) {
       View view = toExpand.remove();
       for (View.Input input : view.inputs()) {
         add.accept(
-            ownerOf(view), new RequiredPrivilege(input.relation(), RequiredPrivilege.Right.SELECT));
+            view.isFunction() ? user : ownerOf(view),
+            new RequiredPrivilege(input.relation(), RequiredPrivilege.Right.SELECT));
       }
     }
     List<View> views = found.stream().flatMap(name -> names.view(name).stream()).toList();
@@ -115,9 +117,9 @@ public record NamespaceReader(Namespace names) {
     return new RequiredObjects(
         found.stream().map(names::keyOf).toList(),
         views,
-        views.stream()
-            .flatMap(view -> view.inputs().stream())
-            .map(View.Input::relation)
+        Stream.concat(
+                views.stream().flatMap(view -> view.inputs().stream()).map(View.Input::relation),
+                needs.stream().filter(this::readsKeys).map(RequiredPrivilege::table))
             .distinct()
             .filter(input -> !accessControl().mayRead(user, names.keyOf(input)))
             .toList(),
@@ -192,6 +194,7 @@ public record NamespaceReader(Namespace names) {
   /** Whether an input of a new view no longer has the columns that the view was bound to. */
   public boolean isStale(View view) {
     return names.objects().findsAllConflicts()
+        && !view.isFunction()
         && view.inputs().stream()
             .anyMatch(
                 input ->
@@ -287,6 +290,15 @@ public record NamespaceReader(Namespace names) {
       accessControl().requireRightToName(user, name);
     }
     accessControl().require(user, List.of(new RequiredPrivilege(names.keyOf(name), need.right())));
+  }
+
+  private boolean readsKeys(RequiredPrivilege need) {
+    return names
+        .objects()
+        .tables()
+        .table(names.keyOf(need.table()))
+        .filter(table -> !table.declaredKeys().isEmpty())
+        .isPresent();
   }
 
   private UserIdentity ownerOf(View view) {

@@ -1,7 +1,10 @@
 package io.stowage.catalog.schema;
 
 import io.stowage.catalog.access.CatalogUser;
+import io.stowage.catalog.access.TableGrant;
 import io.stowage.catalog.reply.SchemaObject;
+import io.stowage.model.access.BuiltInUsers;
+import io.stowage.model.access.Privilege;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -81,7 +84,9 @@ public final class SchemaCommandExecutor {
   private void createView(View view, boolean orReplace) {
     String name = view.name();
     boolean replaces = orReplace && names.kindOf(name).isPresent();
-    if (replaces) {
+    if (view.isFunction() && names.kindOf(name).isPresent()) {
+      requireReplaceable(view, orReplace);
+    } else if (replaces) {
       editor.requireOwned(name, ObjectKind.VIEW);
       requireSameFirstColumns(names.view(name).orElseThrow(), view);
       if (editor.withDependents(List.of(name), true).stream().anyMatch(view::reads)) {
@@ -107,7 +112,28 @@ public final class SchemaCommandExecutor {
     if (!replaces) {
       objects.accessControl().setOwner(key, actor.name());
       editor.noteNamed(name);
+      if (view.isFunction()) {
+        objects
+            .accessControl()
+            .addGrants(List.of(new TableGrant(key, BuiltInUsers.PUBLIC, Privilege.SELECT)));
+      }
     }
+  }
+
+  private void requireReplaceable(View function, boolean orReplace) {
+    String name = function.name();
+    editor.requireKind(name, ObjectKind.FUNCTION);
+    if (!names.view(name).orElseThrow().fields().equals(function.fields())) {
+      throw new StowageException(
+          SqlState.INVALID_FUNCTION_DEFINITION,
+          "function %s exists with other parameters or results, and a name has only one function; drop it, or choose another name"
+              .formatted(name));
+    }
+    if (!orReplace) {
+      throw new StowageException(
+          SqlState.DUPLICATE_FUNCTION, "function %s already exists".formatted(name));
+    }
+    editor.requireOwned(name, ObjectKind.FUNCTION);
   }
 
   /** Other views may read the old columns, so they must stay. */

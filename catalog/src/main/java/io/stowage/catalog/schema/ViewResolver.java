@@ -15,7 +15,9 @@ record ViewResolver(Namespace names) {
 
   /** The ids of what a view's inputs mean now. */
   List<ObjectDefinition.InputIds> idsOf(View view) {
-    return names.objects().hasIds() ? view.inputs().stream().map(this::idsOf).toList() : List.of();
+    return names.objects().hasIds() && !view.isFunction()
+        ? view.inputs().stream().map(this::idsOf).toList()
+        : List.of();
   }
 
   private ObjectDefinition.InputIds idsOf(View.Input input) {

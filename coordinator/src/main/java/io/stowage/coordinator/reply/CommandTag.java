@@ -33,7 +33,8 @@ public record CommandTag(String command, OptionalLong rows, Optional<String> not
       case SqlStatement.CopyToLocation _ -> counting("COPY", rows);
       case SqlStatement.CreateTable _ -> plain("CREATE TABLE");
       case SqlStatement.DropTable _ -> plain("DROP TABLE");
-      case SqlStatement.CreateView _ -> plain("CREATE VIEW");
+      case SqlStatement.CreateView create ->
+          plain(create.function().isPresent() ? "CREATE FUNCTION" : "CREATE VIEW");
       case SqlStatement.ChangeSchema change -> plain(commandOf(change.command()));
       case SqlStatement.Savepoint savepoint ->
           plain(

@@ -246,7 +246,7 @@ public record PlanningSnapshot(
     if (!closed.isEmpty()) {
       throw new StowageException(
           SqlState.INSUFFICIENT_PRIVILEGE,
-          "permission denied to see a plan that reads \"%s\" through a view; that takes SELECT on it"
+          "permission denied to see a plan that reads \"%s\" through a view or for a key; that takes SELECT on it"
               .formatted(closed.getFirst()));
     }
   }

@@ -21,6 +21,7 @@ import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.View;
 import io.stowage.sql.pgcatalog.DatabaseListing;
+import io.stowage.sql.pgcatalog.ListedFunction;
 import io.stowage.sql.pgcatalog.ListedRelation;
 import java.util.HashMap;
 import java.util.List;
@@ -75,6 +76,23 @@ public final class CatalogDatabaseListing implements DatabaseListing {
                 .filter(view -> visible.includes(view.name()))
                 .map(this::view))
         .flatMap(some -> some)
+        .toList();
+  }
+
+  @Override
+  public List<ListedFunction> functions() {
+    SystemTableVisibility visible = visibility.get();
+    return objects.get().functions().stream()
+        .filter(function -> visible.includes(function.name()))
+        .map(
+            function ->
+                new ListedFunction(
+                    function.id(),
+                    ObjectNames.schemaOf(function.name()),
+                    ObjectNames.localName(function.name()).replace(ObjectNames.FUNCTION_MARK, ""),
+                    function.owner(),
+                    function.view().orElseThrow().query(),
+                    objects.get().comment(function.name(), Optional.empty())))
         .toList();
   }
 

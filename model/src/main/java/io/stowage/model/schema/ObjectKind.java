@@ -8,7 +8,8 @@ import java.util.Locale;
 public enum ObjectKind {
   TABLE,
   VIEW,
-  SCHEMA;
+  SCHEMA,
+  FUNCTION;
 
   /** How a message calls an object of this kind, as in {@code schema "sales"}. */
   public String describe(String name) {
@@ -28,7 +29,11 @@ public enum ObjectKind {
 
   public StowageException missing(String name) {
     return new StowageException(
-        this == SCHEMA ? SqlState.INVALID_SCHEMA_NAME : SqlState.UNDEFINED_TABLE,
+        switch (this) {
+          case SCHEMA -> SqlState.INVALID_SCHEMA_NAME;
+          case FUNCTION -> SqlState.UNDEFINED_FUNCTION;
+          case TABLE, VIEW -> SqlState.UNDEFINED_TABLE;
+        },
         describe(name) + " does not exist");
   }
 }

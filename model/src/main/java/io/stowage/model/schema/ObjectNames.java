@@ -15,6 +15,7 @@ import java.util.stream.Stream;
  * sales.orders     one in the schema sales
  * pg_temp.batch    a temporary one, of the session that uses the name
  * sales.           the schema sales itself, which has an owner, grants and a comment too
+ * sales.net()      a function in it
  * </pre>
  *
  * No part of a name has a dot in it.
@@ -26,6 +27,9 @@ public final class ObjectNames {
 
   /** In a search path, the schema that has the user's name. */
   public static final String OWN_SCHEMA = "$user";
+
+  /** What ends the name of a function. */
+  public static final String FUNCTION_MARK = "()";
 
   private static final Pattern CAPITAL = Pattern.compile("[A-Z]");
 

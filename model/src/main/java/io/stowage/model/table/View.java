@@ -22,6 +22,9 @@ import java.util.stream.Stream;
  * @param timeZone the zone of the session that created it, in which its TIMESTAMPTZ literals are
  *     read
  * @param version changes when the view is replaced; never reused
+ * @param isFunction whether it is a function in SQL. Its text then starts at the function's name,
+ *     and its fields are its parameters and results. Its inputs are only names, as in PostgreSQL:
+ *     they list no columns, follow no renames, and are read with the caller's rights.
  */
 public record View(
     String name,
@@ -29,7 +32,18 @@ public record View(
     String timeZone,
     List<Field> fields,
     List<Input> inputs,
-    long version) {
+    long version,
+    boolean isFunction) {
+  public View(
+      String name,
+      String query,
+      String timeZone,
+      List<Field> fields,
+      List<Input> inputs,
+      long version) {
+    this(name, query, timeZone, fields, inputs, version, false);
+  }
+
   /**
    * A table or view that the query names.
    *
@@ -83,15 +97,15 @@ public record View(
   }
 
   public View named(String other) {
-    return new View(other, query, timeZone, fields, inputs, version);
+    return new View(other, query, timeZone, fields, inputs, version, isFunction);
   }
 
   public View withFields(List<Field> others) {
-    return new View(name, query, timeZone, others, inputs, version);
+    return new View(name, query, timeZone, others, inputs, version, isFunction);
   }
 
   public View atVersion(long other) {
-    return new View(name, query, timeZone, fields, inputs, other);
+    return new View(name, query, timeZone, fields, inputs, other, isFunction);
   }
 
   /** The present names of the columns of an input that the view's rows depend on. */
@@ -108,6 +122,6 @@ public record View(
   }
 
   public View withInputs(List<Input> others) {
-    return new View(name, query, timeZone, fields, others, version);
+    return new View(name, query, timeZone, fields, others, version, isFunction);
   }
 }

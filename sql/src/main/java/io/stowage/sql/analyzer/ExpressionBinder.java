@@ -117,7 +117,10 @@ record ExpressionBinder(StatementBindingContext context, NameScope scope) {
     return switch (token.kind()) {
       case NUMBER -> BoundExpression.of(LiteralTyping.number(token.value()));
       case STRING -> context.environment.readings().string(token, context.zoneOfView());
-      case PARAMETER -> context.environment.parameter(token);
+      case PARAMETER ->
+          context.isInFunction()
+              ? SqlFunctionBinder.parameter(token, scope)
+              : context.environment.parameter(token);
       case WORD ->
           token.is("null")
               ? BoundExpression.Untyped.NULL

@@ -10,6 +10,7 @@ import io.stowage.model.plan.JoinSide;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.Project.Assignment;
+import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.type.DataType;
 import io.stowage.sql.analyzer.FromClauseNamespace.VisibleColumn;
 import io.stowage.sql.lexer.SqlToken;
@@ -153,11 +154,21 @@ record FromClauseBinder(StatementBindingContext context, NameScope outer) {
               "ORDINALITY, or a list of types, for files",
               "use row_number(), or the option columns");
     }
+    if (readsFiles && context.isInFunction()) {
+      throw function.name().unsupported("reading files in a function", "make a table of them");
+    }
+    NameScope scope = lateralScope(before);
+    SqlToken name =
+        function
+            .name()
+            .synthetic(function.name().kind(), ObjectNames.localName(function.name().value()));
     BoundQuery query =
         readsFiles
-            ? new ExternalTableCallBinder(context, lateralScope(before)).bind(function)
-            : new RowFunctionCallBinder(context, lateralScope(before)).bind(function);
-    BoundFrom rows = aliased(query, Optional.of(function.name()), function.alias());
+            ? new ExternalTableCallBinder(context, scope).bind(function)
+            : SqlFunctionBinder.find(context, function.name())
+                .map(defined -> name.locateErrors(() -> defined.rows(function, scope)))
+                .orElseGet(() -> new RowFunctionCallBinder(context, scope).bind(function));
+    BoundFrom rows = aliased(query, Optional.of(name), function.alias());
     return readsFiles || query.fields().size() > 1 || !function.declared().isEmpty()
         ? rows
         : new BoundFrom(rows.plan(), rows.names().asScalar(), rows.order());

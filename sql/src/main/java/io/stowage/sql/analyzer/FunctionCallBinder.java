@@ -78,8 +78,11 @@ record FunctionCallBinder(ExpressionBinder expressions, ExpressionSyntax.Functio
 
   private BoundExpression scalar(String name) {
     Optional<BoundExpression> sessionValue = expressions.context().sessionValue(name);
+    Optional<SqlFunctionBinder> defined =
+        SqlFunctionBinder.find(expressions.context(), call.token());
     boolean returnsRows = RowFunctionResolver.exists(name);
-    if (!ScalarFunctionResolver.exists(name)
+    if (defined.isEmpty()
+        && !ScalarFunctionResolver.exists(name)
         && sessionValue.isEmpty()
         && !returnsRows
         && !name.equals(GROUPING)
@@ -94,6 +97,9 @@ record FunctionCallBinder(ExpressionBinder expressions, ExpressionSyntax.Functio
         || call.filter().isPresent()
         || call.withinGroup().isPresent()) {
       throw error(SqlState.UNDEFINED_FUNCTION, "there is no aggregate " + name);
+    }
+    if (defined.isPresent()) {
+      return defined.get().value(call.token(), call.arguments(), expressions);
     }
     if (RandomValuePlanner.isRandom(name) && call.arguments().isEmpty()) {
       return expressions.context().random.call(call.token(), expressions.scope());
@@ -194,6 +200,7 @@ record FunctionCallBinder(ExpressionBinder expressions, ExpressionSyntax.Functio
         expressions
             .scope()
             .outwards()
+            .filter(each -> !each.clause().name().equals(SqlFunctionBinder.CLAUSE))
             .filter(aggregates.or(each -> each.names().hasAnyOf(columns)))
             .findFirst()
             .orElse(expressions.scope());

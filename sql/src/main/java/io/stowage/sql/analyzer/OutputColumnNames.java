@@ -1,5 +1,6 @@
 package io.stowage.sql.analyzer;
 
+import io.stowage.model.schema.ObjectNames;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.pgtype.PgBaseType;
 import io.stowage.sql.syntax.ExpressionSyntax;
@@ -26,7 +27,7 @@ public final class OutputColumnNames {
   private static Optional<String> given(ExpressionSyntax value) {
     return switch (value) {
       case ExpressionSyntax.ColumnName column -> Optional.of(column.parts().getLast().value());
-      case ExpressionSyntax.FunctionCall call -> Optional.of(call.name());
+      case ExpressionSyntax.FunctionCall call -> Optional.of(ObjectNames.localName(call.name()));
       case ExpressionSyntax.Exists _ -> Optional.of("exists");
       case ExpressionSyntax.Cast cast -> given(cast.operand());
       case ExpressionSyntax.TryCast cast -> given(cast.operand());

@@ -32,10 +32,12 @@ import java.util.Optional;
  * reuses the layouts of the tables below it as in any subquery.
  */
 record RelationBinder(StatementBindingContext context) {
-  private static final int MOST_NESTED_VIEWS = 64;
+  static final int MOST_NESTED_VIEWS = 64;
 
   BoundQuery bind(List<SqlToken> name) {
-    return viewInput(name).map(this::asKnownTo).orElseGet(() -> bind(CanonicalTableName.of(name)));
+    return viewInput(name)
+        .map(input -> context.isInFunction() ? bind(input.relation()) : asKnownTo(input))
+        .orElseGet(() -> bind(CanonicalTableName.of(name)));
   }
 
   /** The schema that may stand before this name where it qualifies a column. */
@@ -83,6 +85,7 @@ record RelationBinder(StatementBindingContext context) {
     TableLookup tables = context.environment.tables();
     return tables
         .findView(relation)
+        .filter(view -> !view.isFunction())
         .map(this::expand)
         .orElseGet(() -> scan(tables.getNamedInSql(relation)));
   }

@@ -75,6 +75,10 @@ final class StatementBindingContext {
         : environment.sessionValue(function);
   }
 
+  boolean isInFunction() {
+    return !expanding.isEmpty() && expanding.getFirst().isFunction();
+  }
+
   /** The zone in which the view that is being bound was created; empty outside views. */
   Optional<SqlTimeZone> zoneOfView() {
     return Optional.ofNullable(expanding.peek())

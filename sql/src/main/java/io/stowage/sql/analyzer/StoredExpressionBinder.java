@@ -1,5 +1,6 @@
 package io.stowage.sql.analyzer;
 
+import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.table.Field;
@@ -61,7 +62,13 @@ record StoredExpressionBinder(StatementBindingContext context) {
           .bind(ParsedExpression.parse(TokenCursor.of(sql).takeUntil(_ -> false)).tree());
     } catch (SqlTextException e) {
       // The error's position is not in the text that the client sent.
-      throw new StowageException(e.state(), "in %s: %s".formatted(sql, e.getMessage()), e);
+      throw new StowageException(
+          e.state(),
+          "in %s: %s".formatted(sql, e.getMessage())
+              + (e.state() == SqlState.UNDEFINED_FUNCTION
+                  ? "; a table can use only built-in functions"
+                  : ""),
+          e);
     }
   }
 }

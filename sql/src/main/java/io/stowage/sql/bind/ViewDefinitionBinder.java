@@ -3,6 +3,7 @@ package io.stowage.sql.bind;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
+import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
@@ -12,6 +13,10 @@ import io.stowage.model.table.Field;
 import io.stowage.model.table.View;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.SqlTimeZone;
+import io.stowage.sql.analyzer.BindingEnvironment;
+import io.stowage.sql.analyzer.SqlFunctionBinder;
+import io.stowage.sql.lexer.TokenCursor;
+import io.stowage.sql.parser.FunctionDeclaration;
 import io.stowage.sql.rewrite.PlanNormalizer;
 import io.stowage.sql.statement.LazilyParsedQuery;
 import io.stowage.sql.statement.SqlStatement;
@@ -28,21 +33,15 @@ public record ViewDefinitionBinder(StatementBinder binder) {
   private static final int MOST_CHARS = 1 << 20;
 
   public View bind(SqlStatement.CreateView create) {
+    if (create.function().isPresent()) {
+      return function(create, create.function().get());
+    }
     LazilyParsedQuery query = create.query();
     var select = new SqlStatement.Select(create.text(), query);
     LogicalQuery plan = binder.bind(select);
     // Normalization drops what the present user and time make needless, which a reader may need.
     LogicalQuery unfolded = PlanNormalizer.withoutUnusedColumns(binder.plan(select, List.of()));
-    requireStorable(create);
-    if (plan.nodes()
-        .anyMatch(
-            node ->
-                node.operator() instanceof Scan scan
-                    && binder.tables().get(scan.table()).isExternal())) {
-      throw new StowageException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "a view cannot read files outside the cluster; make a table of them");
-    }
+    requireStorable(create, plan.nodes());
     List<Field> result = ((ResultSink) plan.root().operator()).fields();
     List<String> names =
         SinkOperatorBuilder.names(create.columns(), result.stream().map(Field::name).toList());
@@ -99,7 +98,35 @@ public record ViewDefinitionBinder(StatementBinder binder) {
     return fields.stream().map(Field::type).toList();
   }
 
-  private static void requireStorable(SqlStatement.CreateView create) {
+  private View function(SqlStatement.CreateView create, FunctionDeclaration declared) {
+    TokenCursor statement = TokenCursor.of(create.text());
+    var _ = statement.takeUntil(token -> token.is("function"));
+    View function =
+        new View(
+            create.view(),
+            create.text().substring(statement.peek(1).start()),
+            SqlTimeZone.current().name(),
+            declared.signature(),
+            declared.references().entrySet().stream()
+                .map(name -> new View.Input(name.getKey(), name.getValue(), List.of()))
+                .toList(),
+            0,
+            true);
+    SqlFunctionBinder.check(
+        function, new BindingEnvironment(binder.tables(), List.of(), binder.now(), binder.user()));
+    requireStorable(create, Stream.empty());
+    return function;
+  }
+
+  private void requireStorable(SqlStatement.CreateView create, Stream<LogicalPlan> nodes) {
+    if (nodes.anyMatch(
+        node ->
+            node.operator() instanceof Scan scan
+                && binder.tables().get(scan.table()).isExternal())) {
+      throw new StowageException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "a view cannot read files outside the cluster; make a table of them");
+    }
     if (create.reads().stream().anyMatch(PastTableName::isOne)) {
       throw new StowageException(
           SqlState.FEATURE_NOT_SUPPORTED,
@@ -112,6 +139,7 @@ public record ViewDefinitionBinder(StatementBinder binder) {
               .formatted(MOST_CHARS));
     }
     if (!ObjectNames.isTemporary(create.view())
+        && create.function().isEmpty()
         && create.reads().stream().anyMatch(ObjectNames::isTemporary)) {
       throw new StowageException(
           SqlState.INVALID_TABLE_DEFINITION,

@@ -1,5 +1,6 @@
 package io.stowage.sql.lexer;
 
+import com.google.common.base.Splitter;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.ObjectNames;
@@ -7,6 +8,7 @@ import io.stowage.model.schema.PastTableName;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Gives the one name under which the catalog knows a table or a view, however it was written.
@@ -25,6 +27,26 @@ public final class CanonicalTableName {
     return parts.getFirst().kind() == SqlToken.Kind.STRING
         ? parts.getFirst().value()
         : of(parts, NameResolution::existing);
+  }
+
+  /** The parts of a function's name, so marked that no table has that name. */
+  public static List<SqlToken> asFunction(List<SqlToken> parts) {
+    SqlToken last = parts.getLast();
+    return Stream.concat(
+            parts.stream().limit(parts.size() - 1L),
+            Stream.of(
+                last.synthetic(
+                    SqlToken.Kind.QUOTED_NAME, last.value() + ObjectNames.FUNCTION_MARK)))
+        .toList();
+  }
+
+  /** Likewise, for a call, whose one token has the whole name. */
+  public static List<SqlToken> asFunction(SqlToken call) {
+    return asFunction(
+        Splitter.on('.')
+            .splitToStream(call.value())
+            .map(part -> call.synthetic(SqlToken.Kind.QUOTED_NAME, part))
+            .toList());
   }
 
   /** The parts as they were written, joined by dots. */

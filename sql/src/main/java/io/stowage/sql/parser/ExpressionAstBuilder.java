@@ -7,6 +7,7 @@ import io.stowage.model.type.SortDirection;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.lexer.TypeNameParser;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.ArgumentContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.ArrayContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.AtTimeZoneContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.BetweenContext;
@@ -27,12 +28,12 @@ import io.stowage.sql.parser.grammar.QueryGrammarParser.ExpressionsContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.ExtractContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.FrameBoundContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.FrameContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.FunctionNameContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.InContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.InfixContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.IntervalContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.LabelContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.LikeContext;
-import io.stowage.sql.parser.grammar.QueryGrammarParser.NamedCallContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.NegationContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.NestedQueryContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.OperandContext;
@@ -71,6 +72,7 @@ import io.stowage.sql.syntax.QueryExpression;
 import io.stowage.sql.syntax.WindowSpecification;
 import io.stowage.sql.syntax.WindowSpecification.FrameBound;
 import io.stowage.sql.syntax.WindowSpecification.FrameClause;
+import io.stowage.sql.typing.BuiltInFunctions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -88,7 +90,8 @@ import org.jspecify.annotations.Nullable;
 record ExpressionAstBuilder(
     AntlrTokenAdapter tokens,
     SyntaxDepthLimit depth,
-    Function<QueryContext, QueryExpression> queries) {
+    Function<QueryContext, QueryExpression> queries,
+    Function<FunctionNameContext, SqlToken> functions) {
 
   private static final Map<String, String> OPPOSITES =
       Map.of("=", "<>", "<>", "=", "<", ">=", ">=", "<", ">", "<=", "<=", ">");
@@ -392,11 +395,7 @@ record ExpressionAstBuilder(
           SpecialCallSyntax.sessionValue(
               first,
               Optional.ofNullable(value.NUMBER()).map(places -> tokens.at(places.getSymbol())));
-      case NamedCallContext call ->
-          SpecialCallSyntax.withNames(
-              tokens.last(call.functionName()),
-              call.name().stream().map(tokens::first).toList(),
-              all(call.expression()));
+
       case ExtractContext extract ->
           FunctionCall.scalar(
               first,
@@ -418,7 +417,26 @@ record ExpressionAstBuilder(
   }
 
   private ExpressionSyntax call(CallContext call) {
-    SqlToken name = tokens.last(call.functionName());
+    SqlToken name = functions.apply(call.functionName());
+    List<ExpressionSyntax> arguments = new ArrayList<>();
+    List<ArgumentContext> written =
+        call.arguments() == null ? List.of() : call.arguments().argument();
+    boolean isBuiltIn = BuiltInFunctions.exists(name.value());
+    for (ArgumentContext argument : written) {
+      ExpressionSyntax value = of(argument.expression());
+      arguments.add(
+          isBuiltIn || argument.getChildCount() == 1
+              ? value
+              : new ExpressionSyntax.Operation(
+                  tokens.first(argument), FunctionCall.NAMED, List.of(value)));
+    }
+    if (isBuiltIn && written.stream().anyMatch(argument -> argument.getChildCount() > 1)) {
+      if (written.stream().anyMatch(argument -> argument.getChildCount() == 1)) {
+        throw name.unsupported("naming only some of these arguments", "name them all");
+      }
+      return SpecialCallSyntax.withNames(
+          name, written.stream().map(tokens::first).toList(), arguments);
+    }
     Optional<WindowSpecification> named =
         Optional.ofNullable(call.name())
             .map(tokens::first)
@@ -429,7 +447,7 @@ record ExpressionAstBuilder(
     return new FunctionCall(
         name,
         call.qualifiedName() == null
-            ? list(call.expressions())
+            ? List.copyOf(arguments)
             : List.of(new ExpressionSyntax.WholeRow(parts(call.qualifiedName()))),
         call.star != null,
         call.quantifier() != null && tokens.first(call.quantifier()).is("distinct"),

@@ -2,6 +2,7 @@ package io.stowage.sql.parser;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.plan.JoinKind;
+import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.PastTableName;
 import io.stowage.model.table.Field;
 import io.stowage.sql.lexer.AsOfClause;
@@ -11,8 +12,10 @@ import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.AliasContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.AllColumnsContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.ArgumentContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.DerivedSourceContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.FromItemContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.FunctionNameContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.FunctionSourceContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.JoinContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.LimitContext;
@@ -42,6 +45,7 @@ import io.stowage.sql.syntax.QueryBody.SetOperation;
 import io.stowage.sql.syntax.QueryExpression;
 import io.stowage.sql.syntax.QueryExpression.WithQuery;
 import io.stowage.sql.syntax.SelectItem;
+import io.stowage.sql.typing.BuiltInFunctions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -67,7 +71,7 @@ final class QueryAstBuilder {
   QueryAstBuilder(AntlrTokenAdapter tokens, boolean isStored) {
     this.tokens = tokens;
     this.isStored = isStored;
-    this.expressions = new ExpressionAstBuilder(tokens, depth, this::query);
+    this.expressions = new ExpressionAstBuilder(tokens, depth, this::query, this::functionName);
   }
 
   ExpressionAstBuilder expressions() {
@@ -298,7 +302,8 @@ final class QueryAstBuilder {
   private FromClauseItem function(FunctionSourceContext call) {
     List<ExpressionSyntax> arguments = new ArrayList<>();
     List<FromClauseItem.NamedArgument> options = new ArrayList<>();
-    for (var argument : call.sourceArgument()) {
+    for (var argument :
+        call.arguments() == null ? List.<ArgumentContext>of() : call.arguments().argument()) {
       SqlToken function = tokens.last(call.functionName());
       if (argument.getChildCount() == 1) {
         FileFunctionArguments.checkUnnamed(function, arguments.size(), tokens.of(argument));
@@ -313,7 +318,7 @@ final class QueryAstBuilder {
       }
     }
     return new FromClauseItem.TableFunction(
-        tokens.last(call.functionName()),
+        functionName(call.functionName()),
         List.copyOf(arguments),
         List.copyOf(options),
         call.typedAlias() == null ? alias(call.alias()) : aliasOf(call.typedAlias()),
@@ -352,6 +357,24 @@ final class QueryAstBuilder {
     return new FromClauseItem.NamedTable(
         CanonicalTableName.standingFor(past, written.getFirst()),
         alias(source.alias()).or(() -> Optional.of(new Alias(written.getLast(), List.of()))));
+  }
+
+  /** One token for the whole name. It is noted like a table's, unless it is built in. */
+  private SqlToken functionName(FunctionNameContext written) {
+    SqlToken last = tokens.last(written);
+    String schema = written.label() == null ? "" : tokens.first(written).value();
+    if (ObjectNames.isProvidedBySystem(schema + ".")) {
+      return last;
+    }
+    SqlToken name =
+        schema.isEmpty()
+            ? last
+            : last.synthetic(SqlToken.Kind.QUOTED_NAME, schema + "." + last.value());
+    if (!BuiltInFunctions.exists(name.value())) {
+      List<SqlToken> parts = CanonicalTableName.asFunction(name);
+      tables.put(CanonicalTableName.spelling(parts), CanonicalTableName.of(parts));
+    }
+    return name;
   }
 
   private FromClauseItem named(QualifiedNameContext written, @Nullable AliasContext alias) {

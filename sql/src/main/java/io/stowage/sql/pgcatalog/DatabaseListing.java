@@ -11,6 +11,9 @@ public interface DatabaseListing {
   /** The tables and views that the user owns or has a privilege on. */
   List<ListedRelation> relations();
 
+  /** The functions that the user may execute. */
+  List<ListedFunction> functions();
+
   List<ListedSchema> schemas();
 
   List<ListedUser> users();

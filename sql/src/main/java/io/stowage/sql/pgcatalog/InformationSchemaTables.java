@@ -21,6 +21,7 @@ record InformationSchemaTables(PgObjectDirectory objects) {
     return switch (table) {
       case "schemata" -> schemata();
       case "tables" -> tables();
+      case "routines" -> ListedFunction.routines(objects);
       case "views" -> views();
       case "columns" -> columns();
       case "table_privileges" -> privileges(true);

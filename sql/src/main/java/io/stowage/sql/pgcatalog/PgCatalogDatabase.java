@@ -4,6 +4,7 @@ import com.google.common.base.Splitter;
 import com.google.common.base.Suppliers;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.Field;
 import io.stowage.sql.interpreter.VirtualDatabase;
 import io.stowage.sql.interpreter.VirtualFunction;
@@ -51,8 +52,10 @@ public final class PgCatalogDatabase implements VirtualDatabase {
    * all but calls one of these functions.
    */
   public static boolean answers(LazilyParsedQuery query) {
-    if (!query.tables().isEmpty()) {
-      return query.tables().stream().allMatch(PgCatalogDatabase::hasRelation);
+    List<String> tables =
+        query.tables().stream().filter(name -> !isOwnCall(ObjectNames.localName(name))).toList();
+    if (!tables.isEmpty()) {
+      return tables.stream().allMatch(PgCatalogDatabase::hasRelation);
     }
     List<SqlToken> tokens = query.tokens();
     boolean needsJob = tokens.stream().anyMatch(token -> token.is("from") || token.is("interval"));
@@ -81,6 +84,11 @@ public final class PgCatalogDatabase implements VirtualDatabase {
                 relation.columns().stream()
                     .map(column -> new Field(column.name(), column.type().dataType()))
                     .toList());
+  }
+
+  private static boolean isOwnCall(String name) {
+    return name.endsWith(ObjectNames.FUNCTION_MARK)
+        && hasFunction(name.replace(ObjectNames.FUNCTION_MARK, ""));
   }
 
   private static boolean hasFunction(String name) {

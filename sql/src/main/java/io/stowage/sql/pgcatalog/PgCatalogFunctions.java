@@ -64,6 +64,10 @@ final class PgCatalogFunctions {
       return objects.constraints().withOid(whole(0));
     }
 
+    Optional<ListedFunction> function() {
+      return objects.functions().withOid(whole(0));
+    }
+
     CatalogSession session() {
       return objects.session();
     }
@@ -79,8 +83,7 @@ final class PgCatalogFunctions {
     for (String name :
         SqlToken.words(
             "pg_get_triggerdef pg_get_ruledef pg_get_partkeydef"
-                + " pg_get_serial_sequence pg_get_statisticsobjdef_columns pg_get_functiondef"
-                + " pg_get_function_result pg_get_function_arguments pg_get_function_identity_arguments"
+                + " pg_get_serial_sequence pg_get_statisticsobjdef_columns pg_get_function_sqlbody"
                 + " pg_tablespace_location shobj_description")) {
       anyArguments(name, TEXT, _ -> Value.NULL);
     }
@@ -133,7 +136,28 @@ final class PgCatalogFunctions {
         BOOL,
         List.of(OID),
         call -> PgType.withOid(call.whole(0)).map(_ -> true));
-    define("pg_function_is_visible", BOOL, List.of(OID), _ -> Value.NULL);
+    define(
+        "pg_function_is_visible",
+        BOOL,
+        List.of(OID),
+        call -> call.function().map(each -> call.objects().searchPath().contains(each.schema())));
+    define(
+        "pg_get_functiondef",
+        TEXT,
+        List.of(OID),
+        call -> call.function().map(ListedFunction::definition));
+    define(
+        "pg_get_function_result",
+        TEXT,
+        List.of(OID),
+        call -> call.function().map(each -> each.declared().resultType()));
+    for (String name : List.of("pg_get_function_arguments", "pg_get_function_identity_arguments")) {
+      define(
+          name,
+          TEXT,
+          List.of(OID),
+          call -> call.function().map(each -> each.declared().parameterList()));
+    }
     define("pg_relation_is_publishable", BOOL, List.of(REGCLASS), _ -> false);
     defineWithOption("pg_get_expr", TEXT, List.of(TEXT, OID), BOOL, call -> call.text(0));
     defineWithOption(
@@ -289,6 +313,7 @@ final class PgCatalogFunctions {
     String catalog = call.arguments().size() > 1 ? call.text(1) : "pg_class";
     return switch (catalog) {
       case "pg_class" -> call.relation().flatMap(relation -> relation.comment(0));
+      case "pg_proc" -> call.function().flatMap(ListedFunction::comment);
       case "pg_namespace" ->
           call.objects().schemas().withOid(call.whole(0)).flatMap(ListedSchema::comment);
       default -> Optional.empty();

@@ -34,6 +34,8 @@ record PgCatalogTables(PgObjectDirectory objects) {
       case "pg_depend" -> dependencies();
       case "pg_tables" -> listed(false, "table").with("hasindexes", ListedRelation::hasKey);
       case "pg_views" -> listed(true, "view").with("definition", ListedRelation::query);
+      case "pg_proc" -> ListedFunction.procedures(objects);
+      case "pg_language" -> one(ListedFunction.LANGUAGE_OID, "lanname", "sql");
       case "pg_roles" -> roles();
       case "pg_user" -> logins();
       case "pg_database" -> database();

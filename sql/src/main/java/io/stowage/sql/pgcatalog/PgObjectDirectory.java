@@ -39,6 +39,7 @@ final class PgObjectDirectory {
   private final Optional<CatalogSession> session;
   private final Supplier<ListedObjects<ListedRelation>> relations;
   private final Supplier<ListedObjects<ListedConstraint>> constraints;
+  private final Supplier<ListedObjects<ListedFunction>> functions;
   private final Supplier<ListedObjects<ListedSchema>> schemas;
   private final Supplier<ListedObjects<ListedUser>> users;
   private final Supplier<CatalogPrivileges> privileges;
@@ -65,6 +66,11 @@ final class PgObjectDirectory {
                     each -> each.name() + " " + each.id(),
                     ListedConstraint::oid));
     relations = Suppliers.memoize(() -> relationsOf(listed.get()));
+    functions =
+        Suppliers.memoize(
+            () ->
+                new ListedObjects<>(
+                    listing.functions().stream(), ListedFunction::name, ListedFunction::oid));
     schemas = Suppliers.memoize(() -> schemasOf(listing));
     users =
         Suppliers.memoize(
@@ -97,6 +103,10 @@ final class PgObjectDirectory {
 
   ListedObjects<ListedConstraint> constraints() {
     return constraints.get();
+  }
+
+  ListedObjects<ListedFunction> functions() {
+    return functions.get();
   }
 
   ListedObjects<ListedSchema> schemas() {

@@ -194,13 +194,28 @@ final class AccessCommandParser {
   private AccessCommand.Privileges privileges(String preposition) {
     SqlToken first = tokens.peek();
     boolean all = tokens.accept("all", "privileges") || tokens.accept("all");
-    List<Privilege> named = all ? List.of() : commaSeparated(this::privilege);
+    List<Privilege> named =
+        all
+            ? List.of()
+            : tokens.accept("execute")
+                ? List.of(Privilege.SELECT)
+                : commaSeparated(this::privilege);
     tokens.expect("on");
+    if (tokens.accept("all", "functions")) {
+      throw first.unsupported("ALL FUNCTIONS", "name them; everybody may execute a new function");
+    }
+    if (!all && first.is("execute") != isAtFunction()) {
+      throw first.error(SqlState.INVALID_GRANT_OPERATION, "functions, and only they, have EXECUTE");
+    }
     List<String> tables;
     List<Privilege> possible;
     if (tokens.accept("database", ObjectNames.DATABASE)) {
       tables = List.of(Privilege.DATABASE);
       possible = List.of(Privilege.CREATE);
+    } else if (isAtFunction()) {
+      tokens.take();
+      tables = commaSeparated(() -> TargetNameParser.function(tokens));
+      possible = List.of(Privilege.SELECT);
     } else if (tokens.accept("schema")) {
       tables = commaSeparated(() -> TargetNameParser.schema(tokens));
       possible = Privilege.ON_SCHEMA;
@@ -226,6 +241,12 @@ final class AccessCommandParser {
       throw tokens.peek().unsupported("WITH GRANT OPTION", "only owners and superusers grant");
     }
     return new AccessCommand.Privileges(all ? possible : named, tables, grantees);
+  }
+
+  private boolean isAtFunction() {
+    return tokens.peek().is("function")
+        && tokens.peek(1).isName()
+        && !tokens.peek(1).isOneOf(Set.of("to", "from"));
   }
 
   /** A table may be called location too. Its name is then followed by no other. */

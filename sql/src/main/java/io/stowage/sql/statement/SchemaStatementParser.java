@@ -1,12 +1,16 @@
 package io.stowage.sql.statement;
 
 import io.stowage.model.access.AccessCommand;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.ObjectKind;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.SchemaCommand;
 import io.stowage.sql.lexer.CanonicalTableName;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
+import io.stowage.sql.parser.FunctionDeclaration;
+import io.stowage.sql.typing.BuiltInFunctions;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -28,6 +32,31 @@ record SchemaStatementParser(TokenCursor tokens, String text) {
                 ? Optional.of(tokens.name().value())
                 : Optional.empty();
     return statement(new SchemaCommand.CreateSchema(name, ifNotExists, owner));
+  }
+
+  /** What follows CREATE FUNCTION. */
+  SqlStatement createFunction(boolean orReplace) {
+    FunctionDeclaration function = FunctionDeclaration.parse(tokens);
+    SqlToken own = function.name().getLast();
+    if (function.name().size() == 1 && BuiltInFunctions.exists(own.value())) {
+      throw own.error(
+          SqlState.DUPLICATE_FUNCTION,
+          "function %s is built in, and a name has only one function; choose another name"
+              .formatted(own.value()));
+    }
+    String name =
+        TargetNameParser.writable(
+            CanonicalTableName.of(
+                CanonicalTableName.asFunction(function.name()),
+                orReplace ? NameResolution::replacedView : NameResolution::created),
+            own);
+    return new SqlStatement.CreateView(
+        text,
+        name,
+        orReplace,
+        List.of(),
+        new LazilyParsedQuery(function.body()),
+        Optional.of(function));
   }
 
   /** What follows DROP. */
@@ -109,7 +138,10 @@ record SchemaStatementParser(TokenCursor tokens, String text) {
       return Optional.of(
           kind == ObjectKind.SCHEMA
               ? TargetNameParser.changeableSchema(tokens)
-              : ObjectNames.of(ObjectNames.schemaOf(name), CanonicalTableName.part(tokens.name())));
+              : ObjectNames.of(
+                  ObjectNames.schemaOf(name),
+                  CanonicalTableName.part(tokens.name())
+                      + (kind == ObjectKind.FUNCTION ? ObjectNames.FUNCTION_MARK : "")));
     }
     if (kind == ObjectKind.SCHEMA || !tokens.accept("set", "schema")) {
       return Optional.empty();
@@ -130,9 +162,11 @@ record SchemaStatementParser(TokenCursor tokens, String text) {
   }
 
   private String existing(ObjectKind kind) {
-    return kind == ObjectKind.SCHEMA
-        ? TargetNameParser.changeableSchema(tokens)
-        : StatementParser.target(tokens);
+    return switch (kind) {
+      case SCHEMA -> TargetNameParser.changeableSchema(tokens);
+      case FUNCTION -> TargetNameParser.function(tokens);
+      case TABLE, VIEW -> StatementParser.target(tokens);
+    };
   }
 
   private SqlStatement statement(SchemaCommand command) {

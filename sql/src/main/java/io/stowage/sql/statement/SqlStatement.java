@@ -10,6 +10,7 @@ import io.stowage.model.table.TableConstraint;
 import io.stowage.sql.lexer.IcebergTableReference;
 import io.stowage.sql.lexer.MaskedPassword;
 import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.parser.FunctionDeclaration;
 import io.stowage.sql.syntax.RowChangeSyntax;
 import java.util.List;
 import java.util.Optional;
@@ -193,9 +194,14 @@ public sealed interface SqlStatement {
   record DropTable(String text, String table, boolean ifExists, boolean cascade)
       implements SqlStatement {}
 
-  /** CREATE VIEW, in which {@code columns} rename the query's first columns. */
+  /** CREATE VIEW, in which {@code columns} rename the query's first columns, or CREATE FUNCTION. */
   record CreateView(
-      String text, String view, boolean orReplace, List<SqlToken> columns, LazilyParsedQuery query)
+      String text,
+      String view,
+      boolean orReplace,
+      List<SqlToken> columns,
+      LazilyParsedQuery query,
+      Optional<FunctionDeclaration> function)
       implements SqlStatement {}
 
   /** Any other statement that the catalog executes as a schema command. */
@@ -391,7 +397,11 @@ public sealed interface SqlStatement {
               .map(TableElements.Like::table)
               .collect(Collectors.toSet());
       case CopyToLocation copy -> copy.query().tables();
-      case CreateView create -> create.query().tables();
+      case CreateView create ->
+          create
+              .function()
+              .<Set<String>>map(function -> new TreeSet<>(function.references().values()))
+              .orElseGet(create.query()::tables);
       case ChangeSchema change -> change.command().reads().map(Set::of).orElse(Set.of());
       case Savepoint _ -> Set.of();
       case WriteToIceberg iceberg -> iceberg.write().reads();

@@ -70,12 +70,27 @@ public final class StatementParser {
   public static List<SqlStatement> parseLazily(TokenCursor script) {
     List<SqlStatement> statements = new ArrayList<>();
     do {
-      List<SqlToken> tokens = script.takeUntil(token -> token.is(";"));
+      boolean isAtomic = startsAtomicFunction(script);
+      List<SqlToken> tokens =
+          script.takeUntil(
+              token ->
+                  token.is(";")
+                      && !(isAtomic && script.peek(1).is("end") && !script.peek(-2).is(";")));
       if (tokens.size() > 1) {
         statements.add(new StatementParser(tokens).statement());
       }
     } while (script.accept(";"));
     return statements.isEmpty() ? List.of(new SqlStatement.Empty("")) : List.copyOf(statements);
+  }
+
+  /** Whether the next statement has BEGIN ATOMIC, and so goes on to an END after a semicolon. */
+  private static boolean startsAtomicFunction(TokenCursor script) {
+    return script.peek().is("create")
+        && IntStream.iterate(
+                0,
+                i -> script.peek(i).kind() != SqlToken.Kind.END && !script.peek(i).is(";"),
+                i -> i + 1)
+            .anyMatch(i -> script.peek(i).is("begin") && script.peek(i + 1).is("atomic"));
   }
 
   /**
@@ -199,7 +214,10 @@ public final class StatementParser {
               orReplace ? NameResolution::replacedView : NameResolution::created);
       List<SqlToken> columns = columns();
       tokens.expect("as");
-      return new SqlStatement.CreateView(text, view, orReplace, columns, query());
+      return new SqlStatement.CreateView(text, view, orReplace, columns, query(), Optional.empty());
+    }
+    if (!temporary && tokens.accept("function")) {
+      return new SchemaStatementParser(tokens, text).createFunction(orReplace);
     }
     if (!tokens.accept("table")) {
       SqlToken kind = tokens.name();

@@ -79,7 +79,16 @@ final class TargetNameParser {
     return schema(tokens);
   }
 
-  private static String writable(String name, SqlToken at) {
+  /** A name has only one function, so the types of its parameters are passed over. */
+  static String function(TokenCursor tokens) {
+    String name = existing(CanonicalTableName.asFunction(parts(tokens)));
+    if (tokens.peek().is("(")) {
+      var _ = tokens.takeParenthesized();
+    }
+    return name;
+  }
+
+  static String writable(String name, SqlToken at) {
     if (ObjectNames.isProvidedBySystem(name)) {
       throw at.error(SqlState.INSUFFICIENT_PRIVILEGE, "system tables can only be read");
     }

@@ -46,6 +46,9 @@ public sealed interface ExpressionSyntax {
       Optional<WindowSpecification> over,
       boolean ignoresNulls)
       implements ExpressionSyntax {
+    /** An argument {@code name => value} is an {@link Operation} of this, at the name's token. */
+    public static final String NAMED = "=>";
+
     public static FunctionCall scalar(SqlToken name, List<ExpressionSyntax> arguments) {
       return new FunctionCall(
           name,
@@ -59,8 +62,15 @@ public sealed interface ExpressionSyntax {
           false);
     }
 
+    /** It includes the schema, if one other than the system's was written. */
     public String name() {
       return token.value();
+    }
+
+    public static Optional<Operation> named(ExpressionSyntax argument) {
+      return argument instanceof Operation named && named.function().equals(NAMED)
+          ? Optional.of(named)
+          : Optional.empty();
     }
   }
 

@@ -88,7 +88,8 @@ public final class ScalarFunctionResolver {
     return apply(comparison, List.of(left, right)).value().equals(Literal.TRUE);
   }
 
-  static Expr foldIfConstant(Expr expr) {
+  /** Throws if the expression is too large. */
+  public static Expr foldIfConstant(Expr expr) {
     boolean constant = true;
     Deque<Expr> pending = new ArrayDeque<>(List.of(expr));
     for (int size = 0; !pending.isEmpty(); size++) {

@@ -104,8 +104,7 @@ joinKind : 'inner' | ('left' | 'right' | 'full') 'outer'? ;
 source
   : 'only'? qualifiedName pastPoint? alias?                                # namedSource
   | lateral='lateral'? subquery alias?                                     # derivedSource
-  | 'lateral'? functionName open
-    (sourceArgument (',' sourceArgument)*)? ')'
+  | 'lateral'? functionName open arguments? ')'
       ('with' ordinality='ordinality')? (typedAlias | alias)?              # functionSource
   | '(' fromItem ')' alias?                                                # nestedSource
   ;
@@ -114,7 +113,9 @@ typedAlias : ('as' label? | table=name) '(' typedName (',' typedName)* ')' ;
 
 typedName : name type ;
 
-sourceArgument : ((name | 'null') '=>')? expression ;
+arguments : argument (',' argument)* ;
+
+argument : ((name | 'null') '=>')? expression ;
 
 // FOR_PAST is a FOR before TIMESTAMP AS OF or VERSION AS OF. AsOfClause reads the rest.
 pastPoint : FOR_PAST . 'as' . operand ;
@@ -170,8 +171,7 @@ primary
   | qualifiedName                                                          # column
   | ('current_date' | 'current_timestamp' | 'localtime' | 'localtimestamp' | 'current_schema' | 'current_user'
     | 'session_user' | 'current_role' | 'current_catalog') ('(' NUMBER? ')')?  # sessionValue
-  | functionName '(' name '=>' expression (',' name '=>' expression)* ')'  # namedCall
-  | functionName open (star='*' | quantifier? (qualifiedName '.' '*' | expressions) sorted=orderBy?)?
+  | functionName open (star='*' | quantifier? (qualifiedName '.' '*' | arguments) sorted=orderBy?)?
     nullTreatment? ')' nullTreatment?
     ('within' 'group' '(' 'order' 'by' sortItem ')')?
     ('filter' '(' 'where' filter=expression ')')?
@@ -227,7 +227,7 @@ names : '(' name (',' name)* ')' ;
 
 qualifiedName : name ('.' label)* ;
 
-functionName : plainName | 'left' | 'right' | ('pg_catalog' | 'information_schema') '.' label ;
+functionName : plainName | 'left' | 'right' | plainName '.' label ;
 
 // Any word, even a reserved one.
 label : ~'*' ;

@@ -110,3 +110,8 @@ INSERT INTO u (took) VALUES ('24 hours');
 INSERT INTO u (x) VALUES ('-0');
 INSERT INTO u (x) VALUES ('NaN');
 INSERT INTO u (j) VALUES ('[1.0]');
+CREATE TABLE latest (id int PRIMARY KEY, v int);
+INSERT INTO latest VALUES (1, 5);
+INSERT INTO latest VALUES (1, 6), (1, 0) ON CONFLICT (id) DO UPDATE SET v = excluded.v WHERE latest.v < excluded.v;
+INSERT INTO latest VALUES (1, 0), (1, 6) ON CONFLICT (id) DO UPDATE SET v = excluded.v WHERE latest.v < excluded.v;
+DROP TABLE latest;

@@ -51,6 +51,7 @@ final class OnConflictBinder {
   private final List<Column> row;
   private final List<SortKey> order;
   private final List<TableConstraint> arbiters;
+  private Expr recursLater = Literal.FALSE;
 
   /** Rows of the table's fields. Their plan may have other columns too. */
   record ProposedRows(LogicalPlan plan, List<Column> row) {}
@@ -101,15 +102,8 @@ final class OnConflictBinder {
    */
   ProposedRows withoutConflicts() {
     LogicalPlan all = proposed().plan();
-    var identities = new RowIdentityPlanner(context);
-    var identified =
-        arbiters.size() > 1 || identities.isCheap(all)
-            ? identities.identify(all)
-            : new RowIdentityPlanner.Identified(all, List.of());
-    List<SortKey> sequence =
-        Stream.concat(order.stream(), identified.identity().stream().map(SortKey::ascending))
-            .toList();
-    LogicalPlanBuilder kept = new LogicalPlanBuilder(context.ids, identified.plan());
+    LogicalPlanBuilder kept = new LogicalPlanBuilder(context.ids, all);
+    List<SortKey> sequence = addSequence(kept);
     var checks = new ConstraintCheckPlanner(context, table, kept, row);
     for (TableConstraint arbiter : arbiters) {
       kept.filter(
@@ -190,6 +184,49 @@ final class OnConflictBinder {
             LogicalPlan.of(new Filter(wins), judged),
             later.plan()),
         united);
+  }
+
+  /** The proposed rows for a DO UPDATE with a WHERE, with the column {@link #recursLater}. */
+  ProposedRows markingRepeats() {
+    LogicalPlanBuilder plan = new LogicalPlanBuilder(context.ids, proposed().plan());
+    List<SortKey> sequence = addSequence(plan);
+    BoundKey key = BoundKey.of(context, arbiters.getFirst(), table.fields(), row);
+    WindowPlanner rivals = new WindowPlanner(plan, key.groups(plan), sequence);
+    Expr number = rivals.call("row_number", List.of(), WindowFrame.WHOLE).value();
+    Expr count = rivals.call("count", List.of(), WindowFrame.WHOLE).value();
+    rivals.finish();
+    recursLater =
+        plan.column(
+            Expr.and(
+                List.of(key.applies(), FunctionCall.predicate(ScalarFunction.LESS, number, count))),
+            "recurs");
+    return new ProposedRows(plan.build(), row);
+  }
+
+  /**
+   * As in PostgreSQL, a later row must not meet one that was written, even if WHERE leaves it out.
+   */
+  void refuseRepeats(LogicalPlanBuilder written) {
+    if (!recursLater.equals(Literal.FALSE)) {
+      new ConstraintCheckPlanner(context, table, written, row)
+          .refuseIf(
+              recursLater,
+              SqlState.CARDINALITY_VIOLATION,
+              Literal.text(
+                  "ON CONFLICT DO UPDATE cannot affect a row a second time; use DISTINCT ON"));
+    }
+  }
+
+  /** Adds the columns that give the order in which the rows are proposed. */
+  private List<SortKey> addSequence(LogicalPlanBuilder plan) {
+    var identities = new RowIdentityPlanner(context);
+    if (arbiters.size() <= 1 && !identities.isCheap(plan.build())) {
+      return order;
+    }
+    RowIdentityPlanner.Identified identified = identities.identify(plan.build());
+    plan.continueFrom(identified.plan());
+    return Stream.concat(order.stream(), identified.identity().stream().map(SortKey::ascending))
+        .toList();
   }
 
   private List<TableConstraint> findArbiters(RowChangeSyntax.Upsert upsert, SqlToken target) {

@@ -73,6 +73,7 @@ final class RowChangeBinder {
   private final List<TableConstraint> arbiters;
 
   private final List<Expr> proposedRow;
+  private final Optional<OnConflictBinder> upsert;
   private final IdentityHashMap<WhenClause, List<Expr>> newRows = new IdentityHashMap<>();
 
   RowChangeBinder(StatementBindingContext context, RowChangeSyntax change, Table table) {
@@ -85,13 +86,16 @@ final class RowChangeBinder {
     rowId = context.ids.fresh("row_id", DataType.BIGINT);
     oldRow = scan.columns();
     targetScan = LogicalPlan.of(scan.withRowIds(rowId));
-    Optional<OnConflictBinder> upsert =
-        change.upsert().map(_ -> new OnConflictBinder(context, change, table, outer));
+    upsert = change.upsert().map(_ -> new OnConflictBinder(context, change, table, outer));
     arbiters = upsert.map(OnConflictBinder::arbiters).orElse(List.of());
     FromClauseBinder from = new FromClauseBinder(context, outer);
     source =
         upsert
-            .map(binder -> change.deletesRows() ? binder.proposed() : binder.withoutConflicts())
+            .map(
+                binder ->
+                    !change.deletesRows()
+                        ? binder.withoutConflicts()
+                        : actsOnAll(true) ? binder.proposed() : binder.markingRepeats())
             .map(
                 rows ->
                     BoundQuery.of(
@@ -237,6 +241,7 @@ final class RowChangeBinder {
     if (!actsOnAll(true) || (change.has(Action.INSERT) && !actsOnAll(false))) {
       plan.filter(List.of(ConditionalFunctionResolver.isNotNull(chosen)));
     }
+    upsert.ifPresent(binder -> binder.refuseRepeats(plan));
     if (!change.writesRows()) {
       return List.of();
     }

@@ -36,6 +36,7 @@ import io.stowage.sql.typing.RowFunctionResolver;
 import io.stowage.sql.typing.ScalarFunctionResolver;
 import io.stowage.sql.typing.TypeCoercion;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -409,7 +410,7 @@ public final class SqlFunctionBinder {
             FromClauseNamespace.of(
                 Optional.of(declared.name().getLast()),
                 names,
-                Stream.concat(arguments.stream(), arguments.stream()).toList()),
+                Collections.nCopies(2, arguments).stream().flatMap(List::stream).toList()),
             ClauseContext.plain(CLAUSE));
   }
 

@@ -46,6 +46,7 @@ import io.stowage.sql.syntax.QueryExpression;
 import io.stowage.sql.syntax.QueryExpression.WithQuery;
 import io.stowage.sql.syntax.SelectItem;
 import io.stowage.sql.typing.BuiltInFunctions;
+import io.stowage.sql.typing.ScalarFunctionResolver;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -362,6 +363,9 @@ final class QueryAstBuilder {
   /** One token for the whole name. It is noted like a table's, unless it is built in. */
   private SqlToken functionName(FunctionNameContext written) {
     SqlToken last = tokens.last(written);
+    if (last.value().contains(".")) {
+      throw ScalarFunctionResolver.missing(last);
+    }
     String schema = written.label() == null ? "" : tokens.first(written).value();
     if (ObjectNames.isProvidedBySystem(schema + ".")) {
       return last;

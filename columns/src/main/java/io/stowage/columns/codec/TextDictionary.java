@@ -54,7 +54,7 @@ public final class TextDictionary {
    */
   public int encode(TextVector text, int from, int to, int[] codes, int at) {
     int[] given = text.codes();
-    boolean translating = given != null && translates(text);
+    boolean translating = given != null && from < to && translates(text);
     for (int row = from; ; row++) {
       row =
           translating
@@ -118,7 +118,10 @@ public final class TextDictionary {
     if (translated != null && translated.refersTo(text.entries())) {
       return true;
     }
-    if (text.entries().count() > (long) MOST_ENTRIES_PER_ROW * text.size()) {
+    int entries = text.entries().count();
+    // Rows that were gathered from flat text may each have an entry of their own.
+    boolean quickerByRow = entries > text.size() / 2 && !text.entries().isDistinct() && text.length(0) < FastTextHash.SHORT;
+    if (quickerByRow || entries > (long) MOST_ENTRIES_PER_ROW * text.size()) {
       return false;
     }
     translated = new WeakReference<>(text.entries());

@@ -71,7 +71,10 @@ final class PartitionKeySampler {
   private void thin() {
     stride *= 2;
     kept = pick(Math.ceilDiv(kept.size(), 2), i -> 2 * i);
-    keptBytes = kept.stream().mapToLong(SampledKey::bytes).sum();
+    keptBytes = 0;
+ for (SampledKey key : kept) {
+ keptBytes += key.bytes();
+ }
   }
 
   private static Value prefixOf(TextVector text, int row, DataType type) {

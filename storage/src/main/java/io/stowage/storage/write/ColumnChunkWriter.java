@@ -45,7 +45,7 @@ final class ColumnChunkWriter {
     this.type = type;
     this.level = level;
     this.statistics = statistics;
-    this.pending = new PendingPage(type);
+    this.pending = new PendingPage(type, level);
   }
 
   PendingPage pending() {

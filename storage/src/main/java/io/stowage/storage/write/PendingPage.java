@@ -1,5 +1,6 @@
 package io.stowage.storage.write;
 
+import io.stowage.columns.codec.CodingLevel;
 import io.stowage.columns.codec.TextDictionary;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.TextVector;
@@ -25,6 +26,7 @@ final class PendingPage {
   private static final int SHORT_ENTRY_BYTES = 5;
 
   private final DataType type;
+ private final CodingLevel level;
 
   /** Absent unless the field is text. */
   private final @Nullable TextDictionary dictionary;
@@ -45,8 +47,7 @@ final class PendingPage {
   /** A batch's vector that is all of the page, and so need not be copied. */
   private @Nullable Vector whole;
 
-  PendingPage(DataType type) {
-    this.type = type;
+  PendingPage(DataType type, CodingLevel level) { this.type = type; this.level = level;
     this.coding = type.form() == PhysicalForm.BYTES;
     this.dictionary = coding ? new TextDictionary(MOST_ENTRIES, MOST_ENTRY_BYTES) : null;
   }
@@ -63,7 +64,7 @@ final class PendingPage {
       int end = onTrial ? Math.min(to, next + TRIAL_ROWS - rows) : to;
       next = appendCodes((TextVector) source, next, end);
       if (next < end
-          || (onTrial && rows == TRIAL_ROWS && !repeatsOneIn(hasShortEntries() ? 4 : 64))) {
+          || (onTrial && rows == TRIAL_ROWS && !passesTrial())) {
         stopCoding();
       }
     }
@@ -86,10 +87,11 @@ final class PendingPage {
     return end;
   }
 
-  /** Such text takes little more than the codes of a large dictionary would. */
-  private boolean hasShortEntries() {
+  /** Short text takes little more than the codes of a large dictionary, and far less time. */
+  private boolean passesTrial() {
     int entries = dictionary().size();
-    return dictionary().entries(entries).totalLength() <= (long) SHORT_ENTRY_BYTES * entries;
+    boolean isShort = dictionary().entries(entries).totalLength() <= (long) SHORT_ENTRY_BYTES * entries;
+    return repeatsOneIn(isShort && !level.includes(CodingLevel.ENTROPY) ? 4 : 64);
   }
 
   private boolean repeatsOneIn(int count) {

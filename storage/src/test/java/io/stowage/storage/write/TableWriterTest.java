@@ -131,7 +131,13 @@ class TableWriterTest {
   }
 
   @Test
-  void aWriterThatFailedCannotFinish() {
+  void aMisroutedRowBetweenTwoRightOnesLeavesNoFile() {
+    List<WriteDestination> middle = List.of(destination(RANGE.interval(1), 0));
+    assertRefused(middle, "out of order", numbers(10, 25, 19));
+    assertRefused(middle, "out of order", numbers(10, 5, 19));
+  }
+
+  @Test void aWriterThatFailedCannotFinish() {
     try (TableWriter writer = store.writer(sorted(RANGE), all(RANGE))) {
       assertThatThrownBy(() -> writer.write(numbers(2, 1))).isInstanceOf(StowageException.class);
       assertThatThrownBy(writer::finish).isInstanceOf(IllegalStateException.class);

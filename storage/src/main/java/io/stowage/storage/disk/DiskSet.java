@@ -71,7 +71,7 @@ public final class DiskSet {
    */
   public <T> T createOnAny(DiskOperation<T> creation) throws IOException {
     List<Disk> disks = working;
-    int first = choose(disks);
+    int first = disks.size() == 1 ? 0 : choose(disks);
     for (int tried = 0; ; tried++) {
       Disk disk = disks.get((first + tried) % disks.size());
       try {

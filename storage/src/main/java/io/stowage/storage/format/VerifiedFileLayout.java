@@ -162,10 +162,11 @@ public record VerifiedFileLayout(
   }
 
   private static String describe(Optional<RoutingPoint> end) {
-    return end.stream()
-        .flatMap(point -> point.values().stream())
-        .map(VerifiedFileLayout::describe)
-        .collect(Collectors.joining(", "));
+    StringJoiner values = new StringJoiner(", ");
+    for (Value value : end.map(RoutingPoint::values).orElse(List.of())) {
+      values.add(describe(value));
+    }
+    return values.toString();
   }
 
   /** This text is stored in files, so it must not depend on how other classes print values. */

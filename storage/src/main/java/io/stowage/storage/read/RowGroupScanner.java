@@ -71,7 +71,7 @@ final class RowGroupScanner {
     for (int c = 0; wanted.length > 0 && c < chunks.size(); c++) {
       parts.addAll(chunks.get(c).restrictTo(wanted));
     }
-    parts.sort(Comparator.comparingLong(ChecksummedRange::position));
+    parts.sort((a, b) -> Long.compare(a.position(), b.position()));
     List<ByteRange> merged = new ArrayList<>();
     for (int next = 0; next < parts.size(); ) {
       long start = parts.get(next).position();

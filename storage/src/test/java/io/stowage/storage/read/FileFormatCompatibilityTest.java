@@ -4,6 +4,7 @@ import static io.stowage.storage.fixture.FileStoreFixture.assertSameRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stowage.model.layout.KeyHash;
 import io.stowage.columns.codec.CodingLevel;
 import io.stowage.columns.vector.Batch;
 import io.stowage.model.expr.Column;
@@ -66,6 +67,9 @@ class FileFormatCompatibilityTest {
       IntStream.range(0, 300).mapToObj(FileFormatCompatibilityTest::row).toList();
   private static final List<List<Value>> NARROW_ROWS =
       IntStream.range(0, 300).mapToObj(FileFormatCompatibilityTest::narrowRow).toList();
+  private static final Path IDS_FOLDER = Path.of("src/test/resources/version-6/ids");
+  private static final List<DataType> ID_TYPES = List.of(DataType.BIGINT, DataType.BIGINT, DataType.TEXT);
+  private static final List<List<Value>> ID_ROWS = IntStream.range(0, 700).mapToObj(FileFormatCompatibilityTest::idRow).toList();
   private static final Scheme SCHEME = Scheme.hash(List.of(DataType.BIGINT), 1);
   private static final Stage.FieldsAndLayout SHAPE =
       new Stage.FieldsAndLayout(
@@ -81,8 +85,9 @@ class FileFormatCompatibilityTest {
     }
     for (CodingLevel level : CodingLevel.values()) {
       if (!Files.exists(folderOf(level))) {
-        recordFile(folderOf(level), level);
-      }
+        recordFile(folderOf(level), level, RecordedRows.TYPES, RecordedRows.first(RecordedRows.COUNT)); } }
+    if (!Files.exists(IDS_FOLDER)) {
+      recordFile(IDS_FOLDER, CodingLevel.STANDARD, ID_TYPES, ID_ROWS);
     }
   }
 
@@ -90,10 +95,9 @@ class FileFormatCompatibilityTest {
     return Path.of("src/test/resources/version-6", level.name());
   }
 
-  private static void recordFile(Path folder, CodingLevel level) throws IOException {
+  private static void recordFile(Path folder, CodingLevel level, List<DataType> types, List<List<Value>> rows) throws IOException {
     try (FileStoreFixture store = new FileStoreFixture(level)) {
-      Batch rows = Batch.ofRows(RecordedRows.TYPES, RecordedRows.first(RecordedRows.COUNT));
-      DataFile file = store.write(RecordedRows.TYPES, List.of(rows));
+      DataFile file = store.write(types, List.of(Batch.ofRows(types, rows)));
       Files.copy(store.synced(file), Files.createDirectories(folder).resolve("7-0-0.parquet"));
       Files.writeString(folder.resolve("checksum"), Integer.toString(file.checksum()));
     }
@@ -122,7 +126,11 @@ class FileFormatCompatibilityTest {
   }
 
   @Test
-  void everyFlippedByteOfAParquetFileIsAnErrorOrHarmless() throws IOException {
+  void runsOfWideKeysFilledNullsAndPatternedTextKeepTheirRows() throws IOException {
+    checkRecordedFile(IDS_FOLDER, FileStoreFixture.shape(ID_TYPES), ID_ROWS);
+  }
+
+  @Test void everyFlippedByteOfAParquetFileIsAnErrorOrHarmless() throws IOException {
     flipEachByte(FOLDER, ROWS);
     flipEachByte(NARROW_FOLDER, NARROW_ROWS);
   }
@@ -226,6 +234,13 @@ class FileFormatCompatibilityTest {
         new Value.Text("é" + i),
         new Value.Whole(19_000 + i / 50),
         new Value.Whole(1_700_000_000_000_000L + i * 1_000_003L));
+  }
+
+  private static List<Value> idRow(int i) {
+    return List.of(
+        new Value.Whole(i),
+        i % 23 == 0 ? Value.NULL : new Value.Whole(KeyHash.combine(1, i / 4)),
+        new Value.Text("%016x-%016X".formatted(KeyHash.combine(2, i), KeyHash.combine(3, i))));
   }
 
   private static List<Value> narrowRow(int i) {

@@ -1,7 +1,7 @@
 # One encoding for tables, spills and the wire
 
 **In short.** One kind of page, with four levels of effort, replaces Parquet for stored tables and the separate codec of blocks. Freight tables take 59% of their former bytes,
-and outputs 42 to 57% when the link is the limit. Scans gained half again, and writes nothing: both are still far from their floors. [The format](../docs/file-format.md) has its own page.
+and outputs 42 to 57% when the link is the limit. Scans gained half again, and writes nothing: both were still far from their floors, and [a later entry](scans-and-writes.md) changes the frames and the NULLs. [The format](../docs/file-format.md) has its own page.
 
 ## The problem
 With enough jobs waiting, capped links were 85% full, so only fewer bytes give more jobs. Of a round's 225 MB, 152 were copies of outputs and 60 exchanges.

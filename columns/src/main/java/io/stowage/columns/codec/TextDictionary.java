@@ -120,7 +120,10 @@ public final class TextDictionary {
     }
     int entries = text.entries().count();
     // Rows that were gathered from flat text may each have an entry of their own.
-    boolean quickerByRow = entries > text.size() / 2 && !text.entries().isDistinct() && text.length(0) < FastTextHash.SHORT;
+    boolean quickerByRow =
+        entries > text.size() / 2
+            && !text.entries().isDistinct()
+            && text.length(0) < FastTextHash.SHORT;
     if (quickerByRow || entries > (long) MOST_ENTRIES_PER_ROW * text.size()) {
       return false;
     }

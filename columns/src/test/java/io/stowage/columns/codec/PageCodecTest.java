@@ -124,15 +124,18 @@ class PageCodecTest {
   void anEarlierPagesChoicesAreDroppedWhenTheValuesChange() {
     Random random = new Random(6);
     LongVector rising = LongVector.generate(ROWS, row -> 256L * row + random.nextInt(2));
-    LongVector skewed = LongVector.generate(ROWS, _ -> random.nextInt(random.nextInt(20) == 0 ? 1 << 20 : 256));
+    LongVector skewed =
+        LongVector.generate(ROWS, _ -> random.nextInt(random.nextInt(20) == 0 ? 1 << 20 : 256));
     EncodingHistory history = new EncodingHistory();
     for (LongVector page : List.of(rising, rising, skewed, skewed, rising)) {
       PageValues values = PageValues.of(page, CodingLevel.STANDARD, VectorArena.HEAP);
-      assertThat(PageCodec.encode(values, CodingLevel.STANDARD, null, history)).isEqualTo(PageCodec.encode(page, CodingLevel.STANDARD, null));
+      assertThat(PageCodec.encode(values, CodingLevel.STANDARD, null, history))
+          .isEqualTo(PageCodec.encode(page, CodingLevel.STANDARD, null));
     }
   }
 
-  @Test void outliersAndFewDistantValuesCostLittleInATable() {
+  @Test
+  void outliersAndFewDistantValuesCostLittleInATable() {
     Random random = new Random(1);
     long[] few = random.longs(16).toArray();
     assertThat(

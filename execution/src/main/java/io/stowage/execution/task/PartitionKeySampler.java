@@ -72,9 +72,9 @@ final class PartitionKeySampler {
     stride *= 2;
     kept = pick(Math.ceilDiv(kept.size(), 2), i -> 2 * i);
     keptBytes = 0;
- for (SampledKey key : kept) {
- keptBytes += key.bytes();
- }
+    for (SampledKey key : kept) {
+      keptBytes += key.bytes();
+    }
   }
 
   private static Value prefixOf(TextVector text, int row, DataType type) {

@@ -10,7 +10,6 @@ import io.stowage.storage.format.ChecksummedRange;
 import io.stowage.storage.format.MinMaxStatistics;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -26,7 +26,7 @@ final class PendingPage {
   private static final int SHORT_ENTRY_BYTES = 5;
 
   private final DataType type;
- private final CodingLevel level;
+  private final CodingLevel level;
 
   /** Absent unless the field is text. */
   private final @Nullable TextDictionary dictionary;
@@ -47,7 +47,9 @@ final class PendingPage {
   /** A batch's vector that is all of the page, and so need not be copied. */
   private @Nullable Vector whole;
 
-  PendingPage(DataType type, CodingLevel level) { this.type = type; this.level = level;
+  PendingPage(DataType type, CodingLevel level) {
+    this.type = type;
+    this.level = level;
     this.coding = type.form() == PhysicalForm.BYTES;
     this.dictionary = coding ? new TextDictionary(MOST_ENTRIES, MOST_ENTRY_BYTES) : null;
   }
@@ -63,8 +65,7 @@ final class PendingPage {
       boolean onTrial = codedPages == 0 && rows < TRIAL_ROWS;
       int end = onTrial ? Math.min(to, next + TRIAL_ROWS - rows) : to;
       next = appendCodes((TextVector) source, next, end);
-      if (next < end
-          || (onTrial && rows == TRIAL_ROWS && !passesTrial())) {
+      if (next < end || (onTrial && rows == TRIAL_ROWS && !passesTrial())) {
         stopCoding();
       }
     }
@@ -90,7 +91,8 @@ final class PendingPage {
   /** Short text takes little more than the codes of a large dictionary, and far less time. */
   private boolean passesTrial() {
     int entries = dictionary().size();
-    boolean isShort = dictionary().entries(entries).totalLength() <= (long) SHORT_ENTRY_BYTES * entries;
+    boolean isShort =
+        dictionary().entries(entries).totalLength() <= (long) SHORT_ENTRY_BYTES * entries;
     return repeatsOneIn(isShort && !level.includes(CodingLevel.ENTROPY) ? 4 : 64);
   }
 

@@ -4,7 +4,6 @@ import static io.stowage.storage.fixture.FileStoreFixture.assertSameRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stowage.model.layout.KeyHash;
 import io.stowage.columns.codec.CodingLevel;
 import io.stowage.columns.vector.Batch;
 import io.stowage.model.expr.Column;
@@ -12,6 +11,7 @@ import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.layout.KeyHash;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.layout.Scheme;
@@ -68,8 +68,10 @@ class FileFormatCompatibilityTest {
   private static final List<List<Value>> NARROW_ROWS =
       IntStream.range(0, 300).mapToObj(FileFormatCompatibilityTest::narrowRow).toList();
   private static final Path IDS_FOLDER = Path.of("src/test/resources/version-6/ids");
-  private static final List<DataType> ID_TYPES = List.of(DataType.BIGINT, DataType.BIGINT, DataType.TEXT);
-  private static final List<List<Value>> ID_ROWS = IntStream.range(0, 700).mapToObj(FileFormatCompatibilityTest::idRow).toList();
+  private static final List<DataType> ID_TYPES =
+      List.of(DataType.BIGINT, DataType.BIGINT, DataType.TEXT);
+  private static final List<List<Value>> ID_ROWS =
+      IntStream.range(0, 700).mapToObj(FileFormatCompatibilityTest::idRow).toList();
   private static final Scheme SCHEME = Scheme.hash(List.of(DataType.BIGINT), 1);
   private static final Stage.FieldsAndLayout SHAPE =
       new Stage.FieldsAndLayout(
@@ -85,7 +87,10 @@ class FileFormatCompatibilityTest {
     }
     for (CodingLevel level : CodingLevel.values()) {
       if (!Files.exists(folderOf(level))) {
-        recordFile(folderOf(level), level, RecordedRows.TYPES, RecordedRows.first(RecordedRows.COUNT)); } }
+        recordFile(
+            folderOf(level), level, RecordedRows.TYPES, RecordedRows.first(RecordedRows.COUNT));
+      }
+    }
     if (!Files.exists(IDS_FOLDER)) {
       recordFile(IDS_FOLDER, CodingLevel.STANDARD, ID_TYPES, ID_ROWS);
     }
@@ -95,7 +100,9 @@ class FileFormatCompatibilityTest {
     return Path.of("src/test/resources/version-6", level.name());
   }
 
-  private static void recordFile(Path folder, CodingLevel level, List<DataType> types, List<List<Value>> rows) throws IOException {
+  private static void recordFile(
+      Path folder, CodingLevel level, List<DataType> types, List<List<Value>> rows)
+      throws IOException {
     try (FileStoreFixture store = new FileStoreFixture(level)) {
       DataFile file = store.write(types, List.of(Batch.ofRows(types, rows)));
       Files.copy(store.synced(file), Files.createDirectories(folder).resolve("7-0-0.parquet"));
@@ -130,7 +137,8 @@ class FileFormatCompatibilityTest {
     checkRecordedFile(IDS_FOLDER, FileStoreFixture.shape(ID_TYPES), ID_ROWS);
   }
 
-  @Test void everyFlippedByteOfAParquetFileIsAnErrorOrHarmless() throws IOException {
+  @Test
+  void everyFlippedByteOfAParquetFileIsAnErrorOrHarmless() throws IOException {
     flipEachByte(FOLDER, ROWS);
     flipEachByte(NARROW_FOLDER, NARROW_ROWS);
   }

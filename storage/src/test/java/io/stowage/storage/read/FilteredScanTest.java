@@ -74,13 +74,23 @@ class FilteredScanTest {
     try (FileStoreFixture store = new FileStoreFixture()) {
       for (long step : List.of(10L, 1L << 61)) {
         long[] values = LongStream.range(0, 700).map(i -> (i % 7 - 3) * step).toArray();
-        DataFile file = store.write(NUMBERS, List.of(Batch.of(values.length, LongVector.of(values))));
-        List<Long> ends = List.of(Long.MIN_VALUE, -3 * step, -step - 1, 0L, 1L, 2L, 3 * step, Long.MAX_VALUE);
+        DataFile file =
+            store.write(NUMBERS, List.of(Batch.of(values.length, LongVector.of(values))));
+        List<Long> ends =
+            List.of(Long.MIN_VALUE, -3 * step, -step - 1, 0L, 1L, 2L, 3 * step, Long.MAX_VALUE);
         for (long after : ends) {
           for (long last : ends) {
-            Expr filter = FunctionCall.predicate(ScalarFunction.AND, FunctionCall.predicate(ScalarFunction.GREATER, NUMBER, Literal.bigint(after)), FunctionCall.predicate(ScalarFunction.LESS_OR_EQUAL, NUMBER, Literal.bigint(last)));
-            try (DataFileScanner scan = store.scan(FileStoreFixture.spec(FileStoreFixture.shape(NUMBERS), filter), file)) {
-              assertThat(numbers(scan)).as("%s", filter).isEqualTo(LongStream.of(values).filter(v -> v > after && v <= last).toArray());
+            Expr filter =
+                FunctionCall.predicate(
+                    ScalarFunction.AND,
+                    FunctionCall.predicate(ScalarFunction.GREATER, NUMBER, Literal.bigint(after)),
+                    FunctionCall.predicate(
+                        ScalarFunction.LESS_OR_EQUAL, NUMBER, Literal.bigint(last)));
+            try (DataFileScanner scan =
+                store.scan(FileStoreFixture.spec(FileStoreFixture.shape(NUMBERS), filter), file)) {
+              assertThat(numbers(scan))
+                  .as("%s", filter)
+                  .isEqualTo(LongStream.of(values).filter(v -> v > after && v <= last).toArray());
             }
           }
         }
@@ -88,7 +98,8 @@ class FilteredScanTest {
     }
   }
 
-  @Test void aLookUpScansOnePage() throws IOException {
+  @Test
+  void aLookUpScansOnePage() throws IOException {
     try (FileStoreFixture store = new FileStoreFixture()) {
       Expr filter = FunctionCall.predicate(ScalarFunction.EQUAL, NUMBER, Literal.bigint(200_000));
       DataFile file = store.write(NUMBERS, List.of(RISING));

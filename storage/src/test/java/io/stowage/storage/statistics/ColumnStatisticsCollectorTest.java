@@ -77,11 +77,13 @@ class ColumnStatisticsCollectorTest {
 
   @Test
   void valuesThatComeAfterManyPagesOfFewAreCounted() {
-    long[] values = LongStream.range(0, 200_000).map(i -> i > 100_000 && i % 10 == 0 ? i : i % 7).toArray();
+    long[] values =
+        LongStream.range(0, 200_000).map(i -> i > 100_000 && i % 10 == 0 ? i : i % 7).toArray();
     assertThat(summarize(values).statistics().distinct()).isCloseTo(10_000, withinPercentage(15));
   }
 
-  @Test void findsAKeyThatHoldsAThirdOfTheRows() {
+  @Test
+  void findsAKeyThatHoldsAThirdOfTheRows() {
     long[] values = LongStream.range(0, 300_000).map(i -> i % 3 == 1 ? -7 : i).toArray();
     assertThat(summarize(values).statistics().heavy())
         .singleElement()

@@ -137,7 +137,8 @@ class TableWriterTest {
     assertRefused(middle, "out of order", numbers(10, 5, 19));
   }
 
-  @Test void aWriterThatFailedCannotFinish() {
+  @Test
+  void aWriterThatFailedCannotFinish() {
     try (TableWriter writer = store.writer(sorted(RANGE), all(RANGE))) {
       assertThatThrownBy(() -> writer.write(numbers(2, 1))).isInstanceOf(StowageException.class);
       assertThatThrownBy(writer::finish).isInstanceOf(IllegalStateException.class);

@@ -1,5 +1,7 @@
 package io.stowage.columns.expression;
 
+import io.stowage.columns.vector.IntArrays;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.NullMasks;
 import io.stowage.columns.vector.Vector;
@@ -11,50 +13,46 @@ import org.jspecify.annotations.Nullable;
  * Evaluates AND or OR to a vector, in three-valued logic.
  *
  * @param decisive the operand value that decides a row's result: 0 for AND, and 1 for OR
+ * @param dense whether every operand is {@linkplain DenseEvaluation evaluated for all rows}
  */
-record AndOrEvaluator(List<ExpressionEvaluator> operands, int decisive)
+record AndOrEvaluator(List<ExpressionEvaluator> operands, int decisive, boolean dense)
     implements ExpressionEvaluator {
   @Override
   public Vector evaluate(EvaluationContext context) {
     int size = context.rows();
+    VectorArena arena = context.arena();
+    int[] decided = arena.ints(size);
+    Arrays.fill(decided, 0, size, 0);
     boolean[] metNull = null;
-    int[] open = SelectionVectors.copyOfAll(size, context.arena());
-    int count = size;
-    for (int o = 0; o < operands.size() && count > 0; o++) {
-      LongVector operand = (LongVector) operands.get(o).evaluate(context.narrow(open, count));
-      boolean[] nulls = operand.nulls();
-      if (nulls != null) {
-        metNull = metNull == null ? new boolean[size] : metNull;
-        for (int i = 0; i < count; i++) {
-          metNull[open[i]] |= nulls[i];
-        }
+    for (int o = 0; o < operands.size(); o++) {
+      LongVector operand = dense || o == 0 ? (LongVector) operands.get(o).evaluate(context) : whereUndecided(operands.get(o), decided, context);
+      if (operand == null) {
+        break;
       }
-      count = keepUndecided(operand.ints(), nulls, open, count);
+      metNull = NullMasks.either(metNull, operand.nulls(), size, arena);
+      int[] deciding = TruthPredicate.matches(operand, decisive == 1, arena);
+      for (int row = 0; row < size; row++) {
+        decided[row] |= deciding[row];
+      }
     }
-    int[] truths = context.arena().ints(size);
-    Arrays.fill(truths, 0, size, decisive);
-    for (int i = 0; i < count; i++) {
-      truths[open[i]] = 1 - decisive;
-    }
-    return LongVector.truths(
-        truths, metNull == null ? null : onlyAt(metNull, open, count), size, context.arena());
+    return LongVector.truths(decisive == 1 ? decided : IntArrays.linear(1, -1, decided, size, arena),
+        NullMasks.choose(decided, null, metNull, size, arena), size, arena);
   }
 
-  private int keepUndecided(int[] values, boolean @Nullable [] nulls, int[] open, int count) {
-    int flip = 1 - decisive;
-    int left = 0;
-    for (int i = 0; i < count; i++) {
-      open[left] = open[i];
-      left += 1 - ((values[i] ^ flip) & SelectionVectors.present(nulls, i));
+  /** An operand's values, which are arbitrary at decided rows. Null if all are decided. */
+  private static @Nullable LongVector whereUndecided(ExpressionEvaluator operand, int[] decided, EvaluationContext context) {
+    int size = context.rows();
+    int[] open = context.arena().ints(size);
+    int count = SelectionVectors.where(decided, false, SelectionVectors.all(size), size, open);
+    if (count == 0) {
+      return null;
     }
-    return left;
-  }
-
-  private static boolean @Nullable [] onlyAt(boolean[] flags, int[] rows, int count) {
-    boolean[] kept = new boolean[flags.length];
+    LongVector values = (LongVector) operand.evaluate(context.narrow(open, count));
+    int[] positions = context.arena().ints(size);
+    Arrays.fill(positions, 0, size, 0);
     for (int i = 0; i < count; i++) {
-      kept[rows[i]] = flags[rows[i]];
+      positions[open[i]] = i;
     }
-    return NullMasks.ifAny(kept, kept.length);
+    return values.gather(positions, size, context.arena());
   }
 }

@@ -1,5 +1,6 @@
 package io.stowage.columns.expression;
 
+import io.stowage.columns.compare.BranchFreeOrder;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.Vector;
 
@@ -80,10 +81,5 @@ record BranchlessRangePredicate(long least, long most, boolean outside) {
     return ((code - first) | (last - code)) >>> 31;
   }
 
-  /** The borrow of subtracting the value's distance from the range's length, both unsigned. */
-  private int misses(long value) {
-    long span = most - least;
-    long distance = value - least;
-    return (int) (((~span & distance) | ((~span | distance) & (span - distance))) >>> 63);
-  }
+private int misses(long value) { return (int) BranchFreeOrder.isAboveUnsigned(value - least, most - least); }
 }

@@ -150,8 +150,8 @@ final class ExpressionCompiler {
 
   private ExpressionEvaluator call(FunctionCall call) {
     return switch (call.function()) {
-      case AND -> new AndOrEvaluator(arguments(call), 0);
-      case OR -> new AndOrEvaluator(arguments(call), 1);
+      case AND -> new AndOrEvaluator(arguments(call), 0, hasDenseBranches(call.arguments()));
+      case OR -> new AndOrEvaluator(arguments(call), 1, hasDenseBranches(call.arguments()));
       case IS_NULL, IS_NOT_NULL -> NonStrictFunctionEvaluators.truthOf(nullTest(call, true));
       case EQUAL -> comparison(call, EQUAL);
       case NOT_EQUAL -> comparison(call, LESS | GREATER);
@@ -250,7 +250,7 @@ final class ExpressionCompiler {
         : ConditionalExpressionEvaluators.firstTrue(conditions, results);
   }
 
-  /** The first argument of CASE or COALESCE is evaluated for all rows anyway. */
+  /** The first argument is evaluated for all rows anyway. */
   private static boolean hasDenseBranches(List<Expr> arguments) {
     return DenseEvaluation.suits(arguments.subList(1, arguments.size()));
   }

@@ -1,5 +1,6 @@
 package io.stowage.columns.expression;
 
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.columns.vector.IntArrays;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.NullMasks;
@@ -15,10 +16,12 @@ record TruthPredicate(ExpressionEvaluator truth, boolean wanted) implements Pred
 
   @Override
   public int[] matches(EvaluationContext context) {
-    LongVector truths = (LongVector) truth.evaluate(context).drawingFrom(context.arena());
-    int size = context.rows();
-    int[] bits =
-        wanted ? truths.ints() : IntArrays.linear(1, -1, truths.ints(), size, context.arena());
-    return NullMasks.zeroAt(truths.nulls(), bits, size, context.arena());
+    return matches((LongVector) truth.evaluate(context), wanted, context.arena());
+  }
+
+  static int[] matches(LongVector truths, boolean wanted, VectorArena arena) {
+    int[] bits = truths.drawingFrom(arena).ints();
+    int size = truths.size();
+    return NullMasks.zeroAt(truths.nulls(), wanted ? bits : IntArrays.linear(1, -1, bits, size, arena), size, arena);
   }
 }

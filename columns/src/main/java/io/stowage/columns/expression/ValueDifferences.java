@@ -1,5 +1,6 @@
 package io.stowage.columns.expression;
 
+import io.stowage.columns.compare.BranchFreeOrder;
 import io.stowage.columns.number.CodeArithmetic;
 import io.stowage.columns.vector.CodeRange;
 import io.stowage.columns.vector.DoubleVector;
@@ -46,9 +47,7 @@ final class ValueDifferences {
     long[] y = b.drawingFrom(arena).values();
     int[] codes = arena.ints(size);
     for (int i = 0; i < size; i++) {
-      long difference = x[i] - y[i];
-      long less = (difference ^ ((x[i] ^ y[i]) & (difference ^ x[i]))) >> 63;
-      codes[i] = (int) (less | ((difference | -difference) >>> 63)) + 1;
+      codes[i] = (int) (1 + BranchFreeOrder.isLess(y[i], x[i]) - BranchFreeOrder.isLess(x[i], y[i]));
     }
     return LongVector.coded(codes, -1, 1, 2, null, size, arena);
   }

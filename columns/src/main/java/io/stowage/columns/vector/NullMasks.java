@@ -71,7 +71,7 @@ public final class NullMasks {
   }
 
   /** The flags of {@code a} where a number is 1, and those of {@code b} where it is 0. */
-  static boolean @Nullable [] choose(
+  public static boolean @Nullable [] choose(
       int[] first, boolean @Nullable [] a, boolean @Nullable [] b, int size, VectorArena arena) {
     boolean[] second = a == null && b == null ? null : atZeros(first, size, arena);
     if (second == null) {

@@ -2,6 +2,7 @@ package io.stowage.columns.vector;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.Stream;
 import io.stowage.model.type.DataSize;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
@@ -22,11 +23,14 @@ class BatchTest {
     List<List<Value>> rows = samples.rows(types, samples.below(20));
     Batch batch = samples.batch(types, rows);
     for (int step = 0; step < 4; step++) {
-      List<List<Value>> before = rows;
+ List<List<Value>> held = samples.rows(types, samples.below(2) * samples.below(4));
+ batch = batch.after(samples.batch(types, held));
+ List<List<Value>> before = Stream.concat(held.stream(), rows.stream()).toList();
       int least = before.isEmpty() ? -1 : -samples.below(2);
       int[] chosen = new int[samples.below(30)];
       Arrays.setAll(chosen, _ -> least + samples.below(before.size() - least));
-      List<Value> padding = Collections.nCopies(types.size(), Value.NULL);
+      if (samples.below(2) == 0) { Arrays.sort(chosen); }
+List<Value> padding = Collections.nCopies(types.size(), Value.NULL);
       rows = Arrays.stream(chosen).mapToObj(row -> row < 0 ? padding : before.get(row)).toList();
       batch =
           least < 0

@@ -1,5 +1,7 @@
 package io.stowage.execution.filter;
 
+import io.stowage.columns.compare.BranchFreeOrder;
+import io.stowage.columns.vector.IntArrays;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.RowBitmap;
 import java.util.List;
@@ -70,14 +72,14 @@ final class ApproximateKeySet {
   int select(LongVector keys, int[] rows, int tried, int[] passed) {
     int[] codes = keys.codes();
     int count;
-    if (codes == null || tried <= keys.size() / 4 || !isNear(keys)) {
+    if (tried <= keys.size() / 4) {
       count = selectOfSome(keys, rows, tried, passed);
     } else {
-      int[] bucketOfRow = bucketsOf(keys, codes);
+      int[] bucketOfRow = codes != null && isNear(keys) ? bucketsOf(keys, codes) : bucketsOf(keys);
       boolean fewInRange =
           tried == keys.size()
               && passed.length >= tried + Byte.SIZE
-              && max - min < (keys.max() - keys.min()) / 2;
+              && (max - min) >>> 1 < (keys.max() - keys.min()) >>> 2;
       count =
           fewInRange
               ? selectBuckets(
@@ -113,7 +115,21 @@ final class ApproximateKeySet {
     return found;
   }
 
-  private int selectBuckets(int[] bucketOfRow, int[] rows, int tried, int[] passed) {
+  private int[] bucketsOf(LongVector keys) {
+    int size = keys.size();
+    long[] values = keys.values();
+    long span = max - min;
+    long empty = Long.SIZE * (buckets.length - 1L);
+    int[] found = keys.arena().ints(size);
+    for (int row = 0; row < size; row++) {
+      long distance = values[row] - min;
+      long outside = -BranchFreeOrder.isAboveUnsigned(distance, span);
+      found[row] = (int) (((distance >>> shift) & ~outside) | (empty & outside));
+    }
+    return found;
+  }
+
+private int selectBuckets(int[] bucketOfRow, int[] rows, int tried, int[] passed) {
     long[] bits = buckets;
     int count = 0;
     for (int i = 0; i < tried; i++) {

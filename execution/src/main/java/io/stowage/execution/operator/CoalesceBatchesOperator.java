@@ -14,7 +14,9 @@ public final class CoalesceBatchesOperator extends SingleInputOperator {
   private static final int SMALL_ROWS = Batch.TARGET_ROWS / 8;
   private static final int SMALL_BYTES = Batch.TARGET_BYTES / 4;
 
-  private @Nullable Batch waiting;
+  private static final int BYTES_PER_VECTOR = 128;
+
+private @Nullable Batch waiting;
   private VectorArena arena = VectorArena.HEAP;
   private boolean keepsBuckets;
 
@@ -51,10 +53,10 @@ public final class CoalesceBatchesOperator extends SingleInputOperator {
         waiting = batch;
         break;
       }
-      parts.add(batch.compact());
+      parts.add(parts.isEmpty() ? batch.lasting() : batch.compactBeside(parts.getFirst()));
       rows += batch.rows();
-      bytes += Math.max(parts.getLast().retainedBytes(), parts.getLast().expandedBytes());
-      if (rows >= Batch.TARGET_ROWS / 2 || bytes >= Batch.TARGET_BYTES - SMALL_BYTES) {
+      bytes += parts.getLast().expandedBytes() + (long) BYTES_PER_VECTOR * batch.width();
+      if (rows > Batch.TARGET_ROWS - SMALL_ROWS || bytes >= Batch.TARGET_BYTES - SMALL_BYTES) {
         break;
       }
     }

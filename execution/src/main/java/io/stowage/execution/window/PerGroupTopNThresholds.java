@@ -1,5 +1,6 @@
 package io.stowage.execution.window;
 
+import io.stowage.columns.compare.BranchFreeOrder;
 import java.util.Arrays;
 
 /**
@@ -66,11 +67,8 @@ final class PerGroupTopNThresholds {
     int kept = 0;
     for (int i = 0; i < count; i++) {
       int row = tried[i];
-      long limit = limits[groups[row]];
-      long room = limit - ofRows[row];
       admitted[kept] = row;
-      // The sign of the difference, corrected for overflow, since a branch would be mispredicted.
-      kept += (int) (~(room ^ ((limit ^ ofRows[row]) & (room ^ limit))) >>> 63);
+kept += 1 - (int) BranchFreeOrder.isLess(limits[groups[row]], ofRows[row]);
     }
     return kept;
   }

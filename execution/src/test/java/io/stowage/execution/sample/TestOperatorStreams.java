@@ -46,7 +46,7 @@ public final class TestOperatorStreams {
   }
 
   /** Returns coded copies in an arena's arrays, if its consumer allows that. */
-  private static BatchOperator lending(List<Column> columns, List<Batch> batches) {
+  static BatchOperator lending(List<Column> columns, List<Batch> batches) {
     return new SingleInputOperator(BatchOperator.of(columns, batches)) {
       private final Random forms = new Random(batches.size());
       private VectorArena arena = VectorArena.HEAP;

@@ -2,6 +2,15 @@ package io.stowage.execution.sample;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stowage.columns.vector.CodeFrame;
+import io.stowage.columns.vector.LongVector;
+import org.jspecify.annotations.Nullable;
+import io.stowage.columns.vector.NumericVector;
+import java.util.Objects;
+import io.stowage.columns.expression.SelectionVectors;
+import io.stowage.execution.operator.SingleInputOperator;
+import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.RandomNumerics;
 import io.stowage.execution.operator.BatchOperator;
@@ -72,7 +81,20 @@ public record TestRowSet(List<Column> columns, List<List<Value>> rows) {
     }
   }
 
-  public static <T> T pick(Random random, List<T> choices) {
+  /** Likewise, and either lets the operator lend its batches, or reads them only after its end. */
+  public static TestRowSet drain(Random random, BatchOperator operator) {
+    if (random.nextBoolean()) {
+      operator.allowReuse();
+      return drain(operator);
+    }
+    try (operator) {
+      List<Batch> kept = Stream.generate(operator::next).takeWhile(Objects::nonNull).toList();
+      assertThat(kept).allMatch(batch -> batch.rows() > 0);
+      return drain(BatchOperator.of(operator.columns(), kept));
+    }
+  }
+
+public static <T> T pick(Random random, List<T> choices) {
     return choices.get(random.nextInt(choices.size()));
   }
 
@@ -82,16 +104,13 @@ public record TestRowSet(List<Column> columns, List<List<Value>> rows) {
         .toList();
   }
 
-  /** The rows in batches of random sizes. */
+  /** The rows in batches of random sizes and forms, which are lent if that is allowed. */
   public BatchOperator operator(Random random) {
     int largest = pick(random, List.of(3, 100, 900, 6000));
-    List<Batch> batches = new ArrayList<>();
-    for (int from = 0, to; from < rows.size(); from = to) {
+    
+List<Batch> batches = new ArrayList<>(); for (int from = 0, to; from < rows.size(); from = to) {
       to = Math.min(rows.size(), from + 1 + random.nextInt(largest));
-      batches.add(Batch.ofRows(ColumnPositions.types(columns), rows.subList(from, to)));
-    }
-    return BatchOperator.of(columns, batches);
-  }
+      batches.add(Batch.ofRows(ColumnPositions.types(columns), rows.subList(from, to))); } return TestOperatorStreams.lending(columns, batches); }
 
   public Value value(List<Value> row, Column column) {
     return row.get(columns.indexOf(column));

@@ -2,6 +2,9 @@ package io.stowage.execution.window;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.math.BigDecimal;
+import io.stowage.execution.operator.ColumnPositions;
+import io.stowage.model.type.NumericType;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.TextVector;
@@ -63,7 +66,7 @@ class WindowTest {
     try (TestTaskContext scratch = TestTaskContext.any(random)) {
       Window plan = new Window(keys, order, calls, Optional.empty());
       output =
-          TestRowSet.drain(new WindowOperator(scratch.context(), plan, input.operator(random)))
+          TestRowSet.drain(random, new WindowOperator(scratch.context(), plan, input.operator(random)))
               .rows();
     }
 
@@ -85,8 +88,42 @@ class WindowTest {
     }
   }
 
-  @Property(tries = 100)
-  void topNPerGroupKeepsEveryRowWithinTheLimit(@ForAll Random random) {
+  /** The test above samples rows, and would seldom meet those at a seam. */
+  @Property(tries = 250)
+  void noRowDependsOnWhereBatchesEnd(@ForAll Random random) {
+    TestRowSet input = partitionsOfSmallNumbers(random);
+    List<SortKey> order = List.of(SortKey.ascending(input.columns().get(1)));
+    RandomWindowCalls draw = new RandomWindowCalls(random, input.columns(), order);
+    Window plan = new Window(input.columns().subList(0, 1), order, IntStream.range(10, 14).mapToObj(draw::next).toList(), Optional.empty());
+    BatchOperator whole = BatchOperator.of(input.columns(), List.of(Batch.ofRows(ColumnPositions.types(input.columns()), input.rows())));
+
+    try (TestTaskContext scratch = TestTaskContext.any(random)) {
+      List<List<Value>> expected = TestRowSet.drain(new WindowOperator(scratch.context(), plan, whole)).rows();
+      List<List<Value>> actual = TestRowSet.drain(random, new WindowOperator(scratch.context(), plan, input.operator(random))).rows();
+      assertThat(actual).as("%s", plan).isEqualTo(expected);
+    }
+  }
+
+  private static TestRowSet partitionsOfSmallNumbers(Random random) {
+    DataType type = TestRowSet.pick(random, List.of(DataType.BIGINT, DataType.DOUBLE, NumericType.PLAIN));
+    int longest = TestRowSet.pick(random, List.of(8, 1500, 5000));
+    int peers = TestRowSet.pick(random, List.of(1, 3, 700));
+    int nullShare = TestRowSet.pick(random, List.of(0, 1, 9));
+    List<List<Value>> rows = new ArrayList<>();
+    for (int key = 0; rows.size() < 4500; key++) {
+      for (int left = 1 + random.nextInt(longest), place = 0; left > 0; left--) {
+        place += random.nextInt(peers) == 0 ? 1 : 0;
+        long number = random.nextInt(-500, 1000);
+        Value value = type.equals(DataType.BIGINT) ? new Value.Whole(number) : type.equals(DataType.DOUBLE) ? new Value.Real(number / 7.0)
+            : new Value.Exact(BigDecimal.valueOf(number, random.nextInt(longest) < 3 ? 2 : 0));
+        rows.add(List.of(new Value.Whole(key), new Value.Whole(place), random.nextInt(10) < nullShare ? Value.NULL : value, new Value.Whole(random.nextInt(2))));
+      }
+    }
+    List<DataType> types = List.of(DataType.BIGINT, DataType.BIGINT, type, DataType.BOOLEAN);
+    return new TestRowSet(IntStream.range(0, 4).mapToObj(c -> TestRowSet.column(c, types.get(c))).toList(), rows);
+  }
+
+@Property(tries = 100) void topNPerGroupKeepsEveryRowWithinTheLimit(@ForAll Random random) {
     TestRowSet sample = sample(random);
     List<Column> keys = sample.columns().subList(0, random.nextInt(2));
     List<SortKey> order =
@@ -98,7 +135,7 @@ class WindowTest {
     try (TestTaskContext scratch = TestTaskContext.any(random)) {
       TopNPerGroup plan = new TopNPerGroup(keys, order, limit);
       TestRowSet kept =
-          TestRowSet.drain(
+          TestRowSet.drain(random, 
               new TopNPerGroupOperator(scratch.context(), plan, sample.operator(random)));
       List<SortKey> both =
           Stream.concat(keys.stream().map(SortKey::ascending), order.stream()).toList();
@@ -126,7 +163,7 @@ class WindowTest {
     sample.sorted(both).rows().forEach(firsts::add);
 
     assertThat(
-            TestRowSet.drain(new FirstOfGroupOperator(plan, sample.sorted(groups).operator(random)))
+            TestRowSet.drain(random, new FirstOfGroupOperator(plan, sample.sorted(groups).operator(random)))
                 .rows())
         .usingElementComparator(sample.comparator(both))
         .isEqualTo(List.copyOf(firsts));

@@ -16,20 +16,7 @@ import java.util.Set;
 final class DenseEvaluation {
   private static final int MOST_OPERANDS = 8;
 
-  private static final Set<ScalarFunction> CHEAP =
-      EnumSet.of(
-          ScalarFunction.AND,
-          ScalarFunction.OR,
-          ScalarFunction.NOT,
-          ScalarFunction.IS_NULL,
-          ScalarFunction.IS_NOT_NULL,
-          ScalarFunction.EQUAL,
-          ScalarFunction.NOT_EQUAL,
-          ScalarFunction.LESS,
-          ScalarFunction.LESS_OR_EQUAL,
-          ScalarFunction.GREATER,
-          ScalarFunction.GREATER_OR_EQUAL,
-          ScalarFunction.CAST,
+  private static final Set<ScalarFunction> ARITHMETIC = EnumSet.of(ScalarFunction.CAST,
           ScalarFunction.ADD,
           ScalarFunction.SUBTRACT,
           ScalarFunction.MULTIPLY,
@@ -48,7 +35,9 @@ final class DenseEvaluation {
   private static boolean isCheap(Expr expr) {
     return !expr.type().isByteString()
         && (!(expr instanceof FunctionCall call)
-            || (CHEAP.contains(call.function())
+            || (isCheap(call.function())
                 && call.arguments().stream().allMatch(DenseEvaluation::isCheap)));
   }
+
+private static boolean isCheap(ScalarFunction function) { return ARITHMETIC.contains(function) || (PredicateEvaluator.TESTS.contains(function) && function != ScalarFunction.IN); }
 }

@@ -36,20 +36,6 @@ final class ExpressionCompiler {
   private static final Set<ScalarFunction> CALENDAR =
       EnumSet.of(ScalarFunction.ADD_MONTHS, ScalarFunction.EXTRACT, ScalarFunction.DATE_TRUNC);
 
-  private static final Set<ScalarFunction> TESTS =
-      EnumSet.of(
-          ScalarFunction.AND,
-          ScalarFunction.OR,
-          ScalarFunction.NOT,
-          ScalarFunction.IS_NULL,
-          ScalarFunction.IS_NOT_NULL,
-          ScalarFunction.EQUAL,
-          ScalarFunction.NOT_EQUAL,
-          ScalarFunction.LESS,
-          ScalarFunction.LESS_OR_EQUAL,
-          ScalarFunction.GREATER,
-          ScalarFunction.GREATER_OR_EQUAL,
-          ScalarFunction.IN);
 
   private final List<? extends Expr> expressions;
   private @Nullable ExpressionCompiler withoutTables;
@@ -233,7 +219,7 @@ final class ExpressionCompiler {
 
   private static boolean cannotFail(Expr expr) {
     return !(expr instanceof FunctionCall call)
-        || (TESTS.contains(call.function())
+        || (PredicateEvaluator.TESTS.contains(call.function())
             && call.arguments().stream().allMatch(ExpressionCompiler::cannotFail));
   }
 

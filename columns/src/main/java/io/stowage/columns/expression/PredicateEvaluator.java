@@ -1,5 +1,8 @@
 package io.stowage.columns.expression;
 
+import java.util.EnumSet;
+import io.stowage.model.expr.ScalarFunction;
+import java.util.Set;
 import java.util.Arrays;
 import java.util.List;
 
@@ -9,6 +12,22 @@ import java.util.List;
  */
 @FunctionalInterface
 interface PredicateEvaluator {
+/** The functions that compare or connect values, none of which can fail. */
+  Set<ScalarFunction> TESTS =
+      EnumSet.of(
+          ScalarFunction.AND,
+          ScalarFunction.OR,
+          ScalarFunction.NOT,
+          ScalarFunction.IS_NULL,
+          ScalarFunction.IS_NOT_NULL,
+          ScalarFunction.EQUAL,
+          ScalarFunction.NOT_EQUAL,
+          ScalarFunction.LESS,
+          ScalarFunction.LESS_OR_EQUAL,
+          ScalarFunction.GREATER,
+          ScalarFunction.GREATER_OR_EQUAL,
+          ScalarFunction.IN);
+
   /**
    * Keeps the selected rows that satisfy this predicate.
    *

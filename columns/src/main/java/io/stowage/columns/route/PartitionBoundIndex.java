@@ -1,5 +1,6 @@
 package io.stowage.columns.route;
 
+import io.stowage.columns.compare.BranchFreeOrder;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -109,10 +110,7 @@ public final class PartitionBoundIndex {
    * Returns one or zero without a branch, which the processor could not predict when there are few
    * partitions.
    */
-  static int isLess(long a, long b) {
-    long difference = a - b;
-    return (int) ((difference ^ ((a ^ b) & (difference ^ a))) >>> 63);
-  }
+  static int isLess(long a, long b) { return (int) BranchFreeOrder.isLess(a, b); }
 
   private int bucket(long value) {
     return (int) ((Math.min(Math.max(value, origin), end) - origin) >>> shift);

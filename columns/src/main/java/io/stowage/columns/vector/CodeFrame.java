@@ -10,8 +10,10 @@ import org.jspecify.annotations.Nullable;
  * codes from 0 to {@code maxCode}.
  */
 public record CodeFrame(long base, long step, int maxCode) {
-  /**
-   * The smallest frame that has the values of all these vectors' frames. For 10, 20, 30 and for 15,
+  private static final int MOST_MEASURED_ROWS = 256;
+
+/**
+ * A small frame that has the values of all these vectors. For 10, 20, 30 and for 15,
    * 45 it is 10, 15, ..., 45. Null if a vector is wide, or if the codes would not fit.
    */
   public static @Nullable CodeFrame covering(List<LongVector> parts) {
@@ -22,8 +24,8 @@ public record CodeFrame(long base, long step, int maxCode) {
         if (part.codes() == null) {
           return null;
         }
-        least = Math.min(least, part.base());
-        most = Math.max(most, part.base() + part.step() * part.maxCode());
+        CodeRange used = codesOf(part);
+least = Math.min(least, part.base() + part.step() * used.least()); most = Math.max(most, part.base() + part.step() * used.most());
       }
     }
     if (least > most) {
@@ -35,13 +37,20 @@ public record CodeFrame(long base, long step, int maxCode) {
     long step = 0;
     for (LongVector part : parts) {
       if (!part.isAllNull()) {
-        step = gcd(gcd(step, part.base() - least), part.maxCode() == 0 ? 0 : part.step());
+        step = gcd(gcd(step, Math.abs(part.base() - least)), part.maxCode() == 0 ? 0 : part.step());
       }
     }
     return spanning(least, most, Math.max(step, 1));
   }
 
-  /** The frame from one value to another that is no smaller, or null if its codes would not fit. */
+  /** A few rows are measured, since they often fit another vector's frame, whose codes then stay. */
+  private static CodeRange codesOf(LongVector coded) {
+    int size = coded.size();
+    return size > 0 && size <= MOST_MEASURED_ROWS && coded.step() * coded.maxCode() >= 0
+        ? CodeRange.of(Objects.requireNonNull(coded.codes()), size) : new CodeRange(0, coded.maxCode());
+  }
+
+/** The frame from one value to another that is no smaller, or null if its codes would not fit. */
   public static @Nullable CodeFrame spanning(long least, long most, long step) {
     long span = most - least;
     return span < 0 || span / step > Integer.MAX_VALUE

@@ -1,5 +1,6 @@
 package io.stowage.execution.sort;
 
+import io.stowage.execution.operator.KeyChangeDetector;
 import io.stowage.columns.compare.NumericOrder;
 import io.stowage.columns.compare.RowComparator;
 import io.stowage.columns.compare.RowOrder;
@@ -31,7 +32,9 @@ final class BatchSortOrder {
     return order.between(left.project(positions), right.project(positions));
   }
 
-  long sumOverKeys(long[] ofColumns) {
+  KeyChangeDetector changeDetector() { return new KeyChangeDetector(positions); }
+
+long sumOverKeys(long[] ofColumns) {
     return Arrays.stream(positions).mapToLong(position -> ofColumns[position]).sum();
   }
 

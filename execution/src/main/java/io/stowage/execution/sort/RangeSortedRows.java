@@ -1,5 +1,6 @@
 package io.stowage.execution.sort;
 
+import io.stowage.execution.operator.KeyChangeDetector;
 import io.stowage.columns.row.RowPage;
 import io.stowage.columns.row.RowUnpacker;
 import io.stowage.columns.vector.Batch;
@@ -114,7 +115,22 @@ final class RangeSortedRows implements SortedRows {
         batches.add(unpacker.take(VectorArena.HEAP));
       }
     }
-    return new RangeSortedRows(types, batches, ordering, cores, arena, depth + 1);
+    if (haveOneKey(batches)) {
+   gathered.addAll(batches);
+   return SortedRowIterator.NONE;
+ }
+return new RangeSortedRows(types, batches, ordering, cores, arena, depth + 1); }
+
+private boolean haveOneKey(Deque<Batch> batches) {
+    KeyChangeDetector changes = ordering.changeDetector();
+    int keys = 0;
+    for (Batch batch : batches) {
+      keys += changes.starts(batch).length;
+      if (keys > 1) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void shareNextRanges() {

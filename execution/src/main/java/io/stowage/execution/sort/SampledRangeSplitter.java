@@ -1,5 +1,6 @@
 package io.stowage.execution.sort;
 
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.columns.route.PartitionBoundIndex;
 import io.stowage.columns.row.RowPacker;
 import io.stowage.columns.row.RowPage;
@@ -43,7 +44,7 @@ final class SampledRangeSplitter {
       List<DataType> types, Deque<Batch> batches, long[] prefixes, IdleCoreLender cores) {
     int ranges = Math.clamp(prefixes.length / ROWS_PER_RANGE, 2, MOST_RANGES);
     int bits = Integer.SIZE - Integer.numberOfLeadingZeros(ranges - 1);
-    int[] rangeOfRow = new PartitionBoundIndex(bounds(prefixes, ranges)).countUpTo(prefixes);
+    PartitionBoundIndex index = new PartitionBoundIndex(bounds(prefixes, ranges));
     List<Deque<Batch>> ofPage = new ArrayList<>();
     List<Integer> firstRows = new ArrayList<>();
     for (int row = 0; !batches.isEmpty(); ) {
@@ -64,11 +65,14 @@ final class SampledRangeSplitter {
         number -> {
           RowSizeAndCancellationGuard.checkCancelled();
           RowPacker packer = new RowPacker(types, bits, Long.MAX_VALUE, pages.get(number)::add);
-          for (int row = firstRows.get(number); !ofPage.get(number).isEmpty(); ) {
+          VectorArena scratch = VectorArena.reusing();
+ for (int row = firstRows.get(number); !ofPage.get(number).isEmpty(); ) {
             Batch batch = ofPage.get(number).removeFirst();
-            packer.add(batch, Arrays.copyOfRange(rangeOfRow, row, row + batch.rows()));
-            row += batch.rows();
-          }
+            long[] own = scratch.longs(batch.rows());
+            System.arraycopy(prefixes, row, own, 0, batch.rows());
+            packer.add(batch, index.countUpTo(own, batch.rows(), new int[batch.rows()]));
+            scratch.recycle();
+            row += batch.rows(); }
           packer.flush();
         });
     return pages.stream().flatMap(List::stream).toList();

@@ -1,5 +1,6 @@
 package io.stowage.storage.read;
 
+import io.stowage.columns.compare.BranchFreeOrder;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.RowBitmap;
@@ -95,8 +96,7 @@ record WholeRangePredicate(Column column, long least, long most) implements Push
   }
 
   /**
-   * One for each value outside the range: the borrow of subtracting its distance from the range's
-   * length.
+   * One for each value outside the range.
    */
   private static int[] misses(LongVector wide, long from, long to) {
     long[] values = wide.values();
@@ -104,8 +104,7 @@ record WholeRangePredicate(Column column, long least, long most) implements Push
     int[] misses = wide.arena().ints(size);
     long span = to - from;
     for (int row = 0; row < size; row++) {
-      long distance = values[row] - from;
-      misses[row] = (int) (((~span & distance) | ((~span | distance) & (span - distance))) >>> 63);
+      misses[row] = (int) BranchFreeOrder.isAboveUnsigned(values[row] - from, span);
     }
     return misses;
   }

@@ -1,10 +1,10 @@
 package io.stowage.columns.expression;
 
 import io.stowage.columns.vector.IntArrays;
-import io.stowage.columns.vector.VectorArena;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.NullMasks;
 import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.VectorArena;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +25,10 @@ record AndOrEvaluator(List<ExpressionEvaluator> operands, int decisive, boolean 
     Arrays.fill(decided, 0, size, 0);
     boolean[] metNull = null;
     for (int o = 0; o < operands.size(); o++) {
-      LongVector operand = dense || o == 0 ? (LongVector) operands.get(o).evaluate(context) : whereUndecided(operands.get(o), decided, context);
+      LongVector operand =
+          dense || o == 0
+              ? (LongVector) operands.get(o).evaluate(context)
+              : whereUndecided(operands.get(o), decided, context);
       if (operand == null) {
         break;
       }
@@ -35,12 +38,16 @@ record AndOrEvaluator(List<ExpressionEvaluator> operands, int decisive, boolean 
         decided[row] |= deciding[row];
       }
     }
-    return LongVector.truths(decisive == 1 ? decided : IntArrays.linear(1, -1, decided, size, arena),
-        NullMasks.choose(decided, null, metNull, size, arena), size, arena);
+    return LongVector.truths(
+        decisive == 1 ? decided : IntArrays.linear(1, -1, decided, size, arena),
+        NullMasks.choose(decided, null, metNull, size, arena),
+        size,
+        arena);
   }
 
   /** An operand's values, which are arbitrary at decided rows. Null if all are decided. */
-  private static @Nullable LongVector whereUndecided(ExpressionEvaluator operand, int[] decided, EvaluationContext context) {
+  private static @Nullable LongVector whereUndecided(
+      ExpressionEvaluator operand, int[] decided, EvaluationContext context) {
     int size = context.rows();
     int[] open = context.arena().ints(size);
     int count = SelectionVectors.where(decided, false, SelectionVectors.all(size), size, open);

@@ -81,5 +81,7 @@ record BranchlessRangePredicate(long least, long most, boolean outside) {
     return ((code - first) | (last - code)) >>> 31;
   }
 
-private int misses(long value) { return (int) BranchFreeOrder.isAboveUnsigned(value - least, most - least); }
+  private int misses(long value) {
+    return (int) BranchFreeOrder.isAboveUnsigned(value - least, most - least);
+  }
 }

@@ -16,7 +16,9 @@ import java.util.Set;
 final class DenseEvaluation {
   private static final int MOST_OPERANDS = 8;
 
-  private static final Set<ScalarFunction> ARITHMETIC = EnumSet.of(ScalarFunction.CAST,
+  private static final Set<ScalarFunction> ARITHMETIC =
+      EnumSet.of(
+          ScalarFunction.CAST,
           ScalarFunction.ADD,
           ScalarFunction.SUBTRACT,
           ScalarFunction.MULTIPLY,
@@ -39,5 +41,8 @@ final class DenseEvaluation {
                 && call.arguments().stream().allMatch(DenseEvaluation::isCheap)));
   }
 
-private static boolean isCheap(ScalarFunction function) { return ARITHMETIC.contains(function) || (PredicateEvaluator.TESTS.contains(function) && function != ScalarFunction.IN); }
+  private static boolean isCheap(ScalarFunction function) {
+    return ARITHMETIC.contains(function)
+        || (PredicateEvaluator.TESTS.contains(function) && function != ScalarFunction.IN);
+  }
 }

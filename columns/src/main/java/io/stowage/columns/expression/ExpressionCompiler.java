@@ -36,7 +36,6 @@ final class ExpressionCompiler {
   private static final Set<ScalarFunction> CALENDAR =
       EnumSet.of(ScalarFunction.ADD_MONTHS, ScalarFunction.EXTRACT, ScalarFunction.DATE_TRUNC);
 
-
   private final List<? extends Expr> expressions;
   private @Nullable ExpressionCompiler withoutTables;
   private final List<Column> inputs;

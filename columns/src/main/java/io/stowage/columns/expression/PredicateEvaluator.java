@@ -1,10 +1,10 @@
 package io.stowage.columns.expression;
 
-import java.util.EnumSet;
 import io.stowage.model.expr.ScalarFunction;
-import java.util.Set;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * A compiled predicate. It narrows a selection of rows directly, without computing a vector of
@@ -12,7 +12,7 @@ import java.util.List;
  */
 @FunctionalInterface
 interface PredicateEvaluator {
-/** The functions that compare or connect values, none of which can fail. */
+  /** The functions that compare or connect values, none of which can fail. */
   Set<ScalarFunction> TESTS =
       EnumSet.of(
           ScalarFunction.AND,

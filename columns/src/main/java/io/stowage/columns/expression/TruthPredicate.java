@@ -1,9 +1,9 @@
 package io.stowage.columns.expression;
 
-import io.stowage.columns.vector.VectorArena;
 import io.stowage.columns.vector.IntArrays;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.NullMasks;
+import io.stowage.columns.vector.VectorArena;
 
 /** Keeps the rows where a BOOLEAN has the wanted value, and so is not NULL. */
 record TruthPredicate(ExpressionEvaluator truth, boolean wanted) implements PredicateEvaluator {
@@ -22,6 +22,7 @@ record TruthPredicate(ExpressionEvaluator truth, boolean wanted) implements Pred
   static int[] matches(LongVector truths, boolean wanted, VectorArena arena) {
     int[] bits = truths.drawingFrom(arena).ints();
     int size = truths.size();
-    return NullMasks.zeroAt(truths.nulls(), wanted ? bits : IntArrays.linear(1, -1, bits, size, arena), size, arena);
+    return NullMasks.zeroAt(
+        truths.nulls(), wanted ? bits : IntArrays.linear(1, -1, bits, size, arena), size, arena);
   }
 }

@@ -47,7 +47,8 @@ final class ValueDifferences {
     long[] y = b.drawingFrom(arena).values();
     int[] codes = arena.ints(size);
     for (int i = 0; i < size; i++) {
-      codes[i] = (int) (1 + BranchFreeOrder.isLess(y[i], x[i]) - BranchFreeOrder.isLess(x[i], y[i]));
+      codes[i] =
+          (int) (1 + BranchFreeOrder.isLess(y[i], x[i]) - BranchFreeOrder.isLess(x[i], y[i]));
     }
     return LongVector.coded(codes, -1, 1, 2, null, size, arena);
   }

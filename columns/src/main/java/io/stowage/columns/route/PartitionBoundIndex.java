@@ -110,7 +110,9 @@ public final class PartitionBoundIndex {
    * Returns one or zero without a branch, which the processor could not predict when there are few
    * partitions.
    */
-  static int isLess(long a, long b) { return (int) BranchFreeOrder.isLess(a, b); }
+  static int isLess(long a, long b) {
+    return (int) BranchFreeOrder.isLess(a, b);
+  }
 
   private int bucket(long value) {
     return (int) ((Math.min(Math.max(value, origin), end) - origin) >>> shift);

@@ -251,20 +251,23 @@ public final class Batch {
   }
 
   /**
-   * As {@link #compact}, but text keeps its entries if the other batch's column has them too, so that
-   * the two are concatenated without copying it.
+   * As {@link #compact}, but text keeps its entries if the other batch's column has them too, so
+   * that the two are concatenated without copying it.
    */
   public Batch compactBeside(Batch other) {
     LazyColumn[] kept = new LazyColumn[columns.length];
     for (int c = 0; c < kept.length; c++) {
       Vector column = columns[c].lasting();
-      boolean shares = column instanceof TextVector text && other.column(c) instanceof TextVector theirs && text.entries() == theirs.entries();
+      boolean shares =
+          column instanceof TextVector text
+              && other.column(c) instanceof TextVector theirs
+              && text.entries() == theirs.entries();
       kept[c] = LazyColumn.of(shares ? column : column.compact());
     }
     return new Batch(rows, kept, VectorArena.HEAP);
   }
 
-/** As {@link #compact}, but text keeps its entries, and so its dictionaries. */
+  /** As {@link #compact}, but text keeps its entries, and so its dictionaries. */
   public Batch lasting() {
     LazyColumn[] lasting = new LazyColumn[columns.length];
     for (int c = 0; c < lasting.length; c++) {

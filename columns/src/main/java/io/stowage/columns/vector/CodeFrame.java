@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
 public record CodeFrame(long base, long step, int maxCode) {
   private static final int MOST_MEASURED_ROWS = 256;
 
-/**
- * A small frame that has the values of all these vectors. For 10, 20, 30 and for 15,
-   * 45 it is 10, 15, ..., 45. Null if a vector is wide, or if the codes would not fit.
+  /**
+   * A small frame that has the values of all these vectors. For 10, 20, 30 and for 15, 45 it is 10,
+   * 15, ..., 45. Null if a vector is wide, or if the codes would not fit.
    */
   public static @Nullable CodeFrame covering(List<LongVector> parts) {
     long least = Long.MAX_VALUE;
@@ -25,7 +25,8 @@ public record CodeFrame(long base, long step, int maxCode) {
           return null;
         }
         CodeRange used = codesOf(part);
-least = Math.min(least, part.base() + part.step() * used.least()); most = Math.max(most, part.base() + part.step() * used.most());
+        least = Math.min(least, part.base() + part.step() * used.least());
+        most = Math.max(most, part.base() + part.step() * used.most());
       }
     }
     if (least > most) {
@@ -43,14 +44,17 @@ least = Math.min(least, part.base() + part.step() * used.least()); most = Math.m
     return spanning(least, most, Math.max(step, 1));
   }
 
-  /** A few rows are measured, since they often fit another vector's frame, whose codes then stay. */
+  /**
+   * A few rows are measured, since they often fit another vector's frame, whose codes then stay.
+   */
   private static CodeRange codesOf(LongVector coded) {
     int size = coded.size();
     return size > 0 && size <= MOST_MEASURED_ROWS && coded.step() * coded.maxCode() >= 0
-        ? CodeRange.of(Objects.requireNonNull(coded.codes()), size) : new CodeRange(0, coded.maxCode());
+        ? CodeRange.of(Objects.requireNonNull(coded.codes()), size)
+        : new CodeRange(0, coded.maxCode());
   }
 
-/** The frame from one value to another that is no smaller, or null if its codes would not fit. */
+  /** The frame from one value to another that is no smaller, or null if its codes would not fit. */
   public static @Nullable CodeFrame spanning(long least, long most, long step) {
     long span = most - least;
     return span < 0 || span / step > Integer.MAX_VALUE

@@ -2,7 +2,6 @@ package io.stowage.columns.vector;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.Stream;
 import io.stowage.model.type.DataSize;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
@@ -11,6 +10,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -23,14 +23,16 @@ class BatchTest {
     List<List<Value>> rows = samples.rows(types, samples.below(20));
     Batch batch = samples.batch(types, rows);
     for (int step = 0; step < 4; step++) {
- List<List<Value>> held = samples.rows(types, samples.below(2) * samples.below(4));
- batch = batch.after(samples.batch(types, held));
- List<List<Value>> before = Stream.concat(held.stream(), rows.stream()).toList();
+      List<List<Value>> held = samples.rows(types, samples.below(2) * samples.below(4));
+      batch = batch.after(samples.batch(types, held));
+      List<List<Value>> before = Stream.concat(held.stream(), rows.stream()).toList();
       int least = before.isEmpty() ? -1 : -samples.below(2);
       int[] chosen = new int[samples.below(30)];
       Arrays.setAll(chosen, _ -> least + samples.below(before.size() - least));
-      if (samples.below(2) == 0) { Arrays.sort(chosen); }
-List<Value> padding = Collections.nCopies(types.size(), Value.NULL);
+      if (samples.below(2) == 0) {
+        Arrays.sort(chosen);
+      }
+      List<Value> padding = Collections.nCopies(types.size(), Value.NULL);
       rows = Arrays.stream(chosen).mapToObj(row -> row < 0 ? padding : before.get(row)).toList();
       batch =
           least < 0

@@ -1,7 +1,6 @@
 package io.stowage.execution.filter;
 
 import io.stowage.columns.compare.BranchFreeOrder;
-import io.stowage.columns.vector.IntArrays;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.RowBitmap;
 import java.util.List;
@@ -129,7 +128,7 @@ final class ApproximateKeySet {
     return found;
   }
 
-private int selectBuckets(int[] bucketOfRow, int[] rows, int tried, int[] passed) {
+  private int selectBuckets(int[] bucketOfRow, int[] rows, int tried, int[] passed) {
     long[] bits = buckets;
     int count = 0;
     for (int i = 0; i < tried; i++) {

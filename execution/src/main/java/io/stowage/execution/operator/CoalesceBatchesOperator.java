@@ -16,7 +16,7 @@ public final class CoalesceBatchesOperator extends SingleInputOperator {
 
   private static final int BYTES_PER_VECTOR = 128;
 
-private @Nullable Batch waiting;
+  private @Nullable Batch waiting;
   private VectorArena arena = VectorArena.HEAP;
   private boolean keepsBuckets;
 

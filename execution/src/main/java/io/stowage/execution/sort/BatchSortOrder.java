@@ -1,6 +1,5 @@
 package io.stowage.execution.sort;
 
-import io.stowage.execution.operator.KeyChangeDetector;
 import io.stowage.columns.compare.NumericOrder;
 import io.stowage.columns.compare.RowComparator;
 import io.stowage.columns.compare.RowOrder;
@@ -9,6 +8,7 @@ import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.VectorArena;
 import io.stowage.execution.operator.ColumnPositions;
+import io.stowage.execution.operator.KeyChangeDetector;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.SortKey;
 import java.util.Arrays;
@@ -32,9 +32,11 @@ final class BatchSortOrder {
     return order.between(left.project(positions), right.project(positions));
   }
 
-  KeyChangeDetector changeDetector() { return new KeyChangeDetector(positions); }
+  KeyChangeDetector changeDetector() {
+    return new KeyChangeDetector(positions);
+  }
 
-long sumOverKeys(long[] ofColumns) {
+  long sumOverKeys(long[] ofColumns) {
     return Arrays.stream(positions).mapToLong(position -> ofColumns[position]).sum();
   }
 

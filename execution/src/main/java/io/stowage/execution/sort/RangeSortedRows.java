@@ -1,6 +1,5 @@
 package io.stowage.execution.sort;
 
-import io.stowage.execution.operator.KeyChangeDetector;
 import io.stowage.columns.row.RowPage;
 import io.stowage.columns.row.RowUnpacker;
 import io.stowage.columns.vector.Batch;
@@ -8,6 +7,7 @@ import io.stowage.columns.vector.VectorArena;
 import io.stowage.execution.operator.CloseableResource;
 import io.stowage.execution.operator.IdleCoreLender;
 import io.stowage.execution.operator.IdleCoreSubtask;
+import io.stowage.execution.operator.KeyChangeDetector;
 import io.stowage.model.type.DataType;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -116,12 +116,13 @@ final class RangeSortedRows implements SortedRows {
       }
     }
     if (haveOneKey(batches)) {
-   gathered.addAll(batches);
-   return SortedRowIterator.NONE;
- }
-return new RangeSortedRows(types, batches, ordering, cores, arena, depth + 1); }
+      gathered.addAll(batches);
+      return SortedRowIterator.NONE;
+    }
+    return new RangeSortedRows(types, batches, ordering, cores, arena, depth + 1);
+  }
 
-private boolean haveOneKey(Deque<Batch> batches) {
+  private boolean haveOneKey(Deque<Batch> batches) {
     KeyChangeDetector changes = ordering.changeDetector();
     int keys = 0;
     for (Batch batch : batches) {

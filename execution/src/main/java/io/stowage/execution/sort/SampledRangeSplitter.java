@@ -1,17 +1,16 @@
 package io.stowage.execution.sort;
 
-import io.stowage.columns.vector.VectorArena;
 import io.stowage.columns.route.PartitionBoundIndex;
 import io.stowage.columns.row.RowPacker;
 import io.stowage.columns.row.RowPage;
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.execution.operator.IdleCoreLender;
 import io.stowage.execution.operator.IdleCoreSubtask;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.type.DataType;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -66,13 +65,14 @@ final class SampledRangeSplitter {
           RowSizeAndCancellationGuard.checkCancelled();
           RowPacker packer = new RowPacker(types, bits, Long.MAX_VALUE, pages.get(number)::add);
           VectorArena scratch = VectorArena.reusing();
- for (int row = firstRows.get(number); !ofPage.get(number).isEmpty(); ) {
+          for (int row = firstRows.get(number); !ofPage.get(number).isEmpty(); ) {
             Batch batch = ofPage.get(number).removeFirst();
             long[] own = scratch.longs(batch.rows());
             System.arraycopy(prefixes, row, own, 0, batch.rows());
             packer.add(batch, index.countUpTo(own, batch.rows(), new int[batch.rows()]));
             scratch.recycle();
-            row += batch.rows(); }
+            row += batch.rows();
+          }
           packer.flush();
         });
     return pages.stream().flatMap(List::stream).toList();

@@ -57,7 +57,9 @@ final class FramesWithinPage {
     while (end > 0 && Math.max(from[end - 1], to[end - 1]) > page.rows()) {
       end--;
     }
-    Vector carried = runsFromStart && to[0] > 0 ? ofFirstRow : null;
+    // A sum of DOUBLEs has been rounded, so it cannot stand in for its terms.
+    boolean isExact = !call.output().type().isFloatingPoint();
+    Vector carried = runsFromStart && isExact && to[0] > 0 ? ofFirstRow : null;
     int first = ofFirstRow == null ? 0 : 1;
     while (carried == null && first < end && from[first] < 0) {
       first++;

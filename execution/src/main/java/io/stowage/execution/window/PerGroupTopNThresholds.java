@@ -68,7 +68,7 @@ final class PerGroupTopNThresholds {
     for (int i = 0; i < count; i++) {
       int row = tried[i];
       admitted[kept] = row;
-kept += 1 - (int) BranchFreeOrder.isLess(limits[groups[row]], ofRows[row]);
+      kept += 1 - (int) BranchFreeOrder.isLess(limits[groups[row]], ofRows[row]);
     }
     return kept;
   }

@@ -2,15 +2,6 @@ package io.stowage.execution.sample;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stowage.columns.vector.CodeFrame;
-import io.stowage.columns.vector.LongVector;
-import org.jspecify.annotations.Nullable;
-import io.stowage.columns.vector.NumericVector;
-import java.util.Objects;
-import io.stowage.columns.expression.SelectionVectors;
-import io.stowage.execution.operator.SingleInputOperator;
-import io.stowage.columns.vector.Vector;
-import io.stowage.columns.vector.VectorArena;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.RandomNumerics;
 import io.stowage.execution.operator.BatchOperator;
@@ -27,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -94,7 +86,7 @@ public record TestRowSet(List<Column> columns, List<List<Value>> rows) {
     }
   }
 
-public static <T> T pick(Random random, List<T> choices) {
+  public static <T> T pick(Random random, List<T> choices) {
     return choices.get(random.nextInt(choices.size()));
   }
 
@@ -107,10 +99,14 @@ public static <T> T pick(Random random, List<T> choices) {
   /** The rows in batches of random sizes and forms, which are lent if that is allowed. */
   public BatchOperator operator(Random random) {
     int largest = pick(random, List.of(3, 100, 900, 6000));
-    
-List<Batch> batches = new ArrayList<>(); for (int from = 0, to; from < rows.size(); from = to) {
+
+    List<Batch> batches = new ArrayList<>();
+    for (int from = 0, to; from < rows.size(); from = to) {
       to = Math.min(rows.size(), from + 1 + random.nextInt(largest));
-      batches.add(Batch.ofRows(ColumnPositions.types(columns), rows.subList(from, to))); } return TestOperatorStreams.lending(columns, batches); }
+      batches.add(Batch.ofRows(ColumnPositions.types(columns), rows.subList(from, to)));
+    }
+    return TestOperatorStreams.lending(columns, batches);
+  }
 
   public Value value(List<Value> row, Column column) {
     return row.get(columns.indexOf(column));

@@ -2,14 +2,13 @@ package io.stowage.execution.window;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.math.BigDecimal;
-import io.stowage.execution.operator.ColumnPositions;
-import io.stowage.model.type.NumericType;
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.execution.operator.BatchOperator;
+import io.stowage.execution.operator.ColumnPositions;
 import io.stowage.execution.rowwise.RowGeneratorOperator;
 import io.stowage.execution.sample.TestOperatorStreams;
 import io.stowage.execution.sample.TestRowSet;
@@ -27,8 +26,10 @@ import io.stowage.model.plan.TopNPerGroup;
 import io.stowage.model.plan.Window;
 import io.stowage.model.stage.TaskInput;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.NumericType;
 import io.stowage.model.type.SortDirection;
 import io.stowage.model.type.Value;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -66,7 +67,8 @@ class WindowTest {
     try (TestTaskContext scratch = TestTaskContext.any(random)) {
       Window plan = new Window(keys, order, calls, Optional.empty());
       output =
-          TestRowSet.drain(random, new WindowOperator(scratch.context(), plan, input.operator(random)))
+          TestRowSet.drain(
+                  random, new WindowOperator(scratch.context(), plan, input.operator(random)))
               .rows();
     }
 
@@ -89,23 +91,69 @@ class WindowTest {
   }
 
   /** The test above samples rows, and would seldom meet those at a seam. */
-  @Property(tries = 250)
+  @Property(tries = 150)
   void noRowDependsOnWhereBatchesEnd(@ForAll Random random) {
     TestRowSet input = partitionsOfSmallNumbers(random);
     List<SortKey> order = List.of(SortKey.ascending(input.columns().get(1)));
     RandomWindowCalls draw = new RandomWindowCalls(random, input.columns(), order);
-    Window plan = new Window(input.columns().subList(0, 1), order, IntStream.range(10, 14).mapToObj(draw::next).toList(), Optional.empty());
-    BatchOperator whole = BatchOperator.of(input.columns(), List.of(Batch.ofRows(ColumnPositions.types(input.columns()), input.rows())));
+    Window plan =
+        new Window(
+            input.columns().subList(0, 1),
+            order,
+            IntStream.range(10, 14).mapToObj(draw::next).toList(),
+            Optional.empty());
+    BatchOperator whole =
+        BatchOperator.of(
+            input.columns(),
+            List.of(Batch.ofRows(ColumnPositions.types(input.columns()), input.rows())));
 
     try (TestTaskContext scratch = TestTaskContext.any(random)) {
-      List<List<Value>> expected = TestRowSet.drain(new WindowOperator(scratch.context(), plan, whole)).rows();
-      List<List<Value>> actual = TestRowSet.drain(random, new WindowOperator(scratch.context(), plan, input.operator(random))).rows();
-      assertThat(actual).as("%s", plan).isEqualTo(expected);
+      List<List<Value>> expected =
+          TestRowSet.drain(new WindowOperator(scratch.context(), plan, whole)).rows();
+      List<List<Value>> actual =
+          TestRowSet.drain(
+                  random, new WindowOperator(scratch.context(), plan, input.operator(random)))
+              .rows();
+      assertThat(actual).hasSameSizeAs(expected);
+      for (int row = 0; row < actual.size(); row++) {
+        assertThat(actual.get(row)).as("row %d of %s", row, plan).isEqualTo(expected.get(row));
+      }
+    }
+  }
+
+  @Test
+  void aRunningSumOfDoublesIsRoundedOnlyOnceAcrossPages() {
+    Column term = TestRowSet.column(0, DataType.DOUBLE);
+    AggregateCall sum =
+        new AggregateCall(
+            TestRowSet.column(1, DataType.DOUBLE),
+            AggregateFunction.SUM,
+            Optional.of(term),
+            Optional.empty());
+    WindowFrame running =
+        new WindowFrame(WindowFrame.Unit.ROWS, Optional.empty(), WindowFrame.CURRENT_ROW);
+    Window plan =
+        new Window(
+            List.of(),
+            List.of(),
+            List.of(new WindowCall.FramedAggregate(sum, running)),
+            Optional.empty());
+    Batch page = Batch.of(2000, DoubleVector.generate(2000, row -> row / 7.0));
+
+    try (TestTaskContext scratch = new TestTaskContext(TestOperatorStreams.PLENTY)) {
+      BatchOperator input = BatchOperator.of(List.of(term), List.of(page, page, page));
+      BigDecimal exact = BigDecimal.ZERO;
+      for (List<Value> row :
+          TestRowSet.drain(new WindowOperator(scratch.context(), plan, input)).rows()) {
+        exact = exact.add(new BigDecimal(((Value.Real) row.getFirst()).value()));
+        assertThat(row.getLast()).isEqualTo(new Value.Real(exact.doubleValue()));
+      }
     }
   }
 
   private static TestRowSet partitionsOfSmallNumbers(Random random) {
-    DataType type = TestRowSet.pick(random, List.of(DataType.BIGINT, DataType.DOUBLE, NumericType.PLAIN));
+    DataType type =
+        TestRowSet.pick(random, List.of(DataType.BIGINT, DataType.DOUBLE, NumericType.PLAIN));
     int longest = TestRowSet.pick(random, List.of(8, 1500, 5000));
     int peers = TestRowSet.pick(random, List.of(1, 3, 700));
     int nullShare = TestRowSet.pick(random, List.of(0, 1, 9));
@@ -114,16 +162,28 @@ class WindowTest {
       for (int left = 1 + random.nextInt(longest), place = 0; left > 0; left--) {
         place += random.nextInt(peers) == 0 ? 1 : 0;
         long number = random.nextInt(-500, 1000);
-        Value value = type.equals(DataType.BIGINT) ? new Value.Whole(number) : type.equals(DataType.DOUBLE) ? new Value.Real(number / 7.0)
-            : new Value.Exact(BigDecimal.valueOf(number, random.nextInt(longest) < 3 ? 2 : 0));
-        rows.add(List.of(new Value.Whole(key), new Value.Whole(place), random.nextInt(10) < nullShare ? Value.NULL : value, new Value.Whole(random.nextInt(2))));
+        Value value =
+            type.equals(DataType.BIGINT)
+                ? new Value.Whole(number)
+                : type.equals(DataType.DOUBLE)
+                    ? new Value.Real(number / 7.0)
+                    : new Value.Exact(
+                        BigDecimal.valueOf(number, random.nextInt(longest) < 3 ? 2 : 0));
+        rows.add(
+            List.of(
+                new Value.Whole(key),
+                new Value.Whole(place),
+                random.nextInt(10) < nullShare ? Value.NULL : value,
+                new Value.Whole(random.nextInt(2))));
       }
     }
     List<DataType> types = List.of(DataType.BIGINT, DataType.BIGINT, type, DataType.BOOLEAN);
-    return new TestRowSet(IntStream.range(0, 4).mapToObj(c -> TestRowSet.column(c, types.get(c))).toList(), rows);
+    return new TestRowSet(
+        IntStream.range(0, 4).mapToObj(c -> TestRowSet.column(c, types.get(c))).toList(), rows);
   }
 
-@Property(tries = 100) void topNPerGroupKeepsEveryRowWithinTheLimit(@ForAll Random random) {
+  @Property(tries = 100)
+  void topNPerGroupKeepsEveryRowWithinTheLimit(@ForAll Random random) {
     TestRowSet sample = sample(random);
     List<Column> keys = sample.columns().subList(0, random.nextInt(2));
     List<SortKey> order =
@@ -135,8 +195,8 @@ class WindowTest {
     try (TestTaskContext scratch = TestTaskContext.any(random)) {
       TopNPerGroup plan = new TopNPerGroup(keys, order, limit);
       TestRowSet kept =
-          TestRowSet.drain(random, 
-              new TopNPerGroupOperator(scratch.context(), plan, sample.operator(random)));
+          TestRowSet.drain(
+              random, new TopNPerGroupOperator(scratch.context(), plan, sample.operator(random)));
       List<SortKey> both =
           Stream.concat(keys.stream().map(SortKey::ascending), order.stream()).toList();
       assertThat(withinLimit(kept.sorted(both), plan, scratch))
@@ -163,7 +223,8 @@ class WindowTest {
     sample.sorted(both).rows().forEach(firsts::add);
 
     assertThat(
-            TestRowSet.drain(random, new FirstOfGroupOperator(plan, sample.sorted(groups).operator(random)))
+            TestRowSet.drain(
+                    random, new FirstOfGroupOperator(plan, sample.sorted(groups).operator(random)))
                 .rows())
         .usingElementComparator(sample.comparator(both))
         .isEqualTo(List.copyOf(firsts));

@@ -95,9 +95,7 @@ record WholeRangePredicate(Column column, long least, long most) implements Push
             values, rows, keep(codes, values.size(), (int) first, (int) last, rows, count));
   }
 
-  /**
-   * One for each value outside the range.
-   */
+  /** One for each value outside the range. */
   private static int[] misses(LongVector wide, long from, long to) {
     long[] values = wide.values();
     int size = wide.size();

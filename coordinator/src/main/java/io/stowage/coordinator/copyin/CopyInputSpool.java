@@ -42,6 +42,8 @@ public final class CopyInputSpool implements AutoCloseable {
   private final TempSpaceTracker.UserAllowance allowance;
   private final AtomicLong charged = new AtomicLong();
   private final CopyInputSplitter splitter;
+  private final Optional<PgTupleTranscoder> tuples;
+  private final boolean isOnlyHashed;
   private final File file;
   private final OutputStream out;
   private final Hasher hasher = Hashing.sha256().newHasher();
@@ -63,6 +65,10 @@ public final class CopyInputSpool implements AutoCloseable {
     this.format = ResultFormat.formOf(options, List.of());
     this.columns = List.copyOf(columns);
     this.allowance = allowance;
+    boolean isBinary = options.format() == CopyOptions.Format.BINARY;
+    isOnlyHashed = isBinary && columns.isEmpty();
+    tuples =
+        isBinary && !isOnlyHashed ? Optional.of(new PgTupleTranscoder(columns)) : Optional.empty();
     this.splitter = CopyInputSplitter.of(options, CHUNK_BYTES);
     try {
       file = Files.createTempFile(Files.createDirectories(folder), "copy-", ".spool").toFile();
@@ -89,12 +95,17 @@ public final class CopyInputSpool implements AutoCloseable {
   }
 
   public void write(ByteBuffer bytes) {
-    byte[] array = new byte[bytes.remaining()];
-    bytes.get(array);
+    byte[] sent = new byte[bytes.remaining()];
+    bytes.get(sent);
+    hasher.putBytes(sent);
+    if (isOnlyHashed) {
+      return;
+    }
+    byte[] array = tuples.map(binary -> binary.lines(sent)).orElse(sent);
     allowance.charge(array.length);
     charged.addAndGet(array.length);
     splitter.scan(array);
-    hasher.putBytes(array);
+
     bytesSinceCheck += array.length;
     if (bytesSinceCheck > CHUNK_BYTES) {
       bytesSinceCheck = 0;
@@ -113,6 +124,7 @@ public final class CopyInputSpool implements AutoCloseable {
 
   /** Ends the input. */
   public void seal() {
+    tuples.ifPresent(PgTupleTranscoder::finish);
     ranges = splitter.finish();
     digest = Optional.of(hasher.hash());
     try {

@@ -23,7 +23,8 @@ import java.util.stream.IntStream;
 public record ResultFormat(ResultRowFormat form, Optional<EncodedResultRows> header) {
   /** Refuses options that do not suit the fields. Times are in the current zone. */
   public static ResultFormat of(SqlStatement statement, List<Field> fields) {
-    if (!(statement instanceof SqlStatement.CopyOut(_, _, CopyOptions options))) {
+    if (!(statement instanceof SqlStatement.CopyOut(_, _, CopyOptions options))
+        || options.format() == CopyOptions.Format.BINARY) {
       return new ResultFormat(
           new ResultRowFormat.Values(SqlTimeZone.current().name()), Optional.empty());
     }

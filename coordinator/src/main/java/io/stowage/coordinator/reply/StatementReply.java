@@ -8,7 +8,7 @@ public sealed interface StatementReply {
   /** Every stage has succeeded, and the rows wait to be read. */
   record Rows(ResultRowStream rows) implements StatementReply {}
 
-  /** Likewise for COPY TO, whose every value is one CopyData message. */
+  /** Likewise for COPY TO, whose every value is one CopyData message unless it is binary. */
   record CopyOut(ResultRowStream rows) implements StatementReply {}
 
   /** The statement waits for lines of so many values. */

@@ -8,6 +8,7 @@ import io.stowage.gateway.wire.BackendMessageWriter;
 import io.stowage.gateway.wire.FrontendMessage;
 import io.stowage.gateway.wire.FrontendMessageReader;
 import io.stowage.model.access.ScramVerifier;
+import io.stowage.sql.pgtype.ClientText;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -74,14 +75,14 @@ final class ScramAuthenticator {
     if (!offered.contains(mechanism)) {
       throw FrontendMessage.violation("it chose a way to log in that was not offered");
     }
-    Matcher first = match(FIRST, choice.value().map(FrontendMessage::text).orElse(""));
+    Matcher first = match(FIRST, choice.value().map(ClientText::decode).orElse(""));
     String channel = channel(mechanism, first.group("header"), binding);
 
     String nonce = first.group("nonce") + nonce();
     String challenge = "r=%s,s=%s,i=%s".formatted(nonce, verifier.salt(), verifier.iterations());
     out.login(BackendMessageWriter.AuthenticationStep.CHALLENGE, challenge);
     out.flush();
-    Matcher last = match(FINAL, FrontendMessage.text(in.credentials().rest()));
+    Matcher last = match(FINAL, ClientText.decode(in.credentials().rest()));
 
     String transcript = String.join(",", first.group("bare"), challenge, last.group("signed"));
     judge.accept(

@@ -9,6 +9,8 @@ import io.stowage.gateway.wire.FrontendMessage;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.engine.EncodedResultRows;
+import io.stowage.sql.statement.CopyOptions;
+import io.stowage.sql.statement.SqlStatement;
 import java.io.IOException;
 import java.util.Optional;
 
@@ -21,9 +23,13 @@ final class CopyProtocol {
    * still sends.
    */
   static CommandTag in(
-      int columns, CopyInSink sink, ClientMessageQueue in, BackendMessageWriter out)
+      SqlStatement copy,
+      int columns,
+      CopyInSink sink,
+      ClientMessageQueue in,
+      BackendMessageWriter out)
       throws IOException {
-    out.beginCopyIn(columns);
+    out.beginCopyIn(columns, isBinary(copy));
     while (true) {
       FrontendMessage message = in.take();
       switch (message.type()) {
@@ -44,15 +50,29 @@ final class CopyProtocol {
   }
 
   /** Returns the number of rows. */
-  static long out(ResultRowStream rows, BackendMessageWriter out) throws IOException {
-    out.beginCopyOut(rows.fields().size());
+  static long out(SqlStatement copy, ResultRowStream rows, BackendMessageWriter out)
+      throws IOException {
+    out.beginCopyOut(rows.fields().size(), isBinary(copy));
+    long count =
+        isBinary(copy) ? new ResultCursor(rows).sendAsBinaryCopy(out) : sendLines(rows, out);
+    out.signal(BackendMessageWriter.EmptyMessage.COPY_DONE);
+    return count;
+  }
 
+  private static long sendLines(ResultRowStream rows, BackendMessageWriter out) throws IOException {
     long count = 0;
     for (Optional<EncodedResultRows> page = rows.next(); page.isPresent(); page = rows.next()) {
       page.get().forEach(out::copyData);
       count += page.get().rows();
     }
-    out.signal(BackendMessageWriter.EmptyMessage.COPY_DONE);
     return count;
+  }
+
+  private static boolean isBinary(SqlStatement copy) {
+    return switch (copy) {
+      case SqlStatement.CopyIn in -> in.options().format() == CopyOptions.Format.BINARY;
+      case SqlStatement.CopyOut out -> out.options().format() == CopyOptions.Format.BINARY;
+      default -> false;
+    };
   }
 }

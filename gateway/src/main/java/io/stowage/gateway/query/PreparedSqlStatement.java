@@ -5,7 +5,6 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.stowage.coordinator.session.ClientSession;
 import io.stowage.coordinator.session.EvaluatedArguments;
-import io.stowage.gateway.type.PgBinaryFormat;
 import io.stowage.gateway.wire.BackendMessageWriter;
 import io.stowage.gateway.wire.FrontendMessage;
 import io.stowage.gateway.wire.ResultChangedException;
@@ -22,7 +21,9 @@ import io.stowage.model.type.ValueTextFormat;
 import io.stowage.sql.bind.ParameterValue;
 import io.stowage.sql.bind.StatementDescription;
 import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.pgtype.ClientText;
 import io.stowage.sql.pgtype.PgBaseType;
+import io.stowage.sql.pgtype.PgBinaryFormat;
 import io.stowage.sql.pgtype.PgType;
 import io.stowage.sql.pgtype.ResultColumn;
 import io.stowage.sql.statement.ConnectionCommand;
@@ -225,7 +226,7 @@ final class PreparedSqlStatement {
                                     .get(i)
                                     .map(
                                         bytes ->
-                                            FrontendMessage.text(
+                                            ClientText.decode(
                                                 formats.isBinary(i)
                                                     ? PgBinaryFormat.toText(types.get(i), bytes)
                                                     : bytes))))

@@ -1,7 +1,6 @@
 package io.stowage.gateway.query;
 
 import io.stowage.coordinator.reply.ResultRowStream;
-import io.stowage.gateway.type.PgBinaryFormat;
 import io.stowage.gateway.wire.BackendMessageWriter;
 import io.stowage.gateway.wire.ValueFormatCodes;
 import io.stowage.model.error.SqlState;
@@ -9,14 +8,15 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.stage.ImmutableBytes;
 import io.stowage.model.table.Field;
 import io.stowage.protocol.engine.EncodedResultRows;
+import io.stowage.sql.pgtype.PgBinaryFormat;
 import io.stowage.sql.pgtype.ResultColumn;
-import java.io.ByteArrayOutputStream;
-import java.io.DataOutputStream;
+import io.stowage.storage.encoding.ByteSink;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 
 /**
  * A result on its way to the client. It holds one page, and fetches the next when that has been
@@ -155,23 +155,45 @@ final class ResultCursor {
 
   private void sendConverted(ValueFormatCodes formats, BackendMessageWriter out)
       throws IOException {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    DataOutputStream row = new DataOutputStream(bytes);
+    ByteSink row = new ByteSink();
+    convertRow(formats::isBinary, row);
+    out.row(fields.size(), row.array(), 0, row.size());
+  }
+
+  /** Returns the number of rows. Arrow's driver needs the header in one message with the first. */
+  long sendAsBinaryCopy(BackendMessageWriter out) throws IOException {
+    ByteSink message = new ByteSink();
+    message.put(PgBinaryFormat.copyHeader());
+    for (; hasMore(); rowsInPage--, position++) {
+      putBigEndian(fields.size(), Short.BYTES, message);
+      convertRow(_ -> true, message);
+      out.copyData(message.array(), 0, message.size());
+      message.truncate(0);
+    }
+    putBigEndian(-1, Short.BYTES, message);
+    out.copyData(message.array(), 0, message.size());
+    return position;
+  }
+
+  private void convertRow(IntPredicate isBinary, ByteSink row) {
     for (int column = 0; column < fields.size(); column++) {
       int length = page.getInt();
       if (length == EncodedResultRows.NULL_LENGTH) {
-        row.writeInt(EncodedResultRows.NULL_LENGTH);
+        putBigEndian(length, Integer.BYTES, row);
       } else {
         byte[] text = new byte[length];
         page.get(text);
         byte[] value =
-            formats.isBinary(column)
-                ? PgBinaryFormat.fromText(fields.get(column).type(), text)
-                : text;
-        row.writeInt(value.length);
-        row.write(value);
+            isBinary.test(column) ? PgBinaryFormat.fromText(fields.get(column).type(), text) : text;
+        putBigEndian(value.length, Integer.BYTES, row);
+        row.put(value);
       }
     }
-    out.row(fields.size(), bytes.toByteArray(), 0, bytes.size());
+  }
+
+  private static void putBigEndian(int value, int bytes, ByteSink out) {
+    for (int shift = Byte.SIZE * (bytes - 1); shift >= 0; shift -= Byte.SIZE) {
+      out.putByte(value >> shift);
+    }
   }
 }

@@ -124,9 +124,9 @@ final class StatementPortal implements AutoCloseable {
         complete(tag);
       }
       case StatementReply.CopyIn(int columns, CopyInSink sink) ->
-          complete(CopyProtocol.in(columns, sink, client.in(), client.out()));
+          complete(CopyProtocol.in(ran, columns, sink, client.in(), client.out()));
       case StatementReply.CopyOut(ResultRowStream rows) ->
-          complete(CommandTag.of(ran, CopyProtocol.out(rows, client.out())));
+          complete(CommandTag.of(ran, CopyProtocol.out(ran, rows, client.out())));
       case StatementReply.Rows(ResultRowStream rows) -> {
         fetch(rows, limit);
         executed = false;

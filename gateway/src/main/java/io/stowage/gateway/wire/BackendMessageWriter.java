@@ -138,13 +138,13 @@ public final class BackendMessageWriter {
     send('C', new MessageBodyBuilder().string(tag));
   }
 
-  public void beginCopyIn(int columns) throws IOException {
-    send('G', textColumns(columns));
+  public void beginCopyIn(int columns, boolean binary) throws IOException {
+    send('G', copyColumns(columns, binary));
     flush();
   }
 
-  public void beginCopyOut(int columns) throws IOException {
-    send('H', textColumns(columns));
+  public void beginCopyOut(int columns, boolean binary) throws IOException {
+    send('H', copyColumns(columns, binary));
   }
 
   public void copyData(byte[] bytes, int from, int length) throws IOException {
@@ -194,11 +194,12 @@ public final class BackendMessageWriter {
     flush();
   }
 
-  private static MessageBodyBuilder textColumns(int columns) {
+  private static MessageBodyBuilder copyColumns(int columns, boolean binary) {
+    char format = binary ? '\1' : '\0';
     return new MessageBodyBuilder()
-        .letter('\0')
+        .letter(format)
         .int16(columns)
-        .text("\0".repeat(Short.BYTES * columns));
+        .text(("\0" + format).repeat(columns));
   }
 
   private void send(char type, MessageBodyBuilder body) throws IOException {

@@ -2,6 +2,7 @@ package io.stowage.gateway.wire;
 
 import io.stowage.gateway.wire.ClientMemoryPool.SessionMemory;
 import io.stowage.gateway.wire.FrontendMessageReader.Header;
+import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import java.io.EOFException;
 import java.io.IOException;
@@ -120,7 +121,11 @@ public final class ClientMessageQueue implements AutoCloseable {
       for (Header header = reader.nextHeader();
           header.type() != FrontendMessage.TERMINATE;
           header = reader.nextHeader()) {
-        if (reserve(header.length()) || (mayWait && memory.tryReserveOrWait(header.length()))) {
+        if (header.length() > FrontendMessageReader.MAX_BYTES) {
+          reader.skip(header);
+          put(new FrontendMessage(header.type(), tooLong(header)));
+        } else if (reserve(header.length())
+            || (mayWait && memory.tryReserveOrWait(header.length()))) {
           put(reader.read(header));
         } else {
           reader.skip(header);
@@ -150,6 +155,13 @@ public final class ClientMessageQueue implements AutoCloseable {
     }
     await(() -> bytes + takenMessageBytes == 0);
     return memory.tryReserve(length);
+  }
+
+  private static StowageException tooLong(Header header) {
+    return new StowageException(
+        SqlState.PROGRAM_LIMIT_EXCEEDED,
+        "a message has %d bytes, and the most is %d; send smaller batches, or use COPY"
+            .formatted(header.length(), FrontendMessageReader.MAX_BYTES));
   }
 
   /** Returns when there is room for another. */

@@ -1,11 +1,9 @@
 package io.stowage.gateway.wire;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.sql.pgtype.ClientText;
 import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -53,22 +51,6 @@ public final class FrontendMessage {
         SqlState.PROTOCOL_VIOLATION, "the client broke the protocol: " + what);
   }
 
-  /** Text from a client, which must be UTF-8 and, as in PostgreSQL, have no NUL. */
-  public static String text(ByteBuffer bytes) {
-    try {
-      String text = UTF_8.newDecoder().decode(bytes).toString();
-      if (text.indexOf(0) >= 0) {
-        throw new CharacterCodingException();
-      }
-      return text;
-    } catch (CharacterCodingException e) {
-      throw new StowageException(
-          SqlState.CHARACTER_NOT_IN_REPERTOIRE,
-          "the client sent text that is not UTF-8, or holds a NUL",
-          e);
-    }
-  }
-
   /** The same message, to be read independently of this one. */
   public FrontendMessage fromStart() {
     return refusal == null ? new FrontendMessage(type, body.array()) : this;
@@ -96,7 +78,7 @@ public final class FrontendMessage {
     while (length < body.remaining() && body.get(body.position() + length) != 0) {
       length++;
     }
-    return text(bytes(length + 1).limit(length));
+    return ClientText.decode(bytes(length + 1).limit(length));
   }
 
   /** A length, and then that many bytes; nothing for NULL. */

@@ -8,7 +8,13 @@ import java.io.InputStream;
 /** Splits the bytes from a client into the messages of PostgreSQL's protocol. */
 public final class FrontendMessageReader {
   private static final int MAX_LOGIN_BYTES = 10_000;
-  private static final int MAX_BYTES = 16 << 20;
+  static final int MAX_BYTES = 16 << 20;
+
+  /**
+   * A longer message is skipped up to this length, since its client reads nothing until it is sent.
+   */
+  private static final int MAX_SKIPPED_BYTES = (1 << 30) - 1;
+
   private static final int COPY_PIECE_BYTES = 64 << 10;
 
   private final DataInputStream in;
@@ -41,7 +47,11 @@ public final class FrontendMessageReader {
     if (copyBytesLeft == 0) {
       char type = (char) in.readUnsignedByte();
       if (type != FrontendMessage.COPY_DATA) {
-        return new Header(type, length(MAX_BYTES));
+        boolean mayBeLong =
+            type == FrontendMessage.QUERY
+                || type == FrontendMessage.PARSE
+                || type == FrontendMessage.BIND;
+        return new Header(type, length(mayBeLong ? MAX_SKIPPED_BYTES : MAX_BYTES));
       }
       copyBytesLeft = length(Integer.MAX_VALUE);
     }

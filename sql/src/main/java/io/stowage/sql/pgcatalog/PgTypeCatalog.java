@@ -2,22 +2,45 @@ package io.stowage.sql.pgcatalog;
 
 import io.stowage.sql.pgtype.PgBaseType;
 import io.stowage.sql.pgtype.PgType;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 
 /**
- * {@code pg_type}, and the two functions by which drivers tell that a type is an array. Tables have
- * no row types here.
+ * {@code pg_type}, and the functions by which drivers tell its types apart. Tables have no row
+ * types here.
  */
 final class PgTypeCatalog {
   static final int DEFAULT_COLLATION_OID = 100;
 
   private static final int ARRAY_IN = 750;
   private static final int ARRAY_RECV = 2400;
-  private static final Map<String, Integer> FUNCTIONS =
-      Map.of("array_in", ARRAY_IN, "array_recv", ARRAY_RECV);
+
+  /** Drivers know the other functions only by name, so their OIDs are not PostgreSQL's. */
+  private static final int FIRST_RECEIVER = 5000;
+
+  private static final Map<String, Integer> FUNCTIONS = functions();
 
   private PgTypeCatalog() {}
+
+  private static Map<String, Integer> functions() {
+    Map<String, Integer> oids =
+        new HashMap<>(Map.of("array_in", ARRAY_IN, "array_recv", ARRAY_RECV));
+    for (PgBaseType type : PgBaseType.values()) {
+      String name = type.internalName();
+      oids.put(
+          name
+              + (name.matches("date|time.*|interval|numeric|uuid|jsonb?|record")
+                  ? "_recv"
+                  : "recv"),
+          receiverOid(type));
+    }
+    return oids;
+  }
+
+  private static int receiverOid(PgBaseType type) {
+    return FIRST_RECEIVER + type.oid();
+  }
 
   static CatalogRows<PgType> rows() {
     return CatalogRows.of(PgType.all())
@@ -36,7 +59,7 @@ final class PgTypeCatalog {
         .with("typelem", type -> type.isArray() ? type.base().oid() : 0)
         .with("typarray", type -> type.isArray() ? 0 : type.base().arrayOid())
         .with("typinput", type -> type.isArray() ? ARRAY_IN : 0)
-        .with("typreceive", type -> type.isArray() ? ARRAY_RECV : 0)
+        .with("typreceive", type -> type.isArray() ? ARRAY_RECV : receiverOid(type.base()))
         .constant("typalign", "i")
         .with("typstorage", PgTypeCatalog::storage)
         .constant("typtypmod", PgType.NO_MODIFIER)

@@ -20,12 +20,13 @@ public record CopyOptions(
     List<String> forceNotNull,
     List<String> forceNull) {
   /**
-   * PostgreSQL's two textual formats, one of our own for {@code stowage import} and {@code export},
-   * and Parquet for a COPY to a URL.
+   * PostgreSQL's three formats, one of our own for {@code stowage import} and {@code export}, and
+   * Parquet for a COPY to a URL.
    */
   public enum Format {
     TEXT,
     CSV,
+    BINARY,
     BLOCKS,
     PARQUET
   }

@@ -129,6 +129,12 @@ final class CopyOptionsParser {
   }
 
   private CopyOptions options() {
+    if (format == Format.BINARY
+        && (header || forceQuoteAll || !values.isEmpty() || !columnLists.isEmpty())) {
+      throw tokens
+          .peek()
+          .error(SqlState.SYNTAX_ERROR, "a binary COPY takes none of the options for text");
+    }
     boolean csv = format == Format.CSV;
     char delimiter = character("delimiter", csv ? ',' : '\t');
     char quote = character("quote", '"');
@@ -185,9 +191,10 @@ final class CopyOptionsParser {
     return switch (name.value().toLowerCase(Locale.ROOT)) {
       case "csv" -> Format.CSV;
       case "text" -> Format.TEXT;
+      case "binary" -> Format.BINARY;
       case "blocks" -> Format.BLOCKS;
       case String other when toLocation && other.equals("parquet") -> Format.PARQUET;
-      default -> throw name.unsupported("a COPY format other than csv and text");
+      default -> throw name.unsupported("a COPY format other than csv, text and binary");
     };
   }
 

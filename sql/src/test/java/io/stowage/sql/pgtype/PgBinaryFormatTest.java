@@ -1,11 +1,10 @@
-package io.stowage.gateway.type;
+package io.stowage.sql.pgtype;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.model.error.SqlState;
-import io.stowage.sql.pgtype.PgBaseType;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,8 +1,7 @@
-package io.stowage.gateway.type;
+package io.stowage.sql.pgtype;
 
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
-import io.stowage.sql.pgtype.PgBaseType;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

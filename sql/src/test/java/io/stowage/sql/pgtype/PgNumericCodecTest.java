@@ -1,4 +1,4 @@
-package io.stowage.gateway.type;
+package io.stowage.sql.pgtype;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,11 +1,9 @@
-package io.stowage.gateway.type;
+package io.stowage.sql.pgtype;
 
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -38,31 +36,37 @@ final class PgNumericCodec {
             .array();
       }
     }
-    return encode(new BigDecimal(text));
+    boolean isNegative = text.startsWith("-");
+    return encode(isNegative ? text.substring(1) : text, isNegative);
   }
 
-  private static byte[] encode(BigDecimal value) {
-    int fractionDigits = Math.ceilDiv(value.scale(), DECIMALS_PER_DIGIT);
-    Deque<Short> digits = new ArrayDeque<>();
-    BigInteger rest =
-        value
-            .abs()
-            .setScale(fractionDigits * DECIMALS_PER_DIGIT, RoundingMode.UNNECESSARY)
-            .unscaledValue();
-    for (; rest.signum() != 0; rest = rest.divide(BASE)) {
-      digits.addFirst(rest.mod(BASE).shortValue());
+  private static byte[] encode(String plain, boolean isNegative) {
+    int point = plain.contains(".") ? plain.indexOf('.') : plain.length();
+    int scale = Math.max(0, plain.length() - point - 1);
+    int wholeDigits = Math.ceilDiv(point, DECIMALS_PER_DIGIT);
+    short[] digits = new short[wholeDigits + Math.ceilDiv(scale, DECIMALS_PER_DIGIT)];
+    for (int place = 0; place < digits.length * DECIMALS_PER_DIGIT; place++) {
+      int fromPoint = place - wholeDigits * DECIMALS_PER_DIGIT;
+      int at = point + fromPoint + (fromPoint < 0 ? 0 : 1);
+      int decimal = at >= 0 && at < plain.length() ? plain.charAt(at) - '0' : 0;
+      digits[place / DECIMALS_PER_DIGIT] =
+          (short) (digits[place / DECIMALS_PER_DIGIT] * 10 + decimal);
     }
-    int weight = digits.isEmpty() ? 0 : digits.size() - fractionDigits - 1;
-    while (!digits.isEmpty() && digits.getLast() == 0) {
-      digits.removeLast();
+    int first = 0;
+    int end = digits.length;
+    while (end > 0 && digits[end - 1] == 0) {
+      end--;
     }
-    ByteBuffer bytes = ByteBuffer.allocate(HEADER_BYTES + Short.BYTES * digits.size());
-    bytes
-        .putShort((short) digits.size())
-        .putShort((short) weight)
-        .putShort((short) (value.signum() < 0 ? NEGATIVE : 0))
-        .putShort((short) value.scale());
-    digits.forEach(bytes::putShort);
+    while (first < end && digits[first] == 0) {
+      first++;
+    }
+    ByteBuffer bytes =
+        ByteBuffer.allocate(HEADER_BYTES + Short.BYTES * (end - first))
+            .putShort((short) (end - first))
+            .putShort((short) (end == 0 ? 0 : wholeDigits - first - 1))
+            .putShort((short) (isNegative && end > 0 ? NEGATIVE : 0))
+            .putShort((short) scale);
+    bytes.asShortBuffer().put(digits, first, end - first);
     return bytes.array();
   }
 

@@ -1,19 +1,17 @@
-package io.stowage.gateway.type;
+package io.stowage.sql.pgtype;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.stowage.gateway.wire.FrontendMessage;
+import io.stowage.columns.text.FastValueParser;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.type.Interval;
 import io.stowage.model.type.PgArrayText;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
-import io.stowage.sql.pgtype.PgBaseType;
-import io.stowage.sql.pgtype.PgType;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -30,6 +28,11 @@ public final class PgBinaryFormat {
 
   private PgBinaryFormat() {}
 
+  /** What a binary COPY starts with: a signature, no flags, and an empty extension. */
+  public static byte[] copyHeader() {
+    return ("PGCOPY\n\377\r\n" + "\0".repeat(9)).getBytes(StandardCharsets.ISO_8859_1);
+  }
+
   public static byte[] fromText(PgType type, byte[] text) {
     if (type.isArray()) {
       return PgArrayCodec.encode(
@@ -43,6 +46,13 @@ public final class PgBinaryFormat {
     }
     if (type.dataType().isText()) {
       return text;
+    }
+    long usual =
+        type.size() > 0
+            ? FastValueParser.read(type.dataType(), text, 0, text.length)
+            : FastValueParser.NOT_PARSED;
+    if (usual != FastValueParser.NOT_PARSED) {
+      return bigEndian(usual - epoch(type), type.size());
     }
     String written = new String(text, UTF_8);
     if (type.is(PgBaseType.NUMERIC)) {
@@ -103,7 +113,7 @@ public final class PgBinaryFormat {
 
   private static List<Optional<String>> elementsAsText(PgType type, ByteBuffer bytes) {
     return PgArrayCodec.decode(type.base(), bytes).orElseThrow(() -> malformed(type)).stream()
-        .map(element -> element.map(value -> FrontendMessage.text(toText(type.element(), value))))
+        .map(element -> element.map(value -> ClientText.decode(toText(type.element(), value))))
         .toList();
   }
 
@@ -140,13 +150,16 @@ public final class PgBinaryFormat {
   }
 
   private static byte[] bigEndian(long value, int size) {
-    return Arrays.copyOfRange(
-        ByteBuffer.allocate(Long.BYTES).putLong(value).array(), Long.BYTES - size, Long.BYTES);
+    byte[] bytes = new byte[size];
+    for (int at = 0; at < size; at++) {
+      bytes[at] = (byte) (value >> (Byte.SIZE * (size - 1 - at)));
+    }
+    return bytes;
   }
 
   private static StowageException malformed(PgType type) {
     return new StowageException(
         SqlState.INVALID_BINARY_REPRESENTATION,
-        "a binary parameter is not a %s that Stowage can hold".formatted(type));
+        "a binary value is not a %s that Stowage can hold".formatted(type));
   }
 }

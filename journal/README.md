@@ -58,6 +58,7 @@ The entries also use these terms:
 - [Changing the type of a column](column-types.md). One job writes every row again, in the layout that the table had.
 - [Operators and memory](operators-and-memory.md). Operators pull batches, and spill when a reservation would exceed twice the memory that it leaves free.
 - [Bounded memory](bounded-memory.md). Batches, expressions and rows are limited in bytes, so that no statement can exhaust a worker.
+- [Rows in the cache](rows-in-the-cache.md). The roofline of aggregates, joins, sorts and exchanges, and what brought them nearer to it.
 - [Packed rows](packed-rows.md). A row is packed once, into a page ordered by bucket, and aggregates, spilled joins and large sorts take one bucket at a time.
 - [The hash table](hash-table.md). Keys of any types are packed into a few words, so one table serves all joins and aggregates without generated code.
 - [Sorting](sort.md). Only the bits that vary in the keys are packed and radix-sorted, and merging uses the same sort.

@@ -1,6 +1,7 @@
 # Packed rows
 
 **In short.** A row that must be kept is packed once, into a page that is ordered by bucket. Aggregates, spilled joins and large sorts then work one bucket at a time, within the cache.
+[A later entry](rows-in-the-cache.md) replaces some of these choices.
 
 Figures are processor time on a shared machine with a load of 15 to 90 on 32 cores, where the same run varied by up to two times. Compare only within a line.
 "Before" is 7b34d893, whose operators are those of cbe1aa43. Operators alone ran in a throwaway program on four million rows, the best of five, collector included.

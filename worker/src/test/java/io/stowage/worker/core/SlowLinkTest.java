@@ -119,7 +119,8 @@ class SlowLinkTest {
   @Test
   void aTaskThatIsRunAgainFetchesNothingTwice() throws InterruptedException {
     Stage gather = gatherStage(stages.generate(ROWS, 3));
-    gather(gather).join();
+    // A's window must not grow yet, or its next opening would bring most blocks uncounted.
+    gather(gather, C).join();
     long wholeLane = fetchedFrom(B).getAndSet(0);
 
     CompletableFuture<Void> gate = close(C);

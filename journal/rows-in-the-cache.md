@@ -37,6 +37,8 @@ The whole night took 23.8 s against 46.7, and `scanner_activity` 1.66 against 5.
 Exchanges gained nothing in sum, because they now spend time on sending fewer bytes: fingerprints take 13 of their 39 ns, and light coding 4. Packing takes 11, and routing and unpacking 3 each.
 
 ## What each change gained
+The first five were built together, and are told apart by the phases of a profile.
+
 | Change | By itself |
 |---|---|
 | A batch is packed as it comes, in a layout with room to spare. One that does not fit ends the page, or has its few rows packed again. | Packing `scanner_activity` and `reused_barcodes`: 699 to 490 ms |
@@ -70,6 +72,18 @@ ranges routed key by key; partial aggregates that give up by the rate of repeats
 
 **Wrong guesses.** The hash table's loop seemed slow because of its stores; it was the size of the buckets. And [packed rows](packed-rows.md) had rejected guessed layouts, for fear of packing again.
 That happens a few times in a task's first page, and then hardly ever.
+
+## Other workloads
+Single runs beside DuckDB with four threads, four jobs at a time, with every answer checked. Our workers had four cores to themselves and DuckDB did not, so trust the processor times.
+
+| Workload | Jobs an hour, over DuckDB's | Processor time of each query alone, over DuckDB's | Goal |
+|---|---|---|---|
+| TPC-DS, scale 2, the queries for tuning | 1.74 for all | 0.63 | 1.5 times the jobs |
+| The queries that were held out | | 0.65 | |
+| TPC-H, scale 3, with only the first changes | 1.72 | 0.50 | 3 times the jobs, at scale 10 |
+
+Three queries of TPC-DS take over twice DuckDB's processor time. The one that we may read, 41, has six stages over a few hundred rows.
+Scans are half of TPC-H's time, and the operators of this entry a seventh.
 
 ## What is left
 - An operator takes about twice as long in the cluster as alone. Other work evicts its tables, and the shared last cache holds almost nothing.

@@ -45,11 +45,15 @@ Equal runs differed by a tenth. Each line includes those above it. Order, routin
 | Order is checked on codes by the vector units | About 340 ms of the night became 165. |
 | A batch that is sorted by its range key routes only its ends | About 140 ms became under 14. The check of the order proves the rest. |
 | Reading ahead starts at the second slow read | On busy cores single reads look slow, and about 190 ms went to reading cached files twice. |
-| Nibbles with ranges for each position, instead of zstd | On ids of 79 bytes, reading fell from 44 to 24 ns, writing from 104 to 83, and the bytes by a tenth. Ids that repeat take 8% more bytes. |
+| Nibbles with ranges for each position, instead of zstd | On ids of 79 bytes, reading fell from 44 to 24 ns, writing from 104 to 83, and the bytes by a tenth. Loops that the compiler vectorizes then made that 15 and 55. Ids that repeat take 8% more bytes. |
 | Runs of 64-bit keys are stored once, and not for each half | Reading fell from 1.85 to 1.36 ns, and 22.2 bits to 19.5. |
 | zstd's level 3 for words | TPC-H at scale 1 had grown to 0.751 of cbe1aa43's 283 MB, and this makes it 0.73. On ids the level only took 70% longer. |
 | Aligned writes of 512 KB | In a small program, cached reads fell from 0.085 to 0.069 ns a byte after writes of 1 MB. No gain showed in the night. |
 | The sketch's first pages take no branch | None that these measurements could show. |
+
+## Values that pack badly
+The goal of 1.5 times cbe1aa43 was not shown. With `--wide-values` at scale 2, the same 80 jobs took the workers 27.0 s at 6c424baec against 32.7 s, which is 1.2 times. That is one run of each on the busy machine,
+before the nibbles' loops were vectorized. In the last round, scans, writes and checksums took 6.9 s against 9.7, and the compilers 4.5 s against 1.6.
 
 ## What the compiler vectorizes
 These are ns a value for 4,096 values, on JDK 25 with AVX-512.

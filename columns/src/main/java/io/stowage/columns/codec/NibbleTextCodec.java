@@ -1,5 +1,6 @@
 package io.stowage.columns.codec;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -35,18 +36,35 @@ final class NibbleTextCodec {
   private static final long HIGH_BITS = 0x8080808080808080L;
   private static final long NIBBLES = 0x0F0F0F0F0F0F0F0FL;
 
-  /** The parameters of each word of text, until they repeat at the start of a group. */
-  private final long[] pattern;
+  /** Words are converted about this many at a time, in loops that the compiler vectorizes. */
+  private static final int STRIDE = 384;
 
-  private NibbleTextCodec(byte[] parameters, int at, int period) {
-    pattern = new long[PARAMETERS * 2 * period];
-    for (int i = 0, position = 0; i < GROUP * period; i++) {
-      for (int p = 0; p < PARAMETERS; p++) {
-        long parameter = parameters[at + PARAMETERS * position + p] & 0xFF;
-        pattern[i / Long.BYTES * PARAMETERS + p] |= parameter << (Byte.SIZE * i);
-      }
-      position = position + 1 == period ? 0 : position + 1;
+  // The parameters of each word of a stride, which has whole periods and whole groups.
+  private final long[] firsts;
+  private final long[] splits;
+  private final long[] gaps;
+
+  /** A stride's codes, a byte each. */
+  private final long[] codes;
+
+  private NibbleTextCodec(byte[] parameters, int at, int period, int length) {
+    int words = 2 * period * Math.ceilDiv(Math.clamp(length / Long.BYTES, 1, STRIDE), 2 * period);
+    firsts = repeat(parameters, at, period, words);
+    splits = repeat(parameters, at + 1, period, words);
+    gaps = repeat(parameters, at + 2, period, words);
+    codes = new long[words];
+  }
+
+  private static long[] repeat(byte[] parameters, int at, int period, int count) {
+    long[] words = new long[count];
+    for (int i = 0; i < Long.BYTES * period; i++) {
+      words[i / Long.BYTES] |=
+          (parameters[at + PARAMETERS * (i % period)] & 0xFFL) << (Byte.SIZE * i);
     }
+    for (int done = period; done < count; done *= 2) {
+      System.arraycopy(words, 0, words, done, Math.min(done, count - done));
+    }
+    return words;
   }
 
   /** Writes the text and returns true, or writes nothing if it has other bytes. */
@@ -104,7 +122,8 @@ final class NibbleTextCodec {
 
   private static boolean write(
       byte[] parameters, byte[] text, int from, int length, PageOutput out) {
-    NibbleTextCodec codec = new NibbleTextCodec(parameters, 0, parameters.length / PARAMETERS);
+    NibbleTextCodec codec =
+        new NibbleTextCodec(parameters, 0, parameters.length / PARAMETERS, length);
     int groups = length / GROUP;
     byte[] bytes = out.reserve(parameters.length + (long) Long.BYTES * groups);
     if (!codec.pack(text, from, groups, bytes, out.position() + parameters.length)) {
@@ -118,64 +137,63 @@ final class NibbleTextCodec {
 
   /** Returns whether the codes give the text back. */
   private boolean pack(byte[] text, int from, int groups, byte[] bytes, int at) {
-    long[] words = pattern;
-    long wrong = 0;
-    for (int i = 0, p = 0; i < groups; i++, p = next(p, words)) {
-      long front = BitPacker.load(text, from + GROUP * i);
-      long low = codesOf(front, words, p);
-      wrong |= bytesOf(low, words, p) ^ front;
-      long back = BitPacker.load(text, from + GROUP * i + Long.BYTES);
-      long high = codesOf(back, words, p + PARAMETERS);
-      wrong |= bytesOf(high, words, p + PARAMETERS) ^ back;
-      BitPacker.store(bytes, at + Long.BYTES * i, low | high << 4);
+    byte[] back = new byte[Long.BYTES * codes.length];
+    for (int done = 0; done < groups; done += codes.length / 2) {
+      int count = Math.min(groups - done, codes.length / 2);
+      int start = from + GROUP * done;
+      toCodes(text, start, 2 * count);
+      toText(2 * count, back, 0);
+      if (!Arrays.equals(back, 0, GROUP * count, text, start, start + GROUP * count)) {
+        return false;
+      }
+      for (int i = 0; i < count; i++) {
+        BitPacker.store(bytes, at + Long.BYTES * (done + i), codes[2 * i] | codes[2 * i + 1] << 4);
+      }
     }
-    return wrong == 0;
+    return true;
   }
 
   static byte[] read(int length, int period, PageInput in) {
     byte[] bytes = in.bytes();
-    long[] words = new NibbleTextCodec(bytes, in.take((long) PARAMETERS * period), period).pattern;
+    NibbleTextCodec codec =
+        new NibbleTextCodec(bytes, in.take((long) PARAMETERS * period), period, length);
     int groups = length / GROUP;
     int at = in.take((long) Long.BYTES * groups + length % GROUP);
     byte[] text = new byte[length];
-    if (period == 1) {
-      // The parameters then stay in registers, which takes a third less time.
-      for (int i = 0; i < groups; i++) {
-        expand(BitPacker.load(bytes, at + Long.BYTES * i), words, 0, text, GROUP * i);
-      }
-    } else {
-      for (int i = 0, p = 0; i < groups; i++, p = next(p, words)) {
-        expand(BitPacker.load(bytes, at + Long.BYTES * i), words, p, text, GROUP * i);
-      }
+    for (int done = 0; done < groups; done += codec.codes.length / 2) {
+      int count = Math.min(groups - done, codec.codes.length / 2);
+      unpack(bytes, at + Long.BYTES * done, count, codec.codes);
+      codec.toText(2 * count, text, GROUP * done);
     }
     System.arraycopy(bytes, at + Long.BYTES * groups, text, GROUP * groups, length % GROUP);
     return text;
   }
 
-  private static void expand(long codes, long[] pattern, int p, byte[] text, int at) {
-    BitPacker.store(text, at, bytesOf(codes & NIBBLES, pattern, p));
-    BitPacker.store(
-        text, at + Long.BYTES, bytesOf((codes >>> 4) & NIBBLES, pattern, p + PARAMETERS));
+  private static void unpack(byte[] bytes, int at, int groups, long[] codes) {
+    for (int i = 0; i < groups; i++) {
+      long packed = BitPacker.load(bytes, at + Long.BYTES * i);
+      codes[2 * i] = packed & NIBBLES;
+      codes[2 * i + 1] = (packed >>> 4) & NIBBLES;
+    }
   }
 
-  private static int next(int p, long[] pattern) {
-    int next = p + 2 * PARAMETERS;
-    return next == pattern.length ? 0 : next;
+  /** A word's codes are arbitrary if any of its bytes is outside its ranges. */
+  private void toCodes(byte[] text, int from, int words) {
+    for (int i = 0; i < words; i++) {
+      long distances = BitPacker.load(text, from + Long.BYTES * i) - firsts[i];
+      codes[i] = (distances - gapsBefore(distances, i)) & NIBBLES;
+    }
   }
 
-  /** The codes of eight bytes. They are arbitrary if any byte is outside its ranges. */
-  private static long codesOf(long bytes, long[] pattern, int p) {
-    long distances = bytes - pattern[p];
-    return (distances - gapsBefore(distances, pattern, p)) & NIBBLES;
-  }
-
-  private static long bytesOf(long codes, long[] pattern, int p) {
-    return codes + pattern[p] + gapsBefore(codes, pattern, p);
+  private void toText(int words, byte[] text, int at) {
+    for (int i = 0; i < words; i++) {
+      BitPacker.store(text, at + Long.BYTES * i, codes[i] + firsts[i] + gapsBefore(codes[i], i));
+    }
   }
 
   /** The gap in each byte that is at least its split, and zero in the others. */
-  private static long gapsBefore(long bytes, long[] pattern, int p) {
-    long beyond = ((bytes | HIGH_BITS) - pattern[p + 1]) & HIGH_BITS;
-    return (beyond - (beyond >>> 7)) & pattern[p + 2];
+  private long gapsBefore(long bytes, int word) {
+    long beyond = ((bytes | HIGH_BITS) - splits[word]) & HIGH_BITS;
+    return (beyond - (beyond >>> 7)) & gaps[word];
   }
 }

@@ -77,6 +77,8 @@ The entries also use these terms:
 ### Network
 - [Exchanges](exchange.md). A task's output stays on its worker until the next stage pulls it.
 - [Exchanges of packed rows](bucketed-exchange.md). A row is packed once into a bucket, coded as hard as its link needs, and written at most once.
+- [Fingerprints first](fingerprints-first.md). A search for duplicates fetches hashes of the keys, and then only the rows whose hashes repeat.
+- [Fewer bytes, and fuller links](fewer-bytes.md). Light coding on free links, sorted outputs, splits that fit memory, and links shared by pool and user.
 - [Flow control](flow-control.md). Each worker has a delay-based window for each direction, and downloads a task's input before the task takes a core.
 - [Congestion or failure](congestion.md). A silent worker is abandoned only if its machine accepts no connections or the membership service has declared it dead.
 - [Relays](relays.md). Among hundreds of workers, small exchanges pass through a stage of relay tasks instead of making a call for each pair.
@@ -102,6 +104,7 @@ The entries also use these terms:
 - [Replicating outputs](copies.md). A stage's small files are sent and synced together, and replicated tables spread from worker to worker.
 - [Computed and streamed copies](computed-copies.md). On a slow link, holders of the inputs repeat a task, and keep its files only if their digests equal the writer's.
 - [Disks](disks.md). Each disk reads ahead into the page cache in large requests, and a worker gives up one of several that fails.
+- [Twelve machines with hard disks](twelve-hard-disks.md). What a round takes beyond memory, with capped disks and capped links.
 - [Third replicas](third-copies.md). A job is published at two replicas, and the third waits for spare network capacity for up to an hour.
 - [Import and export](transfers.md). Rows travel as bytes or column blocks that workers parse and format, so the coordinator touches no values.
 - [Real object stores](object-stores.md). Expiring signatures fence MinIO, folders are pruned before they are listed, and scans read ahead.

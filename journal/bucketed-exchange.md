@@ -3,6 +3,8 @@
 **In short.** A sender packs each row once, into a bucket of the planned exchange. Buckets get their receivers when those ask, blocks are coded only as hard as the link needs,
 and what outgrows memory is written once. Bytes on disk fell by up to two thirds. Processor time fell by a quarter, which is far from the floor.
 
+[A later entry](fewer-bytes.md) replaces the choice of coding on free links, and [fingerprints first](fingerprints-first.md) has since been built.
+
 **How far to trust the figures.** The machine had 32 cores and a load of 30 to 140. Bytes are reliable. Processor times of one build differ by a fifth, and wall times settle nothing. "Before" is 7b34d893.
 
 ## The problem

@@ -64,3 +64,7 @@ the file. It pauses while the copy may be computed instead. A transfer has up to
 
 ## Real power cuts
 The simulation only models a disk. Does a computed copy that was counted for Commit survive when every worker's machine really loses its unsynced writes, and its writer stays down?
+
+Four machines of one core each ran a worker with `STOWAGE_COMPUTED_COPIES=always`, and three clients made tables without an exchange. Four times, all four lost their power together while jobs ran, and each time another one stayed down.
+The catalog's machine was not cut. **After the last cut, all 502 confirmed tables were read from the other three workers, and had the right counts and sums.** So did the 82 of the first cut, for which no byte had been sent. In all, 2 MB of copies were sent.
+The two checks between those prove nothing, because our checker was too slow: one ended after the absent worker was back, and the next cut broke the other off.

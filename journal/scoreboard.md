@@ -109,6 +109,16 @@ On 8 workers, the processor time of the 80 jobs rose from 35 to 43 s, and the co
 | `never` | 4,718; 4,667; 4,204 | 1,819; 1,819; 2,014 | 376; 335; 368 |
 | `auto` | 5,307; 5,604; 4,793 | 1,497; 1,479; 1,634 | 401; 422; 447 |
 
+### Fewer bytes, and fuller links
+**`capped-links`, seed 637,** which had not been used for tuning. The builds alternated, and no job was wrong or failed. [The entry](fewer-bytes.md) has the steps, but the rows show all changes between the commits.
+
+| Build | Jobs an hour | The kernel's MB | The same, less the bytes that `reused_barcodes` reported | Jobs, and then third copies, s | Processor s | Of which compilers |
+|---|---|---|---|---|---|---|
+| cbe1aa43 | 3,204; 3,096; 3,151 | 2,373; 2,502; 2,466 | 2,159; 2,288; 2,252 | 84 + 50; 89 + 50; 89 + 48 | 313; 335; 359 | 56; 63; 72 |
+| 2c4478c1 | 7,816; 8,621; 6,960 | 1,004; 948; 1,110 | 965; 909; 1,071 | 47 + 8; 43 + 7; 51 + 12 | 424; 419; 420 | 146; 146; 141 |
+
+By the medians that is **2.48 times the jobs on 0.41 of the bytes,** and 0.43 without `reused_barcodes`. Both miss their goals. Second layouts took 240 MB before and 42 now.
+
 ## How far to trust them
 - **Rates follow the host.** The machine's cores waited for the host's for 500 to 1,400 processor seconds in each run of `night-10`, and for over 200 in
   the first two of `night-1`. Those rates are too low: the third run of `night-1`, which hardly waited, was 19% faster than the first. The nights' processor time

@@ -1,7 +1,7 @@
 package io.stowage.storage.disk;
 
 import java.io.IOException;
-import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -16,7 +16,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * kernel's page cache, where the reader then finds them. So reading ahead takes none of a task's
  * memory, and a request that fails or is skipped costs only time.
  *
- * <p>While files are cached already, that would only add a mapping and a change of threads. So the
+ * <p>While files are cached already, that would only add a copy and a change of threads. So the
  * scheduler starts at the second slow read, and rests again after a series of quick requests. A
  * single slow one among many says only that its thread had to wait for a core.
  */
@@ -39,6 +39,9 @@ final class DiskScheduler {
 
   /** A reader waits no longer for a request, which may be queued behind others that hang. */
   private static final long PATIENCE_NANOS = 2_000_000_000L;
+
+  private static final ThreadLocal<ByteBuffer> DISCARDED =
+      ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(LARGEST_REQUEST_BYTES));
 
   private final Executor threads =
       new ThreadPoolExecutor(
@@ -72,17 +75,17 @@ final class DiskScheduler {
   }
 
   private void serve(FileChannel file, ByteRange range, CompletableFuture<Boolean> done) {
-    try (Arena mapping = Arena.ofConfined()) {
+    try {
       if (!done.isDone()) {
+        ByteBuffer buffer = DISCARDED.get().clear().limit((int) range.length());
         long start = System.nanoTime();
-        // After a read of this size, the kernel would go on into columns that nobody wants.
-        file.map(FileChannel.MapMode.READ_ONLY, range.position(), range.length(), mapping).load();
+        file.read(buffer, range.position());
         if (!noteIfSlow(range.length(), System.nanoTime() - start)) {
           requestsUntilRest.decrementAndGet();
           noteQuick();
         }
       }
-    } catch (IOException | UnsupportedOperationException | InternalError | OutOfMemoryError _) {
+    } catch (IOException | OutOfMemoryError _) {
       // The reader meets any lasting error itself, and knows what it means for its file.
     } finally {
       stuck = false;

@@ -1,7 +1,9 @@
 package io.stowage.worker.node;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.stowage.worker.scheduler.DecayingAverage;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.function.DoubleSupplier;
 
 /**
@@ -14,6 +16,7 @@ public final class MachineLoadMeter implements DoubleSupplier {
   private final OperatingSystemMXBean system =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
   private long measuredAt = System.nanoTime() - PERIOD_NANOS;
+  private final DecayingAverage recent = new DecayingAverage(Duration.ofSeconds(10), measuredAt);
   private double share;
 
   @Override
@@ -21,7 +24,7 @@ public final class MachineLoadMeter implements DoubleSupplier {
     if (System.nanoTime() - measuredAt >= PERIOD_NANOS) {
       measuredAt = System.nanoTime();
       double load = system.getCpuLoad();
-      share = load > 0 ? load : 0;
+      share = recent.advance(measuredAt, load > 0 ? load : 0);
     }
     return share;
   }

@@ -7,7 +7,8 @@ import io.stowage.worker.transfer.LinkPressure;
  * own cores.
  *
  * <p>Suppose that a task took 0.2 s to write 3 MB, and workers have one core. Computing a replica
- * is then as good as a link of 15 MB/s, so it is chosen if the link is full and slower than that.
+ * is then as good as a link of 15 MB/s, so it is chosen if the link is full and not several times
+ * as fast.
  */
 public record ComputedCopyPolicy(ComputedCopyMode mode, LinkPressure pressure, int cores) {
   /** The request itself takes a few kilobytes. */
@@ -20,7 +21,10 @@ public record ComputedCopyPolicy(ComputedCopyMode mode, LinkPressure pressure, i
    * Other jobs wait for a full link, and nothing waits for an idle core, whose time is worth this
    * many times less.
    */
-  private static final int IDLE_CORE_DISCOUNT = 4;
+  private static final int IDLE_CORE_DISCOUNT = 8;
+
+  /** A busy writer's holders may be idle, or become so, and they decline if they are not. */
+  private static final int BUSY_CORE_DISCOUNT = 3;
 
   /** Whether a task would be worth computing if it were quick. */
   boolean savesTheLink() {
@@ -32,7 +36,7 @@ public record ComputedCopyPolicy(ComputedCopyMode mode, LinkPressure pressure, i
         taskNanos
             / 1e9
             / Math.min(cores, MOST_CORES_COUNTED)
-            / (pressure.coresAreMostlyIdle() ? IDLE_CORE_DISCOUNT : 1);
+            / (pressure.coresAreMostlyIdle() ? IDLE_CORE_DISCOUNT : BUSY_CORE_DISCOUNT);
     return mode == ComputedCopyMode.ALWAYS
         || (unsentBytes >= FEWEST_BYTES
             && computingSeconds < unsentBytes / pressure.bytesPerSecond());

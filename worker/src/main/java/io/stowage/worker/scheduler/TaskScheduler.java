@@ -62,6 +62,8 @@ public final class TaskScheduler implements IdleCoreLender, AutoCloseable {
       new DecayingAverage(Duration.ofSeconds(10), System.nanoTime());
   private final DecayingAverage busyShare =
       new DecayingAverage(Duration.ofSeconds(3), System.nanoTime());
+  private final DecayingAverage lastingBusyShare =
+      new DecayingAverage(Duration.ofSeconds(10), System.nanoTime());
 
   public TaskScheduler(String name, int cores, MemoryPool memory) {
     this.cores = cores;
@@ -102,7 +104,10 @@ public final class TaskScheduler implements IdleCoreLender, AutoCloseable {
 
   /** The share of the cores that tasks have computed on in about the last three seconds. */
   public synchronized double busyShare() {
-    return busyShare.advance(System.nanoTime(), Math.min(1, (double) runningTasks / cores));
+    long now = System.nanoTime();
+    double share = Math.min(1, (double) runningTasks / cores);
+    // Neither a short burst of tasks counts in full, nor a long one that has ended.
+    return Math.min(busyShare.advance(now, share), lastingBusyShare.advance(now, share));
   }
 
   /** How many tasks for each core have waited for a disk in about the last ten seconds. */

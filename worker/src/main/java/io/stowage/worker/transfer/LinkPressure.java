@@ -13,7 +13,8 @@ import java.util.function.Supplier;
  * copies all decide by it.
  *
  * <p>Harder coding makes the cores busier, which makes the next choice lighter. So a worker on a
- * full link settles at the hardest coding that still leaves its cores some slack.
+ * full link settles at the hardest coding that still leaves its cores some slack. The cores are
+ * judged over ten seconds, as the link is, since a link's queue outlasts a burst of tasks.
  */
 public final class LinkPressure {
   private static final double MOSTLY_IDLE = 0.55;
@@ -26,7 +27,7 @@ public final class LinkPressure {
   private final DoubleSupplier machineLoad;
   private final int cores;
   private final DecayingAverage codingShare =
-      new DecayingAverage(Duration.ofSeconds(1), System.nanoTime());
+      new DecayingAverage(Duration.ofSeconds(10), System.nanoTime());
   private int coders;
 
   /**

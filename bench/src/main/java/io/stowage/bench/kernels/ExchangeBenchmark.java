@@ -51,7 +51,7 @@ public class ExchangeBenchmark {
   public boolean planned;
 
   @Param({"true", "false"})
-  public boolean packed;
+  public boolean freeLink;
 
   @Benchmark
   public void hold() {
@@ -107,7 +107,7 @@ public class ExchangeBenchmark {
     var readSpec =
         new ShuffleReadSpec(
             MaterializedScan.whole(0, LineItemSampleBatches.COLUMNS), Optional.of(route()));
-    Optional<CodingLevel> level = packed ? Optional.empty() : Optional.of(CodingLevel.STANDARD);
+    Optional<CodingLevel> level = freeLink ? Optional.empty() : Optional.of(CodingLevel.STANDARD);
     try (TaskOutputBuffer piece = held(planned)) {
       PartitionedTaskOutput arranged =
           piece

@@ -72,3 +72,10 @@ Each was changed after a run had failed, and then had a second reader. The rule 
 The rule that excuses a 40001 beside a client's REGROUP was too broad, and the workloads `groups`, `splits` and `computed` accepted every 40001. Now the rule holds only for an explicit transaction, and those workloads
 expect no conflicts. The six records that have such errors (seeds 2003, 2005, 2007, 2010, 2012 and 2014) hold when they are judged so.
 It still excuses a REGROUP of unknown outcome that never applied, and one that ended between two sendings.
+
+## Light coding on free links
+| Test | Change |
+|---|---|
+| `SlowLinkTest.aSaturatedLinkCompresses...` | Its text was chosen so that only zstd shrinks it. The lightest coding came to pack it as well, so both links carried the same bytes, and the test failed. It has another text of that kind, and the same limits. |
+| `TaskOutputBufferTest.aPackedBlockIsRefused...` | Its exchange is now for an aggregate, since no other sends packed blocks. |
+| `TransferSchedulerTest.aLinkIsFastFrom...`, deleted | A link no longer has to prove that it is fast. |

@@ -99,7 +99,7 @@ class SlowLinkTest {
       throws InterruptedException {
     assertThat(holdersAfterWriting(8, true)).containsExactlyInAnyOrder(A, B, C);
 
-    Stage gather = gatherStage(stages.generate(ROWS, 3));
+    Stage gather = gatherStage(stages.generateCompressible(ROWS, 3));
     CompletableFuture<Void> gate = close(B);
     gates.put(C, gate);
     var gathering = gather(gather);

@@ -117,18 +117,18 @@ public final class TestStageRunner {
 
   /** Each number with its MD5, which does not compress. */
   public static PhysicalPlan numbers(long count) {
+    return numbers(
+        count,
+        digest -> FunctionCall.of(ScalarFunction.CONCAT, DataType.TEXT, digest, Literal.text("#")));
+  }
+
+  private static PhysicalPlan numbers(long count, UnaryOperator<Expr> textOfDigest) {
     Expr digest =
         FunctionCall.of(
             ScalarFunction.MD5,
             DataType.TEXT,
             FunctionCall.of(ScalarFunction.CAST, DataType.TEXT, N));
-    // With a seventeenth character the text stays large in blocks, and zstd can still shrink it.
-    Expr text =
-        FunctionCall.of(
-            ScalarFunction.CONCAT,
-            DataType.TEXT,
-            digest,
-            new Literal(new Value.Text("#"), DataType.TEXT));
+    Expr text = textOfDigest.apply(digest);
     return node(
         new Project(List.of(Project.Assignment.keep(N), new Project.Assignment(TEXT, text))),
         node(new GenerateSeries(N, 0, 1, count)));
@@ -143,8 +143,27 @@ public final class TestStageRunner {
   }
 
   public Ran generate(long count, int tasks) {
+    return generate(numbers(count), tasks);
+  }
+
+  /** With eighteen characters in no fixed places, the text stays large unless zstd shrinks it. */
+  public Ran generateCompressible(long count, int tasks) {
+    return generate(
+        numbers(
+            count,
+            digest ->
+                FunctionCall.of(
+                    ScalarFunction.REPLACE,
+                    DataType.TEXT,
+                    digest,
+                    Literal.text("a"),
+                    Literal.text("xyz"))),
+        tasks);
+  }
+
+  private Ran generate(PhysicalPlan numbers, int tasks) {
     return run(
-        stage(numbers(count), Optional.empty(), Map.of()),
+        stage(numbers, Optional.empty(), Map.of()),
         tasks,
         i -> task(workerOf(i), 0, Map.of(1, new TaskInput.Portion(i, tasks)), List.of()));
   }

@@ -209,13 +209,15 @@ final class ReplicaTracker {
             .toList();
     List<FileId> unbarred = files.stream().filter(file -> !barred.containsKey(file)).toList();
     Map<String, Long> oldestReader = new HashMap<>();
-    liveAttempts
-        .values()
-        .forEach(
-            attempt ->
-                attempt
-                    .inputs()
-                    .forEach(input -> oldestReader.putIfAbsent(input.key(), attempt.number())));
+    if (!barred.isEmpty()) {
+      liveAttempts
+          .values()
+          .forEach(
+              attempt ->
+                  attempt
+                      .inputs()
+                      .forEach(input -> oldestReader.putIfAbsent(input.key(), attempt.number())));
+    }
     // An attempt that began before a replica was revoked may still be sent to read it.
     List<FileId> unread =
         barred.values().stream()

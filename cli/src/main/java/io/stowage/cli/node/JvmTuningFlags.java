@@ -9,13 +9,13 @@ import java.util.stream.Stream;
  */
 record JvmTuningFlags(NodeRole role, int cores, NodeMemoryBudget budget) {
   /**
-   * A coordinator with this many cores serves a large cluster, and has one to spare for the
-   * optimizing compiler.
+   * A coordinator or a catalog member with this many cores serves a large cluster, and has one to
+   * spare for the optimizing compiler.
    */
-  private static final int CORES_OF_A_BUSY_COORDINATOR = 8;
+  private static final int CORES_IN_A_LARGE_CLUSTER = 8;
 
   // The optimizing compiler planned hard jobs in 21 ms against 234, though the slower run was
-  // barely warm, profiled and on shared cores. It is off for members and small nodes because it
+  // barely warm, profiled and on shared cores. It is off for small nodes because it
   // costs more than it saves there: a follower took 20.0 CPU seconds with it, and 11.0 without it
   // and with the serial collector. Turn it on for a large cluster, with
   // STOWAGE_JAVA_OPTIONS=-XX:TieredStopAtLevel=4. See journal/warm-up.md and
@@ -92,13 +92,12 @@ record JvmTuningFlags(NodeRole role, int cores, NodeMemoryBudget budget) {
    */
   private List<String> compilers() {
     return switch (role) {
-      case CATALOG -> QUICK_COMPILER_EARLY;
       // AOTReplayTraining warms a node up from its cache's profiles, without which a worker cost 6%
       // more; a coordinator's gain was not measured. It is off because those profiles would keep
       // each method with the quick compiler. Turn it on if coordinators are ever trained with both.
       // See journal/warm-up.md.
-      case COORDINATOR ->
-          cores < CORES_OF_A_BUSY_COORDINATOR
+      case CATALOG, COORDINATOR ->
+          cores < CORES_IN_A_LARGE_CLUSTER
               ? QUICK_COMPILER_EARLY
               : Stream.concat(MODEST_INLINING.stream(), Stream.of("-XX:-AOTReplayTraining"))
                   .toList();

@@ -65,7 +65,7 @@ final class FairShareOrder {
    */
   final Comparator<ScheduledTask> bestFirst =
       Comparator.comparing(ScheduledTask::overstays)
-          .thenComparing(byService(account -> account.recentNanos, MARGIN_NANOS))
+          .thenComparing(byService(ServiceAccount::recentNanos, MARGIN_NANOS))
           .thenComparing(task -> task.state == ScheduledTask.State.QUEUED)
           .thenComparingInt(task -> task.job.level)
           .thenComparing(task -> !task.job.isAwaited)
@@ -73,7 +73,7 @@ final class FairShareOrder {
 
   /** For places. A job that goes without one moves up, since its service fades. */
   final Comparator<ScheduledTask> neediestFirst =
-      byService(account -> account.lastingNanos, 1).thenComparingLong(task -> task.job.attempt);
+      byService(ServiceAccount::lastingNanos, 1).thenComparingLong(task -> task.job.attempt);
 
   FairShareOrder(int cores, InstantSource clock) {
     this.cores = cores;
@@ -110,8 +110,8 @@ final class FairShareOrder {
       double timesShare = 0;
       for (Object key : root.keys()) {
         if (key instanceof PoolKey pool) {
-          recent += root.child(key).recentNanos;
-          timesShare += root.child(key).recentNanos * pool.share();
+          recent += root.child(key).recentNanos();
+          timesShare += root.child(key).recentNanos() * pool.share();
         }
       }
       usualShare = recent > 0 ? timesShare / recent : 1;
@@ -127,16 +127,16 @@ final class FairShareOrder {
       ServiceAccount own = accountsOf(running.job).get(step);
       ServiceAccount other = accountsOf(waiting.job).get(step);
       if (!own.equals(other)) {
-        return weighed(running.job, step, own.recentNanos)
-            >= weighed(waiting.job, step, other.recentNanos) + MARGIN_NANOS;
+        return weighed(running.job, step, own.recentNanos())
+            >= weighed(waiting.job, step, other.recentNanos()) + MARGIN_NANOS;
       }
     }
     return false;
   }
 
   boolean isOfNeedierPool(ScheduledTask one, ScheduledTask other) {
-    return weighed(one.job, POOL, accountsOf(one.job).getFirst().lastingNanos)
-        < weighed(other.job, POOL, accountsOf(other.job).getFirst().lastingNanos);
+    return weighed(one.job, POOL, accountsOf(one.job).getFirst().lastingNanos())
+        < weighed(other.job, POOL, accountsOf(other.job).getFirst().lastingNanos());
   }
 
   private Comparator<ScheduledTask> byService(

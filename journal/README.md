@@ -67,6 +67,8 @@ The entries also use these terms:
 - [Workers' processor time](worker-cpu.md). Small workers promote objects at once and encode blocks more tightly, which saved about a quarter of their time.
 - [Warming up the JVM](warm-up.md). Builds are trained into an ahead-of-time cache, and only large workers and coordinators use the optimizing compiler.
 - [Groups on 260 machines](groups-on-260-machines.md). Ten times the jobs of cbe1aa43, with workers that are still compiling.
+- [The target's mix on 260 machines](target-mix-on-260-machines.md). Slow machines collapsed under their callers' connections, and still set the tail.
+- [Fewer slices on a small cluster](slices-on-small-clusters.md). A task and a file for each core cost small jobs more than their rows.
 - [Pools, priorities and deadlines](pools.md). One tree of decaying service orders them all, and large jobs leave places to small ones.
 - [Stealing tasks, and keeping finished work](kept-work.md). Idle holders take unstarted tasks, and a takeover adopts each task that it would send unchanged.
 - [Functions beside DuckDB](functions.md). Lazy automata match regular expressions, and dates are parsed by a kernel.

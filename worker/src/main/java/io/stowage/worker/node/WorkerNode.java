@@ -35,13 +35,22 @@ public final class WorkerNode implements AutoCloseable {
   private final WorkerDataFolders folders;
   private final int disks;
   private final RpcTransport transport;
+
+  /** Has an I/O thread of its own, so that heartbeats never wait behind thousands of sockets. */
+  private final RpcTransport membershipTransport;
+
   private final WorkerRpcClientPool peers;
   private final Worker worker;
   private final WorkerMembershipService membershipService;
   private final NodeAddress address;
 
-  private WorkerNode(WorkerConfig config, WorkerDataFolders folders, RpcTransport transport) {
+  private WorkerNode(
+      WorkerConfig config,
+      WorkerDataFolders folders,
+      RpcTransport transport,
+      RpcTransport membershipTransport) {
     this.folders = folders;
+    this.membershipTransport = membershipTransport;
     WorkerId id = new WorkerId(config.name());
     PeerAddressCache book = new PeerAddressCache();
     this.transport = transport;
@@ -60,13 +69,17 @@ public final class WorkerNode implements AutoCloseable {
             peers,
             MONOTONIC_CLOCK,
             OperatorObserverFactory.NONE);
+    PauseLogger pauses = new PauseLogger();
     membershipService =
         new WorkerMembershipService(
             config,
-            transport,
+            membershipTransport,
             folders.joined(),
             WorkerFileInventory.of(worker.store()),
-            worker::currentLoad,
+            () -> {
+              pauses.heartbeat();
+              return worker.currentLoad();
+            },
             book,
             Thread.ofPlatform().daemon(false));
     NodeAddress bound =
@@ -83,12 +96,14 @@ public final class WorkerNode implements AutoCloseable {
   public static WorkerNode start(WorkerConfig config) {
     WorkerDataFolders folders = WorkerDataFolders.lock(config.data(), config.secrets().clusterId());
     RpcTransport transport = new RpcTransport(config.secrets());
+    RpcTransport membershipTransport = new RpcTransport(config.secrets());
     try {
-      WorkerNode node = new WorkerNode(config, folders, transport);
+      WorkerNode node = new WorkerNode(config, folders, transport, membershipTransport);
       node.membershipService.start(node.address);
       return node;
     } catch (RuntimeException e) {
       transport.close();
+      membershipTransport.close();
       folders.close();
       throw e;
     }
@@ -130,6 +145,7 @@ public final class WorkerNode implements AutoCloseable {
   public void close() {
     membershipService.close();
     transport.close();
+    membershipTransport.close();
     peers.close();
     worker.close();
     folders.close();

@@ -28,6 +28,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /**
  * Keeps the task outputs that one attempt has on this worker, and serves the requests of the tasks
@@ -39,6 +41,7 @@ public final class TaskOutputStore implements CloseableResource {
   private final Map<Integer, TaskOutputBuffer> outputs = new ConcurrentHashMap<>();
   private final LinkPressure pressure;
   private final UnreportedSpills spills = new UnreportedSpills();
+  private final AtomicLong servedBytes = new AtomicLong();
   private volatile boolean closed;
 
   public TaskOutputStore(WorkerId self, PartitioningExecutor executor, LinkPressure pressure) {
@@ -86,7 +89,8 @@ public final class TaskOutputStore implements CloseableResource {
               shufflePartition.task(), task -> partitioned(task, request.readSpec()));
     }
     return FutureCombinators.allOf(partitioned.values())
-        .thenApplyAsync(_ -> portions(request, partitioned), encoderFor(partitioned.values()));
+        .thenApplyAsync(
+            _ -> inTurn(() -> portions(request, partitioned)), encoderFor(partitioned.values()));
   }
 
   /** Many readers wait for one partitioning, and its thread must not encode for them all. */
@@ -117,15 +121,23 @@ public final class TaskOutputStore implements CloseableResource {
   }
 
   public CompletableFuture<List<ByteBuffer>> fetch(ShuffleBlockRange range) {
-    return partitioned(range.partition().task(), range.readSpec())
-        .thenApply(
-            output -> {
-              List<OutputBlock> blocks =
-                  output.blocks(range.partition().partition()).subList(range.from(), range.to());
-              return range.query().isPresent()
-                  ? answer(range.query().get(), output.types(), blocks, range.link())
-                  : blocks.stream().map(block -> encode(output, block, range.link())).toList();
-            });
+    var partitioned = partitioned(range.partition().task(), range.readSpec());
+    return partitioned.thenApplyAsync(
+        output -> inTurn(() -> blocksOf(output, range)), encoderFor(List.of(partitioned)));
+  }
+
+  private List<ByteBuffer> blocksOf(PartitionedTaskOutput output, ShuffleBlockRange range) {
+    List<OutputBlock> blocks =
+        output.blocks(range.partition().partition()).subList(range.from(), range.to());
+    if (range.query().isEmpty()) {
+      return blocks.stream().map(block -> encode(output, block, range.link())).toList();
+    }
+    blocks.forEach(block -> servedBytes.addAndGet(block.bytes()));
+    return answer(range.query().get(), output.types(), blocks, range.link());
+  }
+
+  private <T> T inTurn(Supplier<T> encoding) {
+    return pressure.turns().run(servedBytes.get(), encoding);
   }
 
   private List<ByteBuffer> answer(
@@ -137,9 +149,10 @@ public final class TaskOutputStore implements CloseableResource {
 
   @SuppressWarnings("ThreadPriorityCheck")
   private ByteBuffer encode(PartitionedTaskOutput output, OutputBlock block, LinkState reader) {
+    servedBytes.addAndGet(block.bytes());
     Optional<CodingLevel> level = pressure.levelFor(reader);
     if (level.filter(it -> it.includes(CodingLevel.ENTROPY)).isPresent()) {
-      // Pings and heartbeats share this thread's carrier.
+      // Pings share this thread's carrier.
       Thread.yield();
     }
     return ByteBuffer.wrap(pressure.coding(() -> output.encode(block, level)));

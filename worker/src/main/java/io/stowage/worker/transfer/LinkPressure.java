@@ -26,6 +26,7 @@ public final class LinkPressure {
   private final DoubleSupplier diskWaitShare;
   private final DoubleSupplier machineLoad;
   private final int cores;
+  private final CodingTurns turns;
   private final DecayingAverage codingShare =
       new DecayingAverage(Duration.ofSeconds(10), System.nanoTime());
   private int coders;
@@ -43,6 +44,7 @@ public final class LinkPressure {
     this.machineLoad = machineLoad;
     this.diskWaitShare = diskWaitShare;
     this.cores = cores;
+    this.turns = new CodingTurns(cores);
     this.transfers = transfers;
     this.busyShare = busyShare;
   }
@@ -80,6 +82,10 @@ public final class LinkPressure {
     return reader == LinkState.LIMIT || isLimit()
         ? Optional.of(affordableLevel())
         : Optional.empty();
+  }
+
+  public CodingTurns turns() {
+    return turns;
   }
 
   /** Encodes outside any task, and counts that as the use of a core. */

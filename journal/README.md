@@ -48,6 +48,7 @@ The entries also use these terms:
 ### Execution
 - [NUMERIC in vectors, keys and files](numeric-vectors.md). A vector has one scale until its rows differ, and the hash is the value modulo a prime.
 - [Narrow vectors, lent arrays and shared runs](narrow-vectors.md). Whole numbers are 32-bit codes whose bounds replace overflow checks, and a consumer that keeps nothing lets its input reuse arrays.
+- [Fewer passes in the streaming operators](streaming-passes.md). Windows work on lent pages, cheap branches are blended, and NUMERICs of mixed scales are computed at one.
 - [Vectors](vector-forms.md). There are four physical forms of vector, with precompiled kernels that never see a NULL.
 - [Real types](real-types.md). A type may be held as another, and the binder adds a key where equal values differ in their bytes.
 - [Nested data](nested-data.md). An array is one order-preserving string, and every row function is one operator.
@@ -832,7 +833,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - `x IN (...)::int` and `USING (...) AS j` are syntax errors.
 
 ### Numbers, types and keys
-- Merge joins and windows are [two or three times above their floors](narrow-vectors.md), and metering, coalescing and the output checksum take 4% of the night.
+- Expressions, merge joins, stream aggregates and windows are [two or three times above their floors](streaming-passes.md). Percentiles, `mode`, `stddev` and `corr` take over twice DuckDB's time.
 - The night on values that pack badly is [no faster than at cbe1aa43](narrow-vectors.md#values-that-pack-badly-the-goal-was-missed).
 - Joins and groups on INTERVAL, jsonb and CHAR without a length do not reuse layouts.
 - A repeat gets a query's rows [only up to 1 MB](key-claims.md). A key cannot cover a batch whose driver writes the values into each statement's text.

@@ -85,6 +85,10 @@ Single runs beside DuckDB with four threads, four jobs at a time, with every ans
 Three queries of TPC-DS take over twice DuckDB's processor time. The one that we may read, 41, has six stages over a few hundred rows.
 Scans are half of TPC-H's time, and the operators of this entry a seventh.
 
+With `--wide-values` at scale 1.5, 40 jobs took 10.6 s of the workers' time against cbe1aa43's 11.7, where the goal is a gain of 1.5. Without the compilers the gain is 1.24.
+Aggregates went from 1,987 to 709 ms, but exchanges, joins and merges gained little, and nor did the rest.
+Under the quick compiler, which small workers use and which has no vector instructions, the operators alone are about as fast as before.
+
 ## What is left
 - An operator takes about twice as long in the cluster as alone. Other work evicts its tables, and the shared last cache holds almost nothing.
 - A row that is sorted across the cluster is packed three times: before its ranges are known, into them, and into the sort's own.

@@ -100,6 +100,7 @@ The entries also use these terms:
 - [Compaction](compaction.md). One holder merges at least four runs, so that each at least doubles, and the table keeps its versions.
 - [Goals of a table](table-goals.md). COMPACT records on the table what must be erased, and ordinary background compactions work that off.
 - [A table's history](table-history.md). Kept versions are packed outside the heap, and each holds only the files that left the table after it.
+- [Patching the outputs of jobs that recur](patched-outputs.md). A table records its plan and its inputs' versions, and only changed keys or days are computed again.
 - [Backups of a whole cluster](cluster-backups.md). Workers copy stored files as they are, and a running cluster takes them over in one command.
 - [Lasting ids](object-ids.md). A directory maps names to ids, and views, grants, pins and copies hold the ids. A write still goes to what its name means at the commit.
 - [Closed by default](closed-by-default.md). A new cluster lets nobody take names in `public`, and gives each user a schema instead.

@@ -114,7 +114,8 @@ record AdverseConditionsGenerator(SeededRandom random, FuzzClusterTestbed testbe
         table.uniqueKeys(),
         new TableStatistics(exact.rows(), exact.largestSliceRows(), exact.files(), fields),
         table.secondLayouts(),
-        table.constraints());
+        table.constraints(),
+        Optional.empty());
   }
 
   private FieldStatistics withWrongEstimates(FieldStatistics field, long values) {

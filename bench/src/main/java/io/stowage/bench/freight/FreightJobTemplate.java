@@ -49,6 +49,10 @@ record FreightJobTemplate(SqlFileSection section, String reuse) {
         FreightTables.FIRST_DAY.plusDays(FreightTables.DAYS - random.nextInt(LAST_DAY_CHOICES));
     LocalDate from =
         to.minusDays((long) Math.min(FreightTables.DAYS, SHORTEST_PERIOD_DAYS / (1 - rarity)));
+    return instantiate(prefix, from, to, random);
+  }
+
+  WorkloadJob instantiate(String prefix, LocalDate from, LocalDate to, Random random) {
     String query =
         SqlTemplatePlaceholder.fill(
             section.sql(),

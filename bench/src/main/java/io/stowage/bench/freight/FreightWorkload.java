@@ -66,6 +66,21 @@ public record FreightWorkload(double scale, long dataSeed, boolean wideValues) i
             .replaceAll(date -> "DATE '" + LocalDate.parse(date.group(1)).minusDays(days) + "'"));
   }
 
+  /**
+   * One job of each template, the same on every night but for its dates.
+   *
+   * @param age the days of the year that are still to come
+   * @param window the days that the jobs look back, or 0 for all
+   */
+  public List<WorkloadJob> recurringNight(String prefix, int age, int window) {
+    Random random = new Random(dataSeed);
+    LocalDate to = FreightTables.FIRST_DAY.plusDays(FreightTables.DAYS - age);
+    LocalDate from = window == 0 ? FreightTables.FIRST_DAY : to.minusDays(window);
+    return shuffleInDependencyOrder(FreightJobTemplate.all(), random).stream()
+        .map(template -> template.instantiate(prefix, from, to, random))
+        .toList();
+  }
+
   /** A random order in which each template follows those it reads. */
   private static List<FreightJobTemplate> shuffleInDependencyOrder(
       List<FreightJobTemplate> templates, Random random) {

@@ -59,7 +59,7 @@ public final class MultiNightBenchmarkCommand implements Callable<Integer> {
       names = "--scenario",
       paramLabel = "NAME",
       description =
-          "recurring: two nights. changing: the templates change halfway. unrepeated: no job repeats. growing: a night after daily loads. merging: a night before and after daily MERGEs.")
+          "recurring: two nights. changing: the templates change halfway. unrepeated: no job repeats. growing: a night after daily loads. merging: a night before and after daily MERGEs. daily: the 40 freight jobs under fixed names after each day's changes, with incremental on and off, which are compared with each other.")
   WorkloadChangeScenario scenario = WorkloadChangeScenario.RECURRING;
 
   @Option(
@@ -71,8 +71,20 @@ public final class MultiNightBenchmarkCommand implements Callable<Integer> {
   @Option(
       names = "--days",
       paramLabel = "N",
-      description = "Days, in the scenarios growing and merging.")
+      description = "Days, in the scenarios growing, merging and daily.")
   int days = 90;
+
+  @Option(
+      names = "--window",
+      paramLabel = "DAYS",
+      description = "How far the jobs of the scenario daily look back. 0 is the whole year.")
+  int window;
+
+  @Option(
+      names = "--corrected-days",
+      paramLabel = "DAYS",
+      description = "How far back its updates and deletions reach.")
+  int correctedDays = 14;
 
   @Option(names = "--scale", paramLabel = "X", description = "Size of the tables.")
   double scale = 1;
@@ -139,9 +151,20 @@ public final class MultiNightBenchmarkCommand implements Callable<Integer> {
         StowageSystemUnderTest stowage = new StowageSystemUnderTest(cluster.urls(), "aware");
         ReferenceTablesByDay reference = new ReferenceTablesByDay(workload(), scratch.folder())) {
       load(stowage);
+      CpuTimeByRoleMeter cpu = new CpuTimeByRoleMeter(cluster.nodes());
+      if (scenario == WorkloadChangeScenario.DAILY
+          && workload() instanceof FreightWorkload freight) {
+        var comparison =
+            new PatchedNightsComparison(
+                freight,
+                stowage,
+                () -> cpu.millis("worker") / 1e3,
+                concurrency,
+                command.commandLine().getOut());
+        return comparison.run(days, window, correctedDays) ? ExitCode.OK : ExitCode.SOFTWARE;
+      }
       BenchmarkRoundSchedule schedule = schedule(stowage);
       ReferenceChecksumCache checksums = computeChecksums(schedule, reference);
-      CpuTimeByRoleMeter cpu = new CpuTimeByRoleMeter(cluster.nodes());
       MultiNightRunner runner =
           new MultiNightRunner(stowage, checksums, () -> cpu.millis("worker") / 1e3, concurrency);
       DailyMerges merges = new DailyMerges(workload(), stowage);
@@ -245,6 +268,9 @@ public final class MultiNightBenchmarkCommand implements Callable<Integer> {
               AD_HOC_JOBS_PER_ROUND);
       case MERGING -> BenchmarkRoundSchedule.merging(source, jobs, days);
       case GROWING -> BenchmarkRoundSchedule.growing(source, jobs, days);
+      case DAILY ->
+          throw new ParameterException(
+              command.commandLine(), "The scenario daily needs the workload freight.");
     };
   }
 

@@ -17,5 +17,7 @@ enum WorkloadChangeScenario {
    * A night runs before and after some days, on each of which a MERGE rewrites 0.1% of the rows of
    * every large table and a round follows.
    */
-  MERGING
+  MERGING,
+  /** The same jobs replace their outputs after each day's changes. */
+  DAILY
 }

@@ -32,7 +32,7 @@ public record RequiredPrivilege(String table, Right right) {
         switch (change) {
           case TableChange.Truncate _ -> Right.TRUNCATE;
           // It names its privileges itself, since a MERGE may need several.
-          case TableChange.ChangeRows _ -> Right.NONE;
+          case TableChange.ChangeRows _ -> change.isPatch() ? Right.OWNERSHIP : Right.NONE;
           case TableChange.Create _ -> Right.NONE;
           case TableChange.Append _ -> Right.INSERT;
           case TableChange.Replace _,

@@ -44,7 +44,8 @@ public record ChangedFiles(
               deletions,
               named,
               rows.uniqueKeys(),
-              rows.privileges());
+              rows.privileges(),
+              rows.recipe());
       case TableChange.Rewrite old ->
           new TableChange.Rewrite(
               old.layoutVersion(), old.dataVersion(), old.layout(), named, written);

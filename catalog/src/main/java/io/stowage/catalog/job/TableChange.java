@@ -6,6 +6,7 @@ import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.FieldStatistics;
 import io.stowage.model.table.FileId;
+import io.stowage.model.table.Recipe;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.StoredJoin;
 import io.stowage.model.table.TableConstraint;
@@ -82,6 +83,11 @@ public sealed interface TableChange {
     };
   }
 
+  /** Whether it has the effect of a {@link Replace}, but keeps the rows that would be the same. */
+  default boolean isPatch() {
+    return this instanceof ChangeRows rows && rows.recipe().isPresent();
+  }
+
   /** What the change does to the fields of a table that stays the same table. */
   default Optional<AlterFields> alteration() {
     return this instanceof ConvertFields convert
@@ -100,22 +106,27 @@ public sealed interface TableChange {
       List<List<Integer>> uniqueKeys,
       List<FieldStatistics> statistics,
       List<DataFile> files,
-      List<TableConstraint> constraints) {
+      List<TableConstraint> constraints,
+      Optional<Recipe> recipe) {
     public TableContents(
         List<Field> fields,
         Layout layout,
         List<List<Integer>> uniqueKeys,
         List<FieldStatistics> statistics,
         List<DataFile> files) {
-      this(fields, layout, uniqueKeys, statistics, files, List.of());
+      this(fields, layout, uniqueKeys, statistics, files, List.of(), Optional.empty());
     }
 
     TableContents withFiles(List<DataFile> others) {
-      return new TableContents(fields, layout, uniqueKeys, statistics, others, constraints);
+      return new TableContents(fields, layout, uniqueKeys, statistics, others, constraints, recipe);
     }
 
     public TableContents withConstraints(List<TableConstraint> others) {
-      return new TableContents(fields, layout, uniqueKeys, statistics, files, others);
+      return new TableContents(fields, layout, uniqueKeys, statistics, files, others, recipe);
+    }
+
+    public TableContents withRecipe(Optional<Recipe> other) {
+      return new TableContents(fields, layout, uniqueKeys, statistics, files, constraints, other);
     }
 
     public static TableContents empty(List<Field> fields, Layout layout) {
@@ -239,14 +250,26 @@ public sealed interface TableChange {
    * @param dropped the files that lose all their rows
    * @param uniqueKeys of the table after the change
    * @param privileges what the job's user needs on the target
+   * @param recipe present in a patch, which stands for a {@link Replace} by the query that made the
+   *     target. That must still have its recipe, and two copies of each file that it keeps.
    */
   record ChangeRows(
       Append added,
       List<Deletion> deletions,
       List<FileId> dropped,
       List<List<Integer>> uniqueKeys,
-      List<Privilege> privileges)
+      List<Privilege> privileges,
+      Optional<Recipe> recipe)
       implements TableChange {
+    public ChangeRows(
+        Append added,
+        List<Deletion> deletions,
+        List<FileId> dropped,
+        List<List<Integer>> uniqueKeys,
+        List<Privilege> privileges) {
+      this(added, deletions, dropped, uniqueKeys, privileges, Optional.empty());
+    }
+
     /** A data file, and the deletion vector that takes the place of any that it has. */
     public record Deletion(FileId file, DataFile vector) {}
 
@@ -270,7 +293,8 @@ public sealed interface TableChange {
               .toList(),
           dropped,
           uniqueKeys,
-          privileges);
+          privileges,
+          recipe);
     }
   }
 

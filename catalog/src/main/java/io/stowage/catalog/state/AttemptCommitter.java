@@ -92,6 +92,9 @@ final class AttemptCommitter {
     if (!accessControl.mayChange(job.submission().principal(), target, command.change())) {
       return new CommitReply.Conflict("the right to change table \"%s\" was lost".formatted(name));
     }
+    if (command.change().isPatch() && !mayPatch(job, target)) {
+      return new CommitReply.Conflict("table \"%s\" can no longer be patched".formatted(name));
+    }
     if (regroupsByAppend(target, command.change()) && !editor.names().mayRegroupByAppend(name)) {
       return new CommitReply.Conflict("a transaction has changed table \"%s\"".formatted(name));
     }
@@ -192,6 +195,26 @@ final class AttemptCommitter {
                     .filter(committer::replaces)
                     .isPresent())
         .findFirst();
+  }
+
+  /**
+   * A job is done only with two copies of its whole output, and a claimed name has its own checks.
+   */
+  private boolean mayPatch(JobRecord job, String key) {
+    return accessControl.claimantAgainst(job.submission().user(), key).isEmpty()
+        && tables.manifest(key).orElseThrow().files().stream()
+            .allMatch(
+                file ->
+                    machines(
+                            file.readers().stream()
+                                .filter(
+                                    holder ->
+                                        nodes
+                                            .find(holder)
+                                            .filter(RegisteredWorker::serves)
+                                            .isPresent())
+                                .toList())
+                        >= Copyset.SAFE_COPIES);
   }
 
   /** One that chooses range bounds alters the table in any case, and does not count. */

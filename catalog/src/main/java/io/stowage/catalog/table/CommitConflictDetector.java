@@ -79,6 +79,7 @@ public final class CommitConflictDetector {
       case TableChange.ChangeRows rows ->
           hasSameRows(table)
               && hasSameLayout(table)
+              && (!rows.isPatch() || table.recipe().isPresent())
               && areUnchanged(rows.touched(), TablePart.WHOLE);
       case TableChange.Drop _, TableChange.Truncate _ -> true;
 

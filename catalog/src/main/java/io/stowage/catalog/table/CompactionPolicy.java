@@ -40,7 +40,7 @@ public enum CompactionPolicy {
   }
 
   /** Whether a run is rewritten just to get rid of its deleted rows. */
-  boolean purges(long deletedRows, long storedRows) {
+  public boolean purges(long deletedRows, long storedRows) {
     return deletedRows > 0 && (this == MAJOR || deletedRows * PURGE_AT_ONE_IN >= storedRows);
   }
 

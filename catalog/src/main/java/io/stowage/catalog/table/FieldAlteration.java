@@ -74,7 +74,8 @@ final class FieldAlteration {
             table.uniqueKeys().stream().filter(this::areKept).map(this::renumbered).toList(),
             withFields(table.statistics(), fieldStatistics()),
             layouts,
-            List.of());
+            List.of(),
+            Optional.empty());
     return new TableManifest(
         altered,
         before.files(),

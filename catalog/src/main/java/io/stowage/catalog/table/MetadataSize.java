@@ -148,6 +148,10 @@ public final class MetadataSize {
         + of(table.name())
         + sum(table.fields(), MetadataSize::of)
         + sum(table.constraints(), MetadataSize::of)
+        + table
+            .recipe()
+            .map(it -> ENTRY * (2L + it.bounds().size() + it.inputs().size()))
+            .orElse(0L)
         + ofWithoutSchemes(table.layout())
         + of(table.statistics())
         + sum(table.secondLayouts(), second -> ofWithoutSchemes(second, table));

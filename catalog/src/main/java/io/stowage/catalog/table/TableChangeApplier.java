@@ -1,6 +1,7 @@
 package io.stowage.catalog.table;
 
 import io.stowage.catalog.job.TableChange;
+import io.stowage.model.table.Recipe;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.TableConstraint;
 import io.stowage.model.table.TableManifest;
@@ -65,7 +66,9 @@ public final class TableChangeApplier {
         .map(
             next ->
                 new TableManifest(
-                    next.table().withConstraints(constraintsAfter(change, current)),
+                    next.table()
+                        .withConstraints(constraintsAfter(change, current))
+                        .withRecipe(recipeAfter(change, current)),
                     next.files(),
                     next.layouts()));
   }
@@ -87,6 +90,26 @@ public final class TableChangeApplier {
           TableChange.DropLayout _,
           TableChange.Drop _ ->
           current.get().table().constraints();
+    };
+  }
+
+  /** A recipe outlasts only what a patch may keep although a replacement would undo it. */
+  private static Optional<Recipe> recipeAfter(TableChange change, Supplier<TableManifest> current) {
+    return switch (change) {
+      case TableChange.Create create -> create.contents().recipe();
+      case TableChange.Replace replace -> replace.contents().recipe();
+      case TableChange.ChangeRows rows -> rows.recipe();
+      case TableChange.BuildLayout build ->
+          current.get().table().recipe().filter(_ -> build.automatic());
+      case TableChange.Compact _, TableChange.ExtendLayout _, TableChange.DropLayout _ ->
+          current.get().table().recipe();
+      case TableChange.Append _,
+          TableChange.Truncate _,
+          TableChange.Rewrite _,
+          TableChange.AlterFields _,
+          TableChange.ConvertFields _,
+          TableChange.Drop _ ->
+          Optional.empty();
     };
   }
 

@@ -1,4 +1,5 @@
 -- Every operator, over each kind of key, for long enough to be compiled.
+SET incremental = off;
 
 -- Scans and expressions
 CREATE OR REPLACE TABLE late AS

@@ -16,6 +16,7 @@ import io.stowage.coordinator.catalogclient.JobCatalogClient;
 import io.stowage.coordinator.copyin.CopyInputSpool;
 import io.stowage.coordinator.engine.JobTermsAttemptExecution;
 import io.stowage.coordinator.engine.PoisonJobDetector;
+import io.stowage.coordinator.patch.FullRunNeeded;
 import io.stowage.coordinator.request.KeptRowStream;
 import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.coordinator.request.StatementRequest;
@@ -317,6 +318,10 @@ final class JobLifecycle {
       delivering = true;
       monitor.waitForClient();
       return deliver(result.answer(), attemptContext);
+    } catch (FullRunNeeded reason) {
+      monitor.log("is computed in full, because " + reason.getMessage());
+      metrics.replanned();
+      return new AttemptOutcome.Requeued();
     } catch (WorkersUnavailableException e) {
       if (poisonDetector.crashedInIsolation()) {
         jobClient.reportCrash(begun.attempt());

@@ -33,6 +33,7 @@ import io.stowage.model.stage.TaskCounters;
 import io.stowage.model.stage.TaskReport;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Field;
+import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.WorkerId;
@@ -159,6 +160,10 @@ public final class AttemptContext implements AutoCloseable {
     return Objects.requireNonNull(inputs.get(table), () -> "table " + table + " is not pinned");
   }
 
+  Optional<Table> pinned(String table) {
+    return Optional.ofNullable(inputs.get(table)).map(TableManifest::table);
+  }
+
   JobMetricsCollector metrics() {
     return metrics;
   }
@@ -181,19 +186,28 @@ public final class AttemptContext implements AutoCloseable {
   ExecutedPlan runReplacingInput(
       PlanWithReplanSettings plan, TableManifest input, FinishedStageListener listener)
       throws InterruptedException {
-    return run(plan, inputsWith(input), attempt, execution, 0, listener);
+    return run(plan, List.of(input), 0, listener);
   }
 
-  private Map<String, TableManifest> inputsWith(TableManifest input) {
+  private Map<String, TableManifest> inputsWith(List<TableManifest> others) {
     Map<String, TableManifest> manifests = new HashMap<>(inputs);
-    manifests.put(input.table().name(), input);
+    others.forEach(input -> manifests.put(input.table().name(), input));
     return manifests;
   }
 
   /** Runs a plan over the pinned tables, and one that the attempt has made itself. */
   ExecutedPlan run(PlanWithReplanSettings plan, TableManifest input, int firstTask)
       throws InterruptedException {
-    return run(plan, inputsWith(input), attempt, execution, firstTask, FinishedStageListener.NONE);
+    return run(plan, List.of(input), firstTask, FinishedStageListener.NONE);
+  }
+
+  ExecutedPlan run(
+      PlanWithReplanSettings plan,
+      List<TableManifest> others,
+      int firstTask,
+      FinishedStageListener listener)
+      throws InterruptedException {
+    return run(plan, inputsWith(others), attempt, execution, firstTask, listener);
   }
 
   /**
@@ -202,18 +216,16 @@ public final class AttemptContext implements AutoCloseable {
    */
   List<List<Value>> runSideQuery(PlanWithReplanSettings plan, TableManifest input)
       throws InterruptedException {
+    return runSideQuery(plan, List.of(input));
+  }
+
+  List<List<Value>> runSideQuery(PlanWithReplanSettings plan, List<TableManifest> others)
+      throws InterruptedException {
     long aside = unlistedAttempt();
     try (AttemptExecution own = engine.open(aside)) {
       var result =
           (ExecutedPlanOutput.Rows)
-              run(
-                      plan,
-                      Map.of(input.table().name(), input),
-                      aside,
-                      own,
-                      0,
-                      FinishedStageListener.NONE)
-                  .output();
+              run(plan, inputsWith(others), aside, own, 0, FinishedStageListener.NONE).output();
       return ResultPartReader.partsOf(result, own, ResultRowFormat.VALUES).stream()
           .flatMap(Supplier::get)
           .flatMap(page -> RowPageCodec.decode(result.fields(), page).stream())

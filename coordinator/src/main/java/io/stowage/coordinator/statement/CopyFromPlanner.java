@@ -15,6 +15,7 @@ import io.stowage.sql.statement.LazilyParsedQuery;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -58,7 +59,11 @@ record CopyFromPlanner(
               attemptContext.metrics().planning(() -> with.plan(query, safe));
           return new AttemptResult(
               targets.change(
-                  write, query, attemptContext.run(plan, loaded, loader.tasks()), attemptContext),
+                  write,
+                  query,
+                  attemptContext.run(plan, loaded, loader.tasks()),
+                  attemptContext,
+                  Optional.empty()),
               StatementRows.NONE);
         });
   }

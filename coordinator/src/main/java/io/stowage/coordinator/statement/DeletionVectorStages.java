@@ -60,7 +60,9 @@ final class DeletionVectorStages implements FinishedStageListener {
 
   private final RowChangeQuery query;
   private final TableManifest target;
-  private final RowChangeSyntax syntax;
+  private final RowChangeSyntax.Verb verb;
+  private final boolean writesRows;
+  private final boolean deletesRows;
   private final List<TableChange.ChangeRows.Deletion> deletions = new ArrayList<>();
   private final List<FileId> dropped = new ArrayList<>();
   private TaskCounters counters = TaskCounters.ZERO;
@@ -72,11 +74,29 @@ final class DeletionVectorStages implements FinishedStageListener {
    */
   DeletionVectorStages(
       RowChangeQuery query, TableManifest target, List<DataFile> unread, RowChangeSyntax syntax) {
+    this(query, target, unread, syntax.verb(), syntax.writesRows(), syntax.deletesRows());
+  }
+
+  private DeletionVectorStages(
+      RowChangeQuery query,
+      TableManifest target,
+      List<DataFile> unread,
+      RowChangeSyntax.Verb verb,
+      boolean writesRows,
+      boolean deletesRows) {
     unread.forEach(file -> dropped.add(file.id()));
     this.deletedRows = unread.stream().mapToLong(DataFile::rows).sum();
     this.query = query;
     this.target = target;
-    this.syntax = syntax;
+    this.verb = verb;
+    this.writesRows = writesRows;
+    this.deletesRows = deletesRows;
+  }
+
+  /** For a query that gives nothing but the ids of the rows to delete. */
+  static DeletionVectorStages ofDelete(RowChangeQuery query, TableManifest target) {
+    return new DeletionVectorStages(
+        query, target, List.of(), RowChangeSyntax.Verb.DELETE, false, true);
   }
 
   List<TableChange.ChangeRows.Deletion> deletions() {
@@ -96,7 +116,7 @@ final class DeletionVectorStages implements FinishedStageListener {
   JobMetrics metrics() {
     long found =
         changes.orElseThrow(() -> new IllegalStateException("no stage computed the changes"));
-    return JobMetrics.ofNaiveExchange(counters, syntax.writesRows() ? found : deletedRows);
+    return JobMetrics.ofNaiveExchange(counters, writesRows ? found : deletedRows);
   }
 
   @Override
@@ -110,11 +130,10 @@ final class DeletionVectorStages implements FinishedStageListener {
       return;
     }
     changes = OptionalLong.of(stage.output().rows());
-    if (stage.output().rows() == 0 || !syntax.deletesRows()) {
+    if (stage.output().rows() == 0 || !deletesRows) {
       return;
     }
-    StageExecution rowIds =
-        syntax.writesRows() ? selectRowIds(stage, dispatcher, data, thresholds) : stage;
+    StageExecution rowIds = writesRows ? selectRowIds(stage, dispatcher, data, thresholds) : stage;
     if (rowIds.output().rows() > 0) {
       List<TaskAssignment> tasks =
           DeletionTaskPlanner.plan(target, scannedFiles(data), rowIds.id(), data);
@@ -216,11 +235,11 @@ final class DeletionVectorStages implements FinishedStageListener {
 
   /** A row that was named twice was added to its vector once. Only DELETE may do that. */
   private void requireEachRowOnce(long named, long deleted) {
-    if (named != deleted && syntax.verb() != RowChangeSyntax.Verb.DELETE) {
+    if (named != deleted && verb != RowChangeSyntax.Verb.DELETE) {
       throw new StowageException(
           SqlState.CARDINALITY_VIOLATION,
           "%s command cannot affect row a second time; make sure that at most one source row matches each row of \"%s\""
-              .formatted(syntax.verb(), target.table().name()));
+              .formatted(verb, target.table().name()));
     }
   }
 }

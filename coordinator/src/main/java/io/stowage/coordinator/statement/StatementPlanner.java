@@ -26,6 +26,7 @@ import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.table.Field;
+import io.stowage.model.table.Recipe;
 import io.stowage.model.table.SqlIdentifiers;
 import io.stowage.model.table.TableVersionAssumption;
 import io.stowage.optimizer.CheckedPlan;
@@ -41,6 +42,7 @@ import java.util.function.Supplier;
 
 /** Plans any statement that is a job, or that reads system tables, for one attempt. */
 public final class StatementPlanner {
+
   private final Catalog catalog;
   private final WorkloadProfileUpdater workload;
   private final ClusterActivity activity;
@@ -115,8 +117,13 @@ public final class StatementPlanner {
       case SqlStatement.CopyToLocation copy -> export(copy, request, job);
       case SqlStatement.WriteToIceberg write ->
           new IcebergWritePlanner(snapshot, write).plan(() -> bind(write, request), settings, job);
+      case SqlStatement.CreateTableAs create -> create(create, request, job);
+      case SqlStatement.Explain explain
+          when explain.statement() instanceof SqlStatement.CreateTableAs create ->
+          explain(explain, create, request, job);
       case SqlStatement.Planned planned -> query(planned, bind(planned, request));
-      case SqlStatement.Explain explain -> explain(explain, bind(explain.statement(), request));
+      case SqlStatement.Explain explain ->
+          explain(explain, bind(explain.statement(), request), "", _ -> Optional.empty());
       case SqlStatement.CreateTable create ->
           PlannedStatement.withKnownResult(
               create.writes(), AttemptResult.of(targets.createEmpty(create)));
@@ -235,10 +242,30 @@ public final class StatementPlanner {
                 run(
                     statement,
                     query,
+                    _ -> Optional.empty(),
                     (executed, _) ->
                         executed.output() instanceof ExecutedPlanOutput.Rows rows
                             ? new StatementRows.OnWorkers(rows)
                             : StatementRows.NONE));
+  }
+
+  private PlannedStatement create(
+      SqlStatement.CreateTableAs create, StatementRequest request, JobIdentity job) {
+    LogicalQuery query = bind(create, request);
+    PatchPlanner patches = patchPlanner(create, query, request, job);
+    return patches
+        .patch()
+        .map(patch -> patch.planStatement(_ -> StatementRows.NONE))
+        .orElseGet(() -> run(create, query, patches::recipe, (_, _) -> StatementRows.NONE));
+  }
+
+  private PatchPlanner patchPlanner(
+      SqlStatement.CreateTableAs create,
+      LogicalQuery query,
+      StatementRequest request,
+      JobIdentity job) {
+    return new PatchPlanner(
+        catalog, snapshot, settings, request.jobSettings(), !job.hasBegun(), create, query);
   }
 
   private PlannedStatement export(
@@ -247,10 +274,47 @@ public final class StatementPlanner {
     List<Field> fields = ((LogicalWrite) query.root().operator()).fields();
     ExternalSink sink = CopyToLocationPlanner.sink(copy, fields, job, snapshot.external());
     snapshot.requireWorker();
-    return run(copy, query, optimize(copy, query).writingTo(sink), (_, _) -> StatementRows.NONE);
+    return run(
+        copy,
+        query,
+        optimize(copy, query).writingTo(sink),
+        _ -> Optional.empty(),
+        (_, _) -> StatementRows.NONE);
   }
 
-  private PlannedStatement explain(SqlStatement.Explain explain, LogicalQuery bound) {
+  private PlannedStatement explain(
+      SqlStatement.Explain explain,
+      SqlStatement.CreateTableAs create,
+      StatementRequest request,
+      JobIdentity job) {
+    LogicalQuery query = bind(create, request);
+    PatchPlanner patches = patchPlanner(create, query, request, job);
+    if (patches.patch().isEmpty()) {
+      return explain(explain, query, patches.note(), patches::recipe);
+    }
+    PatchRunner patch = patches.patch().get();
+    PlanReport estimated =
+        PlanReport.estimated(
+            patch.shownPlan().orElseGet(() -> optimize(create, query).checked()), patch.tables());
+    return explain.analyze()
+        ? patch.planStatement(
+            context ->
+                explained(
+                    explain,
+                    patch
+                        .shownPlan()
+                        .map(shown -> context.report(shown, patch.tables()))
+                        .orElse(estimated),
+                    patches.note()))
+        : PlannedStatement.withKnownResult(
+            Optional.empty(), AttemptResult.of(explained(explain, estimated, patches.note())));
+  }
+
+  private PlannedStatement explain(
+      SqlStatement.Explain explain,
+      LogicalQuery bound,
+      String note,
+      Function<AttemptContext, Optional<Recipe>> recipe) {
     LogicalQuery query =
         explain.statement() instanceof SqlStatement.WriteToIceberg write
             ? new IcebergWritePlanner(snapshot, write).arranged(bound).query()
@@ -261,7 +325,11 @@ public final class StatementPlanner {
           "EXPLAIN ANALYZE of a write outside the cluster is not supported; explain its query");
     }
     if (explain.analyze()) {
-      return run(explain.statement(), query, (_, report) -> explained(explain, report.get(), ""));
+      return run(
+          explain.statement(),
+          query,
+          recipe,
+          (_, report) -> explained(explain, report.get(), note));
     }
     CheckedPlan checked = optimize(explain.statement(), query).checked();
     return PlannedStatement.withKnownResult(
@@ -270,7 +338,7 @@ public final class StatementPlanner {
             explained(
                 explain,
                 PlanReport.estimated(checked, snapshot.tables()),
-                snapshot.external().notes())));
+                snapshot.external().notes() + note)));
   }
 
   private RowChangePlanner changePlanner(SqlStatement.ChangeRows change, StatementRequest request) {
@@ -298,10 +366,11 @@ public final class StatementPlanner {
   private PlannedStatement run(
       SqlStatement.Planned statement,
       LogicalQuery query,
+      Function<AttemptContext, Optional<Recipe>> recipe,
       BiFunction<ExecutedPlan, Supplier<PlanReport>, StatementRows> answer) {
     targets.check(statement);
     statement.writes().ifPresentOrElse(snapshot::requireTwoMachines, snapshot::requireWorker);
-    return run(statement, query, optimize(statement, query), answer);
+    return run(statement, query, optimize(statement, query), recipe, answer);
   }
 
   private PlanWithReplanSettings optimize(SqlStatement.Planned statement, LogicalQuery query) {
@@ -314,6 +383,7 @@ public final class StatementPlanner {
       SqlStatement.Planned statement,
       LogicalQuery query,
       PlanWithReplanSettings plan,
+      Function<AttemptContext, Optional<Recipe>> recipe,
       BiFunction<ExecutedPlan, Supplier<PlanReport>, StatementRows> answer) {
     List<TableVersionAssumption> inputs = plan.checked().assumptions();
     boolean mayInheritBounds =
@@ -340,7 +410,8 @@ public final class StatementPlanner {
                         snapshot.cluster().slices()));
           }
           return new AttemptResult(
-              targets.change(statement, query, executed, attemptContext),
+              targets.change(
+                  statement, query, executed, attemptContext, recipe.apply(attemptContext)),
               answer.apply(
                   executed, () -> attemptContext.report(plan.checked(), snapshot.tables())));
         });

@@ -17,6 +17,7 @@ import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.schema.ObjectKind;
 import io.stowage.model.table.FieldStatistics;
+import io.stowage.model.table.Recipe;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
 import io.stowage.sql.bind.CreateTableBinder;
@@ -110,13 +111,15 @@ record TableChangeBuilder(Catalog catalog, PlanningSnapshot snapshot) {
       SqlStatement.Planned statement,
       LogicalQuery query,
       ExecutedPlan executed,
-      AttemptContext attemptContext) {
+      AttemptContext attemptContext,
+      Optional<Recipe> recipe) {
     if (!(executed.output() instanceof ExecutedPlanOutput.Files(TableChange.TableContents files))) {
       return Optional.empty();
     }
     TableChange.TableContents written = openIfEmpty(files, (LogicalWrite) query.root().operator());
     return switch (statement) {
-      case SqlStatement.CreateTableAs create -> Optional.of(create(create.ifExists(), written));
+      case SqlStatement.CreateTableAs create ->
+          Optional.of(create(create.ifExists(), written.withRecipe(recipe)));
       case SqlStatement.Insert insert ->
           written.files().isEmpty()
               ? Optional.empty()

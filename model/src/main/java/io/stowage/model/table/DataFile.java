@@ -98,6 +98,16 @@ public record DataFile(
         id, interval, partition, live, size, checksum, holders, subpartition, vector);
   }
 
+  /**
+   * Only those of its rows that a later version of it has lost, for scanning. A vector is taken
+   * away from another just as from a data file, so this is {@code file - (file - (later -
+   * earlier))}.
+   */
+  public DataFile rowsLostIn(DataFile later) {
+    DataFile lost = later.deletionVector.orElseThrow().withDeletionVector(deletionVector);
+    return withDeletionVector(Optional.of(withDeletionVector(Optional.of(lost))));
+  }
+
   /** The same file, as a worker that holds it and its deletion vector needs to know it. */
   public DataFile withoutHolders() {
     return heldBy(List.of()).withDeletionVector(deletionVector.map(DataFile::withoutHolders));
@@ -126,13 +136,14 @@ public record DataFile(
   public Stream<DataFile> storedFiles() {
     return deletionVector.isEmpty()
         ? Stream.of(this)
-        : Stream.of(withDeletionVector(Optional.empty()), deletionVector.get());
+        : Stream.concat(
+            Stream.of(withDeletionVector(Optional.empty())), deletionVector.get().storedFiles());
   }
 
   /** The workers that can read it, which takes its deletion vector too. */
   public List<WorkerId> readers() {
     return deletionVector.isEmpty()
         ? holders
-        : holders.stream().filter(Set.copyOf(deletionVector.get().holders())::contains).toList();
+        : holders.stream().filter(Set.copyOf(deletionVector.get().readers())::contains).toList();
   }
 }

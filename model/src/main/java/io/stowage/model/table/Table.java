@@ -17,6 +17,7 @@ import java.util.stream.Stream;
  *     Like the statistics, they hold for this data version only.
  * @param secondLayouts those that are complete enough to be read
  * @param constraints its keys and CHECKs. Every row of this version was checked against them.
+ * @param recipe present while it is as one CREATE TABLE AS left it
  */
 public record Table(
     String name,
@@ -27,7 +28,8 @@ public record Table(
     List<List<Integer>> uniqueKeys,
     TableStatistics statistics,
     List<SecondLayout> secondLayouts,
-    List<TableConstraint> constraints) {
+    List<TableConstraint> constraints,
+    Optional<Recipe> recipe) {
   /**
    * A BIGINT that a scan can read as if it were the field at this position. It numbers the rows of
    * a pinned manifest: see {@link TableManifest#firstRowIds}.
@@ -61,7 +63,8 @@ public record Table(
         uniqueKeys,
         statistics,
         List.of(),
-        List.of());
+        List.of(),
+        Optional.empty());
   }
 
   /** This version as if it had another layout. */
@@ -75,13 +78,23 @@ public record Table(
         uniqueKeys,
         statistics,
         secondLayouts,
-        constraints);
+        constraints,
+        recipe);
   }
 
   /** The same definition and rows, as a new layout version and data version. */
   public Table atVersion(long version) {
     return new Table(
-        name, fields, layout, version, version, uniqueKeys, statistics, secondLayouts, constraints);
+        name,
+        fields,
+        layout,
+        version,
+        version,
+        uniqueKeys,
+        statistics,
+        secondLayouts,
+        constraints,
+        Optional.empty());
   }
 
   public Table withStatistics(TableStatistics other) {
@@ -94,7 +107,8 @@ public record Table(
         uniqueKeys,
         other,
         secondLayouts,
-        constraints);
+        constraints,
+        recipe);
   }
 
   public Table withUniqueKeys(List<List<Integer>> others) {
@@ -107,7 +121,8 @@ public record Table(
         others,
         statistics,
         secondLayouts,
-        constraints);
+        constraints,
+        recipe);
   }
 
   /**
@@ -135,7 +150,22 @@ public record Table(
             : Stream.concat(uniqueKeys.stream(), declared).distinct().toList(),
         statistics,
         secondLayouts,
-        others);
+        others,
+        recipe);
+  }
+
+  public Table withRecipe(Optional<Recipe> other) {
+    return new Table(
+        name,
+        fields,
+        layout,
+        layoutVersion,
+        dataVersion,
+        uniqueKeys,
+        statistics,
+        secondLayouts,
+        constraints,
+        other);
   }
 
   /** The keys that every write must check against the rows that are there. */
@@ -167,7 +197,8 @@ public record Table(
         uniqueKeys,
         statistics,
         secondLayouts,
-        constraints);
+        constraints,
+        recipe);
   }
 
   public Table withSecondLayouts(List<SecondLayout> others) {
@@ -180,7 +211,8 @@ public record Table(
         uniqueKeys,
         statistics,
         others,
-        constraints);
+        constraints,
+        recipe);
   }
 
   /** This version as if nothing were known of its least, greatest and most frequent values. */
@@ -194,7 +226,8 @@ public record Table(
         uniqueKeys,
         statistics.withoutValues(),
         secondLayouts.stream().map(SecondLayout::withoutValuesInStatistics).toList(),
-        constraints);
+        constraints,
+        recipe);
   }
 
   /** Those of its layouts, the second ones included, that are partitioned by range. */

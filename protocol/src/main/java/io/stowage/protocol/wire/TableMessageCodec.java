@@ -8,6 +8,7 @@ import io.stowage.model.table.FieldConstraints;
 import io.stowage.model.table.FieldIdentity;
 import io.stowage.model.table.FieldStatistics;
 import io.stowage.model.table.FileId;
+import io.stowage.model.table.Recipe;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableConstraint;
@@ -156,7 +157,9 @@ public final class TableMessageCodec {
   }
 
   public static ModelProto.Table encode(Table table) {
-    return ModelProto.Table.newBuilder()
+    var message = ModelProto.Table.newBuilder();
+    table.recipe().map(TableMessageCodec::encode).ifPresent(message::setRecipe);
+    return message
         .setName(table.name())
         .addAllFields(each(table.fields(), TableMessageCodec::encode))
         .setLayout(LayoutMessageCodec.encode(table.layout()))
@@ -182,7 +185,32 @@ public final class TableMessageCodec {
         each(message.getUniqueKeysList(), key -> List.copyOf(key.getFieldsList())),
         decode(message.getStatistics()),
         each(message.getSecondLayoutsList(), TableMessageCodec::decode),
-        each(message.getConstraintsList(), TableMessageCodec::decode));
+        each(message.getConstraintsList(), TableMessageCodec::decode),
+        message.hasRecipe() ? Optional.of(decode(message.getRecipe())) : Optional.empty());
+  }
+
+  private static ModelProto.Recipe encode(Recipe recipe) {
+    return ModelProto.Recipe.newBuilder()
+        .setFingerprint(recipe.fingerprint())
+        .addAllBounds(recipe.bounds())
+        .addAllInputs(
+            each(
+                recipe.inputs(),
+                input ->
+                    ModelProto.Recipe.Input.newBuilder()
+                        .setLayoutVersion(input.layoutVersion())
+                        .setDataVersion(input.dataVersion())
+                        .build()))
+        .build();
+  }
+
+  private static Recipe decode(ModelProto.Recipe message) {
+    return new Recipe(
+        message.getFingerprint(),
+        message.getBoundsList(),
+        each(
+            message.getInputsList(),
+            input -> new Recipe.Input(input.getLayoutVersion(), input.getDataVersion())));
   }
 
   public static ModelProto.TableConstraint encode(TableConstraint constraint) {

@@ -7,6 +7,7 @@ import io.stowage.model.table.Table;
 import io.stowage.model.table.TableConstraint;
 import io.stowage.model.table.TableStatistics;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A table's fields and constraints, as a statement leaves them.
@@ -26,6 +27,7 @@ public record TableDefinition(
         List.of(),
         TableStatistics.empty(fields.size()),
         List.of(),
-        constraints);
+        constraints,
+        Optional.empty());
   }
 }

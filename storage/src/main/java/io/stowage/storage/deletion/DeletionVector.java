@@ -29,19 +29,30 @@ public final class DeletionVector {
    * DamagedFileException} unless it is as it was written.
    */
   public static DeletionVector of(DataFile file, LocalDataFileStore store) {
+    return new DeletionVector(
+        file.deletionVector()
+            .map(vector -> positionsIn(vector, file, store))
+            .orElseGet(RoaringBitmap::new));
+  }
+
+  /** See {@link DataFile#rowsLostIn}. The data file itself stands for all its positions. */
+  private static RoaringBitmap positionsIn(
+      DataFile stored, DataFile file, LocalDataFileStore store) {
     RoaringBitmap positions = new RoaringBitmap();
-    if (file.deletionVector().isPresent()) {
-      DataFile stored = file.deletionVector().get();
+    if (stored.id().equals(file.id())) {
+      positions.add(0L, file.storedRows());
+    } else {
       try (ReplicaFileReader reader = store.send(stored)) {
         positions.deserialize(reader.next(Math.toIntExact(stored.size())));
       } catch (IOException e) {
         throw DamagedFileException.corrupt(stored.id(), e.toString());
       }
-      if (positions.getLongCardinality() != stored.rows()) {
-        throw DamagedFileException.corrupt(stored.id(), "it lists the wrong number of rows");
-      }
     }
-    return new DeletionVector(positions);
+    stored.deletionVector().ifPresent(less -> positions.andNot(positionsIn(less, file, store)));
+    if (positions.getLongCardinality() != stored.rows()) {
+      throw DamagedFileException.corrupt(stored.id(), "it lists the wrong number of rows");
+    }
+    return positions;
   }
 
   public long count() {

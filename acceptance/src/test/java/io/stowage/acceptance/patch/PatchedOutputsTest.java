@@ -1,0 +1,272 @@
+package io.stowage.acceptance.patch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.acceptance.sqlfuzz.database.InProcessCluster;
+import io.stowage.acceptance.sqlfuzz.database.QueryAnswer;
+import io.stowage.catalog.job.JobMetrics;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The ways in which reusing an output could give a wrong answer. */
+class PatchedOutputsTest {
+  private static final String TOTALS = "SELECT k, count(*) AS n, sum(v) AS v FROM facts GROUP BY k";
+  private static final String PATCHED = "is patched";
+  private static final String NO_KEY = "neither its partition key nor a day";
+  private static final String OTHER_QUERY = "made by another query";
+
+  private static InProcessCluster cluster;
+
+  @BeforeAll
+  static void start() {
+    cluster = new InProcessCluster(3);
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void createTables() {
+    run(
+        "DROP TABLE IF EXISTS facts, others, names, result CASCADE",
+        "RESET ALL",
+        "SET incremental = always",
+        """
+        CREATE TABLE facts PARTITIONED BY HASH (k) SUBPARTITIONED BY (v % 2) AS
+        SELECT i % 20 AS k, TIMESTAMP '2024-01-01' + i * INTERVAL '6 hours' AS at, i AS v FROM generate_series(0, 99) g(i)""",
+        "CREATE TABLE others PARTITIONED BY HASH (k) AS SELECT i AS k FROM generate_series(0, 9) g(i)",
+        "CREATE TABLE names REPLICATED AS SELECT i AS k, 'n' || i AS name FROM generate_series(0, 9) g(i)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO facts VALUES (3, NULL, 1), (NULL, NULL, 2), (77, NULL, 3)",
+        "UPDATE facts SET k = 4 WHERE v = 3",
+        "UPDATE facts SET k = NULL WHERE v = 3",
+        "DELETE FROM facts WHERE k = 5",
+        "ALTER TABLE facts DROP SUBPARTITION (1)"
+      })
+  void onlyChangedKeysAreComputed(String change) {
+    create(TOTALS);
+    run(change);
+    expect(TOTALS, PATCHED);
+    run("UPDATE facts SET v = v + 2 WHERE k IS NULL OR v IN (2, 23)");
+    expect(TOTALS, PATCHED);
+    assertThat(cluster.table("result").uniqueKeys()).contains(List.of(0));
+    expect(TOTALS, "keeps all its rows");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      ALTER TABLE facts ADD COLUMN extra INTEGER                     | has been replaced or altered
+      ALTER TABLE facts SET PARTITIONED BY HASH (v)                  | has been replaced or altered
+      CREATE OR REPLACE TABLE facts AS SELECT * FROM facts LIMIT 7   | has been replaced or altered
+      DELETE FROM facts WHERE k = 1; ALTER TABLE facts COMPACT       | does not give its changes
+      ALTER TABLE facts SET RETENTION '0'; DELETE FROM facts WHERE k = 1 | does not give its changes
+      DELETE FROM result WHERE k = 1                                 | has been changed since
+      INSERT INTO result VALUES (1, 1, 1)                            | has been changed since
+      TRUNCATE result                                                | has been changed since
+      ALTER TABLE result ADD CHECK (n > 0)                           | has been changed since
+      ALTER TABLE result ADD UNIQUE (k)                              | has been changed since
+      ALTER TABLE result RENAME COLUMN n TO m                        | has been changed since
+      ALTER TABLE result SET PARTITIONED BY HASH (n)                 | has been changed since
+      ALTER TABLE result ADD LAYOUT by_n PARTITIONED BY HASH (n)     | has been changed since
+      CREATE OR REPLACE TABLE result CLONE others                    | has been changed since
+      SET TimeZone = 'Asia/Tokyo'                                    | under other settings
+      SET incremental = off                                          | incremental is off
+      SET incremental = on                                           | too small
+      SET planner = naive                                            | only the planner aware
+      """)
+  void anyDoubtMeansAFullRun(String changes, String reason) {
+    create(TOTALS);
+    run(changes.split("; "));
+    expect(TOTALS, reason);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * FROM facts WHERE k NOT IN (SELECT k FROM others)",
+        "SELECT o.k, f.v FROM facts f LEFT JOIN others o USING (k)",
+        "SELECT k, count(*) FROM others GROUP BY ROLLUP (k)",
+        "SELECT * FROM (SELECT k FROM others ORDER BY k DESC LIMIT 3) x",
+        "SELECT k, v - (SELECT count(*) FROM others) AS v FROM facts",
+        "SELECT k, rank() OVER (ORDER BY k DESC) FROM others"
+      })
+  void oneRowCanChangeOtherKeys(String query) {
+    create(query);
+    run("INSERT INTO others VALUES (NULL), (15)");
+    expect(query, NO_KEY);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * FROM facts f WHERE NOT EXISTS (SELECT FROM others o WHERE o.k = f.k)",
+        "SELECT f.k, o.k AS partner FROM facts f LEFT JOIN others o USING (k)",
+        "SELECT k FROM others GROUP BY k HAVING count(*) = 1"
+      })
+  void anAddedRowCanRemoveRows(String query) {
+    create(query);
+    run("INSERT INTO others VALUES (3), (15)");
+    expect(query, PATCHED);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      SELECT k FROM facts WHERE random() < 2                              | it has random values
+      SELECT k FROM facts WHERE k < (SELECT count(*) FROM system.nodes)   | it reads a system table
+      SELECT k FROM facts WHERE k IN (WITH RECURSIVE r(n) AS (SELECT k FROM others UNION SELECT n / 2 FROM r) TABLE r) | it is recursive
+      SELECT k, count(*) FROM others GROUP BY k ORDER BY k                | would lose the order
+      """)
+  void someQueriesAlwaysRunInFull(String query, String reason) {
+    create(query);
+    run("INSERT INTO others VALUES (15)");
+    expect(query, reason);
+  }
+
+  @Test
+  void aDimensionsRowCanArriveAfterItsFacts() {
+    String query = "SELECT k, v, name FROM facts JOIN names USING (k)";
+    create(query);
+    run("INSERT INTO facts VALUES (3, NULL, 0), (30, NULL, 0)");
+    expect(query, PATCHED);
+    run("INSERT INTO names VALUES (30, 'late')");
+    expect(query, NO_KEY);
+  }
+
+  @Test
+  void boundsMayMoveButOtherDatesMayNot() {
+    for (String key : List.of("k", "at::date")) {
+      String query =
+          "SELECT %s AS key, count(*) FROM facts WHERE at >= DATE '2024-01-0%%d' AND at < DATE '2024-01-2%%<d' GROUP BY 1"
+              .formatted(key);
+      create(query.formatted(1));
+      expect(query.formatted(2), PATCHED);
+      expect(query.formatted(1), PATCHED);
+    }
+    String ages = "SELECT k, DATE '2024-02-0%d' - max(at)::date AS age FROM facts GROUP BY k";
+    create(ages.formatted(1));
+    expect(ages.formatted(2), OTHER_QUERY);
+  }
+
+  @Test
+  void aDayIsNoKeyBelowAWindowThatCrossesDays() {
+    String query = "SELECT at::date AS day, sum(v) OVER (ORDER BY at) FROM facts";
+    create(query);
+    run("DELETE FROM facts WHERE v = 5");
+    expect(query, NO_KEY);
+  }
+
+  @Test
+  void theSameTextCanMeanAnotherQuery() {
+    run("CREATE VIEW chosen AS SELECT k FROM facts WHERE v < 50");
+    create("TABLE chosen");
+    run("CREATE OR REPLACE VIEW chosen AS SELECT k FROM facts WHERE v < 60");
+    expect("TABLE chosen", OTHER_QUERY);
+    create("TABLE others");
+    run("ALTER TABLE others ADD COLUMN extra INTEGER DEFAULT 1");
+    expect("TABLE others", OTHER_QUERY);
+    create("SELECT k FROM others");
+    run("DROP TABLE others", "ALTER TABLE names RENAME TO others");
+    expect("SELECT k FROM others", "has been replaced or altered");
+  }
+
+  @Test
+  void compactionsAndTruncationLeaveNoDeletionVector() {
+    String query =
+        "SELECT k, count(*) FROM (SELECT k FROM facts UNION ALL TABLE others) x GROUP BY k";
+    create(query);
+    run("DELETE FROM others WHERE k < 3", "ALTER TABLE others COMPACT MINOR");
+    expect(query, PATCHED);
+    run("ALTER TABLE result COMPACT", "TRUNCATE others");
+    expect(query, PATCHED);
+  }
+
+  @Test
+  void aRestoredTableIsAnotherTable() {
+    create(TOTALS);
+    long input = cluster.table("facts").dataVersion();
+    long output = cluster.table("result").dataVersion();
+    run("DELETE FROM facts WHERE k = 1");
+    expect(TOTALS, PATCHED);
+    run("ALTER TABLE result RESTORE FOR VERSION AS OF " + output);
+    expect(TOTALS, "has been changed since");
+    run("ALTER TABLE facts RESTORE FOR VERSION AS OF " + input);
+    expect(TOTALS, "has been replaced or altered");
+  }
+
+  @Test
+  void aTransactionKeepsRecipeAndRowsTogether() {
+    create(TOTALS);
+    run("DELETE FROM facts WHERE k = 1", "BEGIN");
+    expect(TOTALS, PATCHED);
+    run("ROLLBACK", "BEGIN");
+    expect(TOTALS, PATCHED);
+    run("COMMIT");
+    expect(TOTALS, "keeps all its rows");
+    run("BEGIN", "DELETE FROM facts WHERE k = 2");
+    expect(TOTALS, "does not give its changes");
+    run("DELETE FROM facts WHERE k = 3", "COMMIT");
+    expect(TOTALS, "does not give its changes");
+  }
+
+  @Test
+  void aPatchThatTurnsOutDearIsGivenUp() {
+    String query = "SELECT at::date AS day, count(*) FROM facts GROUP BY 1";
+    run(
+        "SET incremental = on",
+        "INSERT INTO facts SELECT i, DATE '2024-01-01' + i % 300, 0 FROM generate_series(1, 120000) g(i)");
+    create(query);
+    run("INSERT INTO facts VALUES (1, '2025-01-01', 0)");
+    expect(query, PATCHED);
+    run("DELETE FROM facts WHERE k < 300");
+    assertThat(create(query).reusedRows()).isZero();
+    assertRowsOf(query);
+  }
+
+  private static void expect(String query, String note) {
+    assertThat(answer("EXPLAIN CREATE OR REPLACE TABLE result AS " + query).getLast())
+        .contains(note);
+    assertThat(create(query).reusedRows() > 0)
+        .isEqualTo(note.equals(PATCHED) || note.startsWith("keeps"));
+    assertRowsOf(query);
+  }
+
+  private static void assertRowsOf(String query) {
+    assertThat(answer("TABLE result")).containsExactlyInAnyOrderElementsOf(answer(query));
+  }
+
+  private static JobMetrics create(String query) {
+    run("CREATE OR REPLACE TABLE result AS " + query);
+    return cluster.lastJob();
+  }
+
+  private static void run(String... statements) {
+    Stream.of(statements).forEach(PatchedOutputsTest::answer);
+  }
+
+  private static List<String> answer(String sql) {
+    InProcessCluster.StatementResult result = cluster.run(sql);
+    assertThat(result.answer()).as(sql).isInstanceOf(QueryAnswer.Rows.class);
+    assertThat(result.fallback()).as(sql).isEmpty();
+    return ((QueryAnswer.Rows) result.answer()).rows();
+  }
+}

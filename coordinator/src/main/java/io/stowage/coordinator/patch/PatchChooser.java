@@ -1,0 +1,126 @@
+package io.stowage.coordinator.patch;
+
+import io.stowage.model.expr.Column;
+import io.stowage.model.plan.Aggregate;
+import io.stowage.model.plan.Join;
+import io.stowage.model.plan.LogicalPlan;
+import io.stowage.model.plan.LogicalWrite;
+import io.stowage.model.plan.Scan;
+import io.stowage.model.plan.Window;
+import io.stowage.model.table.Table;
+import io.stowage.model.table.TableLookup;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/** Decides whether an output is patched, and by which key. */
+public final class PatchChooser {
+  /** With fewer input rows, a patch's further stages cost more than it can save. */
+  private static final long FEWEST_INPUT_ROWS = 100_000;
+
+  /** Changed rows are read twice, and all their keys' rows once more. */
+  private static final double MOST_CHANGED_ROWS = 0.25;
+
+  /**
+   * Of the keys, if each changed row had another. Rows come in groups, so it is mostly far fewer.
+   */
+  private static final double MOST_CHANGED_KEYS = 1;
+
+  private final RecurringQuery query;
+  private final Table output;
+  private final TableLookup tables;
+  private final boolean ignoresCost;
+  private final double inputRows;
+
+  /**
+   * The output must have a recipe of this query. Throws {@link FullRunNeeded} if the job is small.
+   */
+  public PatchChooser(RecurringQuery query, Table output, TableLookup tables, boolean ignoresCost) {
+    this.query = query;
+    this.output = output;
+    this.tables = tables;
+    this.ignoresCost = ignoresCost;
+    this.inputRows =
+        query.scans().stream()
+            .mapToDouble(
+                scan ->
+                    ScanChange.rowsWithin(DateBound.allOf(scan), scan, tables.get(scan.table())))
+            .sum();
+    FullRunNeeded.unless(
+        ignoresCost || inputRows >= FEWEST_INPUT_ROWS, "it is too small to gain from a patch");
+  }
+
+  /**
+   * Empty if the output is right as it is. Throws {@link FullRunNeeded} if there is no good patch.
+   */
+  public Optional<Patch> choose(Map<String, ChangedRows> changed) {
+    List<ScanChange> changes =
+        ScanChange.since(output.recipe().orElseThrow(), query, tables, changed);
+    if (changes.isEmpty()) {
+      return Optional.empty();
+    }
+    FullRunNeeded.unless(output.statistics().rows() > 0, "it has no rows to keep");
+    FullRunNeeded.unless(!mayBeOrdered(), "a patch would lose the order of its rows");
+    List<PatchKey> keys =
+        PatchKey.candidates(
+            query.query(),
+            output,
+            tables,
+            changes.stream().map(ScanChange::scan).collect(Collectors.toSet()));
+    FullRunNeeded.unless(
+        !keys.isEmpty(),
+        "neither its partition key nor a day leads to all the inputs that have changed");
+    // The ids of the replaced rows are exchanged, and no job may move more than its naive plan.
+    FullRunNeeded.unless(
+        ignoresCost
+            || query
+                .query()
+                .nodes()
+                .map(LogicalPlan::operator)
+                .anyMatch(
+                    each ->
+                        each instanceof Join
+                            || each instanceof Aggregate
+                            || each instanceof Window),
+        "a patch would shuffle more than the naive plan");
+    FullRunNeeded.unless(
+        ignoresCost
+            || changes.stream().mapToDouble(ScanChange::estimatedRows).sum()
+                <= MOST_CHANGED_ROWS * inputRows,
+        "too much of its input has changed or been compacted");
+    PatchKey key =
+        keys.stream()
+            .filter(
+                each ->
+                    ignoresCost || each.isDay() || changedShare(each, changes) < MOST_CHANGED_KEYS)
+            .findFirst()
+            .orElseThrow(() -> new FullRunNeeded("most of its keys are likely to have changed"));
+    return Optional.of(new Patch(query.query(), output, key, changes));
+  }
+
+  /** An ORDER BY that agrees with a declared layout is bound as its SORTED BY. */
+  private boolean mayBeOrdered() {
+    var write = (LogicalWrite) query.query().root().operator();
+    return write.globallyOrdered()
+        || (write.partitioning().isPresent()
+            && !write.sortedBy().isEmpty()
+            && (output.layout().ranges().isPresent()
+                || (output.layout().slices().isEmpty()
+                    && output.layout().partitioning().partitions() == 1)));
+  }
+
+  private double changedShare(PatchKey key, List<ScanChange> changes) {
+    return changes.stream()
+        .mapToDouble(
+            change -> {
+              Scan scan = change.scan();
+              int field = ScanChange.fieldOf(scan, (Column) key.in(scan));
+              return change.estimatedRows()
+                  / (double)
+                      Math.max(1, tables.get(scan.table()).statistics().ofField(field).distinct());
+            })
+        .max()
+        .orElse(0);
+  }
+}

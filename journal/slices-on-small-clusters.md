@@ -37,6 +37,9 @@ Each worker of one cluster was given other flags, and these are its milliseconds
 | A young generation of 96 MB | 74 | 27 |
 | One carrier for virtual threads | 65 | 25 |
 
+The compilers take about 17 s of each worker's first 400 jobs, and a quarter of all nodes' time in the second 80 jobs at scale 10. No method stands out. None of these lowered that
+without slowing the operators: less unrolling, shorter vectors, no multiversioning of loops, no type speculation, fewer traps, and never inlining any of the 1,030 methods that loop over a batch.
+
 ## What is left
 A job makes 87 calls to workers: 36 to open exchanges, 16 for copies, 14 for tasks, and 15 to confirm its holders and end it. They cost about a millisecond each, and the profile is flat.
 The coordinator and the catalog take 55 ms, and the compilers 35 to 50.

@@ -1,6 +1,5 @@
 package io.stowage.sql.analyzer;
 
-
 import io.stowage.model.error.SqlState;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.LogicalPlan;

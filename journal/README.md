@@ -774,7 +774,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - `SlowNetworkTest` [twice came near its limit](bugs/test-slow-network-near-its-limit.md), and we could not make it do so again.
 
 ### Many machines
-- **[The run on 1,000 machines failed](../docs/scale.md#one-thousand-machines)**, on a network with many broken links. Of 54 jobs, 41 failed or did not pass their check, and the reasons were not
+- **[The run on 1,000 machines failed](earlier-runs-at-scale.md#one-thousand-machines)**, on a network with many broken links. Of 54 jobs, 41 failed or did not pass their check, and the reasons were not
   recorded, so a wrong answer is not ruled out. It must be run again.
 - On 260 machines, [workers spend most of their time outside operators](groups-on-260-machines.md#what-limits-it), and tasks that only wait their turn are run twice.
 - Links are not shared by pool or by user, and a takeover writes a job's files again.
@@ -783,7 +783,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ### The night on a saturated network
 - On 97 capped machines the links are under half full, and aware does 1.47 times blind's jobs, not 2; with second layouts 1.8 to 2.4, not 3. Half of blind's exchange
-  bytes never leave their worker. [The figures](../docs/scale.md#a-saturated-network), and [what we know of the causes](flow-control.md#what-we-learned-about-the-targets).
+  bytes never leave their worker. [The figures](earlier-runs-at-scale.md#a-saturated-network), and [what we know of the causes](flow-control.md#what-we-learned-about-the-targets).
 - Without a cap they do 1.2 times the jobs of 9615486, not 1.5. A destroyed machine cost 1.14 times the time in one run and 1.29 in another.
 - Copies of outputs (35 GB) outweigh exchanges (27 GB, or 11 with second layouts).
 - The first round after a restart takes 1.6 to 1.8 times as long as later ones, in builds without the ahead-of-time cache.

@@ -4,7 +4,7 @@
 downloaded before the task takes a core. Jobs are admitted well beyond the memory that they would need all at once.
 
 Every figure from separate machines is from one run, and those machines differ in speed by a factor of two. Differences of under a
-fifth between two runs mean little. Seeds 21 and 47 were used for tuning. The results are in [docs/scale.md](../docs/scale.md#a-saturated-network).
+fifth between two runs mean little. Seeds 21 and 47 were used for tuning. The results are in [docs/scale.md](earlier-runs-at-scale.md#a-saturated-network).
 
 ## The problem
 On 100 machines capped at 100 Mbit/s, a round that the links could carry in 251 s had not ended after 1,042 s. [Mistaking congestion for

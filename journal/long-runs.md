@@ -1,7 +1,7 @@
 # The long runs on the fixed code
 
 Every run is listed, also those that failed or were cut short. All shared a machine of 32 cores at loads of 60 to 110, and the last ones of up to 200.
-[The promise check](promise-check.md), [the cut links](../docs/scale.md#eighty-workers-with-cut-links) and [the costs](cost-of-fixes.md) have their own pages.
+[The promise check](promise-check.md), [the cut links](earlier-runs-at-scale.md#eighty-workers-with-cut-links) and [the costs](cost-of-fixes.md) have their own pages.
 
 | Run | Commit | Result |
 |---|---|---|

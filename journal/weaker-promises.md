@@ -21,7 +21,7 @@ on [the promise check](promise-check.md), and on trying what neither settled.
 | W9 | No more bytes are shuffled than the naive plan's | **Kept** as the agreed interface and design now define both: the first puts copies, repeats and results outside the figure, and the second gives the naive plan the transformations. Seven joins with estimates that were made to mislead also moved less than the naive plan *without* transformations, but [nothing proves that bound](transformation-rules.md#the-naive-twin). |
 | W10 | Planning takes under 3 seconds | **Kept** in processor time, by [a clock](bugs/limits-planning-has-no-bound.md) and [a limit on listing](bugs/external-planning-many-files.md); what cannot be planned by then is refused. A paused or starved coordinator takes longer by the wall clock, which may be what [five of the fuzzer's queries](long-runs.md) met. |
 | W11 | One job cannot take the cluster down | **Kept**: [a large plan is recorded early](bugs/limits-unrecorded-poison-job.md), and [large statements](bugs/limits-large-requests-at-once.md) and [unread results](bugs/limits-unread-results-keep-their-tables.md) are charged. |
-| W12 | Congestion fails nothing, and the design holds on 1,000 machines | **Kept** for congestion. A worker that is starved of processor time can be declared dead, which [now costs only time](bugs/job-false-deaths-fail-job.md). The run on 1,000 machines is **not settled**, and no script on one machine can show it. Its likely cause [is fixed](bugs/job-one-broken-link-fails-writes.md), as [80 workers with cut links](../docs/scale.md#eighty-workers-with-cut-links) show. |
+| W12 | Congestion fails nothing, and the design holds on 1,000 machines | **Kept** for congestion. A worker that is starved of processor time can be declared dead, which [now costs only time](bugs/job-false-deaths-fail-job.md). The run on 1,000 machines is **not settled**, and no script on one machine can show it. Its likely cause [is fixed](bugs/job-one-broken-link-fails-writes.md), as [80 workers with cut links](earlier-runs-at-scale.md#eighty-workers-with-cut-links) show. |
 | W13 | Confirmed data is never lost, and a member catches up first | **Kept** in that a catalog that has lost writes stops, and deletes nothing. The rest is **impossible**: [the three arguments](bugs/raft-leads.md#the-weak-spot-w13). |
 | W14 | Transactions mean what they do in PostgreSQL | **Kept**: [modes are enforced or refused](bugs/outcome-modes-ignored.md), and [keyed messages](bugs/outcome-keyed-transaction-split.md), [batches](bugs/outcome-batch-half-published.md) and [`stowage run`](bugs/command-run-ignores-transactions.md) are atomic. See also the `outcome-*` among the known issues. |
 | W15 | Views hide rows, links lead nowhere, and sessions cannot be taken over | **Kept** for [views](bugs/access-view-rows.md), [links](bugs/access-symlink-race.md) and [sessions](bugs/access-loopback-session-relayed.md). See also the `access-*` among the known issues. |

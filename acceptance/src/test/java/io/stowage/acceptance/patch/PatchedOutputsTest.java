@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stowage.acceptance.sqlfuzz.database.InProcessCluster;
 import io.stowage.acceptance.sqlfuzz.database.QueryAnswer;
 import io.stowage.catalog.job.JobMetrics;
+import io.stowage.model.layout.Layout;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -240,6 +241,51 @@ class PatchedOutputsTest {
     run("DELETE FROM facts WHERE k < 300");
     assertThat(create(query).reusedRows()).isZero();
     assertRowsOf(query);
+  }
+
+  @Test
+  void aRefreshIsPatchedAndKeepsItsLayoutAndKeys() {
+    run(
+        "CREATE MATERIALIZED VIEW totals PARTITIONED BY HASH (k) SORTED BY (n) AS " + TOTALS,
+        "DELETE FROM facts WHERE v = 3",
+        "REFRESH MATERIALIZED VIEW totals");
+    assertThat(cluster.lastJob().reusedRows()).isEqualTo(19);
+    Layout declared = cluster.table("totals").layout();
+    run("CREATE UNIQUE INDEX ON totals (v)", "REFRESH MATERIALIZED VIEW totals");
+    assertThat(cluster.table("totals").layout()).isEqualTo(declared);
+    assertThat(answer("TABLE totals")).containsExactlyInAnyOrderElementsOf(answer(TOTALS));
+    run("INSERT INTO facts SELECT 99, NULL, max(v) FROM totals");
+    assertThat(cluster.run("REFRESH MATERIALIZED VIEW totals").answer())
+        .asString()
+        .startsWith("23505");
+  }
+
+  @Test
+  void aRefreshSeesOnlyWhatTheOwnerMay() {
+    run(
+        "CREATE USER ann",
+        "CREATE FUNCTION counted() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM facts'",
+        "CREATE MATERIALIZED VIEW hers AS SELECT current_user::text AS who, counted()",
+        "ALTER MATERIALIZED VIEW hers OWNER TO ann");
+    assertThat(cluster.run("REFRESH MATERIALIZED VIEW hers").answer())
+        .asString()
+        .startsWith("42501");
+    run(
+        "GRANT SELECT ON facts TO ann",
+        "DROP MATERIALIZED VIEW hers",
+        "UNDROP TABLE hers",
+        "REFRESH MATERIALIZED VIEW hers");
+    assertThat(answer("TABLE hers")).containsExactly("'ann'|100");
+  }
+
+  @Test
+  void aReplacedFunctionMakesAnotherQuery() {
+    String function =
+        "CREATE OR REPLACE FUNCTION scaled(n bigint) RETURNS bigint LANGUAGE sql RETURN n * ";
+    run(function + 2);
+    create("SELECT k, scaled(v) FROM facts");
+    run(function + 3);
+    expect("SELECT k, scaled(v) FROM facts", OTHER_QUERY);
   }
 
   private static void expect(String query, String note) {

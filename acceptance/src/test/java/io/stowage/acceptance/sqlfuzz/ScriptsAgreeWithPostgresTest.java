@@ -94,6 +94,7 @@ class ScriptsAgreeWithPostgresTest {
     "warehouse-queries.sql, false",
     "warehouse-statements.sql, false",
     "keys.sql, false",
+    "materialized-views.sql, false",
     "functions.sql, false",
     "patterns.sql, false",
     "subquery-order.sql, false",

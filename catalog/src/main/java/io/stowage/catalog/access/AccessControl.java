@@ -544,7 +544,7 @@ public final class AccessControl {
           case UPDATE -> has(user, Privilege.UPDATE, required.table());
           case DELETE -> has(user, Privilege.DELETE, required.table());
           case TRUNCATE -> has(user, Privilege.TRUNCATE, required.table());
-          case OWNERSHIP -> owns(user, required.table());
+          case OWNERSHIP, REFRESH -> owns(user, required.table());
           case CREATE -> has(user, Privilege.CREATE, required.table());
         }
         || !exists(required.table());
@@ -571,7 +571,9 @@ public final class AccessControl {
             .describe(name);
     return new StowageException(
         SqlState.INSUFFICIENT_PRIVILEGE,
-        closedSchema.isEmpty() && required.right() == RequiredPrivilege.Right.OWNERSHIP
+        closedSchema.isEmpty()
+                && (required.right() == RequiredPrivilege.Right.OWNERSHIP
+                    || required.right() == RequiredPrivilege.Right.REFRESH)
             ? "must be owner of %s, which belongs to \"%s\"".formatted(object, ownerOf(key))
             : "permission denied for %s; ask \"%s\" to GRANT %s on it"
                 .formatted(

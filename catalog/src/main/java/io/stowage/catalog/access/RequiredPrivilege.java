@@ -18,7 +18,9 @@ public record RequiredPrivilege(String table, Right right) {
     DELETE,
     TRUNCATE,
     /** To create tables and views in a schema, which must exist. */
-    CREATE
+    CREATE,
+    /** Ownership of a materialized view, whose query is needed too. */
+    REFRESH
   }
 
   /** A privilege that can be granted on a stored table. */

@@ -5,10 +5,12 @@ import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.table.MetadataSize;
 import io.stowage.model.limit.PlanningMemory;
 import io.stowage.model.schema.ObjectNames;
+import io.stowage.model.table.View;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** All schemas, views and comments, whoever may see them. The schema public is not listed. */
 public final class SchemaListing {
@@ -41,16 +43,24 @@ public final class SchemaListing {
   }
 
   public List<SchemaObject> views() {
-    return defined(false);
+    return defined(view -> !view.isFunction() && view.materialization().isEmpty());
   }
 
   public List<SchemaObject> functions() {
-    return defined(true);
+    return defined(View::isFunction);
   }
 
-  private List<SchemaObject> defined(boolean functions) {
+  public List<SchemaObject> materializedViews() {
+    return defined(view -> view.materialization().isPresent());
+  }
+
+  public Optional<View> queryOf(String object) {
+    return Optional.ofNullable(objects.get(object)).flatMap(SchemaObject::view);
+  }
+
+  private List<SchemaObject> defined(Predicate<View> isWanted) {
     return objects.values().stream()
-        .filter(object -> object.view().filter(view -> view.isFunction() == functions).isPresent())
+        .filter(object -> object.view().filter(isWanted).isPresent())
         .toList();
   }
 

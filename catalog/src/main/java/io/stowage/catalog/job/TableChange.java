@@ -12,6 +12,7 @@ import io.stowage.model.table.StoredJoin;
 import io.stowage.model.table.TableConstraint;
 import io.stowage.model.table.TablePart;
 import io.stowage.model.table.TableStatistics;
+import io.stowage.model.table.View;
 import io.stowage.model.type.Value;
 import java.util.List;
 import java.util.Optional;
@@ -88,6 +89,14 @@ public sealed interface TableChange {
     return this instanceof ChangeRows rows && rows.recipe().isPresent();
   }
 
+  /** The query of the materialized view that the change creates or refreshes in full. */
+  default Optional<View> definition() {
+    if (this instanceof Create create) {
+      return create.contents().definition();
+    }
+    return this instanceof Replace replace ? replace.contents().definition() : Optional.empty();
+  }
+
   /** What the change does to the fields of a table that stays the same table. */
   default Optional<AlterFields> alteration() {
     return this instanceof ConvertFields convert
@@ -99,6 +108,8 @@ public sealed interface TableChange {
    * The complete definition and contents of a table.
    *
    * @param statistics one for each field
+   * @param definition of a materialized view. A REFRESH gives it the version that it has read, and
+   *     a new one has the version 0.
    */
   record TableContents(
       List<Field> fields,
@@ -107,26 +118,43 @@ public sealed interface TableChange {
       List<FieldStatistics> statistics,
       List<DataFile> files,
       List<TableConstraint> constraints,
-      Optional<Recipe> recipe) {
+      Optional<Recipe> recipe,
+      Optional<View> definition) {
     public TableContents(
         List<Field> fields,
         Layout layout,
         List<List<Integer>> uniqueKeys,
         List<FieldStatistics> statistics,
         List<DataFile> files) {
-      this(fields, layout, uniqueKeys, statistics, files, List.of(), Optional.empty());
+      this(
+          fields,
+          layout,
+          uniqueKeys,
+          statistics,
+          files,
+          List.of(),
+          Optional.empty(),
+          Optional.empty());
     }
 
     TableContents withFiles(List<DataFile> others) {
-      return new TableContents(fields, layout, uniqueKeys, statistics, others, constraints, recipe);
+      return new TableContents(
+          fields, layout, uniqueKeys, statistics, others, constraints, recipe, definition);
     }
 
     public TableContents withConstraints(List<TableConstraint> others) {
-      return new TableContents(fields, layout, uniqueKeys, statistics, files, others, recipe);
+      return new TableContents(
+          fields, layout, uniqueKeys, statistics, files, others, recipe, definition);
     }
 
     public TableContents withRecipe(Optional<Recipe> other) {
-      return new TableContents(fields, layout, uniqueKeys, statistics, files, constraints, other);
+      return new TableContents(
+          fields, layout, uniqueKeys, statistics, files, constraints, other, definition);
+    }
+
+    public TableContents withDefinition(Optional<View> other) {
+      return new TableContents(
+          fields, layout, uniqueKeys, statistics, files, constraints, recipe, other);
     }
 
     public static TableContents empty(List<Field> fields, Layout layout) {

@@ -21,7 +21,9 @@ public record ReadTablesReply(
     List<String> closed,
     Map<String, String> claimants,
     List<String> expected,
-    List<String> hiddenBounds) {
+    List<String> hiddenBounds,
+    List<MaterializedTable> materialized) {
   public static final ReadTablesReply NOTHING =
-      new ReadTablesReply(List.of(), 0, List.of(), List.of(), Map.of(), List.of(), List.of());
+      new ReadTablesReply(
+          List.of(), 0, List.of(), List.of(), Map.of(), List.of(), List.of(), List.of());
 }

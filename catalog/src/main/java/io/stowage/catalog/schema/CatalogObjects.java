@@ -67,7 +67,7 @@ public record CatalogObjects(
   /** Empty if there is no such object. */
   Optional<ObjectKind> kindOf(String key) {
     if (tables.table(key).isPresent()) {
-      return Optional.of(ObjectKind.TABLE);
+      return Optional.of(view(key).isPresent() ? ObjectKind.MATERIALIZED_VIEW : ObjectKind.TABLE);
     }
     return definitions.has(key)
         ? Optional.of(

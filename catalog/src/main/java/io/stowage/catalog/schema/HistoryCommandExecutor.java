@@ -129,6 +129,10 @@ record HistoryCommandExecutor(NamespaceEditor editor, ObjLongConsumer<String> qu
     editor.noteNamed(name);
   }
 
+  private ObjectKind kindWithRows(String name) {
+    return names().kindOf(name).filter(ObjectKind::hasRows).orElse(ObjectKind.TABLE);
+  }
+
   private boolean stillExists(UserIdentity user) {
     return access().find(user.name()).map(CatalogUser::principal).equals(Optional.of(user))
         && names()
@@ -138,7 +142,7 @@ record HistoryCommandExecutor(NamespaceEditor editor, ObjLongConsumer<String> qu
   }
 
   private void setRetention(String name, OptionalLong millis) {
-    editor.requireOwned(name, ObjectKind.TABLE);
+    editor.requireOwned(name, kindWithRows(name));
     if (ObjectNames.isTemporary(name)) {
       throw new StowageException(
           SqlState.FEATURE_NOT_SUPPORTED, "a temporary table has no history");
@@ -177,7 +181,7 @@ record HistoryCommandExecutor(NamespaceEditor editor, ObjLongConsumer<String> qu
         .map(reader()::read)
         .orElseGet(
             () -> {
-              editor.requireKind(source, ObjectKind.TABLE);
+              editor.requireKind(source, kindWithRows(source));
               editor.require(source, RequiredPrivilege.Right.SELECT);
               return reader().current(names().keyForReading(source), names().idOf(source));
             });

@@ -268,6 +268,11 @@ public final class Namespace {
   }
 
   Optional<View> view(String name) {
+    return storedQuery(name).filter(view -> view.materialization().isEmpty());
+  }
+
+  /** That of a view, a function or a materialized view. */
+  Optional<View> storedQuery(String name) {
     String key = keyOf(name);
     return objects.definitions().has(key)
         ? new ViewResolver(this).resolve(objects.definitions().of(key))
@@ -289,7 +294,7 @@ public final class Namespace {
         .readersOf(reference)
         .flatMap(key -> nameOf(key).stream())
         .sorted()
-        .flatMap(reader -> view(reader).stream())
+        .flatMap(reader -> storedQuery(reader).stream())
         .toList();
   }
 

@@ -37,11 +37,12 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
    * @return what brings them into line once the change has been made
    */
   public Runnable prepareFor(String table, TableChange change) {
+    Runnable define = new MaterializedViewEditor(this, table).prepareFor(change);
     if (change instanceof TableChange.Drop(boolean cascade)) {
       Set<String> dropped = withDependents(List.of(table), cascade);
       return () -> dropped.forEach(this::drop);
     }
-    boolean isNew = !names.kindOf(table).equals(Optional.of(ObjectKind.TABLE));
+    boolean isNew = names.kindOf(table).filter(ObjectKind::hasRows).isEmpty();
     if (isNew) {
       requireFreeName(table);
     } else if (change instanceof TableChange.Replace replace) {
@@ -59,6 +60,7 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
         noteExpected(table);
       }
       columns.ifPresent(ColumnChangePropagation::apply);
+      define.run();
       names.transaction().ifPresent(own -> own.noteChange(table, change));
       names.transaction().ifPresent(own -> own.noteRights(table, user));
     };
@@ -179,7 +181,7 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
     String key = names.keyOf(name);
     if (names.objects().hasStrictRights()
         && !access.isSuperuser(user.name())
-        && names.kindOf(name).equals(Optional.of(ObjectKind.TABLE))
+        && names.kindOf(name).filter(ObjectKind::hasRows).isPresent()
         && !access.ownerOf(key).equals(user.name())
         && !access.isClaimed(key)) {
       access.expect(name);
@@ -228,6 +230,15 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
       }
     }
     return all;
+  }
+
+  /** Throws unless the view can replace the one of its name. */
+  void requireNoCycle(View view) {
+    String name = view.name();
+    if (withDependents(List.of(name), true).stream().anyMatch(view::reads)) {
+      throw new StowageException(
+          SqlState.INVALID_OBJECT_DEFINITION, "view \"%s\" would read itself".formatted(name));
+    }
   }
 
   static StowageException usedByAnotherSession(String object) {

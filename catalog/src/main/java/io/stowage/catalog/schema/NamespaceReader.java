@@ -5,6 +5,7 @@ import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.access.SystemTableVisibility;
 import io.stowage.catalog.access.TableGrant;
 import io.stowage.catalog.job.JobReadWriteSet;
+import io.stowage.catalog.reply.MaterializedTable;
 import io.stowage.catalog.reply.SchemaObject;
 import io.stowage.catalog.table.MetadataSize;
 import io.stowage.catalog.table.TableMetadataStore;
@@ -55,7 +56,8 @@ public record NamespaceReader(Namespace names) {
       Map<String, String> claimants,
       List<String> expected,
       List<String> hiddenBounds,
-      List<Table> pastTables) {}
+      List<Table> pastTables,
+      List<MaterializedTable> materialized) {}
 
   /**
    * Finds what a statement names and, for each view that it reads, what the view names. Throws
@@ -66,6 +68,7 @@ public record NamespaceReader(Namespace names) {
     Set<String> found = new LinkedHashSet<>();
     Set<String> expanded = new HashSet<>();
     Deque<View> toExpand = new ArrayDeque<>();
+    List<View> refreshed = new ArrayList<>();
     BiConsumer<UserIdentity, RequiredPrivilege> add =
         (reader, need) -> {
           if (ObjectNames.isTemporary(need.table())) {
@@ -75,6 +78,11 @@ public record NamespaceReader(Namespace names) {
           found.add(need.table());
           if (need.right() == RequiredPrivilege.Right.SELECT && expanded.add(need.table())) {
             names.view(need.table()).ifPresent(toExpand::add);
+          } else if (need.right() == RequiredPrivilege.Right.REFRESH) {
+            new NamespaceEditor(names, user)
+                .requireKind(need.table(), ObjectKind.MATERIALIZED_VIEW);
+            refreshed.add(names.storedQuery(need.table()).orElseThrow());
+            toExpand.add(refreshed.getLast());
           }
         };
     List<Table> pastTables = new ArrayList<>();
@@ -102,7 +110,9 @@ public record NamespaceReader(Namespace names) {
             new RequiredPrivilege(input.relation(), RequiredPrivilege.Right.SELECT));
       }
     }
-    List<View> views = found.stream().flatMap(name -> names.view(name).stream()).toList();
+    List<View> views =
+        Stream.concat(refreshed.stream(), found.stream().flatMap(name -> names.view(name).stream()))
+            .toList();
     Map<String, String> claimants = new HashMap<>();
     for (RequiredPrivilege need : needs) {
       accessControl()
@@ -126,7 +136,8 @@ public record NamespaceReader(Namespace names) {
         claimants,
         claimants.keySet().stream().filter(accessControl()::isExpected).toList(),
         hiddenBounds,
-        pastTables);
+        pastTables,
+        found.stream().flatMap(name -> materialized(name).stream()).toList());
   }
 
   /**
@@ -185,7 +196,7 @@ public record NamespaceReader(Namespace names) {
             .filter(
                 name ->
                     !names
-                            .view(name)
+                            .storedQuery(name)
                             .map(View::version)
                             .equals(Optional.ofNullable(versions.get(name)))
                         || !mayRead(user, name, versions.keySet()));
@@ -239,7 +250,7 @@ public record NamespaceReader(Namespace names) {
             names.idOf(name),
             name,
             accessControl().ownerOf(definition.key()),
-            names.view(name),
+            names.storedQuery(name),
             definition.comments()),
         definition.heapBytes());
   }
@@ -299,6 +310,19 @@ public record NamespaceReader(Namespace names) {
         .table(names.keyOf(need.table()))
         .filter(table -> !table.declaredKeys().isEmpty())
         .isPresent();
+  }
+
+  private Optional<MaterializedTable> materialized(String name) {
+    return names
+        .objects()
+        .view(names.keyOf(name))
+        .flatMap(
+            view ->
+                view.materialization()
+                    .map(
+                        how ->
+                            new MaterializedTable(
+                                name, ownerOf(view.named(name)), how.populated())));
   }
 
   private UserIdentity ownerOf(View view) {

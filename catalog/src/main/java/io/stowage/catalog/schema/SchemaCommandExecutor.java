@@ -89,10 +89,7 @@ public final class SchemaCommandExecutor {
     } else if (replaces) {
       editor.requireOwned(name, ObjectKind.VIEW);
       requireSameFirstColumns(names.view(name).orElseThrow(), view);
-      if (editor.withDependents(List.of(name), true).stream().anyMatch(view::reads)) {
-        throw new StowageException(
-            SqlState.INVALID_OBJECT_DEFINITION, "view \"%s\" would read itself".formatted(name));
-      }
+      editor.requireNoCycle(view);
     } else {
       editor.requireFreeName(name);
     }

@@ -94,7 +94,7 @@ public record TransactionCommitter(Namespace names) {
   private Optional<String> brokenView(String name) {
     Optional<View> view =
         names
-            .view(name)
+            .storedQuery(name)
             .filter(_ -> names.objects().findsAllConflicts() && !ObjectNames.isTemporary(name));
     if (view.isEmpty()) {
       return Optional.empty();
@@ -113,7 +113,7 @@ public record TransactionCommitter(Namespace names) {
     while (!unvisited.isEmpty()) {
       for (View.Input input : unvisited.remove().inputs()) {
         if (read.add(input.relation())) {
-          names.view(input.relation()).ifPresent(unvisited::add);
+          names.storedQuery(input.relation()).ifPresent(unvisited::add);
         }
       }
     }
@@ -131,7 +131,7 @@ public record TransactionCommitter(Namespace names) {
           .map(added -> CatalogTransaction.newDependency(added, name));
     }
     Stream<String> inputs =
-        names.view(name).stream()
+        names.storedQuery(name).stream()
             .flatMap(view -> view.inputs().stream())
             .map(View.Input::relation)
             .filter(input -> !ObjectNames.isProvidedBySystem(input));

@@ -222,7 +222,8 @@ final class CatalogQueryProcessor {
             required.closed(),
             required.claimants(),
             required.expected(),
-            required.hiddenBounds());
+            required.hiddenBounds(),
+            required.materialized());
   }
 
   void noteBegun(JobSubmission job) {

@@ -154,6 +154,10 @@ final class ScriptObjectUse {
   }
 
   private Stream<String> reads(SqlStatement statement) {
+    if (statement instanceof SqlStatement.CreateTableAs create && create.isRefresh()) {
+      return viewInputs.get(create.table()).stream();
+    }
+
     List<IcebergTableReference> iceberg =
         icebergTables.isEmpty() ? List.of() : icebergReadsOf(statement);
     return Stream.concat(statement.reads().stream(), iceberg.stream().map(icebergTables::objectOf));
@@ -186,6 +190,10 @@ final class ScriptObjectUse {
     for (SqlStatement statement : readings) {
       if (statement instanceof SqlStatement.CreateView create) {
         readings.stream().flatMap(this::reads).forEach(input -> link(create.view(), input));
+      } else if (statement instanceof SqlStatement.CreateTableAs create
+          && create.materializing().isPresent()
+          && !create.isRefresh()) {
+        readings.stream().flatMap(this::reads).forEach(input -> link(create.table(), input));
       } else if (statement instanceof SqlStatement.ChangeSchema change
           && change.command() instanceof SchemaCommand.RenameObject rename) {
         for (String from : withContents(rename.name()).toList()) {

@@ -4,6 +4,7 @@ import io.stowage.model.access.AccessCommand;
 import io.stowage.model.schema.SchemaCommand;
 import io.stowage.sql.statement.ConnectionCommand;
 import io.stowage.sql.statement.SqlStatement;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
 
@@ -17,6 +18,8 @@ public record CommandTag(String command, OptionalLong rows, Optional<String> not
   /** The tag of a statement that wrote or returned so many rows. */
   public static CommandTag of(SqlStatement statement, long rows) {
     return switch (statement) {
+      case SqlStatement.CreateTableAs create when create.isRefresh() ->
+          plain("REFRESH MATERIALIZED VIEW");
       case SqlStatement.Select _, SqlStatement.CreateTableAs _ -> counting("SELECT", rows);
       case SqlStatement.Insert _ -> counting("INSERT 0", rows);
       case SqlStatement.CopyIn _, SqlStatement.CopyOut _, SqlStatement.CreateTableFrom _ ->
@@ -92,8 +95,9 @@ public record CommandTag(String command, OptionalLong rows, Optional<String> not
     return switch (command) {
       case SchemaCommand.CreateSchema _ -> "CREATE SCHEMA";
       case SchemaCommand.CreateView _ -> "CREATE VIEW";
-      case SchemaCommand.DropObjects drop -> "DROP " + drop.kind();
-      case SchemaCommand.RenameObject rename -> "ALTER " + rename.kind();
+      case SchemaCommand.DropObjects drop -> "DROP " + drop.kind().noun().toUpperCase(Locale.ROOT);
+      case SchemaCommand.RenameObject rename ->
+          "ALTER " + rename.kind().noun().toUpperCase(Locale.ROOT);
       case SchemaCommand.CloneTable _ -> "CREATE TABLE";
       case SchemaCommand.RestoreTable _, SchemaCommand.SetRetention _ -> "ALTER TABLE";
       case SchemaCommand.PurgeDropped _ -> "PURGE TABLE";

@@ -15,8 +15,8 @@ import io.stowage.sql.statement.LazilyParsedQuery;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -63,7 +63,7 @@ record CopyFromPlanner(
                   query,
                   attemptContext.run(plan, loaded, loader.tasks()),
                   attemptContext,
-                  Optional.empty()),
+                  UnaryOperator.identity()),
               StatementRows.NONE);
         });
   }

@@ -173,7 +173,10 @@ record JobGroupChooser(Catalog catalog, PlanningSnapshot snapshot) {
     Optional<String> replaced =
         TableChangeBuilder.ifExists(subject)
             .flatMap(_ -> subject.writes())
-            .filter(name -> !subject.reads().contains(name));
+            .filter(
+                name ->
+                    !subject.reads().contains(name)
+                        || snapshot.tables().findView(name).isPresent());
     return snapshot.stored().stream()
         .filter(table -> !replaced.equals(Optional.of(table.name())))
         .sorted(

@@ -60,6 +60,8 @@ final class PatchPlanner {
       recurring = Optional.of(recurring(create, query));
       if (output.isPresent()) {
         FullRunNeeded.unless(isFirstAttempt && settings.trustContents(), "it is being tried again");
+        FullRunNeeded.unless(
+            create.materializing().isEmpty() || create.isRefresh(), "it is defined anew");
         patch = Optional.of(plan(recurring.get(), output.get()));
         note = patch.get().describe();
       }

@@ -6,6 +6,7 @@ import io.stowage.catalog.job.JobPurpose;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.Copyset;
+import io.stowage.catalog.reply.MaterializedTable;
 import io.stowage.catalog.reply.ReadTablesReply;
 import io.stowage.catalog.reply.SecondLayoutSummary;
 import io.stowage.catalog.request.CatalogQuery;
@@ -71,6 +72,7 @@ public record PlanningSnapshot(
     List<String> hiddenBounds,
     Optional<ClaimedTarget> claimed,
     List<Table> stored,
+    List<MaterializedTable> materialized,
     ClusterShape cluster) {
   /** How many jobs a plan expects to share a worker's memory with, itself included. */
   private static final int JOBS_SHARING_A_WORKER = 4;
@@ -93,6 +95,13 @@ public record PlanningSnapshot(
         needs.isEmpty()
             ? ReadTablesReply.NOTHING
             : catalog.call(new ReadTables(user, needs, names));
+    for (MaterializedTable view : read.materialized()) {
+      // The owner wrote the query and gets its rows, so it must see no more than she may.
+      if (!view.owner().equals(user)
+          && needs.contains(new RequiredPrivilege(view.name(), RequiredPrivilege.Right.REFRESH))) {
+        return read(statement, view.owner(), NameResolution.PUBLIC, now, catalog, topologies);
+      }
+    }
     MissedWritePlaceholder.rejectUse(statement, read);
     TableLookup stored = TableLookup.of(read.tables());
     Optional<ClaimedTarget> claimed = ClaimedTarget.of(statement, read);
@@ -121,6 +130,7 @@ public record PlanningSnapshot(
         hiddenBounds(read),
         claimed,
         read.tables(),
+        read.materialized(),
         topology.cluster(JOBS_SHARING_A_WORKER, ColocationGroup.CLUSTER));
   }
 
@@ -220,6 +230,7 @@ public record PlanningSnapshot(
             hiddenBounds,
             claimed,
             stored,
+            materialized,
             topology.cluster(JOBS_SHARING_A_WORKER, group));
   }
 
@@ -238,6 +249,7 @@ public record PlanningSnapshot(
         hiddenBounds,
         claimed,
         stored,
+        materialized,
         cluster);
   }
 

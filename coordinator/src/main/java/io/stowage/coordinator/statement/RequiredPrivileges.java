@@ -17,6 +17,9 @@ public final class RequiredPrivileges {
     if (statement instanceof SqlStatement.Explain explain) {
       return of(explain.statement());
     }
+    if (statement instanceof SqlStatement.CreateTableAs create && create.isRefresh()) {
+      return List.of(new RequiredPrivilege(create.table(), RequiredPrivilege.Right.REFRESH));
+    }
     if (statement instanceof SqlStatement.ChangeIndex) {
       // Its table is not known before it is planned.
       return List.of();

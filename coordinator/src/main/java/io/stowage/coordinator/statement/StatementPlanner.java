@@ -3,6 +3,7 @@ package io.stowage.coordinator.statement;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.SnapshotCatalog;
 import io.stowage.catalog.job.JobReadWriteSet;
+import io.stowage.catalog.job.TableChange;
 import io.stowage.coordinator.activity.ClusterActivity;
 import io.stowage.coordinator.adaptive.ExecutedPlan;
 import io.stowage.coordinator.adaptive.ExecutedPlanOutput;
@@ -26,7 +27,6 @@ import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.table.Field;
-import io.stowage.model.table.Recipe;
 import io.stowage.model.table.SqlIdentifiers;
 import io.stowage.model.table.TableVersionAssumption;
 import io.stowage.optimizer.CheckedPlan;
@@ -39,9 +39,17 @@ import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** Plans any statement that is a job, or that reads system tables, for one attempt. */
 public final class StatementPlanner {
+
+  /** Records with a new table's rows how they were made. */
+  private interface Origin {
+    Origin NONE = (rows, _) -> rows;
+
+    TableChange.TableContents addTo(TableChange.TableContents rows, AttemptContext context);
+  }
 
   private final Catalog catalog;
   private final WorkloadProfileUpdater workload;
@@ -102,6 +110,9 @@ public final class StatementPlanner {
       return PlannedStatement.withKnownResult(Optional.empty(), AttemptResult.NOTHING);
     }
     TableChangeBuilder.rejectView(statement, snapshot.tables());
+    new MaterializedViews(snapshot)
+        .checkTarget(
+            statement instanceof SqlStatement.Explain explain ? explain.statement() : statement);
     snapshot.requireSchemaOfTarget(statement, catalog);
     if (statement instanceof SqlStatement.Explain) {
       snapshot.requireRightToSeePlan();
@@ -123,7 +134,7 @@ public final class StatementPlanner {
           explain(explain, create, request, job);
       case SqlStatement.Planned planned -> query(planned, bind(planned, request));
       case SqlStatement.Explain explain ->
-          explain(explain, bind(explain.statement(), request), "", _ -> Optional.empty());
+          explain(explain, bind(explain.statement(), request), "", Origin.NONE);
       case SqlStatement.CreateTable create ->
           PlannedStatement.withKnownResult(
               create.writes(), AttemptResult.of(targets.createEmpty(create)));
@@ -183,7 +194,7 @@ public final class StatementPlanner {
   }
 
   private LogicalQuery bindInGroup(SqlStatement.Planned statement, StatementRequest request) {
-    LogicalQuery bound = snapshot.binder().bind(statement, request.parameters());
+    LogicalQuery bound = new MaterializedViews(snapshot).bind(statement, request.parameters());
     snapshot.claimed().ifPresent(target -> target.requireEntitled(statement, snapshot, catalog));
     if (statement instanceof SqlStatement.CreateTableAs
         && !snapshot.external().opened().isEmpty()) {
@@ -242,7 +253,7 @@ public final class StatementPlanner {
                 run(
                     statement,
                     query,
-                    _ -> Optional.empty(),
+                    Origin.NONE,
                     (executed, _) ->
                         executed.output() instanceof ExecutedPlanOutput.Rows rows
                             ? new StatementRows.OnWorkers(rows)
@@ -256,7 +267,14 @@ public final class StatementPlanner {
     return patches
         .patch()
         .map(patch -> patch.planStatement(_ -> StatementRows.NONE))
-        .orElseGet(() -> run(create, query, patches::recipe, (_, _) -> StatementRows.NONE));
+        .orElseGet(
+            () -> run(create, query, originOf(create, patches), (_, _) -> StatementRows.NONE));
+  }
+
+  private Origin originOf(SqlStatement.CreateTableAs create, PatchPlanner patches) {
+    UnaryOperator<TableChange.TableContents> defined =
+        new MaterializedViews(snapshot).definitionOf(create);
+    return (rows, context) -> defined.apply(rows).withRecipe(patches.recipe(context));
   }
 
   private PatchPlanner patchPlanner(
@@ -278,7 +296,7 @@ public final class StatementPlanner {
         copy,
         query,
         optimize(copy, query).writingTo(sink),
-        _ -> Optional.empty(),
+        Origin.NONE,
         (_, _) -> StatementRows.NONE);
   }
 
@@ -290,7 +308,7 @@ public final class StatementPlanner {
     LogicalQuery query = bind(create, request);
     PatchPlanner patches = patchPlanner(create, query, request, job);
     if (patches.patch().isEmpty()) {
-      return explain(explain, query, patches.note(), patches::recipe);
+      return explain(explain, query, patches.note(), originOf(create, patches));
     }
     PatchRunner patch = patches.patch().get();
     PlanReport estimated =
@@ -311,10 +329,7 @@ public final class StatementPlanner {
   }
 
   private PlannedStatement explain(
-      SqlStatement.Explain explain,
-      LogicalQuery bound,
-      String note,
-      Function<AttemptContext, Optional<Recipe>> recipe) {
+      SqlStatement.Explain explain, LogicalQuery bound, String note, Origin origin) {
     LogicalQuery query =
         explain.statement() instanceof SqlStatement.WriteToIceberg write
             ? new IcebergWritePlanner(snapshot, write).arranged(bound).query()
@@ -328,7 +343,7 @@ public final class StatementPlanner {
       return run(
           explain.statement(),
           query,
-          recipe,
+          origin,
           (_, report) -> explained(explain, report.get(), note));
     }
     CheckedPlan checked = optimize(explain.statement(), query).checked();
@@ -366,11 +381,11 @@ public final class StatementPlanner {
   private PlannedStatement run(
       SqlStatement.Planned statement,
       LogicalQuery query,
-      Function<AttemptContext, Optional<Recipe>> recipe,
+      Origin origin,
       BiFunction<ExecutedPlan, Supplier<PlanReport>, StatementRows> answer) {
     targets.check(statement);
     statement.writes().ifPresentOrElse(snapshot::requireTwoMachines, snapshot::requireWorker);
-    return run(statement, query, optimize(statement, query), recipe, answer);
+    return run(statement, query, optimize(statement, query), origin, answer);
   }
 
   private PlanWithReplanSettings optimize(SqlStatement.Planned statement, LogicalQuery query) {
@@ -383,7 +398,7 @@ public final class StatementPlanner {
       SqlStatement.Planned statement,
       LogicalQuery query,
       PlanWithReplanSettings plan,
-      Function<AttemptContext, Optional<Recipe>> recipe,
+      Origin origin,
       BiFunction<ExecutedPlan, Supplier<PlanReport>, StatementRows> answer) {
     List<TableVersionAssumption> inputs = plan.checked().assumptions();
     boolean mayInheritBounds =
@@ -411,7 +426,11 @@ public final class StatementPlanner {
           }
           return new AttemptResult(
               targets.change(
-                  statement, query, executed, attemptContext, recipe.apply(attemptContext)),
+                  statement,
+                  query,
+                  executed,
+                  attemptContext,
+                  rows -> origin.addTo(rows, attemptContext)),
               answer.apply(
                   executed, () -> attemptContext.report(plan.checked(), snapshot.tables())));
         });

@@ -17,7 +17,6 @@ import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.schema.ObjectKind;
 import io.stowage.model.table.FieldStatistics;
-import io.stowage.model.table.Recipe;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
 import io.stowage.sql.bind.CreateTableBinder;
@@ -25,6 +24,7 @@ import io.stowage.sql.bind.TableDefinition;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /** Checks the table that a statement writes, and builds the change that Commit applies to it. */
 record TableChangeBuilder(Catalog catalog, PlanningSnapshot snapshot) {
@@ -44,7 +44,8 @@ record TableChangeBuilder(Catalog catalog, PlanningSnapshot snapshot) {
     SqlStatement subject =
         statement instanceof SqlStatement.Explain explain ? explain.statement() : statement;
     Optional<String> view = subject.writes().filter(name -> tables.findView(name).isPresent());
-    if (view.isPresent()) {
+    if (view.isPresent()
+        && !(subject instanceof SqlStatement.CreateTableAs create && create.isRefresh())) {
       throw ifExists(subject).equals(Optional.of(SqlStatement.IfExists.FAIL))
           ? new StowageException(
               SqlState.DUPLICATE_TABLE, ObjectKind.VIEW.describe(view.get()) + " already exists")
@@ -112,14 +113,14 @@ record TableChangeBuilder(Catalog catalog, PlanningSnapshot snapshot) {
       LogicalQuery query,
       ExecutedPlan executed,
       AttemptContext attemptContext,
-      Optional<Recipe> recipe) {
+      UnaryOperator<TableChange.TableContents> origin) {
     if (!(executed.output() instanceof ExecutedPlanOutput.Files(TableChange.TableContents files))) {
       return Optional.empty();
     }
     TableChange.TableContents written = openIfEmpty(files, (LogicalWrite) query.root().operator());
     return switch (statement) {
       case SqlStatement.CreateTableAs create ->
-          Optional.of(create(create.ifExists(), written.withRecipe(recipe)));
+          Optional.of(create(create.ifExists(), origin.apply(written)));
       case SqlStatement.Insert insert ->
           written.files().isEmpty()
               ? Optional.empty()

@@ -168,25 +168,34 @@ public final class CatalogDatabaseListing implements DatabaseListing {
     PlanningMemory.holdAtLeast(tableBytes);
     var row =
         new ClusterSystemTables.TableRow(summary, visibility.get().seesBoundsOf(table.name()));
+    Optional<View> query = objects.get().queryOf(table.name());
     return relation(
         summary.id(),
         table.name(),
         summary.owner(),
         table.fields(),
         new ListedRelation.Stored(
-            table.statistics().rows(), summary.bytes(), row::layout, table.constraints()));
+            table.statistics().rows(),
+            summary.bytes(),
+            row::layout,
+            table.constraints(),
+            query.map(CatalogDatabaseListing::definitionOf),
+            query
+                .flatMap(View::materialization)
+                .map(View.Materialization::populated)
+                .orElse(true)));
   }
 
   private ListedRelation view(SchemaObject object) {
     View view = object.view().orElseThrow();
-    List<String> inputs =
-        view.inputs().stream().map(input -> qualified(input.relation())).distinct().toList();
-    return relation(
-        object.id(),
-        view.name(),
-        object.owner(),
-        view.fields(),
-        new ListedRelation.Computed(Optional.of(view.query()), inputs));
+
+    return relation(object.id(), view.name(), object.owner(), view.fields(), definitionOf(view));
+  }
+
+  private static ListedRelation.Computed definitionOf(View view) {
+    return new ListedRelation.Computed(
+        Optional.of(view.query()),
+        view.inputs().stream().map(input -> qualified(input.relation())).distinct().toList());
   }
 
   private ListedRelation relation(

@@ -71,7 +71,8 @@ final class SchemaSystemTables {
   private static Stream<Map.Entry<String, String>> viewInputs(
       SystemTableSources sources, SystemTablePushdown pushdown) {
     SetMultimap<String, String> inputs = LinkedHashMultimap.create();
-    listing(sources).views().stream()
+    SchemaListing listing = listing(sources);
+    Stream.concat(listing.views().stream(), listing.materializedViews().stream())
         .flatMap(view -> view.view().stream())
         .forEach(view -> view.inputs().forEach(input -> inputs.put(view.name(), input.relation())));
     Predicate<String> isSeen = pushdown.visibility()::includes;

@@ -9,7 +9,12 @@ public enum ObjectKind {
   TABLE,
   VIEW,
   SCHEMA,
-  FUNCTION;
+  FUNCTION,
+  MATERIALIZED_VIEW;
+
+  public boolean hasRows() {
+    return this == TABLE || this == MATERIALIZED_VIEW;
+  }
 
   /** How a message calls an object of this kind, as in {@code schema "sales"}. */
   public String describe(String name) {
@@ -17,7 +22,7 @@ public enum ObjectKind {
   }
 
   public String noun() {
-    return name().toLowerCase(Locale.ROOT);
+    return name().toLowerCase(Locale.ROOT).replace('_', ' ');
   }
 
   /** The error for an object of this kind where another kind is needed. */
@@ -32,7 +37,7 @@ public enum ObjectKind {
         switch (this) {
           case SCHEMA -> SqlState.INVALID_SCHEMA_NAME;
           case FUNCTION -> SqlState.UNDEFINED_FUNCTION;
-          case TABLE, VIEW -> SqlState.UNDEFINED_TABLE;
+          case TABLE, VIEW, MATERIALIZED_VIEW -> SqlState.UNDEFINED_TABLE;
         },
         describe(name) + " does not exist");
   }

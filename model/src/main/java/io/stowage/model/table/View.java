@@ -25,6 +25,8 @@ import java.util.stream.Stream;
  * @param isFunction whether it is a function in SQL. Its text then starts at the function's name,
  *     and its fields are its parameters and results. Its inputs are only names, as in PostgreSQL:
  *     they list no columns, follow no renames, and are read with the caller's rights.
+ * @param materialization present if it is the query of a materialized view, and so shares its name
+ *     with the table of its rows
  */
 public record View(
     String name,
@@ -33,7 +35,8 @@ public record View(
     List<Field> fields,
     List<Input> inputs,
     long version,
-    boolean isFunction) {
+    boolean isFunction,
+    Optional<Materialization> materialization) {
   public View(
       String name,
       String query,
@@ -41,7 +44,7 @@ public record View(
       List<Field> fields,
       List<Input> inputs,
       long version) {
-    this(name, query, timeZone, fields, inputs, version, false);
+    this(name, query, timeZone, fields, inputs, version, false, Optional.empty());
   }
 
   /**
@@ -85,6 +88,13 @@ public record View(
    */
   public record InputColumn(Field field, Optional<String> presentName, boolean used) {}
 
+  /** How a materialized view stores its rows: by these layout clauses, or for now not at all. */
+  public record Materialization(String layout, boolean populated) {}
+
+  public View materialized(Materialization how) {
+    return new View(name, query, timeZone, fields, inputs, version, isFunction, Optional.of(how));
+  }
+
   public boolean reads(String relation) {
     return inputs.stream().anyMatch(input -> input.relation().equals(relation));
   }
@@ -97,15 +107,15 @@ public record View(
   }
 
   public View named(String other) {
-    return new View(other, query, timeZone, fields, inputs, version, isFunction);
+    return new View(other, query, timeZone, fields, inputs, version, isFunction, materialization);
   }
 
   public View withFields(List<Field> others) {
-    return new View(name, query, timeZone, others, inputs, version, isFunction);
+    return new View(name, query, timeZone, others, inputs, version, isFunction, materialization);
   }
 
   public View atVersion(long other) {
-    return new View(name, query, timeZone, fields, inputs, other, isFunction);
+    return new View(name, query, timeZone, fields, inputs, other, isFunction, materialization);
   }
 
   /** The present names of the columns of an input that the view's rows depend on. */
@@ -122,6 +132,6 @@ public record View(
   }
 
   public View withInputs(List<Input> others) {
-    return new View(name, query, timeZone, fields, others, version, isFunction);
+    return new View(name, query, timeZone, fields, others, version, isFunction, materialization);
   }
 }

@@ -17,7 +17,7 @@ import java.util.Optional;
 public record TableDefinition(
     List<Field> fields, List<TableConstraint> constraints, List<TableConstraint> added) {
   /** An empty table with these fields and constraints, to bind expressions to. */
-  static Table standIn(String name, List<Field> fields, List<TableConstraint> constraints) {
+  public static Table standIn(String name, List<Field> fields, List<TableConstraint> constraints) {
     return new Table(
         name,
         fields,

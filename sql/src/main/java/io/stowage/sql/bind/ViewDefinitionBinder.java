@@ -111,7 +111,8 @@ public record ViewDefinitionBinder(StatementBinder binder) {
                 .map(name -> new View.Input(name.getKey(), name.getValue(), List.of()))
                 .toList(),
             0,
-            true);
+            true,
+            Optional.empty());
     SqlFunctionBinder.check(
         function, new BindingEnvironment(binder.tables(), List.of(), binder.now(), binder.user()));
     requireStorable(create, Stream.empty());

@@ -38,7 +38,9 @@ record InformationSchemaTables(PgObjectDirectory objects) {
   }
 
   private CatalogRows<ListedRelation> tables() {
-    return named(objects.tablesAndViews(), relation -> relation)
+    return named(
+            objects.tablesAndViews().filter(relation -> !relation.kind().equals("m")),
+            relation -> relation)
         .with(
             "table_type",
             relation ->

@@ -64,9 +64,17 @@ public record ListedRelation(
   /** Where a relation's rows come from. */
   public sealed interface Contents {}
 
-  /** The size of a table, the clauses of its layout, and its constraints. */
+  /**
+   * The size of a table, the clauses of its layout, and its constraints. A materialized view also
+   * has a definition.
+   */
   public record Stored(
-      long rows, long bytes, Supplier<String> layout, List<TableConstraint> constraints)
+      long rows,
+      long bytes,
+      Supplier<String> layout,
+      List<TableConstraint> constraints,
+      Optional<Computed> definition,
+      boolean populated)
       implements Contents {}
 
   /** An index has no rows of its own. */
@@ -88,7 +96,26 @@ public record ListedRelation(
   }
 
   Optional<String> query() {
-    return contents instanceof Computed view ? view.query() : Optional.empty();
+    return definition().flatMap(Computed::query);
+  }
+
+  Optional<Computed> definition() {
+    return contents instanceof Computed view
+        ? Optional.of(view)
+        : stored().flatMap(Stored::definition);
+  }
+
+  boolean isPopulated() {
+    return stored().map(Stored::populated).orElse(true);
+  }
+
+  /** As in {@code pg_class.relkind}. */
+  String kind() {
+    return switch (contents) {
+      case Computed _ -> "v";
+      case Index _ -> "i";
+      case Stored table -> table.definition().isPresent() ? "m" : "r";
+    };
   }
 
   /** The comment on the column with this number, or for 0 that on the relation. */

@@ -32,8 +32,13 @@ record PgCatalogTables(PgObjectDirectory objects) {
       case "pg_description" -> descriptions();
       case "pg_rewrite" -> rules();
       case "pg_depend" -> dependencies();
-      case "pg_tables" -> listed(false, "table").with("hasindexes", ListedRelation::hasKey);
-      case "pg_views" -> listed(true, "view").with("definition", ListedRelation::query);
+      case "pg_tables" -> listed("r", "table").with("hasindexes", ListedRelation::hasKey);
+      case "pg_matviews" ->
+          listed("m", "matview")
+              .with("hasindexes", ListedRelation::hasKey)
+              .with("ispopulated", ListedRelation::isPopulated)
+              .with("definition", ListedRelation::query);
+      case "pg_views" -> listed("v", "view").with("definition", ListedRelation::query);
       case "pg_proc" -> ListedFunction.procedures(objects);
       case "pg_language" -> one(ListedFunction.LANGUAGE_OID, "lanname", "sql");
       case "pg_roles" -> roles();
@@ -65,11 +70,11 @@ record PgCatalogTables(PgObjectDirectory objects) {
             relation ->
                 new Value.Real(relation.stored().map(table -> (double) table.rows()).orElse(-1.0)))
         .with("relpersistence", relation -> relation.isTemporary() ? "t" : "p")
-        .with("relkind", relation -> relation.isView() ? "v" : relation.isIndex() ? "i" : "r")
+        .with("relkind", ListedRelation::kind)
         .with("relhasindex", ListedRelation::hasKey)
         .with("relchecks", relation -> count(relation, TableConstraint.Kind.CHECK))
         .with("relnatts", relation -> relation.columns().size())
-        .constant("relispopulated", true)
+        .with("relispopulated", ListedRelation::isPopulated)
         .with("relreplident", relation -> relation.isView() ? "n" : "d")
         .with("relacl", relation -> objects.privileges().accessControlList(relation))
         .with(
@@ -167,10 +172,10 @@ record PgCatalogTables(PgObjectDirectory objects) {
   private CatalogRows<Dependency> dependencies() {
     List<Dependency> all = new ArrayList<>();
     for (ListedRelation relation : objects.relations().all()) {
-      if (relation.contents() instanceof ListedRelation.Computed view && view.query().isPresent()) {
+      if (relation.query().isPresent()) {
         long oid = objects.oidOf(relation);
         all.add(new Dependency(oid, oid));
-        view.inputs().stream()
+        relation.definition().orElseThrow().inputs().stream()
             .flatMap(input -> objects.relations().named(input).stream())
             .forEach(input -> all.add(new Dependency(oid, objects.oidOf(input))));
       }
@@ -183,8 +188,8 @@ record PgCatalogTables(PgObjectDirectory objects) {
         .with("deptype", dependency -> dependency.view() == dependency.input() ? "i" : "n");
   }
 
-  private CatalogRows<ListedRelation> listed(boolean views, String prefix) {
-    return CatalogRows.of(objects.tablesAndViews().filter(relation -> relation.isView() == views))
+  private CatalogRows<ListedRelation> listed(String kind, String prefix) {
+    return CatalogRows.of(objects.tablesAndViews().filter(relation -> relation.kind().equals(kind)))
         .with("schemaname", ListedRelation::schema)
         .with(prefix + "name", ListedRelation::name)
         .with(prefix + "owner", ListedRelation::owner);

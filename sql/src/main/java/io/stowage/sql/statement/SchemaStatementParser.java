@@ -154,6 +154,9 @@ record SchemaStatementParser(TokenCursor tokens, String text) {
   }
 
   private ObjectKind kind(String verb) {
+    if (tokens.accept("materialized", "view")) {
+      return ObjectKind.MATERIALIZED_VIEW;
+    }
     SqlToken word = tokens.name();
     return Stream.of(ObjectKind.values())
         .filter(kind -> word.is(kind.noun()))
@@ -165,7 +168,7 @@ record SchemaStatementParser(TokenCursor tokens, String text) {
     return switch (kind) {
       case SCHEMA -> TargetNameParser.changeableSchema(tokens);
       case FUNCTION -> TargetNameParser.function(tokens);
-      case TABLE, VIEW -> StatementParser.target(tokens);
+      case TABLE, VIEW, MATERIALIZED_VIEW -> StatementParser.target(tokens);
     };
   }
 

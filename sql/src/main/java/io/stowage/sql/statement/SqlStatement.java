@@ -78,8 +78,35 @@ public sealed interface SqlStatement {
       List<SqlToken> columns,
       LayoutClauses layout,
       LazilyParsedQuery query,
-      List<Field> declared)
-      implements Planned {}
+      List<Field> declared,
+      Optional<Materializing> materializing)
+      implements Planned {
+    public CreateTableAs(
+        String text,
+        String table,
+        IfExists ifExists,
+        List<SqlToken> columns,
+        LayoutClauses layout,
+        LazilyParsedQuery query,
+        List<Field> declared) {
+      this(text, table, ifExists, columns, layout, query, declared, Optional.empty());
+    }
+
+    /** Its query then names only the materialized view, which stands for that view's query. */
+    public boolean isRefresh() {
+      return materializing.filter(view -> view.definition().isEmpty()).isPresent();
+    }
+
+    public CreateTableAs withLayout(LayoutClauses other) {
+      return new CreateTableAs(
+          text, table, ifExists, columns, other, query, declared, materializing);
+    }
+  }
+
+  /**
+   * What makes a CREATE TABLE AS a CREATE MATERIALIZED VIEW or, without a definition, a REFRESH.
+   */
+  record Materializing(Optional<CreateView> definition, String layout, boolean withData) {}
 
   /**
    * INSERT; without {@code columns}, into the table's first ones.

@@ -159,6 +159,7 @@ public final class StatementParser {
       case "purge" -> new HistoryStatementParser(tokens, text).purge();
       case "undrop" -> new HistoryStatementParser(tokens, text).undrop();
       case "explain" -> explain();
+      case "refresh" -> refresh();
       default ->
           new SessionStatementParser(tokens, text).statement(verb).orElseThrow(verb::syntaxError);
     };
@@ -216,10 +217,11 @@ public final class StatementParser {
       tokens.expect("as");
       return new SqlStatement.CreateView(text, view, orReplace, columns, query(), Optional.empty());
     }
-    if (!temporary && tokens.accept("function")) {
+    boolean materialized = !temporary && tokens.accept("materialized", "view");
+    if (!temporary && !materialized && tokens.accept("function")) {
       return new SchemaStatementParser(tokens, text).createFunction(orReplace);
     }
-    if (!tokens.accept("table")) {
+    if (!materialized && !tokens.accept("table")) {
       SqlToken kind = tokens.name();
       String advice = REFUSED_OBJECTS.get(kind.value());
       throw advice == null
@@ -230,13 +232,16 @@ public final class StatementParser {
       ifExists = IfExists.SKIP;
     }
     String table =
-        (temporary ? Optional.<String>empty() : icebergNames.target())
+        ((temporary || materialized) ? Optional.<String>empty() : icebergNames.target())
             .orElseGet(
                 () ->
                     TargetNameParser.created(
                         tokens,
                         temporary,
                         orReplace ? NameResolution::replaced : NameResolution::created));
+    if (materialized) {
+      return materializedView(table, ifExists);
+    }
     if (tokens.accept("clone")) {
       return new HistoryStatementParser(tokens, text).cloneInto(table, ifExists);
     }
@@ -261,7 +266,59 @@ public final class StatementParser {
     LayoutClauses layout = layout();
     tokens.expect("as");
     return new SqlStatement.CreateTableAs(
-        text, table, ifExists, columns, layout, queryWithData(), List.of());
+        text,
+        table,
+        ifExists,
+        columns,
+        layout,
+        QueryWithData.of(tokens.takeUntil(_ -> false)).rows(),
+        List.of());
+  }
+
+  private SqlStatement materializedView(String name, IfExists ifExists) {
+    List<SqlToken> columns = columns();
+    if (tokens.accept("with")) {
+      tokens.takeParenthesized();
+    }
+    SqlToken first = tokens.peek();
+    LayoutClauses layout = new LayoutClauseParser(tokens).clauses();
+    String clauses = first.source().substring(first.start(), tokens.peek().start());
+    tokens.expect("as");
+    QueryWithData query = QueryWithData.of(tokens.takeUntil(_ -> false));
+    var view =
+        new SqlStatement.CreateView(
+            text, name, false, columns, new LazilyParsedQuery(query.tokens()), Optional.empty());
+    return new SqlStatement.CreateTableAs(
+        text,
+        name,
+        ifExists,
+        columns,
+        layout,
+        query.rows(),
+        List.of(),
+        Optional.of(new SqlStatement.Materializing(Optional.of(view), clauses, query.withData())));
+  }
+
+  /** No REFRESH keeps readers waiting, so CONCURRENTLY changes nothing. */
+  private SqlStatement refresh() {
+    tokens.expect("materialized", "view");
+    tokens.accept("concurrently");
+    List<SqlToken> all =
+        new ArrayList<>(List.of(tokens.peek().synthetic(SqlToken.Kind.WORD, "table")));
+    all.addAll(tokens.takeUntil(_ -> false));
+    QueryWithData query = QueryWithData.of(all);
+    TokenCursor name = new TokenCursor(query.tokens().subList(1, query.tokens().size()));
+    String view = target(name);
+    name.expectEnd();
+    return new SqlStatement.CreateTableAs(
+        text,
+        view,
+        IfExists.REPLACE,
+        List.of(),
+        LayoutClauses.NONE,
+        query.rows(),
+        List.of(),
+        Optional.of(new SqlStatement.Materializing(Optional.empty(), "", query.withData())));
   }
 
   /** UNLOGGED only allows a table to be less durable, and is ignored. */
@@ -300,8 +357,7 @@ public final class StatementParser {
   }
 
   /** Puts tokens, of which the last marks the end, in parentheses between others. */
-  private static List<SqlToken> enclosed(
-      List<SqlToken> before, List<SqlToken> inner, SqlToken... after) {
+  static List<SqlToken> enclosed(List<SqlToken> before, List<SqlToken> inner, SqlToken... after) {
     List<SqlToken> all = new ArrayList<>(before);
     all.add(inner.getFirst().synthetic(SqlToken.Kind.SYMBOL, "("));
     all.addAll(inner.subList(0, inner.size() - 1));
@@ -485,24 +541,5 @@ public final class StatementParser {
 
   private LazilyParsedQuery query() {
     return new LazilyParsedQuery(tokens.takeUntil(_ -> false));
-  }
-
-  private LazilyParsedQuery queryWithData() {
-    List<SqlToken> query = tokens.takeUntil(_ -> false);
-    int end = query.size() - 1;
-    if (end > 2
-        && query.get(end - 1).is("data")
-        && query.get(end - 2).is("no")
-        && query.get(end - 3).is("with")) {
-      SqlToken with = query.get(end - 3);
-      return new LazilyParsedQuery(
-          enclosed(
-              List.of(),
-              query.subList(0, end - 2),
-              with.synthetic(SqlToken.Kind.WORD, "limit"),
-              with.synthetic(SqlToken.Kind.NUMBER, "0")));
-    }
-    boolean withData = end > 2 && query.get(end - 1).is("data") && query.get(end - 2).is("with");
-    return new LazilyParsedQuery(withData ? query.subList(0, end - 1) : query);
   }
 }

@@ -53,3 +53,8 @@ With 100,000 files, on first use in a JVM, CLONE took 268 and 77 ms in two runs,
 - A version's list of files and deletion vectors is stored whole, and not as a difference. A table with 100,000 deletion vectors pays for them at every commit.
 - Purging a table, or changing its retention, goes through all its versions in one command.
 - AS OF takes only constants, since the name must be known before the query is bound.
+
+## Expressions after AS OF
+The point decides a table's columns and what Begin pins, so it must be known before binding. Writing its value into the statement's text would have been the least code, but a repeat under a job key would then be
+another statement. Computing it in each attempt would let a job that is taken over read another version. So the session computes it once, and the job keeps it with the meanings of its other names.
+A point that has not been computed names no version, so a path that forgets it fails, and never reads the present table.

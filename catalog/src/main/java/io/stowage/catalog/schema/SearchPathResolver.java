@@ -54,7 +54,7 @@ public record SearchPathResolver(Namespace names, UserIdentity user) {
     for (String name : missing.names()) {
       schemaOf(name, usable, missing).ifPresent(schema -> schemas.put(name, schema));
     }
-    return new NameResolution(schemas, old.currentSchema(), old.search());
+    return new NameResolution(schemas, old.currentSchema(), old.search(), old.pastPoints());
   }
 
   public boolean hasMoved(NameResolution resolution) {

@@ -1,6 +1,7 @@
 package io.stowage.coordinator.request;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Maps;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -63,6 +64,9 @@ public final class JobSubmissionCodec {
 
   /** Followed by an unqualified name, whose schema is the setting's value. */
   private static final String SCHEMA_OF = "schema of ";
+
+  /** Followed by the words of an expression, whose value is the setting's. */
+  private static final String AS_OF = "as of ";
 
   /** The type of a CHAR parameter, spelled so that an older coordinator still reads it as TEXT. */
   private static final String PADDED_TEXT = "TEXT,+0,0";
@@ -306,6 +310,9 @@ public final class JobSubmissionCodec {
       settings.put(SEARCHED_NAMES, String.join(".", search.names()));
       search.filled().ifPresent(name -> settings.put(FILLED_NAME, name));
     }
+    resolution
+        .pastPoints()
+        .forEach((words, point) -> settings.put(AS_OF + words, point.toString()));
     if (!resolution.isAllPublic()) {
       settings.put(CURRENT_SCHEMA, resolution.currentSchema().orElse(""));
       resolution.schemas().forEach((name, schema) -> settings.put(SCHEMA_OF + name, schema));
@@ -315,18 +322,22 @@ public final class JobSubmissionCodec {
 
   private static NameResolution resolutionIn(Map<String, String> settings) {
     return new NameResolution(
-        settings.entrySet().stream()
-            .filter(setting -> setting.getKey().startsWith(SCHEMA_OF))
-            .collect(
-                Collectors.toMap(
-                    setting -> setting.getKey().substring(SCHEMA_OF.length()),
-                    Map.Entry::getValue)),
+        after(SCHEMA_OF, settings),
         Optional.of(settings.getOrDefault(CURRENT_SCHEMA, ObjectNames.PUBLIC_SCHEMA))
             .filter(schema -> !schema.isEmpty()),
         new NameSearch(
             namesIn(settings, SEARCH_PATH),
             namesIn(settings, SEARCHED_NAMES),
-            Optional.ofNullable(settings.get(FILLED_NAME))));
+            Optional.ofNullable(settings.get(FILLED_NAME))),
+        Maps.transformValues(after(AS_OF, settings), Long::valueOf));
+  }
+
+  private static Map<String, String> after(String prefix, Map<String, String> settings) {
+    return settings.entrySet().stream()
+        .filter(setting -> setting.getKey().startsWith(prefix))
+        .collect(
+            Collectors.toMap(
+                setting -> setting.getKey().substring(prefix.length()), Map.Entry::getValue));
   }
 
   /** They are joined by dots, which no name has. */

@@ -18,6 +18,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.SqlTimeZone;
+import io.stowage.model.type.Value;
 import io.stowage.sql.analyzer.BindingEnvironment;
 import io.stowage.sql.bind.ParameterValue;
 import io.stowage.sql.bind.StatementDescription;
@@ -147,7 +148,7 @@ public final class ClientSession implements AutoCloseable {
 
   /** The statement with the schemas that its unqualified names mean now. */
   public SqlStatement withNamesResolved(SqlStatement statement) {
-    return timeZone().apply(() -> resolve(statement).statement());
+    return timeZone().apply(() -> resolve(statement, Map.of()).statement());
   }
 
   /** How long the client may stay silent now. */
@@ -336,9 +337,21 @@ public final class ClientSession implements AutoCloseable {
               catalogQueries.describe(
                   transaction.settingsInScope(), ofCatalogs.get(), declared, cancellation));
     }
-    var resolved = resolve(statement);
+    var points = PastPointEvaluation.of(statement);
+    var resolved = resolve(statement, points.valuesToDescribe(query -> valueOf(query, List.of())));
     return cancellable.call(
-        _ -> executor.describe(resolved.settings(), resolved.statement(), declared));
+        cancellation ->
+            points.withParameterTypes(
+                executor.describe(resolved.settings(), resolved.statement(), declared),
+                query ->
+                    catalogQueries.describe(
+                        transaction.settingsInScope(), query, declared, cancellation)));
+  }
+
+  private Value valueOf(LazilyParsedQuery query, List<ParameterValue> parameters) {
+    return cancellable.call(
+        cancellation ->
+            catalogQueries.valueOf(transaction.settingsInScope(), query, parameters, cancellation));
   }
 
   /** Runs a statement. After a reply with rows, {@link CommandTag#of} gives the tag. */
@@ -519,7 +532,10 @@ public final class ClientSession implements AutoCloseable {
       SqlStatement statement, List<ParameterValue> parameters, ParameterOrigin origin) {
     Duration parsed = parser.takeParsingTime();
     try {
-      var resolved = resolveUnlessSkipped(statement);
+      var resolved =
+          resolveUnlessSkipped(
+              statement,
+              PastPointEvaluation.of(statement).values(query -> valueOf(query, parameters)));
       if (settings.isReadOnly()) {
         ReadOnlyRule.requireAllowed(resolved.statement());
       }
@@ -566,9 +582,10 @@ public final class ClientSession implements AutoCloseable {
    * A repeat skips its writes, whose schemas the first sending may have dropped. One with a
    * disputed name may be a write to a temporary table, and so cannot be skipped in silence.
    */
-  private SessionNameResolver.ResolvedStatement resolveUnlessSkipped(SqlStatement statement) {
+  private SessionNameResolver.ResolvedStatement resolveUnlessSkipped(
+      SqlStatement statement, Map<String, Long> pastPoints) {
     try {
-      return resolve(statement);
+      return resolve(statement, pastPoints);
     } catch (StowageException e) {
       if (e.state().leavesOutcomeUnknown()
           || e.state() == SqlState.INSUFFICIENT_PRIVILEGE
@@ -580,9 +597,14 @@ public final class ClientSession implements AutoCloseable {
     }
   }
 
-  private SessionNameResolver.ResolvedStatement resolve(SqlStatement statement) {
+  private SessionNameResolver.ResolvedStatement resolve(
+      SqlStatement statement, Map<String, Long> pastPoints) {
     return names.resolve(
-        statement, settings.forJob(user), settings.searchPath(), transaction.workspace());
+        statement,
+        settings.forJob(user),
+        settings.searchPath(),
+        transaction.workspace(),
+        pastPoints);
   }
 
   /** Records a text that never got as far as being executed, and settles its error. */

@@ -128,6 +128,19 @@ final class PgCatalogQueries implements CatalogSession {
         });
   }
 
+  /** The only value of a query. */
+  Value valueOf(
+      JobSettings jobSettings,
+      LazilyParsedQuery query,
+      List<ParameterValue> parameters,
+      StatementCancellation cancellation) {
+    return interpret(
+        jobSettings,
+        cancellation,
+        interpreter ->
+            interpreter.compile(query.syntax(), parameters).rows().get().getFirst().getFirst());
+  }
+
   /** See {@link QueryInterpreter#arguments}. */
   EvaluatedArguments evaluate(
       JobSettings jobSettings,

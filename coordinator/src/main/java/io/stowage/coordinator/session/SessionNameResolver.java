@@ -41,8 +41,13 @@ final class SessionNameResolver {
   }
 
   ResolvedStatement resolve(
-      SqlStatement statement, JobSettings settings, List<String> searchPath, long transaction) {
-    NameResolution resolution = resolution(statement, settings.user(), searchPath, transaction);
+      SqlStatement statement,
+      JobSettings settings,
+      List<String> searchPath,
+      long transaction,
+      Map<String, Long> pastPoints) {
+    NameResolution resolution =
+        resolution(statement, settings.user(), searchPath, transaction).withPastPoints(pastPoints);
     SqlStatement resolved =
         settings.timeZone().apply(() -> StatementParser.resolve(statement, resolution));
     if (resolved.changes().stream().anyMatch(ObjectNames::isTemporary)) {

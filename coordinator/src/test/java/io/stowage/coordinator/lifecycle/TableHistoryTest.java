@@ -6,8 +6,14 @@ import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.coordinator.repair.HistoryTrimmer;
 import io.stowage.coordinator.reply.StatementReply;
+import io.stowage.coordinator.request.JobSubmissionCodec;
+import io.stowage.model.type.DataType;
+import io.stowage.sql.bind.ParameterValue;
+import io.stowage.sql.pgtype.PgType;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -103,6 +109,64 @@ class TableHistoryTest extends InMemoryClusterTestBase {
     assertThat(client.run(zone + query)).isEqualTo("1000");
     client.run("ALTER TABLE t RESTORE FOR TIMESTAMP AS OF '%s'::timestamp".formatted(then));
     assertThat(totals("t")).isEqualTo(ALL);
+  }
+
+  @Test
+  void aPointMayBeComputed() {
+    makeT(HASHED);
+    var version = new ParameterValue.Untyped(Optional.of(version("t")));
+    var time =
+        new ParameterValue.Untyped(
+            Optional.of(
+                client.run("SELECT published_at + interval '1 hour' FROM system.table_history")));
+    client.run("DELETE FROM t WHERE k > 2");
+
+    assertThat(totals("t FOR TIMESTAMP AS OF now() + interval '100 years'")).isEqualTo("2|3");
+    assertThat(client.error("SELECT * FROM t FOR TIMESTAMP AS OF now() - interval '100 years'"))
+        .startsWith("42P01");
+    String join =
+        "SELECT count(*) FROM t FOR VERSION AS OF $1 a JOIN t FOR TIMESTAMP AS OF $2::timestamptz - interval '1 hour' b USING (k)";
+    assertThat(client.run(join, version, time)).isEqualTo("1000");
+    assertThat(
+            client
+                .session()
+                .describe(client.session().parse(join).getFirst(), List.of())
+                .parameters())
+        .containsExactly(PgType.of(DataType.BIGINT), PgType.of(DataType.TIMESTAMPTZ));
+    assertThat(client.error("SELECT * FROM t FOR VERSION AS OF NULL")).startsWith("22023");
+    assertThat(client.error("SELECT * FROM t FOR VERSION AS OF 9223372036854775807"))
+        .startsWith("22023");
+    assertThat(client.error("SELECT * FROM t FOR VERSION AS OF k")).startsWith("42703");
+    assertThat(client.error("SELECT * FROM t FOR VERSION AS OF (SELECT min(k) FROM t)"))
+        .startsWith("0A000");
+    assertThat(client.error("ALTER TABLE t RESTORE FOR VERSION AS OF 1 2")).startsWith("42601");
+
+    client.run("ALTER TABLE t RESTORE FOR VERSION AS OF $1", version);
+    assertThat(totals("t")).isEqualTo(ALL);
+  }
+
+  @Test
+  void aKeyStandsForTheWordsOfAPointAndTheJobKeepsItsValue() {
+    makeT(HASHED);
+    String insert =
+        "SET job_key = 'k'; INSERT INTO t SELECT * FROM t FOR TIMESTAMP AS OF now() + interval '100 years'";
+    CompletableFuture<String> job;
+    try (InMemoryTestCluster.PausePoint hold = cluster.holdTasks()) {
+      job = client.start(insert);
+      hold.awaitArrival();
+      var stored =
+          cluster
+              .catalog()
+              .call(new CatalogQuery.ReadJob(client.session().latestJobId().orElseThrow()))
+              .orElseThrow()
+              .submission();
+      assertThat(JobSubmissionCodec.requestOf(stored).statement().reads())
+          .singleElement()
+          .asString()
+          .matches("public.t.as of 2.*Z");
+    }
+    assertThat(job.join()).isEqualTo(client.run(insert));
+    assertThat(totals("t")).isEqualTo("2000|1001000");
   }
 
   @Test

@@ -21,6 +21,7 @@ import io.stowage.model.type.ValueTextFormat;
 import io.stowage.sql.bind.ParameterValue;
 import io.stowage.sql.bind.StatementDescription;
 import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.parser.ComputedPastPoints;
 import io.stowage.sql.pgtype.ClientText;
 import io.stowage.sql.pgtype.PgBaseType;
 import io.stowage.sql.pgtype.PgBinaryFormat;
@@ -62,7 +63,16 @@ final class PreparedSqlStatement {
         statement instanceof SqlStatement.Explain explain
             ? explain.statement()
             : withoutDeclare(statement);
-    int used = explained instanceof SqlStatement.Planned planned ? planned.parameters() : 0;
+    int used =
+        switch (explained) {
+          case SqlStatement.Planned planned -> planned.parameters();
+          case SqlStatement.ChangeSchema change ->
+              ComputedPastPoints.in(change.text()).stream()
+                  .mapToInt(clause -> new LazilyParsedQuery(clause.point()).parameters())
+                  .max()
+                  .orElse(0);
+          default -> 0;
+        };
     this.declared =
         Stream.concat(declared.stream(), Stream.generate(Optional::<PgType>empty))
             .limit(Math.max(used, declared.size()))

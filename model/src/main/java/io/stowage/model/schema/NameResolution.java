@@ -15,9 +15,14 @@ import java.util.function.Predicate;
  * @param schemas for each name that was found outside the current schema, the first schema on the
  *     path that has it. If the current schema is the temporary one, a missing name has the next.
  * @param currentSchema the first schema on the path that exists, where new objects go
+ * @param pastPoints the value of each expression after AS OF, by its words: see {@link
+ *     PastTableName}
  */
 public record NameResolution(
-    Map<String, String> schemas, Optional<String> currentSchema, NameSearch search) {
+    Map<String, String> schemas,
+    Optional<String> currentSchema,
+    NameSearch search,
+    Map<String, Long> pastPoints) {
   /** For the usual session, which has only public on its path and no temporary tables. */
   public static final NameResolution PUBLIC =
       new NameResolution(Map.of(), Optional.of(ObjectNames.PUBLIC_SCHEMA));
@@ -30,10 +35,20 @@ public record NameResolution(
 
   public NameResolution {
     schemas = Collections.unmodifiableMap(new TreeMap<>(schemas));
+    pastPoints = Collections.unmodifiableMap(new TreeMap<>(pastPoints));
+  }
+
+  public NameResolution(
+      Map<String, String> schemas, Optional<String> currentSchema, NameSearch search) {
+    this(schemas, currentSchema, search, Map.of());
   }
 
   public NameResolution(Map<String, String> schemas, Optional<String> currentSchema) {
     this(schemas, currentSchema, NameSearch.NONE);
+  }
+
+  public NameResolution withPastPoints(Map<String, Long> points) {
+    return new NameResolution(schemas, currentSchema, search, points);
   }
 
   /** Whether every name means what it would under the path {@code public}. */

@@ -4,41 +4,74 @@ import io.stowage.model.schema.PastTableName;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
+import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
-/** Reads FOR TIMESTAMP AS OF and FOR VERSION AS OF. A time without a zone is in the current one. */
-public final class AsOfClause {
-  private static final Pattern MAY_HAVE_TIME = Pattern.compile("(?i)\\bof\\b");
+/**
+ * FOR TIMESTAMP AS OF or FOR VERSION AS OF. A time without a zone is in the current one.
+ *
+ * <p>The point decides the table's columns, and so is part of its name. Unless it is a constant,
+ * the session computes it when it resolves the statement's names. Until then it names no version.
+ *
+ * @param point its last token only marks the end
+ */
+public record AsOfClause(boolean byVersion, List<SqlToken> point) {
+  /** The value of a point of either kind that stands for the table as it is now. */
+  public static final long LATEST = Long.MAX_VALUE;
 
-  private AsOfClause() {}
+  /** No version has this number, and no name can spell a higher one. */
+  public static final long NO_VERSION = 999_999_999_999_999_999L;
 
-  /** Whether the tables that a text names may depend on the time zone. */
+  private static final Pattern MAY_HAVE_ONE = Pattern.compile("(?i)\\bof\\b");
+
+  /** A quick test, which never misses one. */
   public static boolean mayBeIn(String text) {
-    return MAY_HAVE_TIME.matcher(text).find();
+    return MAY_HAVE_ONE.matcher(text).find();
   }
 
-  public static PastTableName parse(TokenCursor tokens, String table) {
+  /** Takes all the tokens that are left. */
+  public static AsOfClause parse(TokenCursor tokens) {
     tokens.expect("for");
-    if (tokens.accept("version", "as", "of")) {
-      if (!tokens.peek().value().matches("\\d{1,18}")
-          || tokens.peek().kind() == SqlToken.Kind.PARAMETER) {
-        throw tokens.peek().syntaxError("a version from system.table_history, as a constant");
-      }
-      return new PastTableName(table, true, Long.parseLong(tokens.take().value()));
+    boolean byVersion = tokens.peek().is("version");
+    tokens.expect(byVersion ? "version" : "timestamp", "as", "of");
+    if (tokens.atEnd()) {
+      throw tokens.peek().syntaxError(byVersion ? "a version" : "a time");
     }
-    tokens.expect("timestamp", "as", "of");
-    skipType(tokens);
-    SqlToken time = tokens.take(SqlToken.Kind.STRING, "a time, as a constant in quotes");
-    if (tokens.accept("::")) {
-      skipType(tokens);
+    return new AsOfClause(byVersion, tokens.takeUntil(_ -> false));
+  }
+
+  public PastTableName of(String table) {
+    return constant()
+        .or(() -> Optional.ofNullable(point.getFirst().resolution().pastPoints().get(words())))
+        .map(value -> new PastTableName(table, byVersion && value != LATEST, value))
+        .orElseGet(() -> new PastTableName(table, true, NO_VERSION));
+  }
+
+  /** Equal for two clauses only if they mean the same. */
+  public String words() {
+    return point.stream()
+        .limit(point.size() - 1L)
+        .map(SqlToken::toString)
+        .collect(Collectors.joining(" ", byVersion ? "version " : "timestamp ", ""));
+  }
+
+  /** Empty if the point must be computed. */
+  public Optional<Long> constant() {
+    SqlToken first = point.getFirst();
+    if (point.size() > 2
+        || first.kind() != (byVersion ? SqlToken.Kind.NUMBER : SqlToken.Kind.STRING)) {
+      return Optional.empty();
+    }
+    if (byVersion) {
+      return Optional.of(first.value())
+          .filter(text -> text.matches("\\d{1,18}"))
+          .map(Long::valueOf);
     }
     var micros =
         (Value.Whole)
-            time.locateErrors(() -> ValueTextFormat.parse(DataType.TIMESTAMPTZ, time.value()));
-    return new PastTableName(table, false, micros.value());
-  }
-
-  private static void skipType(TokenCursor tokens) {
-    var _ = tokens.accept("timestamp") || tokens.accept("timestamptz");
+            first.locateErrors(() -> ValueTextFormat.parse(DataType.TIMESTAMPTZ, first.value()));
+    return Optional.of(micros.value());
   }
 }

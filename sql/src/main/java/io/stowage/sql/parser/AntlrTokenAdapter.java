@@ -110,7 +110,7 @@ final class AntlrTokenAdapter {
     return next.kind() != SqlToken.Kind.SYMBOL && !next.isOneOf(AFTER_NAME);
   }
 
-  private boolean startsPastPoint(int position) {
+  boolean startsPastPoint(int position) {
     return tokens.get(position).is("for")
         && position + 3 < tokens.size()
         && tokens.get(position + 2).is("as")

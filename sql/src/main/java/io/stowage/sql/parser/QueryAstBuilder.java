@@ -9,7 +9,6 @@ import io.stowage.sql.lexer.AsOfClause;
 import io.stowage.sql.lexer.CanonicalTableName;
 import io.stowage.sql.lexer.IcebergTableReference;
 import io.stowage.sql.lexer.SqlToken;
-import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.AliasContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.AllColumnsContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.ArgumentContext;
@@ -351,9 +350,8 @@ final class QueryAstBuilder {
     if (written.size() == 1 && withNames.contains(written.getFirst().value())) {
       throw written.getFirst().unsupported("FOR ... AS OF on a WITH query");
     }
-    TokenCursor clause = tokens.cursor(source.pastPoint());
-    PastTableName past = AsOfClause.parse(clause, CanonicalTableName.of(written));
-    clause.expectEnd();
+    PastTableName past =
+        AsOfClause.parse(tokens.cursor(source.pastPoint())).of(CanonicalTableName.of(written));
     tables.put(past.toString(), past.toString());
     return new FromClauseItem.NamedTable(
         CanonicalTableName.standingFor(past, written.getFirst()),

@@ -6,10 +6,10 @@ import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Interval;
 import io.stowage.model.type.ValueTextFormat;
-import io.stowage.sql.lexer.AsOfClause;
 import io.stowage.sql.lexer.CanonicalTableName;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
+import io.stowage.sql.parser.ComputedPastPoints;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.Optional;
@@ -25,7 +25,7 @@ record HistoryStatementParser(TokenCursor tokens, String text) {
     return statement(
         new SchemaCommand.CloneTable(
             table,
-            tokens.atEnd() ? source : AsOfClause.parse(tokens, source).toString(),
+            tokens.atEnd() ? source : ComputedPastPoints.last(tokens).of(source).toString(),
             ifExists == SqlStatement.IfExists.REPLACE,
             ifExists == SqlStatement.IfExists.SKIP));
   }
@@ -49,7 +49,7 @@ record HistoryStatementParser(TokenCursor tokens, String text) {
       return Optional.of(
           statement(
               new SchemaCommand.RestoreTable(
-                  table, AsOfClause.parse(tokens, table).toString(), ifExists)));
+                  table, ComputedPastPoints.last(tokens).of(table).toString(), ifExists)));
     }
     return tokens.accept("set", "retention")
         ? Optional.of(statement(new SchemaCommand.SetRetention(table, retentionMillis(), ifExists)))

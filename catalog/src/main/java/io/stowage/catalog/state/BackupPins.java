@@ -73,9 +73,17 @@ final class BackupPins {
     PinnedBackup old = require(command.backup());
     List<PinnedBackup> namesakes = named(command.name());
     if (namesakes.isEmpty() && backups.size() - unnamed().size() >= MOST_NAMED) {
-      throw new StowageException(
-          SqlState.CONFIGURATION_LIMIT_EXCEEDED,
-          "%d backups are kept by name already; release one".formatted(MOST_NAMED));
+      // One that keeps no files is only the record of a copy elsewhere.
+      backups.remove(
+          backups.stream()
+              .filter(each -> each.name.isPresent() && each.versions.isEmpty())
+              .findFirst()
+              .orElseThrow(
+                  () ->
+                      new StowageException(
+                          SqlState.CONFIGURATION_LIMIT_EXCEEDED,
+                          "%d backups are kept by name already; release one"
+                              .formatted(MOST_NAMED))));
     }
     backups.set(
         indexOf(old.backup),

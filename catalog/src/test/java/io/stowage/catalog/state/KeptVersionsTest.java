@@ -155,6 +155,20 @@ class KeptVersionsTest {
     assertThat(deadAmong(first)).containsExactly(first);
   }
 
+  @Test
+  void copiesToEverNewFoldersPushOutOnlyEachOthersRecords() {
+    for (long day = 0; day < 150; day++) {
+      catalog.call(new ReplicaCatalogCommand.PinBackup(day));
+      catalog.call(new ReplicaCatalogCommand.NameBackup(day, "s3://b/" + day, true));
+      catalog.call(new ReplicaCatalogCommand.NameBackup(day, "s3://b/" + day, day == 0));
+    }
+
+    assertThat(catalog.call(new CatalogQuery.ListBackups()))
+        .hasSize(100)
+        .extracting(backup -> backup.name().orElseThrow())
+        .startsWith("s3://b/0", "s3://b/51");
+  }
+
   private List<FileId> deadAmong(FileId... files) {
     catalog.call(new HistoryCatalogCommand.ExpireHistory());
     return catalog.call(new CatalogQuery.FindGarbage(w(0), 0, List.of(files))).dead();

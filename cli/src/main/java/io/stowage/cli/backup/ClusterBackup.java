@@ -17,6 +17,7 @@ import io.stowage.protocol.link.BackupTransferApi;
 import io.stowage.protocol.rpc.RpcTransport;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -50,7 +51,7 @@ public record ClusterBackup(
   public void run(OptionalInt keep) throws IOException, InterruptedException {
     folder.closeToOthers(catalog);
     Set<String> earlierFiles = folder.files().keySet();
-    List<String> earlier = folder.names();
+
     try (ScratchFile image = ScratchFile.create()) {
       Instant takenAt = Instant.now();
       catalog.backUp(image.path(), Optional.of(folder.location().url()));
@@ -66,20 +67,36 @@ public record ClusterBackup(
               "not all files have appeared under %s; the workers and this machine must see the same folder"
                   .formatted(folder.location().url()));
         }
-        confirm(pin, true);
+        String name = publish(image.path(), takenAt, pin);
         progress.accept(
             "Wrote backup %s of %,d tables. Sent %,d of its %,d files, %,d bytes."
                 .formatted(
-                    folder.add(image.path(), takenAt),
+                    name,
                     cluster.tables(),
                     missing.size(),
                     files.size(),
                     missing.stream().mapToLong(DataFile::size).sum()));
         if (keep.isPresent()) {
-          prune(earlier, earlierFiles, keep.getAsInt() - 1, cluster);
+          prune(name, earlierFiles, keep.getAsInt() - 1, cluster);
         }
       }
     }
+  }
+
+  /**
+   * A backup that has begun meanwhile may not see this one, and so may delete its files. Once the
+   * second check has passed, any other begins later and sees it.
+   */
+  private String publish(Path image, Instant takenAt, long pin) throws IOException {
+    confirm(pin, true);
+    String name = folder.add(image, takenAt);
+    try {
+      confirm(pin, true);
+    } catch (StowageException e) {
+      folder.remove(name);
+      throw e;
+    }
+    return name;
   }
 
   private void confirm(long pin, boolean keepsFiles) {
@@ -146,9 +163,11 @@ public record ClusterBackup(
   }
 
   /** Only what was there before this backup began is deleted, and only while no other has begun. */
-  private void prune(
-      List<String> earlier, Set<String> earlierFiles, int kept, BackedUpCluster latest)
+  private void prune(String own, Set<String> earlierFiles, int kept, BackedUpCluster latest)
       throws IOException {
+    // Another may have appeared while this one was starting.
+    List<String> earlier = folder.names().stream().filter(name -> !name.equals(own)).toList();
+    confirm(latest.pin().orElseThrow(), true);
     int outdated = Math.max(0, earlier.size() - kept);
     Set<String> unused = new HashSet<>(earlierFiles);
     Consumer<BackedUpCluster> spare =

@@ -26,3 +26,15 @@ Nothing records that a rerun is under way. A job whose last success is older tha
 
 ## Plans
 A plan takes a few kilobytes, and the catalog has 144 MB for 500,000 jobs. So plans go to their coordinator's disk, 256 jobs to a file, which needs no index. They are not synced or copied: a plan is not worth a job's time.
+
+## What a second reader found
+Each of 25 small nights was run, had its source corrected and was run again. It had to end as a first run on the corrected source does, or stay as it was and say `stale`. Five did neither. The last two rows came from reading the code.
+
+| Fault | Cause | Now |
+|---|---|---|
+| An append was applied twice. | A second `RENAME t TO old` carries off the first run's output, and the night then read `old`. | It is repeated only if `old` is just dropped. |
+| Old totals stayed, in two nights. | A correction was followed by a new layout, and its own entry was then erased or evicted. | Each entry knows the last change of rows. Taking every gap for a change would have rerun nights after the system's own splits. |
+| Old totals stayed. | A COMMENT made the source one of the job's targets. | Only a change of rows does. |
+| Old totals stayed. | A view was redefined. | The note before a job has a fingerprint of its views and functions. |
+| A job did not wait for the tables that a function reads. | `system.view_inputs` left functions out. | It has them. |
+| Rows were missing after `done`. | Of two runs at once, one used an INSERT's next key before the other replaced the table. | Order is taken from the table's history, and a rerun ends by checking that no job was overtaken. |

@@ -3,10 +3,20 @@ package io.stowage.acceptance.commands;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.acceptance.cluster.ExternalProcessRun;
+import io.stowage.cli.client.CoordinatorConnector;
+import io.stowage.cli.night.IcebergIdentities;
+import io.stowage.cli.night.JobDependencyGraph;
+import io.stowage.cli.night.JobFileParser;
+import io.stowage.cli.night.JobGraphRunner;
+import io.stowage.cli.night.NightPlan;
+import io.stowage.cli.night.RerunRequest;
+import io.stowage.cli.night.RetryingJobSubmitter;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -94,6 +104,8 @@ final class NightRerunTest {
         "CREATE TABLE IF NOT EXISTS r (k int); TRUNCATE r; INSERT INTO r TABLE prices; UPDATE r SET k = k + 1",
         "CREATE TABLE s AS SELECT 1 AS k; CREATE TABLE r AS SELECT k + price AS k FROM s, prices; DROP TABLE s",
         "BEGIN; CREATE TABLE r (k int); INSERT INTO r TABLE prices; INSERT INTO r VALUES (1); COMMIT",
+        "BEGIN; CREATE TABLE r AS SELECT price + 1 AS k FROM prices; COMMENT ON TABLE prices IS 'read'; COMMIT",
+        "CREATE TABLE n AS SELECT price + 1 AS k FROM prices; ALTER TABLE log RENAME TO old; ALTER TABLE n RENAME TO log; DROP TABLE old; CREATE TABLE r AS TABLE log",
         "CREATE VIEW v AS SELECT price + 1 AS k FROM prices; CREATE TABLE r AS TABLE v",
         "CREATE TABLE n AS SELECT price + 1 AS k FROM prices; DROP TABLE IF EXISTS r; ALTER TABLE n RENAME TO r",
         "COPY prices TO '@/p.parquet'; CREATE TABLE r AS SELECT price + 1 AS k FROM read_parquet('@/p.parquet')",
@@ -126,6 +138,72 @@ final class NightRerunTest {
     assertThat(monday(night, "--rerun", "log").failed()).contains("cannot run again");
     monday(night, "--ignore-changes").succeeded();
     assertThat(cluster.column("TABLE log")).containsExactly("10");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "BEGIN; ALTER TABLE log RENAME TO old; CREATE TABLE log AS TABLE old UNION ALL TABLE prices; DROP TABLE old; COMMIT",
+        "DROP TABLE IF EXISTS old; ALTER TABLE log RENAME TO old; CREATE TABLE log AS TABLE old UNION ALL TABLE prices; DROP TABLE old",
+        "DROP TABLE IF EXISTS old; ALTER TABLE log RENAME TO old; INSERT INTO old TABLE prices; ALTER TABLE old RENAME TO log"
+      })
+  void norIsOneUnderAnotherName(String night) throws Exception {
+    monday(night).succeeded();
+    doublePrices();
+
+    assertThat(monday(night).out()).contains("stale");
+    assertThat(cluster.column("TABLE log")).containsExactly("10");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE OR REPLACE VIEW listed AS SELECT 2 * price AS price FROM prices",
+        "CREATE OR REPLACE FUNCTION best() RETURNS int RETURN (SELECT 2 * max(price) FROM listed)",
+        "UPDATE prices SET price = 20",
+        "UPDATE prices SET price = 20; ALTER TABLE prices SET REPLICATED; ALTER TABLE prices SET RETENTION '0'"
+      })
+  void aChangeIsSeenThroughViewsFunctionsAndEndedHistory(String changes) throws Exception {
+    cluster.execute("CREATE VIEW listed AS TABLE prices");
+    cluster.execute("CREATE FUNCTION best() RETURNS int RETURN (SELECT max(price) FROM listed)");
+    String night = "CREATE TABLE r AS SELECT best()";
+    monday(night).succeeded();
+    assertThat(monday(night).succeeded()).doesNotContain("rerun");
+    for (String change : changes.split(";", -1)) {
+      cluster.execute(change);
+    }
+
+    monday(night).succeeded();
+
+    assertThat(cluster.column("TABLE r")).containsExactly("20");
+  }
+
+  @Test
+  void aJobThatAnotherRunSendsTooEarlyIsNotLost() throws Exception {
+    String insert = "INSERT INTO r VALUES (1)";
+    String night = "CREATE TABLE r AS TABLE prices; " + insert;
+    monday(night).succeeded();
+    String key =
+        cluster
+            .column("SELECT job_key FROM system.jobs WHERE sql_text = '" + insert + "'")
+            .getFirst();
+    doublePrices();
+    var coordinators = new CoordinatorConnector(List.of(URI.create(cluster.url())));
+    try (var submitter = new RetryingJobSubmitter(coordinators, Duration.ZERO)) {
+      var graph =
+          JobDependencyGraph.of(
+              JobFileParser.parse("night.sql", folder.toRealPath() + "/night.sql", night),
+              submitter.clusterNames(),
+              _ -> new IcebergIdentities.Identity.Unknown());
+      var request = new RerunRequest(List.of(), true);
+      var plan = NightPlan.of("monday", true, graph, request, submitter);
+      cluster.execute("SET job_key = '%s/rerun-2'; %s".formatted(key, insert));
+      var _ = new JobGraphRunner(submitter, 1, true, _ -> {}).run(plan);
+      assertThat(cluster.column("TABLE r")).containsExactly("20");
+      assertThat(NightPlan.of("monday", true, graph, request, submitter).isSettled()).isFalse();
+    }
+    monday(night).succeeded();
+    assertThat(cluster.column("TABLE r")).containsExactly("1", "20");
   }
 
   @Test

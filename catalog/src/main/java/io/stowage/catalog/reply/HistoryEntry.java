@@ -11,7 +11,7 @@ import java.util.Optional;
  * @param version the table's data version
  * @param jobId the job that began it, or 0 if that was before the history
  * @param bytes of one replica of its data files and deletion vectors
- * @param sameRows whether it differs from the version before only in its layout
+ * @param rowsFrom present if it differs from the version before only in its layout
  * @param ending empty while it is current
  */
 public record HistoryEntry(
@@ -23,8 +23,10 @@ public record HistoryEntry(
     long jobId,
     long rows,
     long bytes,
-    boolean sameRows,
+    Optional<RowChange> rowsFrom,
     Optional<Ending> ending) {
+  /** A change that was more than a new layout. It is known even when its own entry has ended. */
+  public record RowChange(long at, long jobId) {}
 
   /**
    * How a version was replaced, renamed or dropped, and what is kept of it.
@@ -85,12 +87,16 @@ public record HistoryEntry(
         jobId,
         rows,
         bytes,
-        sameRows,
+        rowsFrom,
         Optional.of(other));
+  }
+
+  public RowChange lastRowChange() {
+    return rowsFrom.orElse(new RowChange(publishedAt, jobId));
   }
 
   public HistoryEntry withBytes(long other) {
     return new HistoryEntry(
-        serial, tableId, name, version, publishedAt, jobId, rows, other, sameRows, ending);
+        serial, tableId, name, version, publishedAt, jobId, rows, other, rowsFrom, ending);
   }
 }

@@ -186,7 +186,7 @@ public final class TableHistory {
           .ifPresent(
               created -> {
                 index.removeDropped(id);
-                open(id, created, 0, Optional.empty(), job, now);
+                open(id, created, Optional.empty(), Optional.empty(), job, now);
               });
       return;
     }
@@ -209,7 +209,7 @@ public final class TableHistory {
         index
             .newestFirst(id)
             .findFirst()
-            .orElseGet(() -> open(id, former.version, 0, Optional.empty(), 0, now));
+            .orElseGet(() -> open(id, former.version, Optional.empty(), Optional.empty(), 0, now));
     if (after.current().filter(next -> isSameEntry(next.table(), entry)).isPresent()) {
       noteCompacted(entry, former.version, after.current().get());
     } else {
@@ -232,7 +232,8 @@ public final class TableHistory {
       }
       after
           .current()
-          .ifPresent(next -> open(id, next, entry.bytes(), Optional.of(former.version), job, now));
+          .ifPresent(
+              next -> open(id, next, Optional.of(entry), Optional.of(former.version), job, now));
     }
     if (former.goals.erasing() || after.goals().erasedThrough() > former.goals.erasedThrough()) {
       retention.erase(id);
@@ -256,7 +257,7 @@ public final class TableHistory {
   private HistoryEntry open(
       long id,
       TableVersion version,
-      long previousBytes,
+      Optional<HistoryEntry> previousEntry,
       Optional<TableVersion> previous,
       long job,
       CatalogTime now) {
@@ -270,8 +271,9 @@ public final class TableHistory {
             now.millis(),
             job,
             table.statistics().rows(),
-            previousBytes + tables.keptVersions().growth(previous, version),
-            rewritten.containsKey(id),
+            previousEntry.map(HistoryEntry::bytes).orElse(0L)
+                + tables.keptVersions().growth(previous, version),
+            previousEntry.filter(_ -> rewritten.containsKey(id)).map(HistoryEntry::lastRowChange),
             Optional.empty());
     index.put(entry);
     return entry;

@@ -9,6 +9,7 @@ import io.stowage.cli.night.JobGraphRunner;
 import io.stowage.cli.night.JobGraphRunner.JobEndState;
 import io.stowage.cli.night.NightGraphNotes;
 import io.stowage.cli.night.NightPlan;
+import io.stowage.cli.night.RerunRequest;
 import io.stowage.cli.night.RetryingJobSubmitter;
 import io.stowage.cli.night.ScriptJob;
 import io.stowage.cli.night.ScriptParameters;
@@ -146,16 +147,37 @@ public final class RunJobFilesCommand extends CliSubcommand {
         return true;
       }
       out().printf("Running %d jobs as %s%n", jobs.size(), night);
-      plan.jobs().stream()
-          .filter(job -> job.action() == NightPlan.JobAction.RERUN)
-          .forEach(this::announce);
-      if (isNamed()) {
-        NightGraphNotes.leave(plan, concurrency, submitter);
+      boolean isDone = carryOut(plan, submitter);
+      if (isDone && plan.hasReruns() && !isSettled(night, graph)) {
+        out()
+            .println(
+                "Another run of this night came in between, so some jobs ran too early. Run it again, without --rerun.");
+        return false;
       }
-      Multiset<JobEndState> endings = HashMultiset.create(run(plan, submitter));
-      summarize(endings);
-      return endings.count(JobEndState.DONE) == jobs.size();
+      return isDone;
     }
+  }
+
+  /** Another run may have used a job's key before this one had made the job's inputs anew. */
+  private boolean isSettled(String night, JobDependencyGraph graph)
+      throws IOException, SQLException {
+    try (var cluster = new RetryingJobSubmitter(target.coordinators(), PATIENCE)) {
+      return NightPlan.of(night, true, graph, new RerunRequest(List.of(), false), cluster)
+          .isSettled();
+    }
+  }
+
+  private boolean carryOut(NightPlan plan, RetryingJobSubmitter submitter)
+      throws IOException, SQLException {
+    plan.jobs().stream()
+        .filter(job -> job.action() == NightPlan.JobAction.RERUN)
+        .forEach(this::announce);
+    if (isNamed()) {
+      NightGraphNotes.leave(plan, concurrency, submitter);
+    }
+    Multiset<JobEndState> endings = HashMultiset.create(run(plan, submitter));
+    summarize(endings);
+    return endings.count(JobEndState.DONE) == plan.jobs().size();
   }
 
   private void announce(NightPlan.PlannedNightJob job) {

@@ -75,6 +75,10 @@ final class ExternalInputs {
         }
       }
     }
+    return digestOf(all);
+  }
+
+  static String digestOf(CharSequence all) {
     return all.isEmpty()
         ? ""
         : Long.toHexString(Hashing.murmur3_128().hashString(all, UTF_8).asLong());

@@ -125,17 +125,15 @@ public record JobGraphRunner(
           JobEndState.UNKNOWN, "the output of job %d may exist".formatted(expired.get().id()));
     }
     boolean isRerun = job.key().isEmpty() && NightHistory.isKeyOfRerun(planned.key());
-    return submit(
-        isRerun ? job.replacing() : job,
-        planned.key(),
-        takesNotes && planned.runs() && job.key().isEmpty());
+    return submit(isRerun ? job.replacing() : job, planned);
   }
 
-  private Result submit(ScriptJob job, String key, boolean notesInputs) {
+  private Result submit(ScriptJob job, NightPlan.PlannedNightJob planned) {
+    String key = planned.key();
     long start = System.nanoTime();
     try {
-      if (notesInputs) {
-        submitter.noteInputs(job, key);
+      if (takesNotes && planned.runs() && job.key().isEmpty()) {
+        submitter.noteInputs(job, key, planned.definitions());
       }
       long rows = submitter.submit(job, key);
       if (job.leavesKeyFree() && job.key().isEmpty()) {

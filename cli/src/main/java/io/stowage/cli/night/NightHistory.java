@@ -20,7 +20,7 @@ import java.util.regex.Pattern;
  *
  * <pre>
  * monday/1f-0           failed   its file was late
- * monday/1f-0/2#77c2    done     a note of the files' fingerprint, which is a query that does nothing
+ * monday/1f-0/2#77c2+   done     a note of the files' fingerprint, which is a query that does nothing
  * monday/1f-0/2         done
  * monday/1f-0/rerun-3   done     after the file was corrected
  * </pre>
@@ -59,9 +59,15 @@ public final class NightHistory {
     }
   }
 
+  /** Of a job's files, and of its views and functions. Each is empty if it has none. */
+  record InputFingerprints(String files, String definitions) {
+    static final InputFingerprints NONE = new InputFingerprints("", "");
+  }
+
   private static final String RERUN = "/rerun-";
   private static final Pattern LATER_KEY = Pattern.compile("(/|" + RERUN + ")(\\d{1,9})");
   private static final String NOTE = "#";
+  private static final Pattern FINGERPRINTS = Pattern.compile(NOTE + "(\\w*)\\+(\\w*)$");
 
   private final String name;
   private final NavigableMap<String, EarlierJob> states = new TreeMap<>();
@@ -135,12 +141,16 @@ public final class NightHistory {
   }
 
   /** The key of the note that is left just before a job is sent. */
-  static String noteKey(String key, String fingerprint) {
-    return key + NOTE + fingerprint;
+  static String noteKey(String key, InputFingerprints inputs) {
+    return key + NOTE + inputs.files() + "+" + inputs.definitions();
   }
 
-  static String fingerprintIn(EarlierJob note) {
-    return note.key().substring(note.key().lastIndexOf(NOTE) + 1);
+  InputFingerprints fingerprintsBefore(EarlierJob job) {
+    return noteBefore(job)
+        .map(note -> FINGERPRINTS.matcher(note.key()))
+        .filter(Matcher::find)
+        .map(found -> new InputFingerprints(found.group(1), found.group(2)))
+        .orElse(InputFingerprints.NONE);
   }
 
   Optional<EarlierJob> noteBefore(EarlierJob job) {

@@ -39,6 +39,7 @@ public record NightPlan(String name, List<PlannedNightJob> jobs) {
    *
    * @param earlier what has been sent under its key before
    * @param millis how long it took the last time
+   * @param definitions the fingerprint of the views and functions that it uses
    */
   public record PlannedNightJob(
       JobWithDependencies step,
@@ -46,7 +47,8 @@ public record NightPlan(String name, List<PlannedNightJob> jobs) {
       JobAction action,
       String reason,
       Optional<EarlierJob> earlier,
-      long millis) {
+      long millis,
+      String definitions) {
     public boolean runs() {
       return action == JobAction.RUN || action == JobAction.RERUN;
     }
@@ -101,9 +103,19 @@ public record NightPlan(String name, List<PlannedNightJob> jobs) {
               action,
               reason,
               latest.filter(it -> it.key().equals(key)),
-              millis.applyAsLong(job)));
+              millis.applyAsLong(job),
+              graph.objects().fingerprintOfDefinitions(job)));
     }
     return new NightPlan(name, jobs);
+  }
+
+  public boolean hasReruns() {
+    return jobs.stream().anyMatch(job -> job.action() == JobAction.RERUN);
+  }
+
+  /** Whether every job is done, and none has been overtaken by a job that it needs. */
+  public boolean isSettled() {
+    return !hasReruns() && jobs.stream().noneMatch(job -> job.action() == JobAction.STALE);
   }
 
   private static String describe(EarlierJob job) {

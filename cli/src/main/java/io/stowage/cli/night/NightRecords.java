@@ -22,7 +22,7 @@ import java.util.stream.Collectors;
 final class NightRecords {
   private static final int NAMES_AT_ONCE = 500;
 
-  /** A version of a table whose rows differ from those of the one before. */
+  /** A version of a table, with the job that gave it its rows. A new layout does not count. */
   record TableVersionRow(String table, long version, Instant published, long job) {}
 
   /** A job that was done, in any night or none. */
@@ -70,7 +70,7 @@ final class NightRecords {
 
   List<TableVersionRow> versionsOf(Set<String> tables) throws SQLException {
     return queryIn(
-        "SELECT name, version, published_at, job_id FROM system.table_history WHERE job_id IS NOT NULL AND NOT same_rows AND name",
+        "SELECT name, version, rows_changed_at, rows_changed_by FROM system.table_history WHERE rows_changed_by IS NOT NULL AND name",
         tables.stream().map(SqlQuoting::literal).toList(),
         "",
         row ->

@@ -7,11 +7,13 @@ import io.stowage.cli.night.NightRecords.TableVersionRow;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -20,13 +22,14 @@ import java.util.stream.Stream;
  *
  * @param versions all that the history has of each table
  * @param otherNights the jobs among their writers that other nights have sent
- * @param withChangedFiles the jobs whose external inputs are not as they were
+ * @param changedFingerprints for each job whose files, views or functions are not as they were, a
+ *     sentence that says so
  */
 record OutsideChanges(
     NightHistory history,
     ListMultimap<String, TableVersionRow> versions,
     Set<Long> otherNights,
-    Set<Integer> withChangedFiles) {
+    Map<Integer, String> changedFingerprints) {
   static OutsideChanges find(
       JobDependencyGraph graph,
       NightHistory history,
@@ -34,7 +37,7 @@ record OutsideChanges(
       boolean looksAtFiles)
       throws SQLException {
     Set<String> tables = new TreeSet<>();
-    Set<Integer> withChangedFiles = new HashSet<>();
+    Map<Integer, String> changed = new HashMap<>();
     for (int job = 0; job < graph.jobs().size(); job++) {
       Optional<EarlierJob> done = history.lastDone(graph.jobs().get(job));
       if (done.isEmpty()) {
@@ -42,11 +45,14 @@ record OutsideChanges(
       }
       tables.addAll(graph.objects().queriedBy(job));
       tables.addAll(graph.objects().changedBy(job));
-      String before = history.noteBefore(done.get()).map(NightHistory::fingerprintIn).orElse("");
-      if (looksAtFiles && !before.isEmpty() && !graph.overwritesExternalInputOf(job)) {
+      var before = history.fingerprintsBefore(done.get());
+      if (differ(before.definitions(), graph.objects().fingerprintOfDefinitions(job))) {
+        changed.put(job, "a view or function that it uses has changed");
+      }
+      if (looksAtFiles && !before.files().isEmpty() && !graph.overwritesExternalInputOf(job)) {
         String now = cluster.fingerprintOf(graph.jobs().get(job));
-        if (!now.isEmpty() && !now.equals(before)) {
-          withChangedFiles.add(job);
+        if (differ(before.files(), now)) {
+          changed.put(job, "its files have changed");
         }
       }
     }
@@ -60,7 +66,38 @@ record OutsideChanges(
         history,
         Multimaps.index(versions, TableVersionRow::table),
         cluster.records().sentByNights(rivals),
-        withChangedFiles);
+        changed);
+  }
+
+  /** What is all gone, or was never noted, makes no job run again. */
+  private static boolean differ(String before, String now) {
+    return !before.isEmpty() && !now.isEmpty() && !now.equals(before);
+  }
+
+  /**
+   * Whether one job wrote a table after another used it. Two runs at once may publish jobs in
+   * another order than that of their ids, which therefore count only where the history is silent.
+   */
+  boolean isLater(EarlierJob writer, EarlierJob user, String table) {
+    return latest(table, it -> it.job() == writer.id())
+        .flatMap(
+            written ->
+                latest(table, it -> it.job() == user.id() || hasRead(user, it))
+                    .filter(used -> !used.equals(written))
+                    .map(written::isAfter))
+        .orElse(writer.id() > user.id());
+  }
+
+  private Optional<Instant> latest(String table, Predicate<TableVersionRow> test) {
+    return versions.get(table).stream()
+        .filter(test)
+        .map(TableVersionRow::published)
+        .max(Comparator.naturalOrder());
+  }
+
+  private static boolean hasRead(EarlierJob job, TableVersionRow version) {
+    return (", " + job.inputs() + ",")
+        .contains(", %s@%d,".formatted(version.table(), version.version()));
   }
 
   /**
@@ -81,9 +118,7 @@ record OutsideChanges(
   Stream<Long> changesSince(EarlierJob job, String table) {
     Instant seen =
         versions.get(table).stream()
-            .filter(
-                it ->
-                    (", " + job.inputs() + ",").contains(", %s@%d,".formatted(table, it.version())))
+            .filter(it -> hasRead(job, it))
             .map(TableVersionRow::published)
             .min(Comparator.naturalOrder())
             .orElseGet(() -> history.noteBefore(job).orElse(job).submitted());

@@ -2,7 +2,6 @@ package io.stowage.cli.night;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Sets;
 import io.stowage.cli.night.NightHistory.EarlierJob;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -132,13 +131,22 @@ final class RerunPlanner {
     EarlierJob last = done.get(job).get();
     boolean isLeftBehind =
         graph.needs(job).stream()
-            .flatMap(need -> done.get(need).stream())
-            .anyMatch(need -> need.id() > last.id() && NightHistory.isKeyOfRerun(need.key()));
+            .filter(
+                need ->
+                    done.get(need)
+                        .map(EarlierJob::key)
+                        .filter(NightHistory::isKeyOfRerun)
+                        .isPresent())
+            .anyMatch(
+                need ->
+                    doneId(need) > last.id()
+                        || objects.changedBy(need).stream()
+                            .anyMatch(object -> wroteAfter(need, job, object)));
     if (isLeftBehind || !history.latest(jobs.get(job)).equals(done.get(job))) {
       return Optional.of("an earlier rerun did not finish it");
     }
-    // Whoever changes a job's own target afterwards builds on its output, and corrects no input.
-    return Sets.difference(objects.queriedBy(job), objects.changedBy(job)).stream()
+    return objects.queriedBy(job).stream()
+        .filter(table -> isInput(job, table))
         .flatMap(
             table ->
                 outside
@@ -146,10 +154,7 @@ final class RerunPlanner {
                     .map(other -> "job %d has changed %s".formatted(other, table))
                     .stream())
         .findFirst()
-        .or(
-            () ->
-                Optional.of("its files have changed")
-                    .filter(_ -> outside.withChangedFiles().contains(job)))
+        .or(() -> Optional.ofNullable(outside.changedFingerprints().get(job)))
         .filter(_ -> request.followsChanges());
   }
 
@@ -248,15 +253,23 @@ final class RerunPlanner {
             "%s would replace what others have written to %s since; if it may, add --rerun %s"
                 .formatted(title, object, jobs.get(job).origin()));
       }
-      boolean isRename = StatementEffect.renamed(first).isPresent();
+
       boolean isUndone =
           writers.stream()
               .anyMatch(
-                  writer -> writer < job && doneId(writer) > doneId(job) && resets(writer, object));
+                  writer ->
+                      writer < job && wroteAfter(writer, job, object) && resets(writer, object));
       boolean isRepeatable =
-          isRename
-              ? (resets(job, object) ? writers.getFirst() == job : isDroppedAtLast(object))
-              : resets(job, object) || allChanges(job, object, StatementEffect::isIdempotent);
+          StatementEffect.renaming(first)
+              .map(
+                  rename ->
+                      resets(job, object)
+                          ? writers.getFirst() == job && isOnlyDropped(rename.newName())
+                          : isDroppedAtLast(object))
+              .orElseGet(
+                  () ->
+                      resets(job, object)
+                          || allChanges(job, object, StatementEffect::isIdempotent));
       if (!isUndone && !isRepeatable) {
         rebuild(
             object,
@@ -299,6 +312,17 @@ final class RerunPlanner {
         .findFirst();
   }
 
+  private boolean wroteAfter(int writer, int job, String object) {
+    return done.get(writer)
+        .filter(write -> outside.isLater(write, done.get(job).orElseThrow(), object))
+        .isPresent();
+  }
+
+  /** Whoever changes a job's own target afterwards builds on its output, and corrects no input. */
+  private boolean isInput(int job, String table) {
+    return objects.computesFrom(job, table) && allChanges(job, table, StatementEffect::keepsRows);
+  }
+
   private long doneId(int job) {
     return job < 0 ? 0 : done.get(job).map(EarlierJob::id).orElse(0L);
   }
@@ -310,6 +334,16 @@ final class RerunPlanner {
 
   private boolean allChanges(int job, String object, Predicate<SqlStatement> test) {
     return objects.changesOf(job, object).stream().allMatch(test);
+  }
+
+  /** A second RENAME carries off the first run's output, which must then reach no other table. */
+  private boolean isOnlyDropped(String object) {
+    return isDroppedAtLast(object)
+        && IntStream.range(0, jobs.size()).noneMatch(job -> objects.queriedBy(job).contains(object))
+        && graph.writersOf(object).stream()
+            .flatMap(writer -> objects.changesOf(writer, object).stream())
+            .flatMap(change -> StatementEffect.renaming(change).stream())
+            .noneMatch(rename -> rename.name().equals(object));
   }
 
   private boolean isDroppedAtLast(String object) {

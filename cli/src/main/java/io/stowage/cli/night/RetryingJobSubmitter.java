@@ -7,6 +7,7 @@ import io.stowage.cli.client.SqlErrorClassifier;
 import io.stowage.cli.client.SqlQuoting;
 import io.stowage.coordinator.request.KeyMismatchException;
 import io.stowage.coordinator.request.RowsNotKeptException;
+import io.stowage.model.schema.ObjectNames;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.SqlStatement.Select;
 import java.io.IOException;
@@ -17,7 +18,9 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -60,10 +63,25 @@ public final class RetryingJobSubmitter implements AutoCloseable {
           inputs.put(rows.getString(1), rows.getString(2));
         }
       }
+      Map<String, String> definitions = new HashMap<>();
+      try (ResultSet rows = statement.executeQuery("SELECT name, md5(query) FROM system.views")) {
+        while (rows.next()) {
+          definitions.put(rows.getString(1), rows.getString(2));
+        }
+      }
+      try (ResultSet rows =
+          statement.executeQuery(
+              "SELECT nspname, proname, md5(pg_get_functiondef(p.oid)) FROM pg_catalog.pg_proc p JOIN pg_catalog.pg_namespace n ON n.oid = pronamespace")) {
+        while (rows.next()) {
+          definitions.put(
+              ObjectNames.of(rows.getString(1), rows.getString(2) + ObjectNames.FUNCTION_MARK),
+              rows.getString(3));
+        }
+      }
       try (ResultSet path = statement.executeQuery("SHOW search_path")) {
         path.next();
         return new ClusterNames(
-            idle.element().getMetaData().getUserName(), path.getString(1), inputs);
+            idle.element().getMetaData().getUserName(), path.getString(1), inputs, definitions);
       }
     }
   }
@@ -94,22 +112,20 @@ public final class RetryingJobSubmitter implements AutoCloseable {
   }
 
   /**
-   * Notes what {@code system.jobs} will not show: which files a job reads, or when a transaction
-   * began.
+   * Notes what {@code system.jobs} will not show: which files and views a job reads, or when a
+   * transaction began.
    */
-  void noteInputs(ScriptJob job, String key) {
-    if (job.statements().size() == 1 && ExternalInputs.of(job).isEmpty()) {
-      return;
-    }
+  void noteInputs(ScriptJob job, String key, String definitions) {
     String fingerprint;
     try {
-      fingerprint = fingerprintOf(job);
+      fingerprint = ExternalInputs.of(job).isEmpty() ? "" : fingerprintOf(job);
     } catch (SQLException _) {
       // A later run then takes the files for changed.
       fingerprint = "unknown";
     }
-    if (job.statements().size() > 1 || !fingerprint.isEmpty()) {
-      note(NightHistory.noteKey(key, fingerprint), "a job of this night is about to read");
+    var inputs = new NightHistory.InputFingerprints(fingerprint, definitions);
+    if (job.statements().size() > 1 || !inputs.equals(NightHistory.InputFingerprints.NONE)) {
+      note(NightHistory.noteKey(key, inputs), "a job of this night is about to read");
     }
   }
 

@@ -1,6 +1,7 @@
 package io.stowage.cli.night;
 
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.graph.Traverser;
 import io.stowage.model.schema.NameResolution;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -39,6 +41,7 @@ final class ScriptObjectUse {
   private final SetMultimap<String, String> viewInputs = HashMultimap.create();
   private final SetMultimap<String, String> viewsAbove = HashMultimap.create();
   private final List<List<Readings>> jobs = new ArrayList<>();
+  private final Set<String> changedByAny = new TreeSet<>();
 
   ScriptObjectUse(List<ScriptJob> night, ClusterNames cluster, IcebergIdentities icebergTables) {
     this.cluster = cluster;
@@ -57,7 +60,20 @@ final class ScriptObjectUse {
         statements.add(readings);
       }
       jobs.add(statements);
+      changedByAny.addAll(changedBy(jobs.size() - 1));
     }
+  }
+
+  /** Of the views and functions that a job uses and the night leaves alone. Empty without any. */
+  String fingerprintOfDefinitions(int job) {
+    SetMultimap<String, String> untouched =
+        Multimaps.filterKeys(viewInputs, view -> !changedByAny.contains(view));
+    String all =
+        closure(untouched, readingsOf(job).flatMap(this::reads).toList()).stream()
+            .filter(name -> !changedByAny.contains(name))
+            .map(name -> cluster.definitions().getOrDefault(name, ""))
+            .collect(Collectors.joining());
+    return ExternalInputs.digestOf(all);
   }
 
   /** The tables and views that the job's queries read. */

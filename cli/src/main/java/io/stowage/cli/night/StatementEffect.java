@@ -65,24 +65,27 @@ enum StatementEffect {
     return switch (of(statement)) {
       case REPLACES -> true;
       case CREATES -> !withoutExplain(statement).writesOutside();
-      case REMOVES -> renamed(statement).stream().allMatch(object::equals);
+      case REMOVES -> renaming(statement).stream().allMatch(rename -> rename.name().equals(object));
       case MAY_CREATE, KEEPS, EDITS -> false;
     };
   }
 
-  /** The name that a RENAME takes away. */
-  static Optional<String> renamed(SqlStatement statement) {
+  static Optional<SchemaCommand.RenameObject> renaming(SqlStatement statement) {
     return statement instanceof SqlStatement.ChangeSchema change
             && change.command() instanceof SchemaCommand.RenameObject rename
-        ? Optional.of(rename.name())
+        ? Optional.of(rename)
         : Optional.empty();
   }
 
-  /** Whether it changes only how the rows are stored. */
+  /** Whether it changes only how the rows are stored or described. */
   static boolean keepsRows(SqlStatement statement) {
     return statement instanceof SqlStatement.SetLayout
         || statement instanceof SqlStatement.CompactTable
-        || statement instanceof SqlStatement.SplitLargePartitions;
+        || statement instanceof SqlStatement.SplitLargePartitions
+        || statement instanceof SqlStatement.Regroup
+        || (statement instanceof SqlStatement.ChangeSchema(String _, SchemaCommand command)
+            && (command instanceof SchemaCommand.SetComment
+                || command instanceof SchemaCommand.SetRetention));
   }
 
   /** Whether a second run leaves nothing of the first that it would not have done itself. */

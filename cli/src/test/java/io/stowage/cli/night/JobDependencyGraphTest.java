@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -359,7 +360,8 @@ final class JobDependencyGraphTest {
     for (int file = 0; file < files.length; file++) {
       jobs.addAll(JobFileParser.parse(file + ".sql", "/" + file, files[file]));
     }
-    return JobDependencyGraph.of(jobs, new ClusterNames("ana", "public", views), identityOf)
+    return JobDependencyGraph.of(
+            jobs, new ClusterNames("ana", "public", views, Map.of()), identityOf)
         .steps();
   }
 

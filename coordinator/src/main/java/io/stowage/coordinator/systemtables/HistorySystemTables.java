@@ -39,7 +39,9 @@ final class HistorySystemTables {
                   "kept_bytes",
                   entry -> entry.ending().map(HistoryEntry.Ending::heldBytes).orElse(0L)),
               bigint("table_id", HistoryEntry::tableId),
-              SystemTable.truth("same_rows", HistoryEntry::sameRows)),
+              moment("rows_changed_at", entry -> Optional.of(entry.lastRowChange().at())),
+              nullableBigint(
+                  "rows_changed_by", entry -> unlessZero(entry.lastRowChange().jobId()))),
           HistorySystemTables::entries);
 
   static final SystemTable<HistoryStatus> TOTALS =

@@ -72,7 +72,10 @@ final class SchemaSystemTables {
       SystemTableSources sources, SystemTablePushdown pushdown) {
     SetMultimap<String, String> inputs = LinkedHashMultimap.create();
     SchemaListing listing = listing(sources);
-    Stream.concat(listing.views().stream(), listing.materializedViews().stream())
+    Streams.concat(
+            listing.views().stream(),
+            listing.materializedViews().stream(),
+            listing.functions().stream())
         .flatMap(view -> view.view().stream())
         .forEach(view -> view.inputs().forEach(input -> inputs.put(view.name(), input.relation())));
     Predicate<String> isSeen = pushdown.visibility()::includes;

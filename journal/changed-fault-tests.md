@@ -79,3 +79,22 @@ It still excuses a REGROUP of unknown outcome that never applied, and one that e
 | `SlowLinkTest.aSaturatedLinkCompresses...` | Its text was chosen so that only zstd shrinks it. The lightest coding came to pack it as well, so both links carried the same bytes, and the test failed. It has another text of that kind, and the same limits. |
 | `TaskOutputBufferTest.aPackedBlockIsRefused...` | Its exchange is now for an aggregate, since no other sends packed blocks. |
 | `TransferSchedulerTest.aLinkIsFastFrom...`, deleted | A link no longer has to prove that it is fast. |
+
+## Table history, reruns and sampled files
+Another model read these, and had written none of them. The main loss was in tests that had *not* changed: once replaced files stay for a day, none is deleted during a run, and a missing pin harms nobody.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `SimulationInvariantChecker` | Kept versions count as current, and a file that two tables share is expected once. | Its rules are as strict, and reach more files. But the scenarios were **weaker**, for the reason above. Restored: the simulated catalog evicts each version as it ends, except in `HistoryScenario` and in every other run of 200 seeds. |
+| `bench faults` | It ends the history before it looks for garbage. | The limit on garbage is the same, and a PURGE that failed would break it. It was **weaker** during the faults. Now the contended tables keep no history. Tables that it makes later still do. |
+| The promise check's workloads | None | **Weaker** likewise. Now the tables of their setups keep no history, except in `past`. One that is dropped and made again has it back. |
+| `verify.py` | A night's failure is excused if a later run may have succeeded. | Right for the outcome, since a failed job now runs again. But it was **too broad**: it also hid a repeat taken for another job (P24), and jobs lost with their clients or coordinators (P25, P73). Those rules see all errors again. |
+| `external-slow-planning-refuses-import` | Its control is answered, and no longer refused. | **Weaker**: a sample now got the import and the takeover through, with or without the fix. Both now need a column that no sample has, and the control shows that a query does not find it. |
+| `CatalogCommitTest`, `SecondLayoutCatalogTest`, `CatalogServerTest`, `CatalogRollbackTest`, `ClusterVersionTest`, `ReplicaSurveyTest`, `ReplicaTrackerTest`, `CompactTableStatementTest`, `ListingSnapshotTest` | They evict before they ask for garbage. | As strict. They also evict where they expect a file to live, so the history cannot stand in for a pin. |
+| `ObjectIdsTest`, `SchemasAndViewsTest`, `TransactionsTest`, `UpgradeTest` | PURGE on one DROP | As strict. Only the published table is purged, so temporary and rolled-back files must still go by themselves. |
+| `BackgroundCompactionTest` | A retention of one second before files are counted | As strict, with the same limit and time |
+| `ExternalSchemaInferenceTest` | A slow store is sampled, and not refused. | As strict: it bounds the files opened from both sides, and the pause must still not count. |
+| `CommandOutcomesTest` | A failed job runs again in each run. | As strict for the new rule: the count is exact, and the row still appears once. |
+| `NightHistoryTest` | A kind of note is gone. | As strict: a job in doubt still keeps its key. |
+
+Still open: other tests and scripts that drop or replace a table beside its reader now pass whether or not the reader has pinned it. The catalog's tests above and the simulation are what check pins.

@@ -22,6 +22,8 @@ def reproduce():
         def fill(folder):
             for number in range(FILES):
                 store.objects[f'{folder}/{number}.parquet'] = parquet(1, [('id', INT32, struct.pack('<i', number), {})])
+            # No sample has this file, so only planning that opens all files finds its column.
+            store.objects[f'{folder}/998.parquet'] = parquet(1, [('id', INT32, bytes(4), {}), ('rare', INT32, bytes(4), {})])
 
         def slow_down():
             seen = set()
@@ -30,16 +32,18 @@ def reproduce():
         for folder in 'plain', 'imported', 'taken':
             fill(folder)
         slow_down()
+        refusal = first.outcome("SELECT count(rare) FROM read_parquet('s3://b/plain')")
+        expect('control: a query has no time to open all files', str(refusal).startswith('42703'), refusal)
         expect_equal('a query is answered', first.outcome("SELECT count(*) FROM read_parquet('s3://b/plain')"), [(FILES,)])
         done = c.stowage('import', 'imported', 's3://b/imported', check=False)
-        expect('the import succeeds', first.outcome('SELECT count(*) FROM imported') == [(FILES,)], done)
+        expect('the import succeeds', first.outcome('SELECT count(*), count(rare) FROM imported') == [(FILES, 1)], done)
 
         # The first coordinator has seen these files, so it plans them at once.
         store.before, running = lambda operation, key: None, Gate()
         for start in range(1, 10):
             first.run(f"EXPLAIN SELECT * FROM read_parquet('s3://b/taken/{start}*')")
         store.before = lambda operation, key: running.hold() if operation == 'CREATE' else None
-        copy = "COPY (SELECT count(id) FROM read_parquet('s3://b/taken/[1-9]*')) TO 's3://b/count.csv'"
+        copy = "COPY (SELECT count(rare) FROM read_parquet('s3://b/taken/[1-9]*')) TO 's3://b/count.csv'"
         first.run("SET job_key = 'k'")
         Background(first, copy)
         assert running.reached.wait(120), 'the job did not run'

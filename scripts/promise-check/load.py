@@ -63,11 +63,16 @@ class Workloads:
                                (admin, f'GRANT ALL ON LOCATION {name} TO ann')]
             if isinstance(workload, Intruder):
                 statements += [(admin, sql) for sql in workload.admin_setup()]
-            statements += [(ann, f'{sql} {clauses}') for sql, clauses in workload.setup]
+            for sql, clauses in workload.setup:
+                statements.append((ann, f'{sql} {clauses}'))
+                # Kept files would hide a missing pin, and would never be deleted during a fault.
+                if not getattr(workload, 'keeps_history', False) and (made := re.match(r'CREATE TABLE ((?:yard\.)?\w+) ', sql)):
+                    statements.append((ann, f"ALTER TABLE {made[1]} SET RETENTION '0'"))
             if isinstance(workload, Sequence):
                 self.shared.history.add('model', object=workload.name, engine=workload.engine, twin=getattr(workload, 'model_setup', [sql for sql, _ in workload.setup]))
         for client, sql in statements:
-            if 'code' in (last := client.other(sql)):
+            # A release before an upgrade has no history.
+            if 'code' in (last := client.other(sql)) and not ('RETENTION' in sql and last['code'] == '42601'):
                 raise SystemExit(f'could not set up: {sql}: {last}')
 
     def start(self):

@@ -12,7 +12,7 @@ def copy_of(source: str, name: str) -> list[str]:
 
 class Past(Sequence):
     """The clone hc is also dropped and undropped. Nothing erases h, since that would end its history."""
-    name, absent = 'past', ['42P01']
+    name, absent, keeps_history = 'past', ['42P01'], True
     setup = [('CREATE TABLE h (id bigint, k int, v bigint)', 'PARTITIONED BY HASH (id) SORTED BY (id)'),
              (f'INSERT INTO h SELECT i, i % 31, i % 11 FROM {series(1, 2000)}', ''), ('CREATE TABLE hc (id bigint, k int, v bigint)', '')]
 

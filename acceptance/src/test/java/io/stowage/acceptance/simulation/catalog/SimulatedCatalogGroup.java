@@ -10,6 +10,7 @@ import io.stowage.catalog.request.CatalogCommand;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.CatalogRead;
 import io.stowage.catalog.request.CatalogRequest;
+import io.stowage.catalog.request.HistoryCatalogCommand;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.state.CatalogImage;
 import io.stowage.catalog.state.CatalogState;
@@ -51,6 +52,7 @@ public final class SimulatedCatalogGroup {
   private final DelayedBeginInjector delayedBegins;
   private CommandObserver observer = (_, _) -> {};
   private CatalogState state = new CatalogState();
+  private boolean keepsHistory;
   private SimulatedLogEntry committed = SimulatedLogEntry.NONE;
 
   public SimulatedCatalogGroup(SimulationEventLoop simulation, SimulatedNetwork network, int size) {
@@ -84,6 +86,14 @@ public final class SimulatedCatalogGroup {
 
   public DelayedBeginInjector delayedBegins() {
     return delayedBegins;
+  }
+
+  /**
+   * Otherwise each version is evicted as it ends. Kept files would hide a missing pin, and would
+   * never be deleted during a fault.
+   */
+  public void keepHistory() {
+    keepsHistory = true;
   }
 
   public void observe(CommandObserver next) {
@@ -154,6 +164,11 @@ public final class SimulatedCatalogGroup {
                   .orElseThrow();
         };
     if (request instanceof CatalogCommand<R> command) {
+      if (!keepsHistory && peek(new CatalogQuery.ReadHistoryStatus()).hasEvictable()) {
+        var _ =
+            state.apply(
+                new HistoryCatalogCommand.EvictHistory(Map.of(), 0), CatalogTime.exactly(millis));
+      }
       observer.applied(command, Objects.requireNonNull(reply));
     }
     if (request instanceof JobCatalogCommand.Commit commit

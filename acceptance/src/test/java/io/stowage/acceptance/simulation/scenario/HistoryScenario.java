@@ -50,6 +50,7 @@ public final class HistoryScenario implements BiFunction<Long, Boolean, Simulati
     Run(SimulationEventLoop simulation) {
       this.simulation = simulation;
       cluster = new SimulatedCluster(simulation);
+      cluster.catalog.keepHistory();
       process = new SimulatedProcess(simulation, cluster.network, "clients", Optional.empty());
       client =
           new SimulatedSqlClient(simulation, cluster, BuiltInUsers.ADMIN, PlannerMode.values());

@@ -49,6 +49,9 @@ public final class SimulationScenario implements BiFunction<Long, Boolean, Simul
   /** In every other run of so many seeds, holders compute every copy that they can. */
   private static final int SEEDS_PER_COPY_MODE = 100;
 
+  /** Likewise, tables keep their history. */
+  private static final int SEEDS_PER_HISTORY_MODE = 200;
+
   interface ClientTask {
     void run() throws InterruptedException;
   }
@@ -65,7 +68,8 @@ public final class SimulationScenario implements BiFunction<Long, Boolean, Simul
                 seed % 3 == 2 ? TRANSACTORS : List.of(),
                 seed / SEEDS_PER_COPY_MODE % 2 == 1
                     ? ComputedCopyMode.ALWAYS
-                    : ComputedCopyMode.AUTO));
+                    : ComputedCopyMode.AUTO,
+                seed / SEEDS_PER_HISTORY_MODE % 2 == 1));
   }
 
   static SimulationResult resultOf(
@@ -92,8 +96,12 @@ public final class SimulationScenario implements BiFunction<Long, Boolean, Simul
       SimulationEventLoop simulation,
       boolean withStoredJoin,
       List<String> transactors,
-      ComputedCopyMode computedCopies) {
+      ComputedCopyMode computedCopies,
+      boolean withHistory) {
     SimulatedCluster cluster = new SimulatedCluster(simulation, computedCopies);
+    if (withHistory) {
+      cluster.catalog.keepHistory();
+    }
     SimulationInvariantChecker checker = new SimulationInvariantChecker(simulation, cluster);
     SimulationWorkload workload = new SimulationWorkload(simulation);
     SimulatedSqlClient owner =

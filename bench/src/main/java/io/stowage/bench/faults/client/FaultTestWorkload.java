@@ -17,6 +17,8 @@ import java.util.concurrent.Executors;
  * until this is closed.
  */
 public final class FaultTestWorkload implements AutoCloseable {
+  private static final int FIRST_VERSION_WITH_HISTORY = 6;
+
   /**
    * The pause between the steps of a client of the contended tables. Its jobs are so small that it
    * would otherwise flood the cluster.
@@ -65,6 +67,12 @@ public final class FaultTestWorkload implements AutoCloseable {
       load(ContendedTablesWorkload.fixed(), analyst);
       if (!shared.open(analyst) || !merges.open(analyst)) {
         throw new IOException("the shared tables could not be made");
+      }
+    }
+    // Kept files would hide a missing pin, and would never be deleted during a fault.
+    try (var probe = new ClusterStateProbe(clients)) {
+      if (probe.clusterVersion() >= FIRST_VERSION_WITH_HISTORY) {
+        probe.endHistory();
       }
     }
     contended = true;

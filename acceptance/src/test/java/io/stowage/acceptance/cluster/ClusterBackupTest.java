@@ -1,5 +1,16 @@
 package io.stowage.acceptance.cluster;
 
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.OptionalInt;
+import java.util.Map;
+import io.stowage.cli.backup.ClusterBackup;
+import io.stowage.cli.backup.BackupFolder;
+import io.stowage.protocol.rpc.RpcTransport;
+import io.stowage.protocol.rpc.ClusterSecrets;
+import io.stowage.cli.node.NodeLaunchSpec;
+import io.stowage.cli.local.LocalClusterFolder;
+import io.stowage.catalog.client.RemoteCatalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.coordinator.external.MinioTestServer;
@@ -28,6 +39,34 @@ class ClusterBackupTest {
       CREATE TABLE debits (n BIGINT) UNPARTITIONED; CREATE TABLE credits (n BIGINT)""";
   private static final String ROWS =
       "TABLE w UNION ALL TABLE c UNION ALL TABLE r UNION ALL TABLE o ORDER BY 1";
+
+  @Test
+  void aBackupThatAppearsBesideAnotherKeepsItsFiles(@TempDir Path folder) throws Exception {
+    Path target = folder.toRealPath().resolve("backups");
+    try (var cluster = new MultiProcessTestCluster("--workers", "2", "--catalogs", "1")) {
+      NodeLaunchSpec node = LocalClusterFolder.existing(cluster.folder()).nodes().getFirst();
+      try (var transport = new RpcTransport(ClusterSecrets.read(node.secrets()))) {
+        var catalog = new RemoteCatalog(transport, node.seeds());
+        var backups = BackupFolder.at(target.toString(), catalog, Map.of());
+        cluster.execute("CREATE TABLE t AS SELECT 1 AS k");
+        new ClusterBackup(catalog, transport, backups, _ -> {}).run(OptionalInt.empty());
+        Path first = target.resolve("catalogs").resolve(backups.names().getFirst());
+        Path late = Files.move(first, folder.resolve("late"));
+        cluster.execute("TRUNCATE t");
+
+        List<String> said = new ArrayList<>();
+        new ClusterBackup(catalog, transport, backups, line -> {
+          said.add(line);
+          if (line.startsWith("Wrote")) {
+            assertThat(late.toFile().renameTo(first.toFile())).isTrue();
+          }
+        }).run(OptionalInt.of(2));
+
+        assertThat(backups.names()).hasSize(2);
+        assertThat(said.getLast()).startsWith("Deleted 0 older backups, and 0 files");
+      }
+    }
+  }
 
   @Test
   void aBackupUnderLoadRestoresEveryRowIntoAClusterOfAnotherSize(@TempDir Path folder)

@@ -1,22 +1,22 @@
 package io.stowage.acceptance.cluster;
 
-import java.nio.file.Files;
-import java.util.ArrayList;
-import java.util.OptionalInt;
-import java.util.Map;
-import io.stowage.cli.backup.ClusterBackup;
-import io.stowage.cli.backup.BackupFolder;
-import io.stowage.protocol.rpc.RpcTransport;
-import io.stowage.protocol.rpc.ClusterSecrets;
-import io.stowage.cli.node.NodeLaunchSpec;
-import io.stowage.cli.local.LocalClusterFolder;
-import io.stowage.catalog.client.RemoteCatalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stowage.catalog.client.RemoteCatalog;
+import io.stowage.cli.backup.BackupFolder;
+import io.stowage.cli.backup.ClusterBackup;
+import io.stowage.cli.local.LocalClusterFolder;
+import io.stowage.cli.node.NodeLaunchSpec;
 import io.stowage.coordinator.external.MinioTestServer;
 import io.stowage.model.external.Location;
+import io.stowage.protocol.rpc.ClusterSecrets;
+import io.stowage.protocol.rpc.RpcTransport;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -55,12 +55,17 @@ class ClusterBackupTest {
         cluster.execute("TRUNCATE t");
 
         List<String> said = new ArrayList<>();
-        new ClusterBackup(catalog, transport, backups, line -> {
-          said.add(line);
-          if (line.startsWith("Wrote")) {
-            assertThat(late.toFile().renameTo(first.toFile())).isTrue();
-          }
-        }).run(OptionalInt.of(2));
+        new ClusterBackup(
+                catalog,
+                transport,
+                backups,
+                line -> {
+                  said.add(line);
+                  if (line.startsWith("Wrote")) {
+                    assertThat(late.toFile().renameTo(first.toFile())).isTrue();
+                  }
+                })
+            .run(OptionalInt.of(2));
 
         assertThat(backups.names()).hasSize(2);
         assertThat(said.getLast()).startsWith("Deleted 0 older backups, and 0 files");

@@ -160,6 +160,12 @@ public record PastTableReader(CatalogObjects objects, UserIdentity user) {
   }
 
   private static StowageException missing(PastTableName name) {
+    if (name.value() == PastTableName.LATEST) {
+      return new StowageException(
+          SqlState.UNDEFINED_TABLE,
+          "there is no table \"%s\" now, so its columns are not known before the parameter after AS OF is; write the value into the statement"
+              .formatted(name.table()));
+    }
     return new StowageException(
         SqlState.UNDEFINED_TABLE,
         "no table \"%s\" is kept as of %s%s: there was none, or it has expired, or was erased, purged or evicted for room; system.table_history lists what is kept"

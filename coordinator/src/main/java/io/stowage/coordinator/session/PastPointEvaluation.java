@@ -39,7 +39,7 @@ record PastPointEvaluation(List<AsOfClause> clauses) {
   Map<String, Long> valuesToDescribe(Function<LazilyParsedQuery, Value> evaluator) {
     return byWords(
         clause ->
-            queryOf(clause).parameters() > 0 ? AsOfClause.LATEST : valueOf(clause, evaluator));
+            queryOf(clause).parameters() > 0 ? PastTableName.LATEST : valueOf(clause, evaluator));
   }
 
   /** Adds the types of the parameters that nothing but these points has given one. */
@@ -68,7 +68,7 @@ record PastPointEvaluation(List<AsOfClause> clauses) {
   private static long valueOf(AsOfClause clause, Function<LazilyParsedQuery, Value> evaluator) {
     SqlToken start = clause.point().getFirst();
     if (!(evaluator.apply(queryOf(clause)) instanceof Value.Whole(long point))) {
-      throw start.error(SqlState.INVALID_PARAMETER_VALUE, "the value after AS OF is NULL");
+      throw start.error(SqlState.INVALID_PARAMETER_VALUE, "AS OF needs one value that is not NULL");
     }
     if (clause.byVersion() && (point < 0 || point > AsOfClause.NO_VERSION)) {
       throw start.error(

@@ -128,7 +128,7 @@ final class PgCatalogQueries implements CatalogSession {
         });
   }
 
-  /** The only value of a query. */
+  /** The only value of a query, or NULL if it has none or several. */
   Value valueOf(
       JobSettings jobSettings,
       LazilyParsedQuery query,
@@ -137,8 +137,10 @@ final class PgCatalogQueries implements CatalogSession {
     return interpret(
         jobSettings,
         cancellation,
-        interpreter ->
-            interpreter.compile(query.syntax(), parameters).rows().get().getFirst().getFirst());
+        interpreter -> {
+          List<List<Value>> rows = interpreter.compile(query.syntax(), parameters).rows().get();
+          return rows.size() == 1 ? rows.getFirst().getFirst() : Value.NULL;
+        });
   }
 
   /** See {@link QueryInterpreter#arguments}. */

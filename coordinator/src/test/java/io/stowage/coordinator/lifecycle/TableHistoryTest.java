@@ -141,6 +141,13 @@ class TableHistoryTest extends InMemoryClusterTestBase {
         .startsWith("0A000");
     assertThat(client.error("ALTER TABLE t RESTORE FOR VERSION AS OF 1 2")).startsWith("42601");
 
+    assertThat(client.error("SELECT * FROM t FOR VERSION AS OF generate_series(1, 0)"))
+        .startsWith("22023");
+    assertThat(
+            client.error(
+                "CREATE FUNCTION f() RETURNS bigint RETURN (SELECT max(k) FROM t FOR TIMESTAMP AS OF now())"))
+        .startsWith("0A000");
+
     client.run("ALTER TABLE t RESTORE FOR VERSION AS OF $1", version);
     assertThat(totals("t")).isEqualTo(ALL);
   }

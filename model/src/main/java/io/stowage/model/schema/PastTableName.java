@@ -16,6 +16,9 @@ import java.util.regex.Pattern;
  * @param value a data version, or microseconds since 1970
  */
 public record PastTableName(String table, boolean byVersion, long value) {
+  /** The time that stands for a parameter without a value. It means the table as it is now. */
+  public static final long LATEST = Long.MAX_VALUE;
+
   private static final String MARK = ".as of ";
   private static final Pattern SPELLING =
       Pattern.compile("([^.]+)\\.([^.]+)\\.as of (?:(\\d{1,18})|([-+\\d]+T[\\d:.]+Z))");

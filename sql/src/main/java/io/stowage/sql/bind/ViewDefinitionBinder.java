@@ -113,9 +113,9 @@ public record ViewDefinitionBinder(StatementBinder binder) {
             0,
             true,
             Optional.empty());
+    requireStorable(create, Stream.empty());
     SqlFunctionBinder.check(
         function, new BindingEnvironment(binder.tables(), List.of(), binder.now(), binder.user()));
-    requireStorable(create, Stream.empty());
     return function;
   }
 

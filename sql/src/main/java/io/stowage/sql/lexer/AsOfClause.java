@@ -18,8 +18,6 @@ import java.util.stream.Collectors;
  * @param point its last token only marks the end
  */
 public record AsOfClause(boolean byVersion, List<SqlToken> point) {
-  /** The value of a point of either kind that stands for the table as it is now. */
-  public static final long LATEST = Long.MAX_VALUE;
 
   /** No version has this number, and no name can spell a higher one. */
   public static final long NO_VERSION = 999_999_999_999_999_999L;
@@ -45,7 +43,7 @@ public record AsOfClause(boolean byVersion, List<SqlToken> point) {
   public PastTableName of(String table) {
     return constant()
         .or(() -> Optional.ofNullable(point.getFirst().resolution().pastPoints().get(words())))
-        .map(value -> new PastTableName(table, byVersion && value != LATEST, value))
+        .map(value -> new PastTableName(table, byVersion && value != PastTableName.LATEST, value))
         .orElseGet(() -> new PastTableName(table, true, NO_VERSION));
   }
 

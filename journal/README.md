@@ -68,6 +68,7 @@ The entries also use these terms:
 - [Workers' processor time](worker-cpu.md). Small workers promote objects at once and encode blocks more tightly, which saved about a quarter of their time.
 - [Warming up the JVM](warm-up.md). Builds are trained into an ahead-of-time cache, and only large workers and coordinators use the optimizing compiler.
 - [Groups on 260 machines](groups-on-260-machines.md). Ten times the jobs of cbe1aa43, with workers that are still compiling.
+- [Earlier builds on many machines](earlier-runs-at-scale.md). An hour on 600 workers, 97 capped machines, and the failure on 1,000.
 - [The target's mix on 260 machines](target-mix-on-260-machines.md). Slow machines collapsed under their callers' connections, and still set the tail.
 - [Fewer slices on a small cluster](slices-on-small-clusters.md). A task and a file for each core cost small jobs more than their rows.
 - [Pools, priorities and deadlines](pools.md). One tree of decaying service orders them all, and large jobs leave places to small ones.
@@ -768,7 +769,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - **A wrong answer is not ruled out** in [the run on 1,000 machines](#many-machines), whose verdicts were not recorded.
 - Still to be measured: a third round against Spark at scale 10; the second, the changing and the daily-loaded night, and TPC-H, at full length and with stored joins;
   the processor time of a night without repeats; and the test command on 2 cores since bb4ff64.
-- To be tidied: `ExpressionAstBuilder` should be split, and `Draft`, `Namespace` and `Workspace` need fuller names.
+- To be tidied: `ClientSession`, `AccessControl`, `ExpressionAstBuilder`, `NumericVector`, `TaskDispatcher` and `StatementParser` should be split, and `Draft`, `Namespace` and `Workspace` need fuller names.
 - The SQL fuzzer's longest run ended as failed, because of the five timeouts below. Four of them remain. [Its last run](long-runs.md) failed too, for twelve slow plans on an overloaded machine.
 - [The promise check](promise-check.md) reports P30 for joins that move a partition during a fault, as the design allows. They also do so after one, [while coordinators still leave out workers](promise-check.md#the-exchanges-in-seed-928) that jobs had failed to reach.
 - `SlowNetworkTest` [twice came near its limit](bugs/test-slow-network-near-its-limit.md), and we could not make it do so again.
@@ -776,7 +777,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 ### Many machines
 - **[The run on 1,000 machines failed](earlier-runs-at-scale.md#one-thousand-machines)**, on a network with many broken links. Of 54 jobs, 41 failed or did not pass their check, and the reasons were not
   recorded, so a wrong answer is not ruled out. It must be run again.
-- On 260 machines, [workers spend most of their time outside operators](groups-on-260-machines.md#what-limits-it), and tasks that only wait their turn are run twice.
+- On 260 machines, [workers spend most of their time outside operators](groups-on-260-machines.md#what-limits-it). [A few slow machines](target-mix-on-260-machines.md#the-second-run) are declared dead now and then, and set small jobs' 99th percentile. A large exchange opens a connection for each pair of workers.
+- A lost worker's tasks that read a table can go only to its two other holders.
 - Links are not shared by pool or by user, and a takeover writes a job's files again.
 - A rack's cut and [a partial partition](partial-partitions.md#what-is-left) raise the 99th percentile by more than three times. The hour's samples of the coordinators' and the catalog's load were lost.
 - Under heavy overload, healthy workers are declared dead for some seconds: a dozen times in the blind run on 600 workers, and hundreds of times with 600 on one machine.
@@ -822,7 +824,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - `percent_done` counts whole tasks, so it stands still while a stage's only tasks are running. `import` shows no bar while it sends a client's files.
 - Lists of tables and partitions end at 1,000, and no list has a search. The night's page downloads a row for each job. It worked with 16,000, but twelve hours of jobs may exceed what one query can keep.
 - The API has no COPY, and cannot revoke one token.
-- The systemd unit was only checked by `systemd-analyze verify`, and never run. The metrics were never read by a real Prometheus, and have no histograms. Workers' logs carry no job ids.
+- The systemd unit was only checked by `systemd-analyze verify`, and never run. The metrics were never read by a real Prometheus. Workers' logs carry no job ids.
 - The console was tested only in Chromium.
 
 ### SQL

@@ -39,3 +39,7 @@ With a slow worker the ratio is about 1.5, which is just the goal. **After a wor
 | Jobs under overload, over the peak | 0.9 | 1.0 |
 | Rows under overload | 0.9 | **0.66** |
 | Each busy pool's service, over its share | 0.9 to 1.1 | 1.04 and **0.87** |
+
+A full run at c80f0068, again on a busy machine, met 94.6% of 112 deadlines. Under overload it did 0.81 of the peak's jobs and 0.79 of its rows, and the pools got 1.01 and 0.96 of their shares.
+`bench late-fault` gave 0.84 after a worker's death, 0.32 after a coordinator's, and 1.28 with a slow worker. After the worker's death the survivors were half idle. Each of its lost stages
+joins a table, so only that slice's two other holders can repeat it, and one stage after another. Reaching 0.3 on sixteen workers would need tasks that read a table away from its holders.

@@ -17,6 +17,7 @@ import io.stowage.protocol.dispatch.NativeEngine;
 import io.stowage.protocol.engine.TaskFault;
 import io.stowage.protocol.engine.TaskOutcome;
 import io.stowage.protocol.link.FileTransferChunk;
+import io.stowage.protocol.link.OpenShuffleRequest;
 import io.stowage.protocol.link.ShuffleBlockRange;
 import io.stowage.protocol.link.WorkerApi;
 import io.stowage.worker.core.TestStageRunner.Ran;
@@ -119,7 +120,7 @@ class SlowLinkTest {
   @Test
   void aTaskThatIsRunAgainFetchesNothingTwice() throws InterruptedException {
     Stage gather = gatherStage(stages.generate(ROWS, 3));
-    // A's window must not grow yet, or its next opening would bring most blocks uncounted.
+    // A's window must not grow yet, or most blocks could be in flight when the task fails.
     gather(gather, C).join();
     long wholeLane = fetchedFrom(B).getAndSet(0);
 
@@ -245,6 +246,14 @@ class SlowLinkTest {
                             })
                         .whenComplete(
                             (_, _) -> fetchedFrom(peer).addAndGet(range.to() - range.from()));
+                case OpenShuffleRequest request ->
+                    worker(peer)
+                        .open(request)
+                        .thenApply(
+                            opened -> {
+                              opened.forEach(it -> fetchedFrom(peer).addAndGet(it.blocks().size()));
+                              return opened;
+                            });
                 default -> method.invoke(worker(peer), arguments);
               };
             });

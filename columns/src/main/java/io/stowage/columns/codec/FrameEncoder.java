@@ -67,8 +67,14 @@ final class FrameEncoder {
     if (width < range.width()) {
       int base = plan.hasBaseNear(range.least()) ? range.least() : plan.base();
       RowBitmap outliers = RowBitmap.within(values, count, base, (1 << width) - 1).invert();
+      int exceptions = outliers.count();
+      if (exceptions == 0) {
+        // The values lie at both ends of the 32 bits, and one frame wraps around to hold them all.
+        writePacked(values, count, base, width, 0, out);
+        return;
+      }
       int highWidth = range.width() - width;
-      if (FramePlan.Charges.of(out).ofMarks(count, outliers.count(), highWidth)
+      if (FramePlan.Charges.of(out).ofMarks(count, exceptions, highWidth)
           < count * highWidth) {
         writePacked(values, count, base, width, HAS_EXCEPTIONS, out);
         writeExceptions(values, outliers, base, width, out);

@@ -38,6 +38,9 @@ record MarkedRows(int[] rows, int count) {
 
   /** Writes at least one row. The bitmap has the same ones. */
   void write(RowBitmap bitmap, PageOutput out) {
+    if (count == 0) {
+      throw new IllegalStateException("no row is marked");
+    }
     if (count <= bitmap.size() / 4) {
       int[] gaps = gaps(out.scratch());
       int width = BitPacker.widthOf(CodeRange.of(gaps, count).most());

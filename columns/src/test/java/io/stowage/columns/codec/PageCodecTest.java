@@ -20,7 +20,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -118,6 +120,62 @@ class PageCodecTest {
             VectorArena.HEAP);
     assertThat(IntStream.range(0, rows).mapToObj(row -> decoded.value(row, type)))
         .isEqualTo(values);
+  }
+
+  /** Steps of nearly 2^31 up and down lie close together, once they have wrapped around. */
+  @Test
+  void numbersThatJumpBetweenTwoFarEndsComeBack() {
+    Random random = new Random(1);
+    for (CodingLevel level : CodingLevel.ALL) {
+      for (long far : new long[] {Integer.MAX_VALUE, (1L << 40) - 1, Long.MAX_VALUE}) {
+        EncodingHistory history = new EncodingHistory();
+        for (int noise : new int[] {2, 2, 100, 1 << 20}) {
+          LongVector page =
+              LongVector.generate(
+                  ROWS, row -> row % 2 == 0 ? random.nextInt(noise) : far - random.nextInt(noise));
+          assertComesBack(page, level, history);
+        }
+      }
+    }
+  }
+
+  @Property(tries = 300)
+  void pagesThatDriftFromTheirHistoryComeBack(@ForAll long seed, @ForAll CodingLevel level) {
+    Random random = new Random(seed);
+    LongSupplier edge =
+        () -> ((random.nextLong(3) - 1) << random.nextInt(Long.SIZE)) - random.nextInt(3) / 2;
+    long[] terms = LongStream.generate(edge).limit(5).toArray();
+    int run = 1 + random.nextInt(2) * random.nextInt(100);
+    int rarity = 1 << random.nextInt(13);
+    int nullPercent = List.of(0, 0, 5, 60).get(random.nextInt(4));
+    EncodingHistory history = new EncodingHistory();
+    for (int page = 0; page < 5; page++) {
+      boolean[] nulls = new boolean[1 + random.nextInt(ROWS >> random.nextInt(6))];
+      long[] values = new long[nulls.length];
+      for (int row = 0; row < values.length; row++) {
+        nulls[row] = random.nextInt(100) < nullPercent;
+        values[row] =
+            row % run > 0
+                ? values[row - 1]
+                : terms[0]
+                    + terms[1] * row
+                    + terms[2] * (row % 2)
+                    + (random.nextInt(rarity) == 0 ? terms[3] : 0)
+                    + random.nextLong(1 + (terms[4] & 0xFFFF));
+      }
+      assertComesBack(new LongVector(values, nulls, values.length), level, history);
+      terms[random.nextInt(terms.length)] = edge.getAsLong();
+    }
+  }
+
+  private static void assertComesBack(LongVector page, CodingLevel level, EncodingHistory history) {
+    int rows = page.size();
+    byte[] bytes =
+        PageCodec.encode(PageValues.of(page, level, VectorArena.HEAP), level, null, history);
+    Vector decoded =
+        PageCodec.decode(ByteBuffer.wrap(bytes), DataType.BIGINT, rows, null, VectorArena.HEAP);
+    List<DataType> types = List.of(DataType.BIGINT);
+    assertThat(Batch.of(rows, decoded).toRows(types)).isEqualTo(Batch.of(rows, page).toRows(types));
   }
 
   @Test

@@ -95,8 +95,13 @@ final class AttemptCommitter {
     if (command.change().isPatch() && !mayPatch(job, target)) {
       return new CommitReply.Conflict("table \"%s\" can no longer be patched".formatted(name));
     }
-    if (regroupsByAppend(target, command.change()) && !editor.names().mayRegroupByAppend(name)) {
-      return new CommitReply.Conflict("a transaction has changed table \"%s\"".formatted(name));
+    if (regroupsByAppend(target, command.change())) {
+      if (tables.table(target).orElseThrow().statistics().files() > 0) {
+        return new CommitReply.Conflict("table \"%s\" is no longer empty".formatted(name));
+      }
+      if (!editor.names().mayRegroupByAppend(name)) {
+        return new CommitReply.Conflict("a transaction has changed table \"%s\"".formatted(name));
+      }
     }
     requireNoTransactionOver(name, job, command.change());
     Runnable updateDependents = editor.prepareFor(name, command.change());

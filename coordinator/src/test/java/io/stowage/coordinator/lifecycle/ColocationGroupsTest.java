@@ -191,6 +191,18 @@ class ColocationGroupsTest extends InMemoryClusterTestBase {
   }
 
   @Test
+  void aLargeFirstInsertThatIsOvertakenIsNoInternalError() {
+    client.run("CREATE TABLE a (k BIGINT) " + BY_KEY);
+    var other = cluster.first().connect("ann");
+    cluster
+        .first()
+        .before(JobCatalogCommand.Commit.class, () -> other.run("INSERT INTO a VALUES (7)"));
+    client.run("INSERT INTO a " + SEEMS_LARGE);
+    assertThat(client.run("SELECT sum(k) FROM a")).isEqualTo("8");
+    assertThat(client.run("SELECT count(fallback) FROM system.jobs")).isEqualTo("0");
+  }
+
+  @Test
   void largeFirstRowsWidenATableThatNoOtherTransactionCanBeUsing() {
     client.run("CREATE TABLE a (k BIGINT) " + BY_KEY);
     client.run("BEGIN; CREATE TABLE b (k BIGINT) " + BY_KEY);

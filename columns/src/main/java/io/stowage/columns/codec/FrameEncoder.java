@@ -74,8 +74,7 @@ final class FrameEncoder {
         return;
       }
       int highWidth = range.width() - width;
-      if (FramePlan.Charges.of(out).ofMarks(count, exceptions, highWidth)
-          < count * highWidth) {
+      if (FramePlan.Charges.of(out).ofMarks(count, exceptions, highWidth) < count * highWidth) {
         writePacked(values, count, base, width, HAS_EXCEPTIONS, out);
         writeExceptions(values, outliers, base, width, out);
         return;

@@ -2,7 +2,11 @@ package io.stowage.coordinator.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stowage.catalog.reply.MisplacedTable;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.model.access.BuiltInUsers;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +37,19 @@ class SmallClusterWidthTest {
         assertThat(bob.lastJob("sorted_rows")).isEqualTo("0");
       }
       assertThat(cluster.fallbacks()).isEmpty();
+    }
+  }
+
+  @Test
+  void theTablesOfAStoredJoinDoNotFollowAWiderOne() {
+    try (var cluster = InMemoryTestCluster.withCores(folder, 4, 4)) {
+      var admin = cluster.first().connect(BuiltInUsers.ADMIN);
+      List.of("a", "b", "other", "wide").forEach(name -> admin.run(LOAD.formatted(name)));
+      admin.run("ALTER TABLE a ADD LAYOUT j (k) JOIN b USING (k) PARTITIONED BY HASH (k)");
+      admin.run("ALTER TABLE wide REGROUP SLICES 16");
+
+      assertThat(cluster.first().call(new CatalogQuery.FindMisplacedTables(List.of(), List.of())))
+          .containsExactly(MisplacedTable.joining("other", "wide"));
     }
   }
 

@@ -177,6 +177,22 @@ class TableHistoryTest extends InMemoryClusterTestBase {
   }
 
   @Test
+  void aRepeatedJobDoesNotReuseTheRowsOfAnotherPoint() {
+    makeT(HASHED);
+    String job = "CREATE OR REPLACE TABLE o AS SELECT * FROM t FOR VERSION AS OF $1";
+    var whole = new ParameterValue.Untyped(Optional.of(version("t")));
+    client.run("SET incremental = always; DELETE FROM t WHERE k > 2");
+    client.run(job, whole);
+    client.run(job, whole);
+    client.run(job, new ParameterValue.Untyped(Optional.of(version("t"))));
+    assertThat(totals("o")).isEqualTo("2|3");
+
+    String latest = job.replace("VERSION AS OF $1", "TIMESTAMP AS OF DATE '2200-01-01' + 1");
+    client.run("%1$s; %1$s; DELETE FROM t WHERE k = 2; %1$s".formatted(latest));
+    assertThat(totals("o")).isEqualTo("1|1");
+  }
+
+  @Test
   void aCloneAndItsSourceChangeApart() {
     makeT(HASHED);
     client.run("DELETE FROM t WHERE k > 900; CREATE TABLE c CLONE t");

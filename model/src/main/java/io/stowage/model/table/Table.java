@@ -168,7 +168,10 @@ public record Table(
         other);
   }
 
-  /** The keys that every write must check against the rows that are there. */
+  /** Whether its rows were last changed by a patch, which keeps the layout version. */
+public boolean wasPatched() { return recipe.isPresent() && dataVersion != layoutVersion; }
+
+/** The keys that every write must check against the rows that are there. */
   public List<TableConstraint> declaredKeys() {
     return constraints.stream().filter(constraint -> constraint.kind().isKey()).toList();
   }

@@ -97,7 +97,10 @@ public sealed interface TableChange {
     return this instanceof Replace replace ? replace.contents().definition() : Optional.empty();
   }
 
-  /** What the change does to the fields of a table that stays the same table. */
+  /** Whether it gives a materialized view the rows that its owner's query has now. */
+default boolean isRefresh() { return definition().filter(view -> view.version() != 0).isPresent(); }
+
+/** What the change does to the fields of a table that stays the same table. */
   default Optional<AlterFields> alteration() {
     return this instanceof ConvertFields convert
         ? Optional.of(convert.fields())

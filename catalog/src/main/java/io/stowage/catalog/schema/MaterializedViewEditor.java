@@ -32,7 +32,7 @@ record MaterializedViewEditor(NamespaceEditor editor, String name) {
       editor.requireKind(name, ObjectKind.MATERIALIZED_VIEW);
     }
     ObjectDefinitionStore definitions = names.objects().definitions();
-    if (view.version() == 0) {
+    if (!change.isRefresh()) {
       requireInputs(view);
       var inputIds = new ViewResolver(names).idsOf(view);
       names

@@ -45,7 +45,7 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
     boolean isNew = names.kindOf(table).filter(ObjectKind::hasRows).isEmpty();
     if (isNew) {
       requireFreeName(table);
-    } else if (change instanceof TableChange.Replace replace) {
+    } else if (change instanceof TableChange.Replace replace && !change.isRefresh()) {
       requireUnclaimed(table, replace.entitledOwner());
     }
     Optional<ColumnChangePropagation> columns =
@@ -56,7 +56,7 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
       names.noteLayoutsLostSince(table, droppable);
       if (isNew) {
         noteNamed(table);
-      } else if (change instanceof TableChange.Replace) {
+      } else if (change instanceof TableChange.Replace && !change.isRefresh()) {
         noteExpected(table);
       }
       columns.ifPresent(ColumnChangePropagation::apply);

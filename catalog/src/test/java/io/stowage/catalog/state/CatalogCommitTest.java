@@ -1,5 +1,7 @@
 package io.stowage.catalog.state;
 
+import io.stowage.model.table.Recipe;
+import java.util.Optional;
 import static io.stowage.catalog.client.CatalogTestDriver.FIELDS;
 import static io.stowage.catalog.client.CatalogTestDriver.file;
 import static io.stowage.catalog.client.CatalogTestDriver.partitioned;
@@ -57,6 +59,24 @@ class CatalogCommitTest {
   }
 
   @Test
+void aPatchNeedsTwoCopiesOfTheFilesThatItKeeps() {
+ Optional<Recipe> recipe = Optional.of(new Recipe("plan", List.of(-1L), List.of(new Recipe.Input(1, 2))));
+ CatalogTestDriver.RunningJob job = s.start("t");
+ s.commit(job, new TableChange.Create(unpartitioned(file(job, 0, RoutingInterval.ALL, w(0), w(1))).withRecipe(recipe)));
+ Table table = s.table("t");
+ var nothing = new TableChange.Append(table.layoutVersion(), table.layout(), List.of(), statistics(0, 9), List.of());
+ var patch = new TableChange.ChangeRows(nothing, List.of(), List.of(), List.of(), List.of(), recipe);
+ assertThat(s.commit(s.start("t", "t"), patch)).isInstanceOf(CommitReply.Published.class);
+ assertThat(s.table("t").recipe()).isEqualTo(recipe);
+ assertThat(s.table("t").wasPatched()).isTrue();
+
+ CatalogTestDriver.RunningJob late = s.start("t", "t");
+ s.kill(w(0));
+
+ assertThat(s.commit(late, patch)).isInstanceOf(CommitReply.Conflict.class);
+}
+
+@Test
   void receiptsOfDeadOrRestartedWorkersDoNotCount() {
     CatalogTestDriver.RunningJob job = s.start("t");
     TableChange change =

@@ -9,7 +9,9 @@ import java.nio.file.Path;
 
 /** A temporary folder that is deleted, with its contents, when it is closed. */
 public record TemporaryFolder(Path folder) implements AutoCloseable {
-  public static TemporaryFolder in(Path parent) {
+  private static final int MOST_TRIES = 3;
+
+public static TemporaryFolder in(Path parent) {
     try {
       return new TemporaryFolder(
           Files.createTempDirectory(Files.createDirectories(parent), "stowage-bench")
@@ -21,10 +23,7 @@ public record TemporaryFolder(Path folder) implements AutoCloseable {
 
   @Override
   public void close() {
-    try {
-      MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
-    } catch (IOException e) {
-      throw new UncheckedIOException("could not remove " + folder, e);
-    }
+    // A worker in this process may still be removing its last files when it has been closed.
+for (int tries = 1; Files.exists(folder); tries++) { try { MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE); } catch (IOException e) { if (tries == MOST_TRIES) { throw new UncheckedIOException("could not remove " + folder, e); } } }
   }
 }

@@ -14,3 +14,38 @@ In a trial with hand-written DELETE and INSERT statements, recomputing only the 
 - **Changed days become constants.** A semi join would have let the running job repartition a whole input by day, if it could not prove the broadcast to be within its budget. Partition keys stay in a semi join, which needs no exchange.
 - **The deletion runs first, as a plan of its own.** That finds the changed keys twice. But it shows the true cost before anything is written, and a dear patch is given up by planning the job again.
 - **Only a first attempt patches.** One rule covers lost races, takeovers, missing copies and dear patches. Its price is that a job whose coordinator dies is computed in full.
+- **A materialized view is a table with a view's definition under the same id.** Renames, dependencies, transactions, UNDROP and backups then needed almost no code. A hidden view beside the table would have had to follow it through
+  all of those. A superuser's REFRESH is planned as the owner, since a function in the query reads with its caller's rights.
+
+## Measurements
+`./stowage bench nights --scenario daily --days 6 --workers 4 --worker-cores 1 --concurrency 4 --seed 421`, over the whole year, with updates and deletions in the last 14 days. Each line is one run on a very busy machine,
+so trust the bytes more than the times. All outputs had the checksums of full runs.
+
+| Automatic second layouts | MB, on / off | Workers' seconds, on / off |
+|---|---|---|
+| On, as by default | 2,814 / 3,641 = 0.77 | 77.9 / 82.0 = 0.95 |
+| `--layout-budget 0` | 1,930 / 3,113 = 0.62 | 88.7 / 94.5 = 0.94 |
+
+**That misses the targets of 0.4 and 0.65.** Nine of the 40 templates were patched on every night. In the second run:
+
+| Template | MB, on / off | Tasks' seconds, on / off |
+|---|---|---|
+| `scanner_activity` (by day) | 19.6 / 369.0 | 0.94 / 1.82 |
+| `journeys` | 3.4 / 173.9 | 1.05 / 1.63 |
+| `shipment_loads` | 1.1 / 165.9 | 0.74 / 1.67 |
+| `connections` | 1.9 / 145.9 | 0.67 / 0.68 |
+| `rated_shipments` | 0.8 / 124.9 | 0.46 / 0.90 |
+| `shipment_dossiers` | 2.3 / 108.2 | 1.56 / 2.39 |
+| `timelines` | 1.1 / 49.0 | 1.09 / 1.06 |
+| `latest_scans` | 1.2 / 40.1 | 1.11 / 0.52 |
+| `late_deliveries` | 0.3 / 34.0 | 0.66 / 0.47 |
+
+- A patch removes nearly all of a job's bytes, but little of its time, and two templates got slower. Patches were not profiled. The guess is that the semi join still has whole inputs read, and that the changed keys should prune pages.
+- **A wrong guess: that patches would leave the choice of layouts alone.** A replaced table never gathers evidence for a second layout, but a patched one keeps its layout version. With automatic layouts, `journeys`, `shipment_loads` and
+  `connections` cost 325 MB instead of 6. Patched tables now get no automatic layouts. The first line above is from before that change.
+- Background jobs on the inputs cost both sides 660 MB with automatic layouts, and 5 MB without. A daily UPDATE still empties a second layout. Layouts are not yet patched.
+- The other bytes are in jobs whose key is not a partition key (`delivery_manifests`, `reused_barcodes`, `visits`), is one column of a finer key (`trip_telemetry`, `trip_loads`), or that are ordered or sum over all time.
+
+`scripts/fuzz-patches` compared 34,080 outputs with their queries (seeds 100 to 249 and 1000 to 1559), and none differed. In 8,263 of them, rows were scanned and others kept.
+
+Not measured: 30 nights, a moving window, 128 workers, and what the fingerprint adds to a job that never recurs.

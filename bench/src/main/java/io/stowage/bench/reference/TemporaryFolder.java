@@ -11,7 +11,7 @@ import java.nio.file.Path;
 public record TemporaryFolder(Path folder) implements AutoCloseable {
   private static final int MOST_TRIES = 3;
 
-public static TemporaryFolder in(Path parent) {
+  public static TemporaryFolder in(Path parent) {
     try {
       return new TemporaryFolder(
           Files.createTempDirectory(Files.createDirectories(parent), "stowage-bench")
@@ -24,6 +24,14 @@ public static TemporaryFolder in(Path parent) {
   @Override
   public void close() {
     // A worker in this process may still be removing its last files when it has been closed.
-for (int tries = 1; Files.exists(folder); tries++) { try { MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE); } catch (IOException e) { if (tries == MOST_TRIES) { throw new UncheckedIOException("could not remove " + folder, e); } } }
+    for (int tries = 1; Files.exists(folder); tries++) {
+      try {
+        MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+      } catch (IOException e) {
+        if (tries == MOST_TRIES) {
+          throw new UncheckedIOException("could not remove " + folder, e);
+        }
+      }
+    }
   }
 }

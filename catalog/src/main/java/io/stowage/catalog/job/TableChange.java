@@ -98,9 +98,11 @@ public sealed interface TableChange {
   }
 
   /** Whether it gives a materialized view the rows that its owner's query has now. */
-default boolean isRefresh() { return definition().filter(view -> view.version() != 0).isPresent(); }
+  default boolean isRefresh() {
+    return definition().filter(view -> view.version() != 0).isPresent();
+  }
 
-/** What the change does to the fields of a table that stays the same table. */
+  /** What the change does to the fields of a table that stays the same table. */
   default Optional<AlterFields> alteration() {
     return this instanceof ConvertFields convert
         ? Optional.of(convert.fields())

@@ -1,7 +1,5 @@
 package io.stowage.catalog.state;
 
-import io.stowage.model.table.Recipe;
-import java.util.Optional;
 import static io.stowage.catalog.client.CatalogTestDriver.FIELDS;
 import static io.stowage.catalog.client.CatalogTestDriver.file;
 import static io.stowage.catalog.client.CatalogTestDriver.partitioned;
@@ -27,6 +25,7 @@ import io.stowage.model.layout.RoutingPoint;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FieldStatistics;
+import io.stowage.model.table.Recipe;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableStatistics;
 import io.stowage.model.type.DataType;
@@ -34,6 +33,7 @@ import io.stowage.model.type.SortDirection;
 import io.stowage.model.type.Value;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -59,24 +59,31 @@ class CatalogCommitTest {
   }
 
   @Test
-void aPatchNeedsTwoCopiesOfTheFilesThatItKeeps() {
- Optional<Recipe> recipe = Optional.of(new Recipe("plan", List.of(-1L), List.of(new Recipe.Input(1, 2))));
- CatalogTestDriver.RunningJob job = s.start("t");
- s.commit(job, new TableChange.Create(unpartitioned(file(job, 0, RoutingInterval.ALL, w(0), w(1))).withRecipe(recipe)));
- Table table = s.table("t");
- var nothing = new TableChange.Append(table.layoutVersion(), table.layout(), List.of(), statistics(0, 9), List.of());
- var patch = new TableChange.ChangeRows(nothing, List.of(), List.of(), List.of(), List.of(), recipe);
- assertThat(s.commit(s.start("t", "t"), patch)).isInstanceOf(CommitReply.Published.class);
- assertThat(s.table("t").recipe()).isEqualTo(recipe);
- assertThat(s.table("t").wasPatched()).isTrue();
+  void aPatchNeedsTwoCopiesOfTheFilesThatItKeeps() {
+    Optional<Recipe> recipe =
+        Optional.of(new Recipe("plan", List.of(-1L), List.of(new Recipe.Input(1, 2))));
+    CatalogTestDriver.RunningJob job = s.start("t");
+    s.commit(
+        job,
+        new TableChange.Create(
+            unpartitioned(file(job, 0, RoutingInterval.ALL, w(0), w(1))).withRecipe(recipe)));
+    Table table = s.table("t");
+    var nothing =
+        new TableChange.Append(
+            table.layoutVersion(), table.layout(), List.of(), statistics(0, 9), List.of());
+    var patch =
+        new TableChange.ChangeRows(nothing, List.of(), List.of(), List.of(), List.of(), recipe);
+    assertThat(s.commit(s.start("t", "t"), patch)).isInstanceOf(CommitReply.Published.class);
+    assertThat(s.table("t").recipe()).isEqualTo(recipe);
+    assertThat(s.table("t").wasPatched()).isTrue();
 
- CatalogTestDriver.RunningJob late = s.start("t", "t");
- s.kill(w(0));
+    CatalogTestDriver.RunningJob late = s.start("t", "t");
+    s.kill(w(0));
 
- assertThat(s.commit(late, patch)).isInstanceOf(CommitReply.Conflict.class);
-}
+    assertThat(s.commit(late, patch)).isInstanceOf(CommitReply.Conflict.class);
+  }
 
-@Test
+  @Test
   void receiptsOfDeadOrRestartedWorkersDoNotCount() {
     CatalogTestDriver.RunningJob job = s.start("t");
     TableChange change =

@@ -212,7 +212,10 @@ public record SecondLayoutChooser(
     return free >= candidate.storedBytes() ? Optional.of(actions) : Optional.empty();
   }
 
-  /** A table that is replaced starts without evidence, so one that always is gets no layout. Nor does one that is patched instead, since each patch would empty it. */
+  /**
+   * A table that is replaced starts without evidence, so one that always is gets no layout. Nor
+   * does one that is patched instead, since each patch would empty it.
+   */
   private boolean isForCurrentTable(LayoutDemand demand) {
     return demand
         .layout()

@@ -169,9 +169,11 @@ public record Table(
   }
 
   /** Whether its rows were last changed by a patch, which keeps the layout version. */
-public boolean wasPatched() { return recipe.isPresent() && dataVersion != layoutVersion; }
+  public boolean wasPatched() {
+    return recipe.isPresent() && dataVersion != layoutVersion;
+  }
 
-/** The keys that every write must check against the rows that are there. */
+  /** The keys that every write must check against the rows that are there. */
   public List<TableConstraint> declaredKeys() {
     return constraints.stream().filter(constraint -> constraint.kind().isKey()).toList();
   }

@@ -65,6 +65,15 @@ final class SecondLayoutPlanningTest {
   }
 
   @Test
+  void aRecursionReliesOnTheLayoutsThatItReads() {
+    String recursion =
+        "WITH RECURSIVE r AS (%s UNION SELECT * FROM r) SELECT * FROM r".formatted(BY_BARCODE);
+
+    assertThat(assumption(recursion, OptimizerSettings.DEFAULT))
+        .isEqualTo(assumption(BY_BARCODE, OptimizerSettings.DEFAULT));
+  }
+
+  @Test
   void theCheckerRejectsALayoutThatLagsIfItIsReadAlone() {
     JobPlan plan = plan(BY_BARCODE, OptimizerSettings.DEFAULT).plan();
     Table lagging = changed(PlannerTestTables.TABLES.get("parcels"), "by_barcode", 3, 1);

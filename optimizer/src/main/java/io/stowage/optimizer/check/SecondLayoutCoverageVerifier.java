@@ -1,5 +1,6 @@
 package io.stowage.optimizer.check;
 
+import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.plan.Exchange;
@@ -96,12 +97,13 @@ final class SecondLayoutCoverageVerifier {
       }
     } else if (node.operator() instanceof TableScan) {
       check(List.of(branch(node).orElseThrow()));
-    } else if (node.operator() instanceof MaterializedScan scan) {
-      PhysicalPlan output = plan.materialized().get(scan.outputId());
-      if (output != null && visitedOutputs.add(scan.outputId())) {
-        visit(output);
-      }
     } else {
+      for (MaterializedScan scan : RecursiveRows.scansOf(node.operator()).toList()) {
+        PhysicalPlan output = plan.materialized().get(scan.outputId());
+        if (output != null && visitedOutputs.add(scan.outputId())) {
+          visit(output);
+        }
+      }
       node.inputs().forEach(this::visit);
     }
   }

@@ -54,13 +54,12 @@ public final class DuckDbTestOracle implements AutoCloseable {
   }
 
   public void alter(String table, String action) {
-    execute("ALTER TABLE %s %s".formatted(table, action));
+    execute("ALTER TABLE %s %s".formatted(table, withDuckDbLists(action)));
   }
 
   public void copy(String table, String columns, String csv) throws IOException {
-    // Only arrays have braces.
     Path file =
-        Files.writeString(folder.resolve(table + ".csv"), csv.replace('{', '[').replace('}', ']'));
+        Files.writeString(folder.resolve(table + ".csv"), withDuckDbLists(csv));
     execute(
         """
         COPY %s (%s) FROM %s (FORMAT csv, HEADER false, AUTO_DETECT false, QUOTE '"', ESCAPE '"',
@@ -172,6 +171,11 @@ public final class DuckDbTestOracle implements AutoCloseable {
    */
   private static String inDialect(String sql) {
     return sql.replaceAll("\\bDECIMAL\\b(?!\\()", "DECIMAL(38,2)");
+  }
+
+  /** In the fuzzer's values, only arrays have braces. */
+  private static String withDuckDbLists(String text) {
+    return text.replace('{', '[').replace('}', ']');
   }
 
   private void execute(String sql) {

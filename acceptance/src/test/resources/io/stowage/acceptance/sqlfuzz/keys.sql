@@ -115,3 +115,11 @@ INSERT INTO latest VALUES (1, 5);
 INSERT INTO latest VALUES (1, 6), (1, 0) ON CONFLICT (id) DO UPDATE SET v = excluded.v WHERE latest.v < excluded.v;
 INSERT INTO latest VALUES (1, 0), (1, 6) ON CONFLICT (id) DO UPDATE SET v = excluded.v WHERE latest.v < excluded.v;
 DROP TABLE latest;
+
+-- A value that matches no row may equal one once it is stored
+CREATE TABLE cut (code varchar(2) UNIQUE, at timestamp(0) UNIQUE);
+INSERT INTO cut VALUES ('ab', '2020-01-01');
+MERGE INTO cut USING (VALUES ('ab  '), ('c')) s (x) ON code = x WHEN NOT MATCHED THEN INSERT (code) VALUES (x);
+MERGE INTO cut USING (VALUES (timestamp '2020-01-01 00:00:00.2'), (NULL)) s (x) ON at = x WHEN NOT MATCHED THEN INSERT (at) VALUES (x);
+SELECT count(*) FROM cut;
+DROP TABLE cut;

@@ -101,7 +101,7 @@ public final class DeclaredTypeCasts {
   }
 
   /** Whether no value has to be checked or changed, once it is held as the other type's are. */
-  private static boolean holdsAllOf(DataType to, DataType from) {
+  public static boolean holdsAllOf(DataType to, DataType from) {
     return switch (to) {
       case CharacterType(boolean padded, OptionalInt length) when length.isPresent() ->
           from instanceof CharacterType other

@@ -23,3 +23,8 @@ WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT x.n FROM r x, r y) TABLE r;
 WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n, n FROM r) TABLE r;
 WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n FROM r LIMIT 3) TABLE r;
 WITH RECURSIVE r (n) AS (SELECT 2 UNION ALL SELECT 1 / (n - 1) FROM r) TABLE r;
+
+-- A row that comes again in a later round gets other random values
+WITH RECURSIVE r (n) AS (SELECT generate_series(1, 200) UNION ALL SELECT n FROM r WHERE random() < 0.2) SELECT count(*) BETWEEN 201 AND 400 FROM r;
+WITH RECURSIVE r (n, u) AS (SELECT 1, random() UNION ALL SELECT n + 1, random() FROM r WHERE n < 4) SELECT count(DISTINCT u) FROM r;
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT * FROM r WHERE random() < 1e-30) TABLE r;

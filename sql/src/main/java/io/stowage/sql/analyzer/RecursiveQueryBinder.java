@@ -1,6 +1,12 @@
 package io.stowage.sql.analyzer;
 
 import com.google.common.collect.Streams;
+import io.stowage.model.type.DataType;
+import io.stowage.model.plan.JoinKind;
+import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.FunctionCall;
+import io.stowage.sql.planbuilder.GroupByPlanner;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
@@ -29,6 +35,14 @@ import java.util.Set;
 record RecursiveQueryBinder(StatementBindingContext context, QueryExpression.WithQuery written) {
   /** Empty if the query is not a UNION whose last term reads it. */
   Optional<BoundQuery> bind(NameScope outer) {
+    return bind(outer, false);
+  }
+
+  /**
+   * A random value is a function of its row, and under UNION ALL a row can come again in a later
+   * round. So if the last term has random values, a hidden column {@code countsRounds}.
+   */
+  private Optional<BoundQuery> bind(NameScope outer, boolean countsRounds) {
     QueryExpression query = written.query();
     if (!(query.body() instanceof SetOperation union) || union.kind() != SetOperation.Kind.UNION) {
       return Optional.empty();
@@ -53,7 +67,12 @@ record RecursiveQueryBinder(StatementBindingContext context, QueryExpression.Wit
                         name, TypeCoercion.undeclared(field.value()).type().unmodified()))
             .toList();
 
-    MaterializedScan previous = recursiveRows(shape, Optional.empty());
+    List<Column> stored = new ArrayList<>(shape);
+    if (countsRounds) {
+      stored.add(context.ids.fresh("round", DataType.BIGINT));
+    }
+    MaterializedScan previous = recursiveRows(stored, Optional.empty());
+    int randomCalls = context.random.calls();
     context.readsOfRecursions.put(previous, new HashSet<>());
     BoundQuery next =
         queries.body(
@@ -71,14 +90,34 @@ record RecursiveQueryBinder(StatementBindingContext context, QueryExpression.Wit
       throw written.name().unsupported("ORDER BY, LIMIT or OFFSET in a recursive query");
     }
 
+    if (union.all() && !countsRounds && context.random.calls() > randomCalls) {
+      return bind(outer, true);
+    }
     RelationPlan start = converted(first, shape);
     RelationPlan step = converted(next, shape);
+    if (countsRounds) {
+      start = withRound(start, LogicalPlanBuilder.oneRow(), Literal.bigint(0));
+      step = withRoundAfter(step, reading(previous));
+    }
     RecursiveRows.Rounds rounds =
         union.all()
             ? new RecursiveRows.Rounds(
                 apart(start), apart(step), previous, Optional.empty(), Optional.empty())
             : withoutRepeats(start, step, previous);
-    return Optional.of(queryOf(recursiveRows(shape, Optional.of(rounds)), first));
+    return Optional.of(queryOf(recursiveRows(stored, Optional.of(rounds)), first));
+  }
+
+  private RelationPlan withRoundAfter(RelationPlan step, RelationPlan previous) {
+    GroupByPlanner all = new GroupByPlanner(new LogicalPlanBuilder(context.ids, previous.plan()), List.of());
+    Expr last = all.accumulator().max(previous.fields().getLast().value());
+    return withRound(step, all.finish().build(), FunctionCall.of(ScalarFunction.ADD, DataType.BIGINT, last, Literal.bigint(1)));
+  }
+
+  private RelationPlan withRound(RelationPlan term, LogicalPlan oneRow, Expr round) {
+    LogicalPlanBuilder plan = new LogicalPlanBuilder(context.ids, term.plan()).join(JoinKind.INNER, oneRow, List.of());
+    List<BoundExpression> fields = new ArrayList<>(term.fields());
+    fields.add(BoundExpression.of(plan.column(round, "round")));
+    return plan.select(fields);
   }
 
   private RecursiveRows.Rounds withoutRepeats(
@@ -105,7 +144,8 @@ record RecursiveQueryBinder(StatementBindingContext context, QueryExpression.Wit
   }
 
   private static BoundQuery queryOf(MaterializedScan scan, BoundQuery named) {
-    return BoundQuery.of(RelationPlan.of(LogicalPlan.of(scan)), named.names());
+    RelationPlan rows = RelationPlan.of(LogicalPlan.of(scan));
+    return BoundQuery.of(new RelationPlan(rows.plan(), rows.fields().subList(0, named.names().size())), named.names());
   }
 
   /** As in PostgreSQL, the first term decides the types, and the other must not widen them. */

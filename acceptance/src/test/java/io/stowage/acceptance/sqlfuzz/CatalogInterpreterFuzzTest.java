@@ -71,7 +71,7 @@ class CatalogInterpreterFuzzTest {
       RandomSqlQuery query =
           RandomSqlQuery.draw(choices.fork(), QueryFeatureProfile.draw(choices), tables);
       if (query.features().contains(SqlFeature.NESTED_DATA)
-          || query.sql().matches("(?s).*(\\[|_agg).*")) {
+          || query.sql().matches("(?s).*(ARRAY\\[|(integer|text)\\[]|(array|jsonb)_agg).*")) {
         // Queries of the catalogs have only those functions of arrays that clients use.
         number--;
         continue;

@@ -98,3 +98,12 @@ Another model read these, and had written none of them. The main loss was in tes
 | `NightHistoryTest` | A kind of note is gone. | As strict: a job in doubt still keeps its key. |
 
 Still open: other tests and scripts that drop or replace a table beside its reader now pass whether or not the reader has pinned it. The catalog's tests above and the simulation are what check pins.
+
+## Nested data and recursion
+The first two had a second reader who wrote neither change.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `PlanAdaptationDetector` | A read of a round's output, which the job's plan lacks, counts as a leaf. | As strict. It only counts which adaptations were reached, and judges no answer. Such a leaf is below no skipped exchange, so it cannot raise those counts. |
+| `CatalogInterpreterFuzzTest` | It draws another query in place of one with nested data. | **Weaker.** It skipped every query with a `[`, and so also old ones with a regular expression that guards a cast, or with a JSON array. Restored: it now skips only the new forms, and passes. |
+| `SecondLayoutFuzzTest` | DuckDB gets the arrays of an ALTER in its own notation, as it gets those of a COPY. | No seed, limit or assertion changed. It has had no second reader. |

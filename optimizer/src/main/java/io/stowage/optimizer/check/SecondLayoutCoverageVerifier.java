@@ -1,6 +1,5 @@
 package io.stowage.optimizer.check;
 
-import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.plan.Exchange;
@@ -10,6 +9,7 @@ import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.PhysicalOperator;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.Project;
+import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.Sort;
 import io.stowage.model.plan.TableScan;

@@ -1,20 +1,20 @@
 package io.stowage.sql.analyzer;
 
 import com.google.common.collect.Streams;
-import io.stowage.model.type.DataType;
-import io.stowage.model.plan.JoinKind;
-import io.stowage.model.expr.ScalarFunction;
-import io.stowage.model.expr.Literal;
-import io.stowage.model.expr.FunctionCall;
-import io.stowage.sql.planbuilder.GroupByPlanner;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.FunctionCall;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.Project;
 import io.stowage.model.plan.Project.Assignment;
 import io.stowage.model.plan.RecursiveRows;
+import io.stowage.model.type.DataType;
+import io.stowage.sql.planbuilder.GroupByPlanner;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
 import io.stowage.sql.planbuilder.RelationPlan;
 import io.stowage.sql.planbuilder.SetOperationPlanner;
@@ -108,13 +108,18 @@ record RecursiveQueryBinder(StatementBindingContext context, QueryExpression.Wit
   }
 
   private RelationPlan withRoundAfter(RelationPlan step, RelationPlan previous) {
-    GroupByPlanner all = new GroupByPlanner(new LogicalPlanBuilder(context.ids, previous.plan()), List.of());
+    GroupByPlanner all =
+        new GroupByPlanner(new LogicalPlanBuilder(context.ids, previous.plan()), List.of());
     Expr last = all.accumulator().max(previous.fields().getLast().value());
-    return withRound(step, all.finish().build(), FunctionCall.of(ScalarFunction.ADD, DataType.BIGINT, last, Literal.bigint(1)));
+    return withRound(
+        step,
+        all.finish().build(),
+        FunctionCall.of(ScalarFunction.ADD, DataType.BIGINT, last, Literal.bigint(1)));
   }
 
   private RelationPlan withRound(RelationPlan term, LogicalPlan oneRow, Expr round) {
-    LogicalPlanBuilder plan = new LogicalPlanBuilder(context.ids, term.plan()).join(JoinKind.INNER, oneRow, List.of());
+    LogicalPlanBuilder plan =
+        new LogicalPlanBuilder(context.ids, term.plan()).join(JoinKind.INNER, oneRow, List.of());
     List<BoundExpression> fields = new ArrayList<>(term.fields());
     fields.add(BoundExpression.of(plan.column(round, "round")));
     return plan.select(fields);
@@ -145,7 +150,9 @@ record RecursiveQueryBinder(StatementBindingContext context, QueryExpression.Wit
 
   private static BoundQuery queryOf(MaterializedScan scan, BoundQuery named) {
     RelationPlan rows = RelationPlan.of(LogicalPlan.of(scan));
-    return BoundQuery.of(new RelationPlan(rows.plan(), rows.fields().subList(0, named.names().size())), named.names());
+    return BoundQuery.of(
+        new RelationPlan(rows.plan(), rows.fields().subList(0, named.names().size())),
+        named.names());
   }
 
   /** As in PostgreSQL, the first term decides the types, and the other must not widen them. */

@@ -1,11 +1,11 @@
 package io.stowage.sql.analyzer;
 
-import io.stowage.sql.typing.DeclaredTypeCasts;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.sql.typing.BoundExpression;
+import io.stowage.sql.typing.DeclaredTypeCasts;
 import io.stowage.sql.typing.TypeCoercion;
 import java.util.HashMap;
 import java.util.List;

@@ -58,8 +58,7 @@ public final class DuckDbTestOracle implements AutoCloseable {
   }
 
   public void copy(String table, String columns, String csv) throws IOException {
-    Path file =
-        Files.writeString(folder.resolve(table + ".csv"), withDuckDbLists(csv));
+    Path file = Files.writeString(folder.resolve(table + ".csv"), withDuckDbLists(csv));
     execute(
         """
         COPY %s (%s) FROM %s (FORMAT csv, HEADER false, AUTO_DETECT false, QUOTE '"', ESCAPE '"',

@@ -27,7 +27,7 @@ whose row groups are eight times as long; the two were not measured apart.
 | All columns | 365 | 639 | 585 | 345 | 502 | 705 |
 
 **The mean stays under a megabyte.** It includes the small reads of each file's index and each row group's directory, and this device takes 128 pages of memory in a request,
-so the kernel may cut one of ours into pieces of 512 KB. Those are adjacent, and cost a hard disk no seek. Time on capped disks has not been measured again.
+so the kernel may cut one of ours into pieces of 512 KB. Those are adjacent, and cost a hard disk no seek. [Twelve machines](twelve-hard-disks.md) give the time on capped disks.
 
 ## Several disks
 - New files and temporary files go to the disks in turn, weighted by free space. If creating one fails, the next disk is tried.

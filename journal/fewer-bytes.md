@@ -19,6 +19,10 @@ About 140 MB of the copies belong to three jobs without an exchange, and could h
 
 **Third copies.** Repair kept off a link whose pressure was over 0.35, though such a link is free for most of the time, and workers hold background chunks back whenever a job waits. It now keeps off above 0.85.
 
+**Copies that could have been computed.** A trace showed half of their bytes judged too dear, and many holders declining, on cores that were 27% busy. A task asks just after a burst of tasks, and the cores were judged over three seconds.
+They now count as the lower of three and ten seconds, and a task may take three to eight times as long as its bytes would. With ten seconds alone and seed 637, computed copies rose from 49 to 79 MB, but blocks were coded more lightly.
+The final rule came after the scoreboard's runs, and has run only on [twelve machines](twelve-hard-disks.md).
+
 **Sorting outputs.** One partition of each of thirteen outputs was sorted by each pair of its first six columns. Outputs that had an order already gained under 4%, apart from one whose order is promised. `scanner_activity` went from 46 bits a row to 31 by its keys,
 and to 24 by its first time, from which the day and the last time then follow. So a trial chooses the column, as it does for blocks. It costs about 100 ns a row, by estimate, and so runs only while bytes are scarce.
 
@@ -41,6 +45,9 @@ A link no longer has to prove that it is fast.
 
 In the last run, all encoding of blocks had 2.2% of the workers' samples, compilers apart, and all reading of exchanges 1.9%. Packed rows need a part of both. The machine was too busy to time the difference, and made some links seem full.
 Copies were about 1,250 MB in each run, so free links are far from a third of the bytes. That would need computed copies, which triple their tasks' processor time.
+
+**Small blocks.** With 600 partitions, `ExchangeBenchmark.receive` takes 297 ns and 27 bytes a row for a free link, and 592 ns and 22 bytes at `STANDARD`. With 16 it takes 133 and 169 ns. These are the least of 40 passes.
+Coding small blocks more lightly was dropped: `STANDARD` saves a byte in 59 ns, and a full link of 100 Mbit/s takes 80 to carry it.
 
 ## Cores that only seemed idle
 A worker counted only its own tasks. On [260 machines](groups-on-260-machines.md) four workers, their compilers and a tunnel shared one core, so each seemed idle, and took late answers for a slow link.

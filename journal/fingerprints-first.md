@@ -17,7 +17,7 @@ Bits for each row, calculated for 16 and for 600 senders. A row takes 86.
 A receiver of n rows draws fingerprints from 64 n numbers. Each sender sorts its own, so one takes log2(64 e x senders) bits as a difference, through the ordinary page codec.
 The receiver returns the fingerprints that it wants. Their ranks would be 0.4 bits a row shorter, but the sender would have to keep or repeat its sort.
 Senders keep nothing between requests, and a task that is run again starts afresh, so it never mixes selections from two versions of a recomputed output.
-A partial aggregate's state may stand for several rows, and is always fetched.
+A partial aggregate's state may stand for several rows, and is always fetched. So nothing is saved where a few frequent keys let it make states of single rows too.
 
 **A sample decides.** Estimates cannot tell `reused_barcodes` from `lane_performance`, which has the same HAVING and few groups of one row. So the receiver first asks all senders for the least thousand fingerprints,
 which shows every row of those keys. If the saving does not seem to exceed 60%, it downloads as usual, and has lost under 1% of the bytes (`RepeatedKeysTest`).
@@ -33,7 +33,7 @@ In the first of these runs, background jobs also fell from 117 to 23 MB. A secon
 
 **A wrong guess:** that `Arrays.sort` and a binary search would be cheap beside the aggregate that they spare. The job's processor time rose from 2.0 to 3.6 s.
 Senders now use a radix sort and unpack only the keys, and the receiver walks all lists through two bitmaps that fit its cache.
-CPUFIG
+Two jobs at scale 5 then took 2.7 and 3.3 s of the workers' time, against 2.9 and 2.8 s without fingerprints, alternating on a busy machine. That is level within the noise, so free links use them too.
 
 ## Not built
 - **Filters across the exchanges of joins.** The same requests could carry them, and would scale to 600 workers. But a fingerprint takes 12 to 17 bits and these rows 40 to 60, so a join gains only if most rows lack a partner.

@@ -85,6 +85,23 @@ class SplitsTest {
   }
 
   @Test
+  void receiversThatSortAreSplitUntilTheirRowsFitMemory() throws InterruptedException {
+    var tooFewRowsToSplit =
+        new AdaptiveThresholds(
+            5000,
+            WHOLE.replicatedBytes(),
+            WHOLE.workerMemory(),
+            WHOLE.maxExchangePeers(),
+            WHOLE.replanning());
+    run("CREATE TABLE wide AS SELECT k, repeat(v::text, 6000) AS t FROM a", WHOLE);
+    run(
+        "CREATE TABLE ranked AS SELECT t, rank() OVER (PARTITION BY k / 2 ORDER BY k) FROM wide",
+        tooFewRowsToSplit);
+
+    assertThat(mostTasks).hasValueGreaterThanOrEqualTo(2 * SLICES);
+  }
+
+  @Test
   void aSmallOutputGetsNoMoreFiles() throws InterruptedException {
     run("CREATE TABLE few AS SELECT k FROM a JOIN b USING (k) WHERE a.v = 1", SMALL_SPLITS);
     assertThat(mostTasks).hasValue(SLICES);

@@ -96,6 +96,7 @@ The entries also use these terms:
 - [Growing ranges](growing-ranges.md). An oversized slice is cut at quantiles, the older slices stay on their workers, and tables with the same bounds follow.
 - [One encoding for tables, spills and the wire](page-encoding.md). Pages with four levels of effort replace Parquet for stored tables, which take 59% of the bytes.
 - [Scans and writes: removing passes](scans-and-writes.md). One frame for a page, and checks on codes, halve their processor time. The goal was a quarter.
+- [Checking the engine's fast paths](checking-the-fast-paths.md): a page that could not be read, and two faults of widening.
 - [The first file format](file-format.md). Tables were standard Parquet, written and read by our own code, and such files are still read.
 - [The cost of scans](scan-cost.md). Scans reuse their arrays, and do not cache decoded pages.
 - [Compaction](compaction.md). One holder merges at least four runs, so that each at least doubles, and the table keeps its versions.

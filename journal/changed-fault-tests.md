@@ -107,3 +107,12 @@ The first two had a second reader who wrote neither change.
 | `PlanAdaptationDetector` | A read of a round's output, which the job's plan lacks, counts as a leaf. | As strict. It only counts which adaptations were reached, and judges no answer. Such a leaf is below no skipped exchange, so it cannot raise those counts. |
 | `CatalogInterpreterFuzzTest` | It draws another query in place of one with nested data. | **Weaker.** It skipped every query with a `[`, and so also old ones with a regular expression that guards a cast, or with a JSON array. Restored: it now skips only the new forms, and passes. |
 | `SecondLayoutFuzzTest` | DuckDB gets the arrays of an ALTER in its own notation, as it gets those of a COPY. | No seed, limit or assertion changed. It has had no second reader. |
+
+## Slow links and idle connections
+Another model read these, and had written none of the changes.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `SlowLinkTest.aTaskThatIsRunAgainFetchesNothingTwice` (157b36292) | The whole lane is measured at another receiver. | Its limits are the same, but it was **too weak**: it passed with a receiver that threw its partial downloads away, since it did not count the blocks that come with an opening. Now it counts those too, and that bug fails it with 63 blocks against a limit of 51. This mend has had no reader of its own. |
+| `RpcClientConnectionTest`, surplus connections | They close after 24 silences instead of two. | As strict: it follows the new rule, and still pins the moment from both sides. A stalled connection is found by other code, whose test is unchanged. |
+| `SlowLinkTest.aSaturatedLinkCompresses...` (7db56f409) | Its rows have another text. | As strict: it still demands equal rows in fewer bytes on the full link, and the class's other tests keep their rows. |

@@ -5,6 +5,7 @@ import threading
 
 from access import CREDENTIAL, Intruder, Revoked
 from borrowed import S3
+from bounds import Bounds
 from client import PASSWORD, Client
 from crowded import Crowded
 from groups import Computed, Groups, Splits, regroup
@@ -13,6 +14,8 @@ from meaning import Names, Values
 from past import Past
 from pools import Pooled
 from private import Closed, Erased
+from recurring import Patched, Reruns
+from repeated import Dice, Doubles
 from resent import Resent
 from retyped import Types
 from service import Hostile, Placement, Stops, export_swap
@@ -21,6 +24,8 @@ from together import Founded, Heirs, Lent, Moments
 from unique import Claims, Keys
 from workloads import Columns, Days, Export, Heavy, Iceberg, Ledger, Ordered, Orders, Rights, Sequence, Sessions, Slow, Swap, churn, import_batch
 
+MOST_PAIRS = 10
+
 
 class Workloads:
     def __init__(self, shared, lake, only, held_back, faults=()):
@@ -28,7 +33,7 @@ class Workloads:
         self.all = [Orders(), Columns(), Days(), Slow(), Rights(), self.ledger, Swap(), Export(f'file://{lake}', 'folder'), Export(f'file://{lake}', 'file.parquet'), Resent()]
         only_when_named = [Heavy(), Ordered(), Iceberg(), Values(lake), Names(), Pages(), Reuse(), Foreign(lake), Deletes(lake), Revoked(), Intruder(lake),
                            Export('s3://b', 's3-folder'), Export('s3://b', 's3-file.parquet'), Stops(), Placement(), Hostile(), Moments(), Lent(), Heirs(), Founded(),
-                           Types(), Keys(), Claims(), Erased(), Closed(), Crowded(), Groups(), Splits(), Computed(), Pooled(), Past()]
+                           Types(), Keys(), Claims(), Erased(), Closed(), Crowded(), Groups(), Splits(), Computed(), Pooled(), Past(), Patched(), Reruns(), Dice(), Doubles()]
         self.all += [each for each in only_when_named if each.name in (only or [])]
         self.sessions = Sessions(lake) if 'sessions' in (only or []) else None
         self.churns, self.imports = ('churn' in (only or [])), ('imports' in (only or []))
@@ -167,15 +172,22 @@ class Workloads:
         client.insist(lambda: client.read(self.ledger.QUERY, model='ledger', object='restored ledger'), 20)
 
     def read_everything(self, phase, planners=('aware',)):
+        bounds = Bounds(Client(self.shared, 'bounds auditor', 'admin')) if 'naive' in planners else None
         for workload in self.active:
             client = Client(self.shared, f'{phase} reader', getattr(workload, 'reader', 'ann'))
             for sql in workload.queries(client.random) if isinstance(workload, Sequence) else [None]:
-                for planner in planners:
-                    def attempt():
-                        last = workload.read_one(client, sql, planner=planner, phase=phase)
-                        return {} if last.get('code') in getattr(workload, 'absent', []) else last
-                    last = client.insist(attempt, 40)
-                    self.shared.history.add('last read', phase=phase, object=workload.name, sql=sql, code=last.get('code'), message=last.get('message'))
-                    if 'code' in last:
+                for _ in range(MOST_PAIRS):
+                    self._read_last(workload, client, sql, phase, planners)
+                    if not (bounds and bounds.record(workload.name)):
                         break
             client.disconnect()
+
+    def _read_last(self, workload, client, sql, phase, planners):
+        for planner in planners:
+            def attempt():
+                last = workload.read_one(client, sql, planner=planner, phase=phase)
+                return {} if last.get('code') in getattr(workload, 'absent', []) else last
+            last = client.insist(attempt, 40)
+            self.shared.history.add('last read', phase=phase, object=workload.name, sql=sql, code=last.get('code'), message=last.get('message'))
+            if 'code' in last:
+                break

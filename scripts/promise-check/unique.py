@@ -45,9 +45,11 @@ class Claims:
         insert = f'INSERT INTO claims (id, code) VALUES {row}'
         steps = random.choice([keyed(f'k{op}', insert), keyed(f'k{op}', f'{insert} ON CONFLICT DO NOTHING'),
                                keyed(f'k{op}', 'COPY claims (id, code) FROM STDIN', copy='%d\t%d\n' % row), transaction(client, f'k{op}', [step(insert)])])
-        client.write(op, steps, f'k{op}', object=self.name, form='statement', fails='23505', conflicts=True)
+        client.write(op, steps, f'k{op}', object=self.name, form='statement', fails='23505', conflicts=True, row=row)
 
     def read_one(self, client: Client, sql: str | None = None, **options: Any) -> Any:
+        if options or client.random.random() < .2:
+            return client.read('SELECT id, code FROM claims', model='ledger', object=self.name, **options)
         return client.other(self.DUPLICATES, object=self.name, gives=[['0']], promises='P120')
 
     def maintain(self, random: Random) -> str:

@@ -178,6 +178,7 @@ The entries also use these terms:
 - [Power cuts](power-cuts.md). Durability was checked on separate machines whose power cuts drop unsynced writes.
 - [The long runs](long-runs.md). The simulation, the fault tests, the fuzzers and the planted bugs, on the fixed code.
 - [What the fixes cost](cost-of-fixes.md). The night before and after the fixes of bugs, and an upgrade between the two builds.
+- [The audit of the promises of 9b87dbd5](promises-audit.md). Which of them held at that commit, and where its documents promised less.
 - [Where the documents promised less](weaker-promises.md). Each weaker promise is kept, shown to be impossible, or listed as an open bug.
 - [The final audit](final-audit.md). The promises and the changed tests were compared with those from before the fixes, and the documents with the code.
 - [The fault tests that changed for version 6](changed-fault-tests.md). A model that wrote none of them says whether each is as strict as before.

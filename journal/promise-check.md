@@ -1,7 +1,7 @@
 # The promise check
 
 [The check](../scripts/promise-check/README.md) records what clients send and get back while nodes fail under load, and judges the record against
-[the promises of 9b87dbd5](../docs/promises.md). It was written by a model that wrote none of the system. Every run is listed, also those that failed.
+[the promises](../docs/promises.md), which began as [those of 9b87dbd5](promises-audit.md). It was written by a model that wrote none of the system. Every run is listed, also those that failed.
 
 | Commit | Seed | Faults | Requests | Result |
 |---|---|---|---|---|
@@ -290,7 +290,7 @@ One query of this run took 25.6 s to plan. A coordinator was paused for 25.5 s.
 
 ## Groups, takeovers, computed copies and pools
 The check's cluster has 12 cores and idle links, so by itself it had one group and computed no copies. No task was large enough to split, and no fault was aimed at a takeover.
-[P91 to P100](../docs/promises.md#added-with-cluster-version-6) list what is promised of these.
+[P91 to P100](../docs/promises.md#groups-takeovers-copies-and-pools) list what is promised of these.
 
 | Mechanism | Reached by | How a run shows it | Not reached |
 |---|---|---|---|
@@ -350,7 +350,7 @@ The run's disks were started again, and gave all the same figures:
 | Used | As written | 150,207 | 461,981 |
 
 So each job kept its own bound, and the check had compared two snapshots. The verdict was not eased, and this can recur.
-It also shows [W9](../docs/promises.md#where-the-documents-promise-less) in a real job. The early aggregate was expected to halve the rows and merged none, so **`aware` moved 0.7% more than the naive plan of the query as written.**
+It also shows [W9](promises-audit.md#where-the-documents-promise-less) in a real job. The early aggregate was expected to halve the rows and merged none, so **`aware` moved 0.7% more than the naive plan of the query as written.**
 
 ### Slips of the new workloads
 Both were corrected, and those judgements were given again from the same records, where they then held. Both need a second reader.

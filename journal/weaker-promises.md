@@ -1,6 +1,6 @@
 # Where the documents promised less
 
-[The list of promises](../docs/promises.md#where-the-documents-promise-less) names fifteen places where the documents promised less than the brief, or than they once did.
+[The list of promises](promises-audit.md#where-the-documents-promise-less) names fifteen places where the documents promised less than the brief, or than they once did.
 For each, the stronger promise must be **kept**, be shown **impossible**, or be listed as an **open** bug with a script. The same goes for those of
 [the open problems](README.md#open-problems) that break a promise. This audit was made by a model that wrote none of the system. It rests on the entries that it links to,
 on [the promise check](promise-check.md), and on trying what neither settled.

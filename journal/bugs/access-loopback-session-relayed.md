@@ -2,7 +2,7 @@
 
 **Scripts.** `access-loopback-session-relayed`
 
-**Found by.** The author of [the list of promises](../../docs/promises.md#where-the-documents-promise-less), as its weak spot W15.
+**Found by.** The author of [the list of promises](../promises-audit.md#where-the-documents-promise-less), as its weak spot W15.
 
 **How it showed.** A process on a stopped coordinator's port relayed a client's login to another coordinator, and kept the session.
 

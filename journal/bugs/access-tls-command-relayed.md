@@ -2,7 +2,7 @@
 
 **Scripts.** `access-tls-command-relayed`
 
-**Found by.** The author of [the list of promises](../../docs/promises.md#where-the-documents-promise-less), as its weak spot W15.
+**Found by.** The author of [the list of promises](../promises-audit.md#where-the-documents-promise-less), as its weak spot W15.
 
 **How it showed.** A process on a stopped coordinator's port declined TLS to the command, relayed its login over TLS to another coordinator, and created a superuser.
 

@@ -2,7 +2,7 @@
 
 **Scripts.** None; the guarantees listed six cases, where they had once promised that a key always resolves.
 
-**Found by.** The author of [the list of promises](../../docs/promises.md#where-the-documents-promise-less), as its weak spot W4.
+**Found by.** The author of [the list of promises](../promises-audit.md#where-the-documents-promise-less), as its weak spot W4.
 
 | Case | Now | Test |
 |---|---|---|

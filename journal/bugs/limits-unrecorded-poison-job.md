@@ -2,7 +2,7 @@
 
 **Scripts.** None; it was W11 in the list of promises.
 
-**Found by.** The author of [the list of promises](../../docs/promises.md#where-the-documents-promise-less), as its weak spot W11.
+**Found by.** The author of [the list of promises](../promises-audit.md#where-the-documents-promise-less), as its weak spot W11.
 
 **How it showed.** It was among the open problems: a job was recorded only when it began, so the catalog counted no crash, and its client sent it to
 one coordinator after another.

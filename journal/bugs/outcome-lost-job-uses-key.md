@@ -2,7 +2,7 @@
 
 **Scripts.** None.
 
-**Found by.** The author of [the list of promises](../../docs/promises.md#where-the-documents-promise-less), as its weak spot W7.
+**Found by.** The author of [the list of promises](../promises-audit.md#where-the-documents-promise-less), as its weak spot W7.
 
 **How it showed.** W7 of the promises: after its coordinator died, a keyed COPY FROM, query or very long statement failed for good. A keyed job that
 read a temporary table failed if its client left before it had begun.

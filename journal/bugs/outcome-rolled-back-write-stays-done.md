@@ -2,7 +2,7 @@
 
 **Scripts.** `outcome-rolled-back-write-stays-done`
 
-**Found by.** The author of [the list of promises](../../docs/promises.md#where-the-documents-promise-less), as its weak spot W8.
+**Found by.** The author of [the list of promises](../promises-audit.md#where-the-documents-promise-less), as its weak spot W8.
 
 **How it showed.** After BEGIN, INSERT and ROLLBACK the table had no such row, and the INSERT was `done`, like one that had been committed. This is W8 of [the promises](../../docs/promises.md).
 

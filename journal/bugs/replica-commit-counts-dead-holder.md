@@ -2,7 +2,7 @@
 
 **Scripts.** None. It is W3 in the list of promises.
 
-**Found by.** The author of [the list of promises](../../docs/promises.md#where-the-documents-promise-less), as its weak spot W3.
+**Found by.** The author of [the list of promises](../promises-audit.md#where-the-documents-promise-less), as its weak spot W3.
 
 **How it showed.** A worker that died after it had confirmed its replica counted at the commit, for the 6 seconds until it was declared dead.
 

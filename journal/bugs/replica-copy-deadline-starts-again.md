@@ -2,7 +2,7 @@
 
 **Scripts.** None. It is W5 in the list of promises.
 
-**Found by.** The author of [the list of promises](../../docs/promises.md#where-the-documents-promise-less), as its weak spot W5.
+**Found by.** The author of [the list of promises](../promises-audit.md#where-the-documents-promise-less), as its weak spot W5.
 
 **How it showed.** It was read from the code, and the guarantees admitted it. Restarts within each hour could have kept a table at two copies for as
 long as the network was full.

@@ -52,17 +52,23 @@ class Groups(Sequence):
     def maintain(self, random: Random) -> str:
         return random.choice([f'ALTER TABLE {random.choice(self.TABLES)} COMPACT', 'ALTER TABLE ga ADD LAYOUT by_v PARTITIONED BY HASH (v)', 'ALTER TABLE ga REFRESH LAYOUT by_v'])
 
-    def await_settled(self, client: Client) -> None:
-        """Once the faults have ended, the tables of each group come to have one width, and two that were put together join where they lie."""
+    def await_settled(self, client: Client, *regroupings: str) -> None:
+        """Once the faults have ended, the tables of each group come to have one width, and the two that were regrouped join where they lie."""
         seen: dict[str, Any] = {}
 
         def look() -> dict[str, Any]:
             seen['groups'] = dict(client.other(f'SELECT name, colocation_group FROM system.tables WHERE name IN {self.TABLES}').get('rows', []))
             seen['plan'] = [line for line, in client.other(f'EXPLAIN ANALYZE CREATE OR REPLACE TABLE settled AS {self.JOIN}').get('rows', [])]
             return {} if is_settled(seen) else {'code': ''}
-        client.insist(lambda: client.other('ALTER TABLE yard.gb REGROUP WITH ga'))
+        for regrouping in regroupings:
+            client.insist(lambda sql=f'ALTER TABLE {regrouping}': client.other(sql))
         client.insist(look, self.SETTLING_SECONDS)
-        client.history.add('settled', **seen)
+        client.history.add('settled', regroupings=regroupings, **seen)
+
+    def await_two_widths(self, client: Client) -> None:
+        """A new schema's group is the narrowest that lies on all workers."""
+        client.insist(lambda: client.other(f'CREATE SCHEMA IF NOT EXISTS narrow; CREATE TABLE IF NOT EXISTS narrow.t (id bigint) {BY_ID}'))
+        self.await_settled(client, 'ga REGROUP WITH narrow.t', 'yard.gb REGROUP SLICES 24')
 
 
 def is_settled(seen: dict[str, Any]) -> bool:

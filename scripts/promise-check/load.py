@@ -146,10 +146,12 @@ class Workloads:
             sql = "SELECT files, partitions FROM system.tables WHERE name = 'ra' AND files <= 10 * partitions"
             self.shared.history.add('merged', in_time='code' not in client.insist(lambda: {} if client.other(sql).get('rows') else {'code': ''}, 60))
 
-    def record_groups_and_pools(self):
+    def record_groups_and_pools(self, two_widths):
         for workload in self.active:
             if isinstance(workload, Groups):
-                workload.await_settled(Client(self.shared, 'group watcher'))
+                workload.await_settled(Client(self.shared, 'group watcher'), 'yard.gb REGROUP WITH ga')
+                if two_widths:
+                    workload.await_two_widths(Client(self.shared, 'width watcher'))
             if isinstance(workload, Pooled):
                 workload.record_terms(Client(self.shared, 'pool auditor', 'admin'))
 

@@ -1,4 +1,4 @@
-"""Jobs that recur: outputs that are patched, and nights that are run again."""
+"""Jobs that recur: outputs and materialized views that are patched, and nights that are run again."""
 import os
 import re
 import subprocess
@@ -18,15 +18,15 @@ class Patched(Sequence):
     name, engine, keeps_history, read_pause, KEYS = 'patched', 'postgres', True, 5, 110_000
     OUTPUTS = {'pkeys': 'SELECT a.id, count(*) AS n, max(a.v + b.w) AS v FROM pa a LEFT JOIN pb b ON a.id = b.id GROUP BY a.id',
                'pchain': 'SELECT k.id, k.n, k.v + b.w AS v FROM pkeys k JOIN pb b ON k.id = b.id WHERE b.w < 5',
-               'pranks': 'SELECT id, rank() OVER (PARTITION BY id ORDER BY v) AS n, v FROM pa',
                'pdays': "SELECT day, v % 20 AS id, count(DISTINCT id) AS n, max(v) AS v FROM pa WHERE day >= DATE '2026-01-{:02}' GROUP BY 1, 2"}
     setup = [('CREATE TABLE pa (id bigint, day date, v bigint)', BY_ID), ('CREATE TABLE pb (id bigint, w bigint)', BY_ID),
              (f"INSERT INTO pa SELECT nullif(i % {KEYS}, 7), DATE '2026-01-01' + (i / 500)::int, i * 31 % 1000 FROM {series(1, 130_000)}", ''),
              (f'INSERT INTO pb SELECT i * 3, i % 13 FROM {series(1, 30_000)}', ''),
-             *[(f'CREATE TABLE {table} AS {query.format(1)}', '') for table, query in OUTPUTS.items()]]
+             *[(f'CREATE TABLE {table} AS {query.format(1)}', '') for table, query in OUTPUTS.items()],
+             ('CREATE MATERIALIZED VIEW pview AS SELECT id, rank() OVER (PARTITION BY id ORDER BY v) AS n, v FROM pa', '')]
 
     def queries(self, random: Random) -> list[str]:
-        return [f'SELECT id % 101, count(*), sum(id * n), sum(id * v), sum(v) FROM {table} GROUP BY 1' for table in ('pkeys', 'pchain', 'pranks')] + [
+        return [f'SELECT id % 101, count(*), sum(id * n), sum(id * v), sum(v) FROM {table} GROUP BY 1' for table in ('pkeys', 'pchain', 'pview')] + [
             'SELECT day, count(*), sum(id * n), sum(v) FROM pdays GROUP BY day']
 
     def next_changes(self, random: Random) -> list[dict[str, Any]]:
@@ -41,7 +41,9 @@ class Patched(Sequence):
             f'UPDATE pb SET w = (w + 1) % 13 WHERE {some}', f'DELETE FROM pb WHERE {some}', f'DELETE FROM pkeys WHERE {some}'])))
 
     def job(self, random: Random) -> dict[str, Any]:
-        table = random.choice(list(self.OUTPUTS))
+        table = random.choice([*self.OUTPUTS, 'pview'])
+        if table == 'pview':
+            return dict(change('REFRESH MATERIALIZED VIEW pview'))
         query = self.OUTPUTS[table].format(random.randint(1, 4))
         return dict(change(f'CREATE OR REPLACE TABLE {table} AS {query}', [f'DROP TABLE {table}', f'CREATE TABLE {table} AS {query}']))
 

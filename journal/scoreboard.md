@@ -119,6 +119,20 @@ On 8 workers, the processor time of the 80 jobs rose from 35 to 43 s, and the co
 
 By the medians that is **2.48 times the jobs on 0.41 of the bytes,** and 0.43 without `reused_barcodes`. Both miss their goals. Second layouts took 240 MB before and 42 now.
 
+### After tuning the engine and the pages
+These runs have seed 1003, which had not been used for tuning. In each table the builds alternated on one machine, and cbe1aa43 ran first. The rows show all changes between the commits together.
+
+**`night-10`.** No job was wrong or failed. This line does not time DuckDB.
+
+| Build | Jobs an hour | Processor ms for a job | Compilers, % | MB for a job | Exchanges, MB | Copies, MB | The cores' wait for the host, s |
+|---|---|---|---|---|---|---|---|
+| cbe1aa43 | 43,240; 40,350; 41,761 | 2,282; 2,400; 2,397 | 5.6; 7.9; 7.9 | 36.8 | 1,253 | 1,691 | 20; 11; 6 |
+| 5c9fdcf7 | 53,317; 56,232; 47,887 | 1,918; 1,765; 2,017 | 7.1; 17.3; 7.5 | 27.8; 27.9; 27.9 | 1,149; 1,152; 1,150 | 1,077 | 11; 2; 45 |
+
+By the medians that is **1.28 times the jobs, on 0.80 of the processor time and 0.76 of the bytes.** The goals are three times, a third and a third. The kernel carried 1,930 to 1,938 MB, against 2,824 to 2,829.
+The jobs' p99 was 2.21, 2.18 and 2.38 s, against 2.38, 2.60 and 2.68 s. Without the compilers, the 80 jobs took 143, 117 and 149 processor seconds, against 172, 177 and 177:
+the run in which the compilers worked most needed a fifth less for the rest. That was not traced. Nor was it traced why cbe1aa43's third line took 277 s instead of about 100; its timed jobs were no slower.
+
 ## How far to trust them
 - **Rates follow the host.** The machine's cores waited for the host's for 500 to 1,400 processor seconds in each run of `night-10`, and for over 200 in
   the first two of `night-1`. Those rates are too low: the third run of `night-1`, which hardly waited, was 19% faster than the first. The nights' processor time

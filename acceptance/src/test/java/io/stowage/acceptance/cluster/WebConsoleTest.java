@@ -89,7 +89,7 @@ final class WebConsoleTest {
         ALTER TABLE scans ADD LAYOUT by_depot PARTITIONED BY HASH (depot, shipment)""");
     for (int run = 0; run < 8; run++) {
       CLUSTER.execute(
-          "CREATE OR REPLACE TABLE ranks AS SELECT id, rank() OVER (PARTITION BY customer ORDER BY weight) AS r FROM shipments");
+          "SET incremental = off; CREATE OR REPLACE TABLE ranks AS SELECT id, rank() OVER (PARTITION BY customer ORDER BY weight) AS r FROM shipments");
     }
     CLUSTER.execute(
         "CREATE TABLE \"%s\" AS SELECT '%s' AS t".formatted(HOSTILE_NAME, HOSTILE_TEXT));

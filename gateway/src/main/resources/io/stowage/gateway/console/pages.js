@@ -147,7 +147,7 @@ async function jobs(chosen, act, before) {
 }
 
 const NO_PLAN = 'There is no plan to show. A job has one once it runs a query, and its coordinator must be up to show it. '
-  + 'It is shown to the job\'s user and to superusers.';
+  + 'It is shown to the job\'s user and to superusers. A job that kept all the rows of its last run has run no query.';
 
 function planTiles(job, plan) {
   const notes = plan.operators.flatMap((operator) => operator.notes);

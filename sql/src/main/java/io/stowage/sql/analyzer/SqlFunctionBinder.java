@@ -389,13 +389,22 @@ public final class SqlFunctionBinder {
   private Optional<BoundExpression> defaultOf(FunctionDeclaration.Parameter parameter) {
     return parameter
         .byDefault()
-        .map(
-            sql ->
-                within(
-                    () ->
-                        TypeCoercion.cast(
-                            new ExpressionBinder(context, NameScope.outermost()).bind(sql.tree()),
-                            parameter.type())));
+        .map(sql -> within(() -> TypeCoercion.cast(bindDefault(sql.tree()), parameter.type())));
+  }
+
+  private BoundExpression bindDefault(ExpressionSyntax value) {
+    try {
+      return new ExpressionBinder(context, NameScope.outermost()).bind(value);
+    } catch (SqlTextException e) {
+      throw e.state() == SqlState.UNDEFINED_FUNCTION
+          ? declared
+              .name()
+              .getLast()
+              .error(
+                  e.state(),
+                  e.getMessage() + "; a parameter's DEFAULT can use only built-in functions")
+          : e;
+    }
   }
 
   /** A parameter goes by its name, alone or after the function's, and by its number. */

@@ -15,6 +15,7 @@ All were reasoned, and none was timed.
 | Do files keep their ids? | Yes | Erasure compares attempts with versions. So the new cluster must never have written a file, and its sequence forgets its gaps and jumps past the old one's. |
 
 A copy is a named pin. A second copy to the same folder takes the name, which frees the pin of one that died and stops one that still runs, so no lock in the store is needed.
+The member that pins it also names it, before it sends the image. At first the command did that afterwards, so one that died in between left a pin that no later copy freed. A leader that falls between the two commands still leaves one, which `catalog release` frees.
 `--keep` deletes only files that were listed before its pin was taken. Two *clusters* that prune one folder are not kept apart.
 
 ## What is left

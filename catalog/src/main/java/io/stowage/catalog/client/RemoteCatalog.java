@@ -145,6 +145,18 @@ public final class RemoteCatalog implements Catalog {
 
   /** Likewise. A backup with a name takes the place of none but its namesake. */
   public boolean backUp(Path file, Optional<String> name) {
+    return save(file, name, BackupPosition.getDefaultInstance());
+  }
+
+  /**
+   * Likewise, but it takes its namesake's place as it starts. So if it breaks off, the next one of
+   * that name frees its files.
+   */
+  public boolean backUpInPlaceOf(Path file, String name) {
+    return save(file, Optional.of(name), BackupPosition.newBuilder().setName(name).build());
+  }
+
+  private boolean save(Path file, Optional<String> name, BackupPosition start) {
     boolean pinned;
     AtomicLong backup = new AtomicLong();
     Path draft = file.resolveSibling(file.getFileName() + ".part");
@@ -156,7 +168,7 @@ public final class RemoteCatalog implements Catalog {
           SqlState.CONNECTION_FAILURE,
           (member, _) -> {
             backup.set(ThreadLocalRandom.current().nextLong());
-            return download(member, backup.get(), draft);
+            return download(member, start.toBuilder().setBackup(backup.get()), draft);
           });
       CatalogImageFile.verify(draft);
       DurableFileOperations.move(draft, file);
@@ -215,9 +227,8 @@ public final class RemoteCatalog implements Catalog {
         : new CatalogMember(heard.getName(), heard.getMachine(), address, state, release);
   }
 
-  private CatalogReply download(NodeAddress member, long backup, Path file) {
+  private CatalogReply download(NodeAddress member, BackupPosition.Builder position, Path file) {
     try (OutputStream out = Files.newOutputStream(OwnerOnlyFiles.newFile(file))) {
-      var position = BackupPosition.newBuilder().setBackup(backup);
       while (true) {
         CatalogReply stretch =
             peer(member).call(CatalogRpcMethods.BACKUP, position.build(), BACKUP_DEADLINE);

@@ -11,6 +11,7 @@ import io.stowage.catalog.request.CatalogRead;
 import io.stowage.catalog.request.CatalogRequest;
 import io.stowage.catalog.request.LargeRequestGate;
 import io.stowage.catalog.request.MembershipCatalogCommand;
+import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.catalog.schema.CatalogMemoryLimit;
 import io.stowage.catalog.state.CatalogImage;
 import io.stowage.catalog.state.CatalogState;
@@ -256,7 +257,7 @@ final class CatalogClientService {
     try {
       if (position.getOffset() == 0) {
         Optional<CatalogImage> image =
-            runningMember.get().flatMap(member -> imageFor(position.getBackup(), member.replica()));
+            runningMember.get().flatMap(member -> imageFor(position, member.replica()));
         if (image.isEmpty()) {
           return declined();
         }
@@ -272,11 +273,23 @@ final class CatalogClientService {
     }
   }
 
-  private Optional<CatalogImage> imageFor(long backup, RaftReplica replica) {
+  private Optional<CatalogImage> imageFor(BackupPosition start, RaftReplica replica) {
     return replica
         .currentState()
         .filter(state -> !state.isTrusted() || isMigrated(replica))
-        .flatMap(state -> state.backUp(backup, pin -> answer(replica, pin)));
+        .flatMap(
+            state ->
+                state.backUp(
+                    start.getBackup(),
+                    pin -> {
+                      if (answer(replica, pin).isPresent() && start.hasName()) {
+                        var _ =
+                            answer(
+                                replica,
+                                new ReplicaCatalogCommand.NameBackup(
+                                    start.getBackup(), start.getName(), true));
+                      }
+                    }));
   }
 
   private CatalogReply declined() {

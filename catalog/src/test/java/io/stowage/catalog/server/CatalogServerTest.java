@@ -482,6 +482,25 @@ class CatalogServerTest {
     }
   }
 
+  @Test
+  void aCopyThatBreaksOffOncePinnedIsFreedByTheNextToItsUrl() throws IOException {
+    try (InProcessCatalogGroup group = new InProcessCatalogGroup(root, 1).found()) {
+      CatalogTestDriver s = new CatalogTestDriver(group.catalog, 2);
+      FileId replaced = s.write("t", w(0), w(1));
+      // The image arrives, but cannot be moved there.
+      Files.createDirectories(root.resolve("taken/folder"));
+      assertThatThrownBy(() -> group.catalog.backUpInPlaceOf(root.resolve("taken"), "s3://b"))
+          .hasMessageContaining("cannot write the backup");
+      s.write("t", w(0), w(1));
+      var question = new CatalogQuery.FindGarbage(w(0), 0, List.of(replaced));
+      assertThat(CatalogTestDriver.withoutHistory(group.catalog).call(question).dead()).isEmpty();
+
+      group.catalog.backUpInPlaceOf(root.resolve("backup"), "s3://b");
+      assertThat(CatalogTestDriver.withoutHistory(group.catalog).call(question).dead())
+          .containsExactly(replaced);
+    }
+  }
+
   private static List<String> names(InProcessCatalogGroup group) {
     return group.catalog.allTables().map(summary -> summary.table().name()).toList();
   }

@@ -54,7 +54,7 @@ public record ClusterBackup(
 
     try (ScratchFile image = ScratchFile.create()) {
       Instant takenAt = Instant.now();
-      catalog.backUp(image.path(), Optional.of(folder.location().url()));
+      catalog.backUpInPlaceOf(image.path(), folder.location().url());
       var cluster = new BackedUpCluster(CatalogImageFile.read(image.path()));
       long pin = cluster.pin().orElseThrow();
       try (Closeable _ = () -> confirm(pin, false)) {

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** Runs 38 seeds of the simulation. {@code scripts/simulate} runs thousands. */
+/** Runs 42 seeds of the simulation. {@code scripts/simulate} runs thousands. */
 class SimulationTest {
   private static final List<SimulationResult> VERDICTS =
       LongStream.range(0, 30).mapToObj(seed -> SimulationRunner.run(seed, false)).toList();
@@ -24,6 +24,11 @@ class SimulationTest {
     results.forEach(SimulationTest::assertPassed);
     assertThat(results)
         .anyMatch(result -> result.counts().containsKey("copy computed during faults"));
+  }
+
+  @Test
+  void promisesAreKeptWhileTablesKeepTheirHistory() {
+    LongStream.range(200, 204).forEach(seed -> assertPassed(SimulationRunner.run(seed, false)));
   }
 
   private static void assertPassed(SimulationResult result) {

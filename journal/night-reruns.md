@@ -27,6 +27,9 @@ Nothing records that a rerun is under way. A job whose last success is older tha
 ## Plans
 A plan takes a few kilobytes, and the catalog has 144 MB for 500,000 jobs. So plans go to their coordinator's disk, 256 jobs to a file, which needs no index. They are not synced or copied: a plan is not worth a job's time.
 
+Planning takes some constants from rows, such as the least and greatest key of a join's other side, and erasure does not reach these files. A constant does not know where it came from, so the disk gets `?` for all of them; the job's SQL still has the user's own.
+That describes each plan twice, in the background, at a cost that was not measured. Describing it once would have taken the constants from the console's recent plans too.
+
 ## What a second reader found
 Each of 25 small nights was run, had its source corrected and was run again. It had to end as a first run on the corrected source does, or stay as it was and say `stale`. Five did neither. The last two rows came from reading the code.
 

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
@@ -22,9 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the plans of a coordinator's latest jobs, as compressed JSON, within a limit in bytes, and
- * passes them on to any {@link PlanArchive}. A job only hands its plan over. Writing the JSON is
- * left to {@link #compressPending}, so it delays no job. If jobs end faster than that keeps up, the
- * oldest pending plans are dropped.
+ * passes them on to any {@link PlanArchive}, without their constants. A job only hands its plan
+ * over. Writing the JSON is left to {@link #compressPending}, so it delays no job. If jobs end
+ * faster than that keeps up, the oldest pending plans are dropped.
  */
 final class RecentPlanStore {
   /** A plan with more operators takes too long to describe, and is too large to look at. */
@@ -77,7 +78,10 @@ final class RecentPlanStore {
         next = oldestPending()) {
       long job = next.getKey();
       Optional<byte[]> json = jsonOf(next.getValue()).map(RecentPlanStore::deflate);
-      json.ifPresent(plan -> archive.ifPresent(it -> it.add(job, plan)));
+      if (json.isPresent() && archive.isPresent()) {
+        jsonOf(next.getValue(), PlanReport::jsonWithoutValues)
+            .ifPresent(plan -> archive.get().add(job, deflate(plan)));
+      }
       store(job, json);
     }
   }
@@ -88,10 +92,14 @@ final class RecentPlanStore {
 
   /** Empty for a plan that is too large. */
   static Optional<String> jsonOf(PlanReport plan) {
+    return jsonOf(plan, PlanReport::json);
+  }
+
+  private static Optional<String> jsonOf(PlanReport plan, Function<PlanReport, String> writer) {
     try {
       return Optional.of(plan)
           .filter(it -> it.operators() <= MOST_OPERATORS)
-          .map(PlanReport::json)
+          .map(writer)
           .filter(json -> json.length() <= MOST_JSON_CHARS);
     } catch (RuntimeException | StackOverflowError e) {
       System.getLogger(RecentPlanStore.class.getName())

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.progress;
 
+import io.stowage.model.notation.PlanPrinter;
 import io.stowage.model.plan.JobPlan;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.stage.TaskCounters;
@@ -64,7 +65,18 @@ public final class PlanReport {
   }
 
   public String json() {
-    return new PlanJsonWriter(plan, explanation(), actuals).write(transformations(), totals);
+    return json(explanation());
+  }
+
+  private String json(PlanExplanation explanation) {
+    return new PlanJsonWriter(plan, explanation, actuals).write(transformations(), totals);
+  }
+
+  /** For a place that the erasure of rows does not reach. */
+  public String jsonWithoutValues() {
+    return json(
+        new PlanExplanation(
+            plan, firstPlan.map(CheckedPlan::query), tables, PlanPrinter.withoutValues(plan)));
   }
 
   private PlanExplanation explanation() {

@@ -4,13 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.coordinator.progress.PlanProgress;
 import io.stowage.coordinator.progress.PlanReport;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.FunctionCall;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.plan.Filter;
+import io.stowage.model.plan.GenerateSeries;
 import io.stowage.model.plan.JobPlan;
+import io.stowage.model.plan.PhysicalOperator;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.Values;
 import io.stowage.model.property.DeliveredProperties;
 import io.stowage.model.property.Distribution;
 import io.stowage.model.table.TableLookup;
 import io.stowage.model.type.DataSize;
+import io.stowage.model.type.DataType;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,18 +32,23 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class RecentPlanStoreTest {
-  private static final PlanReport PLAN =
-      new PlanProgress(
-              new JobPlan(
-                  new LinkedHashMap<>(),
-                  new PhysicalPlan(
-                      new Values(List.of(), List.of()),
-                      List.of(),
-                      new DeliveredProperties(new Distribution.Single(), List.of()),
-                      DataSize.ZERO)),
-              TableLookup.of(List.of()),
-              _ -> {})
-          .report();
+  private static final PlanReport PLAN = reportOf(new Values(List.of(), List.of()));
+
+  private static PhysicalPlan node(PhysicalOperator operator, PhysicalPlan... inputs) {
+    return new PhysicalPlan(
+        operator,
+        List.of(inputs),
+        new DeliveredProperties(new Distribution.Single(), List.of()),
+        DataSize.ZERO);
+  }
+
+  private static PlanReport reportOf(PhysicalOperator root, PhysicalPlan... inputs) {
+    return new PlanProgress(
+            new JobPlan(new LinkedHashMap<>(), node(root, inputs)),
+            TableLookup.of(List.of()),
+            _ -> {})
+        .report();
+  }
 
   private final RecentPlanStore store = new RecentPlanStore(10_000, Optional.empty());
 
@@ -60,6 +73,24 @@ class RecentPlanStoreTest {
 
     assertThat(store.jobs()).hasSize(64);
     assertThat(store.json(1000)).hasValue(PLAN.json());
+  }
+
+  @Test
+  void constantsStayOffTheDiskSinceTheyMayComeFromRows(@TempDir Path folder) {
+    Column k = new Column(1, "k", DataType.BIGINT);
+    var first = new RecentPlanStore(10_000, Optional.of(new PlanArchive(folder)));
+    first.add(
+        1,
+        reportOf(
+            new Filter(FunctionCall.predicate(ScalarFunction.LESS, k, Literal.bigint(987654))),
+            node(new GenerateSeries(k, 456789, 1, 5))));
+    first.compressPending(() -> true);
+
+    assertThat(first.json(1).orElseThrow()).contains("k < 987654", "from 456789");
+    var restarted = new RecentPlanStore(10_000, Optional.of(new PlanArchive(folder)));
+    assertThat(restarted.json(1).orElseThrow())
+        .contains("k < ?")
+        .doesNotContain("987654", "456789");
   }
 
   @Test

@@ -50,9 +50,11 @@ final class ExpressionPrinter {
           Map.entry(ScalarFunction.MODULO, new Infix("%", Precedence.PRODUCT)));
 
   private final ColumnDisplayNames names;
+  private final boolean showsValues;
 
-  ExpressionPrinter(ColumnDisplayNames names) {
+  ExpressionPrinter(ColumnDisplayNames names, boolean showsValues) {
     this.names = names;
+    this.showsValues = showsValues;
   }
 
   String of(Expr expr) {
@@ -82,9 +84,12 @@ final class ExpressionPrinter {
     return constant.name().toLowerCase(Locale.ROOT);
   }
 
-  private static String literal(Literal literal) {
+  private String literal(Literal literal) {
     if (literal.value() instanceof Value.Null) {
       return "NULL";
+    }
+    if (!showsValues) {
+      return "?";
     }
     DataType type = literal.type();
     return switch (type.kind()) {

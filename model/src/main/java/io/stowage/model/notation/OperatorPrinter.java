@@ -73,7 +73,12 @@ final class OperatorPrinter {
           "MaterializedScan $" + scan.outputId() + columns(scan.columns());
       case Values values -> "Values" + columns(values.columns()) + " rows " + values.rows().size();
       case GenerateSeries(Column column, long first, long step, long count) ->
-          "Series [%s] from %d step %d rows %d".formatted(exprs.of(column), first, step, count);
+          "Series [%s] from %s step %s rows %d"
+              .formatted(
+                  exprs.of(column),
+                  exprs.of(Literal.bigint(first)),
+                  exprs.of(Literal.bigint(step)),
+                  count);
       case Filter filter -> "Filter " + exprs.of(filter.condition());
       case Project project -> "Project" + brackets(project.assignments(), this::assignment);
       case RecursiveRows rows ->

@@ -27,7 +27,11 @@ public final class PlanPrinter {
   private final OperatorPrinter operators;
 
   private PlanPrinter(Stream<? extends Operator> operators) {
-    this.exprs = new ExpressionPrinter(new ColumnDisplayNames(operators));
+    this(operators, /* showsValues= */ true);
+  }
+
+  private PlanPrinter(Stream<? extends Operator> operators, boolean showsValues) {
+    this.exprs = new ExpressionPrinter(new ColumnDisplayNames(operators), showsValues);
     this.properties = new PropertyPrinter(exprs);
     this.operators = new OperatorPrinter(exprs, properties);
   }
@@ -38,6 +42,11 @@ public final class PlanPrinter {
 
   public static PlanPrinter of(JobPlan plan) {
     return new PlanPrinter(plan.nodes().map(PhysicalPlan::operator));
+  }
+
+  /** Prints {@code ?} for each constant, since planning takes some of them from rows. */
+  public static PlanPrinter withoutValues(JobPlan plan) {
+    return new PlanPrinter(plan.nodes().map(PhysicalPlan::operator), /* showsValues= */ false);
   }
 
   /**

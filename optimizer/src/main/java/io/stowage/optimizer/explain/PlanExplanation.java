@@ -48,8 +48,13 @@ public final class PlanExplanation {
 
   /** Given the query that the plan was made from, it also suggests stored joins. */
   public PlanExplanation(JobPlan plan, Optional<LogicalQuery> query, TableLookup tables) {
+    this(plan, query, tables, PlanPrinter.of(plan));
+  }
+
+  public PlanExplanation(
+      JobPlan plan, Optional<LogicalQuery> query, TableLookup tables, PlanPrinter printer) {
     this.plan = plan;
-    this.printer = PlanPrinter.of(plan);
+    this.printer = printer;
     this.origins = new PropertyOriginTracer(plan, tables, printer);
     plan.nodes().forEach(this::explainInputs);
     plan.nodes()

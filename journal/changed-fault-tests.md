@@ -106,7 +106,7 @@ The first two had a second reader who wrote neither change.
 |---|---|---|
 | `PlanAdaptationDetector` | A read of a round's output, which the job's plan lacks, counts as a leaf. | As strict. It only counts which adaptations were reached, and judges no answer. Such a leaf is below no skipped exchange, so it cannot raise those counts. |
 | `CatalogInterpreterFuzzTest` | It draws another query in place of one with nested data. | **Weaker.** It skipped every query with a `[`, and so also old ones with a regular expression that guards a cast, or with a JSON array. Restored: it now skips only the new forms, and passes. |
-| `SecondLayoutFuzzTest` | DuckDB gets the arrays of an ALTER in its own notation, as it gets those of a COPY. | No seed, limit or assertion changed. It has had no second reader. |
+| `SecondLayoutFuzzTest` | DuckDB gets the arrays of an ALTER in its own notation, as it gets those of a COPY. | No seed, limit or assertion changed. As strict, by a later reader: only arrays have braces among the values, and the rows are compared as before. |
 
 ## Slow links and idle connections
 Another model read these, and had written none of the changes.
@@ -116,3 +116,19 @@ Another model read these, and had written none of the changes.
 | `SlowLinkTest.aTaskThatIsRunAgainFetchesNothingTwice` (157b36292) | The whole lane is measured at another receiver. | Its limits are the same, but it was **too weak**: it passed with a receiver that threw its partial downloads away, since it did not count the blocks that come with an opening. Now it counts those too, and that bug fails it with 63 blocks against a limit of 51. This mend has had no reader of its own. |
 | `RpcClientConnectionTest`, surplus connections | They close after 24 silences instead of two. | As strict: it follows the new rule, and still pins the moment from both sides. A stalled connection is found by other code, whose test is unchanged. |
 | `SlowLinkTest.aSaturatedLinkCompresses...` (7db56f409) | Its rows have another text. | As strict: it still demands equal rows in fewer bytes on the full link, and the class's other tests keep their rows. |
+
+## The readers' own mends, and reused outputs
+Another model read these, and had written none of the changes. It judged by reading, and planted no bugs.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `SlowLinkTest.aSaturatedLinkCompresses...` (7db56f409) | Other rows | As strict. Both links carry the same stage, and equal sizes still fail. |
+| `SlowLinkTest` (eec8a9d1b) | It counts an opening's blocks. | Stricter. The lane and the repeats are counted alike, against the same limit. |
+| `TaskOutputBufferTest`, the damaged block | Its exchange is for an aggregate. | As strict. It still requires a packed block, and makes the same flips and cuts. |
+| `RowPageTest` | Under 5 bytes a row, where it had 8 | Stricter. The lower bound stood for one word a row, which is now asserted itself. |
+| `TransferSchedulerTest.aLinkIsFastFrom...` | Deleted | Nothing is lost: the states that it tested are gone. |
+| `SimulatedCatalogGroup` | It evicts history at once. | As strict as before there was history. But the build ran **none of the seeds that keep it**, which start at 200. `SimulationTest` now adds four. |
+| `bench faults` | Contended tables keep no history. | As strict for those, since a retention of 0 outlasts CREATE OR REPLACE (tried). Still **weaker** for the night's outputs and the swapped table, which are made later. Nor is it checked at the start that the retention was set. |
+| `external-slow-planning-refuses-import` | A column that only one file has | As strict. That file is the last but one, which is in neither listing's sample, and the control shows that a timed query misses it. |
+| `CatalogInterpreterFuzzTest` (eb3bde03e) | A narrower skip | As strict. The earlier generator has none of the skipped words, and each skipped query is replaced. |
+| `FailoverConnection`, `CoordinatorConnectionPool` | `incremental = off` | As strict: jobs run whole, as they did, and only an unknown setting is excused. So `bench faults` **says nothing of patches**. |

@@ -79,7 +79,8 @@ public record CatalogTransaction(
               name,
               objects.stateOf(committed).filter(_ -> !belongsToReplacedUser(committed)),
               versionOf(name).map(version -> new Draft.Origin(name, version, Optional.empty())),
-              Optional.empty());
+              Optional.empty(),
+              false);
       workspace.put(objects.tracking().begin(draft, objects));
     }
     return privateNameOf(name);
@@ -171,14 +172,22 @@ public record CatalogTransaction(
                     && table.orElseThrow().declaredKeys().isEmpty()
                 ? draft.origin().map(origin -> origin.plus(rows))
                 : Optional.empty()));
+    if (change.isPatch()) {
+      workspace.put(draftOf(name).withPatched(true));
+    }
   }
 
   void noteDrop(String name) {
-    workspace.put(draftOf(name).withOrigin(Optional.empty()).withAncestor(Optional.empty()));
+    workspace.put(
+        draftOf(name)
+            .withOrigin(Optional.empty())
+            .withAncestor(Optional.empty())
+            .withPatched(false));
   }
 
   void noteRename(String from, String to) {
-    workspace.put(draftOf(to).withOrigin(draftOf(from).origin()));
+    workspace.put(
+        draftOf(to).withOrigin(draftOf(from).origin()).withPatched(draftOf(from).patched()));
     noteDrop(from);
   }
 
@@ -261,12 +270,17 @@ public record CatalogTransaction(
     return workspace.number;
   }
 
-  /** The files that the transaction's tables have, and that no other table has. */
+  /** The files that only the transaction's tables have, and those that its patches have kept. */
   Stream<DataFile> writtenFiles() {
     TableMetadataStore tables = objects.tables();
     return names().stream()
-        .flatMap(name -> tables.filesWrittenAfter(privateKeyOf(name), workspace.number))
-        .filter(file -> tables.tablesOf(file.id()).allMatch(this::isOwnKey));
+        .flatMap(
+            name ->
+                draftOf(name).patched()
+                    ? tables.filesWrittenAfter(privateKeyOf(name), 0)
+                    : tables
+                        .filesWrittenAfter(privateKeyOf(name), workspace.number)
+                        .filter(file -> tables.tablesOf(file.id()).allMatch(this::isOwnKey)));
   }
 
   private boolean hasLostRights(String name) {

@@ -14,12 +14,14 @@ import java.util.Optional;
  * @param origin present while the copy is a published table with, at most, rows appended. Such a
  *     copy can be made again from a later version of that table, so other writers do not conflict.
  * @param ancestor present only in logs of cluster version 5
+ * @param patched whether a patch has kept old files in the copy, as a part of its own output
  */
 public record Draft(
     String name,
     Optional<ObjectState> replaced,
     Optional<Origin> origin,
-    Optional<Ancestor> ancestor) {
+    Optional<Ancestor> ancestor,
+    boolean patched) {
   /**
    * The table that a copy was made from. It has another name if the transaction renamed it.
    *
@@ -47,14 +49,18 @@ public record Draft(
   }
 
   Draft withOrigin(Optional<Origin> other) {
-    return new Draft(name, replaced, other, ancestor);
+    return new Draft(name, replaced, other, ancestor, patched);
   }
 
   public Draft withAncestor(Optional<Ancestor> other) {
-    return new Draft(name, replaced, origin, other);
+    return new Draft(name, replaced, origin, other, patched);
   }
 
   Draft withReplaced(Optional<ObjectState> other) {
-    return new Draft(name, other, origin, ancestor);
+    return new Draft(name, other, origin, ancestor, patched);
+  }
+
+  Draft withPatched(boolean other) {
+    return new Draft(name, replaced, origin, ancestor, other);
   }
 }

@@ -40,7 +40,7 @@ public record TransactionCommitter(Namespace names) {
   }
 
   /**
-   * The different holders of the files that only the transaction has, all of which must be safe
+   * The different holders of the files that the transaction has written, all of which must be safe
    * before it is published.
    */
   public List<List<WorkerId>> writtenHolders() {

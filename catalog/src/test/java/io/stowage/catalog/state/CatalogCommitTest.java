@@ -19,10 +19,13 @@ import io.stowage.catalog.reply.CommitReply;
 import io.stowage.catalog.reply.PartitionSummary;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.JobCatalogCommand;
+import io.stowage.catalog.request.WorkspaceCommand;
 import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.layout.RoutingPoint;
 import io.stowage.model.layout.Scheme;
+import io.stowage.model.schema.SchemaCommand;
+import io.stowage.model.schema.SessionScope;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FieldStatistics;
 import io.stowage.model.table.Recipe;
@@ -58,8 +61,7 @@ class CatalogCommitTest {
     assertThat(catalog.allTables()).isEmpty();
   }
 
-  @Test
-  void aPatchNeedsTwoCopiesOfTheFilesThatItKeeps() {
+  private TableChange.ChangeRows patchThatKeepsAllOfANewTable() {
     Optional<Recipe> recipe =
         Optional.of(new Recipe("plan", List.of(-1L), List.of(new Recipe.Input(1, 2))));
     CatalogTestDriver.RunningJob job = s.start("t");
@@ -71,10 +73,29 @@ class CatalogCommitTest {
     var nothing =
         new TableChange.Append(
             table.layoutVersion(), table.layout(), List.of(), statistics(0, 9), List.of());
-    var patch =
-        new TableChange.ChangeRows(nothing, List.of(), List.of(), List.of(), List.of(), recipe);
+    return new TableChange.ChangeRows(nothing, List.of(), List.of(), List.of(), List.of(), recipe);
+  }
+
+  @Test
+  void aTransactionNeedsTwoCopiesOfTheFilesThatItsPatchKept() {
+    TableChange.ChangeRows patch = patchThatKeepsAllOfANewTable();
+    long transaction = catalog.call(new WorkspaceCommand.OpenWorkspace("own", s.coordinator));
+    s.scope = Optional.of(new SessionScope(0, transaction));
     assertThat(s.commit(s.start("t", "t"), patch)).isInstanceOf(CommitReply.Published.class);
-    assertThat(s.table("t").recipe()).isEqualTo(recipe);
+    assertThat(s.commit(s.start("t"), patch.added())).isInstanceOf(CommitReply.Published.class);
+    s.kill(w(0));
+    var commit =
+        new JobCatalogCommand.RunSchemaCommand(
+            s.submission("COMMIT", Optional.empty()), new SchemaCommand.CommitTransaction());
+
+    assertThatThrownBy(() -> catalog.call(commit)).hasMessageContaining("two live machines");
+  }
+
+  @Test
+  void aPatchNeedsTwoCopiesOfTheFilesThatItKeeps() {
+    TableChange.ChangeRows patch = patchThatKeepsAllOfANewTable();
+    assertThat(s.commit(s.start("t", "t"), patch)).isInstanceOf(CommitReply.Published.class);
+    assertThat(s.table("t").recipe()).isEqualTo(patch.recipe());
     assertThat(s.table("t").wasPatched()).isTrue();
 
     CatalogTestDriver.RunningJob late = s.start("t", "t");

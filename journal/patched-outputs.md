@@ -49,3 +49,12 @@ so trust the bytes more than the times. All outputs had the checksums of full ru
 `scripts/fuzz-patches` compared 34,080 outputs with their queries (seeds 100 to 249 and 1000 to 1559), and none differed. In 8,263 of them, rows were scanned and others kept.
 
 Not measured: 30 nights, a moving window, 128 workers, and what the fingerprint adds to a job that never recurs.
+
+## What a second reading found
+Aimed cases gave no wrong row: 22 shapes of query under moving bounds across a change of the clocks, nine queries on keys that are equal but not identical, and cloned, swapped and altered inputs. Two promises were broken.
+- **Promise 2.** COMMIT checked only the files that its transaction had written, so it published a patch whose kept files were down to one copy. The transaction now remembers which tables it has patched.
+  Asking the table's recipe would have needed no new state, but a later statement of the same transaction can end that.
+- **Promise 4.** A patch counts its row ids in its own `naive_bytes`, which hides any excess. Against real naive runs, a UNION ALL with one grouped branch shuffled 55,116 bytes for 0, so now every branch must pass a join, a grouping or a window.
+  A patch that was given up had already exchanged its ids, and shuffled 1,116,900 bytes for 600,000. It is now given up when they have been counted. The price is that the compaction which it would cause is estimated.
+- **Still open.** A join can return more rows than it reads, and changed days are collected before a scan's other filters. A proof needs a lower bound on the naive bytes of the keys that the patch does not read. Refusing all joins would
+  keep only the first from happening, and would lose the gain of every patched join. The way out is probably to write deletion vectors in the tasks that scan the files, and to send each task's days straight to the coordinator, so that neither is exchanged.

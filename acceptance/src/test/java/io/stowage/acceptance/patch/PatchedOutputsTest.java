@@ -243,6 +243,40 @@ class PatchedOutputsTest {
     assertRowsOf(query);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 3", "120000, 300"})
+  void rowIdsDoNotOutweighTheNaivePlan(int groupedRows, int changedDays) {
+    String query =
+        "SELECT at::date AS day, k FROM facts UNION ALL SELECT at::date, count(*) FROM facts WHERE k < %d GROUP BY 1"
+            .formatted(groupedRows + 300);
+    run(
+        "SET incremental = on",
+        "INSERT INTO facts SELECT i, DATE '2024-01-01' + i % 300, 0 FROM generate_series(1, 120000) g(i)");
+    create(query);
+    run("DELETE FROM facts WHERE k > 120000 - " + changedDays);
+    long shuffled = create(query).counters().shuffledBytes();
+    run("SET planner = naive");
+    assertThat(shuffled).isLessThanOrEqualTo(create(query).counters().shuffledBytes());
+  }
+
+  @Test
+  void aPatchIsGivenUpBeforeItsRowIdsMove() {
+    String query =
+        "SELECT day, count(*) OVER (PARTITION BY day) FROM (SELECT at::date AS day FROM facts) x";
+    run(
+        "SET incremental = on",
+        "INSERT INTO facts SELECT i, DATE '2024-01-01' + i % 300, 0 FROM generate_series(1, 120000) g(i)");
+    create(query);
+    run("DELETE FROM facts WHERE k < 300");
+    assertThat(answer("EXPLAIN CREATE OR REPLACE TABLE result AS " + query).getLast())
+        .contains(PATCHED);
+    long shuffled = create(query).counters().shuffledBytes();
+    run("SET incremental = off");
+    long changedDaysBytes = 400 * 5;
+    assertThat(shuffled)
+        .isLessThanOrEqualTo(create(query).counters().shuffledBytes() + changedDaysBytes);
+  }
+
   @Test
   void aRefreshIsPatchedAndKeepsItsLayoutAndKeys() {
     run(
@@ -276,6 +310,10 @@ class PatchedOutputsTest {
         "UNDROP TABLE hers",
         "REFRESH MATERIALIZED VIEW hers");
     assertThat(answer("TABLE hers")).containsExactly("'ann'|100");
+    run("REVOKE SELECT ON facts FROM ann");
+    assertThat(cluster.run("REFRESH MATERIALIZED VIEW hers").answer())
+        .asString()
+        .startsWith("42501");
   }
 
   @Test

@@ -2,16 +2,23 @@ package io.stowage.coordinator.patch;
 
 import io.stowage.model.expr.Column;
 import io.stowage.model.plan.Aggregate;
+import io.stowage.model.plan.Filter;
 import io.stowage.model.plan.Join;
+import io.stowage.model.plan.LogicalOperator;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.LogicalWrite;
+import io.stowage.model.plan.MaterializedScan;
+import io.stowage.model.plan.Project;
 import io.stowage.model.plan.Scan;
+import io.stowage.model.plan.UnionAll;
 import io.stowage.model.plan.Window;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Decides whether an output is patched, and by which key. */
@@ -32,6 +39,7 @@ public final class PatchChooser {
   private final TableLookup tables;
   private final boolean ignoresCost;
   private final double inputRows;
+  private final Set<Integer> shuffledShared = new HashSet<>();
 
   /**
    * The output must have a recipe of this query. Throws {@link FullRunNeeded} if the job is small.
@@ -49,6 +57,11 @@ public final class PatchChooser {
             .sum();
     FullRunNeeded.unless(
         ignoresCost || inputRows >= FEWEST_INPUT_ROWS, "it is too small to gain from a patch");
+    for (var shared : query.query().shared().entrySet()) {
+      if (isShuffledNaively(shared.getValue())) {
+        shuffledShared.add(shared.getKey());
+      }
+    }
   }
 
   /**
@@ -73,16 +86,7 @@ public final class PatchChooser {
         "neither its partition key nor a day leads to all the inputs that have changed");
     // The ids of the replaced rows are exchanged, and no job may move more than its naive plan.
     FullRunNeeded.unless(
-        ignoresCost
-            || query
-                .query()
-                .nodes()
-                .map(LogicalPlan::operator)
-                .anyMatch(
-                    each ->
-                        each instanceof Join
-                            || each instanceof Aggregate
-                            || each instanceof Window),
+        ignoresCost || isShuffledNaively(query.query().root().input()),
         "a patch would shuffle more than the naive plan");
     FullRunNeeded.unless(
         ignoresCost
@@ -97,6 +101,17 @@ public final class PatchChooser {
             .findFirst()
             .orElseThrow(() -> new FullRunNeeded("most of its keys are likely to have changed"));
     return Optional.of(new Patch(query.query(), output, key, changes));
+  }
+
+  /** Whether each of its rows stands for rows that the naive plan moves. */
+  private boolean isShuffledNaively(LogicalPlan plan) {
+    return switch (plan.operator()) {
+      case Join _, Aggregate _, Window _ -> true;
+      case Filter _, Project _, UnionAll _ ->
+          plan.inputs().stream().allMatch(this::isShuffledNaively);
+      case MaterializedScan reader -> shuffledShared.contains(reader.outputId());
+      case LogicalOperator _ -> false;
+    };
   }
 
   /** An ORDER BY that agrees with a declared layout is bound as its SORTED BY. */

@@ -150,7 +150,7 @@ final class DeletionVectorStages implements FinishedStageListener {
     }
   }
 
-  private boolean computesChanges(StageExecution stage) {
+  boolean computesChanges(StageExecution stage) {
     return query.changes().isPresent()
         ? stage.id() == query.changes().getAsInt()
         : stage.plan().operator() instanceof ResultSink;
@@ -178,7 +178,7 @@ final class DeletionVectorStages implements FinishedStageListener {
   }
 
   /** The files from which tasks have read row ids. The others cannot lose a row. */
-  private static Set<FileId> scannedFiles(AttemptDataTracker data) {
+  static Set<FileId> scannedFiles(AttemptDataTracker data) {
     return data.stages().stream()
         .flatMap(stage -> stage.assignments().stream())
         .flatMap(task -> task.inputs().values().stream())

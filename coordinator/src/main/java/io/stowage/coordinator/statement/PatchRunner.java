@@ -1,6 +1,5 @@
 package io.stowage.coordinator.statement;
 
-import com.google.common.collect.Maps;
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.catalog.job.TableChange;
@@ -29,15 +28,16 @@ import io.stowage.sql.bind.RowChangeQuery;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * Runs a patch. It first marks the outdated rows, which shows what the patch will cost, and then
- * writes the new ones. Until then it may throw {@link FullRunNeeded}, and the job is planned again.
+ * Runs a patch. It first counts the outdated rows, which shows what the patch will cost. Until then
+ * it may throw {@link FullRunNeeded}, and the job is planned again. It then marks those rows, and
+ * writes the new ones.
  */
 final class PatchRunner {
   private static final int MOST_DAYS = 1000;
@@ -180,11 +180,19 @@ final class PatchRunner {
     }
     TableManifest target = context.input(output.name());
     var deleting = DeletionVectorStages.ofDelete(plans.get().rowIds(), target);
-    var _ = context.run(plans.get().deletion(), changes, FIRST_DELETION_TASK, deleting);
+    // Ids that were exchanged in vain would come on top of the full run's bytes.
+    FinishedStageListener unlessDear =
+        (stage, dispatcher, data, thresholds) -> {
+          FullRunNeeded.unless(
+              mode == IncrementalMode.ALWAYS
+                  || !deleting.computesChanges(stage)
+                  || isCheaper(
+                      target, DeletionVectorStages.scannedFiles(data), stage.output().rows()),
+              "too many of its rows are outdated");
+          deleting.finished(stage, dispatcher, data, thresholds);
+        };
+    var _ = context.run(plans.get().deletion(), changes, FIRST_DELETION_TASK, unlessDear);
     context.metrics().ran(deleting.metrics());
-    FullRunNeeded.unless(
-        mode == IncrementalMode.ALWAYS || isCheaper(target, deleting),
-        "too many of its rows are outdated");
     ExecutedPlan executed =
         context.run(plans.get().write(), changes, 0, FinishedStageListener.NONE);
     return change(
@@ -217,15 +225,18 @@ final class PatchRunner {
 
   /**
    * Whether under half of the rows are written again, by the patch or by a compaction that it
-   * causes.
+   * causes. The outdated rows are taken to be spread evenly over the files that were scanned for
+   * them.
    */
-  private static boolean isCheaper(TableManifest target, DeletionVectorStages deleting) {
-    Map<FileId, DataFile> files = Maps.uniqueIndex(target.files(), DataFile::id);
-    long rewritten = deleting.deletedRows();
-    for (TableChange.ChangeRows.Deletion deletion : deleting.deletions()) {
-      long stored = Objects.requireNonNull(files.get(deletion.file())).storedRows();
-      if (CompactionPolicy.MINOR.purges(deletion.vector().rows(), stored)) {
-        rewritten += stored - deletion.vector().rows();
+  private static boolean isCheaper(TableManifest target, Set<FileId> scanned, long outdated) {
+    List<DataFile> files =
+        target.files().stream().filter(file -> scanned.contains(file.id())).toList();
+    double share = (double) outdated / Math.max(1, files.stream().mapToLong(DataFile::rows).sum());
+    long rewritten = outdated;
+    for (DataFile file : files) {
+      long lost = Math.round(share * (double) file.rows());
+      if (lost > 0 && CompactionPolicy.MINOR.purges(file.deletedRows() + lost, file.storedRows())) {
+        rewritten += file.rows() - lost;
       }
     }
     return 2 * rewritten < target.table().statistics().rows();

@@ -44,6 +44,7 @@ class Workloads:
         self.active = [each for each in self.all if not only or each.name in only]
         self.takeover, self.has_rival_pools = Takeover(), 'rival pools' in faults
         self.all += [self.takeover] * ('takeover' in faults)
+        self.fills_disks = 'full disk' in faults
         self.regroups_all = 'regroup' in (only or [])
         self.crowd, self.plans_kept = 3 if only else 1, set()
         self.held_back, self.finalized = tuple(held_back), threading.Event()
@@ -73,6 +74,9 @@ class Workloads:
                 # Kept files would hide a missing pin, and would never be deleted during a fault.
                 if not getattr(workload, 'keeps_history', False) and (made := re.match(r'CREATE TABLE ((?:yard\.)?\w+) ', sql)):
                     statements.append((ann, f"ALTER TABLE {made[1]} SET RETENTION '0'"))
+            if isinstance(workload, Past) and self.fills_disks:
+                # A full disk may evict history, unless its retention was set by hand.
+                statements += [(ann, f"ALTER TABLE {table} SET RETENTION '1 day'") for table in ('h', 'hc')]
             if isinstance(workload, Sequence):
                 self.shared.history.add('model', object=workload.name, engine=workload.engine, twin=getattr(workload, 'model_setup', [sql for sql, _ in workload.setup]))
         for client, sql in statements:

@@ -28,7 +28,7 @@ public final class HistoryTrimmer {
   /** In a large cluster they ask less often, and each so many take another pause. */
   private static final int WORKERS_PER_PAUSE = 200;
 
-  /** What a worker may hold. It stands until evicted files show as free space. */
+  /** What a worker may hold. It does not fall until evicted files show as free space. */
   private record DiskLimit(long bytes, long untilPause) {}
 
   private final Catalog catalog;
@@ -62,11 +62,10 @@ public final class HistoryTrimmer {
     Map<WorkerId, Long> exceeded = new TreeMap<>();
     held.forEach(
         (worker, bytes) -> {
+          long room = (long) (FULLEST * bytes + FULLEST * spareBytes.applyAsLong(worker));
+          DiskLimit standing = limits.get(worker);
           DiskLimit limit =
-              limits.getOrDefault(
-                  worker,
-                  new DiskLimit(
-                      (long) (FULLEST * bytes + FULLEST * spareBytes.applyAsLong(worker)), until));
+              standing == null || standing.bytes < room ? new DiskLimit(room, until) : standing;
           if (bytes > limit.bytes && status.heldBytes() > 0) {
             limits.put(worker, limit);
             exceeded.put(worker, limit.bytes);

@@ -263,6 +263,24 @@ class TableHistoryTest extends InMemoryClusterTestBase {
   }
 
   @Test
+  void evictionEndsAsSoonAsTheDiskHasRoomAgain() {
+    makeT(HASHED);
+    client.run("CREATE TABLE a AS TABLE t");
+    client.run("DROP TABLE a");
+    long[] spareBytes = {0};
+    HistoryTrimmer trimmer = new HistoryTrimmer(cluster.first(), _ -> spareBytes[0]);
+    trimmer.step(Instant.now());
+    assertThat(client.run("SELECT evicted_versions FROM system.history_totals")).isEqualTo("1");
+
+    spareBytes[0] = 1L << 30;
+    String later = "t FOR VERSION AS OF " + version("t");
+    client.run("CREATE OR REPLACE TABLE t AS TABLE t");
+    trimmer.step(Instant.now());
+
+    assertThat(totals(later)).isEqualTo(ALL);
+  }
+
+  @Test
   void fullDisksEvictTheOldestHistoryButNoneThatWasAskedFor() {
     makeT(HASHED);
     String promised = "t FOR VERSION AS OF " + version("t");

@@ -781,7 +781,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
   recorded, so a wrong answer is not ruled out. It must be run again.
 - On 260 machines, [workers spend most of their time outside operators](groups-on-260-machines.md#what-limits-it). [A few slow machines](target-mix-on-260-machines.md#the-second-run) are declared dead now and then, and set small jobs' 99th percentile. A large exchange opens a connection for each pair of workers.
 - A lost worker's tasks that read a table can go only to its two other holders.
-- Links are not shared by pool or by user, and a takeover writes a job's files again.
+- A takeover writes a job's files again.
 - A rack's cut and [a partial partition](partial-partitions.md#what-is-left) raise the 99th percentile by more than three times. The hour's samples of the coordinators' and the catalog's load were lost.
 - Under heavy overload, healthy workers are declared dead for some seconds: a dozen times in the blind run on 600 workers, and hundreds of times with 600 on one machine.
 
@@ -812,7 +812,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 ### Changing rows
 - A change [empties every second layout that holds one of its rows](deletion-vectors.md#second-layouts), so a table that changes daily has its layouts built again daily.
 - Any two changes of one table conflict, even of different rows, and the loser runs again.
-- RETURNING, and TRUNCATE of several tables, are refused. A scattered change reads every page of the columns that it needs.
+- RETURNING is refused. A scattered change reads every page of the columns that it needs.
 - Only subpartitions prove that a DELETE takes a whole file. A range partition's file is read first, and then dropped.
 - [The night after 30 days of MERGEs](../docs/performance.md#daily-merges) was no slower in one run of 2,000 jobs, but it was warmer and had a quieter machine than the night before. It sorts 26% more rows.
 
@@ -822,7 +822,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - The `*-review` and `*-hunt` entries under [Bugs](#bugs) list weaknesses that were read from the code and not reproduced.
 
 ### The console and the job API
-- A coordinator's restart loses its recent plans and its history of load. A running stage shows no figures for its operators until it ends, and a failed job's row has none of its unfinished run's.
+- A coordinator's restart loses its history of load. A running stage shows no figures for its operators until it ends, and a failed job's row has none of its unfinished run's.
 - `percent_done` counts whole tasks, so it stands still while a stage's only tasks are running. `import` shows no bar while it sends a client's files.
 - Lists of tables and partitions end at 1,000, and no list has a search. The night's page downloads a row for each job. It worked with 16,000, but twelve hours of jobs may exceed what one query can keep.
 - The API has no COPY, and cannot revoke one token.
@@ -839,13 +839,13 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ### Numbers, types and keys
 - Expressions, merge joins, stream aggregates and windows are [two or three times above their floors](streaming-passes.md). Percentiles, `mode`, `stddev` and `corr` take over twice DuckDB's time.
-- The night on values that pack badly is [no faster than at cbe1aa43](narrow-vectors.md#values-that-pack-badly-the-goal-was-missed).
+- The night on values that pack badly is [only 1.1 to 1.2 times as fast as at cbe1aa43](rows-in-the-cache.md).
 - Joins and groups on INTERVAL, jsonb and CHAR without a length do not reuse layouts.
 - A repeat gets a query's rows [only up to 1 MB](key-claims.md). A key cannot cover a batch whose driver writes the values into each statement's text.
 
 ### Clients
 - Each query of `pg_catalog` about relations lists all tables, [which takes over a second for 10,000](pg-catalog.md#speed) on a busy machine. psql's `\d t` makes several.
-- Binary COPY and scrollable cursors are refused. `pg_stat_activity` knows one coordinator's sessions. [The rest](../docs/clients.md#what-does-not-work).
+- Scrollable cursors are refused. `pg_stat_activity` knows one coordinator's sessions. [The rest](../docs/clients.md#what-does-not-work).
 - One version of each client is tested.
 
 ### Transactions and views
@@ -856,8 +856,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - The cost of a transaction was not measured. dbt itself was not run.
 
 ### External files
-- Planning lists all files under a URL, whatever the WHERE clause says.
-- Nothing has been run against Amazon's S3, or measured against any remote store. A task does not fetch its next file or row group ahead.
+- Nothing has been run against Amazon's S3, or measured against any remote store.
 - Sixteen workers [load an unpartitioned table 9.1 times as fast as one](../docs/performance.md#loading), against a target of 12.
 - Each core gets a fixed share of the files, so a slow worker delays a load until its tasks are run again elsewhere.
 - A COPY to a URL writes no `name=value` folders, and EXPLAIN ANALYZE refuses it.

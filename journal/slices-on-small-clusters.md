@@ -43,3 +43,4 @@ without slowing the operators: less unrolling, shorter vectors, no multiversioni
 ## What is left
 A job makes 87 calls to workers: 36 to open exchanges, 16 for copies, 14 for tasks, and 15 to confirm its holders and end it. They cost about a millisecond each, and the profile is flat.
 The coordinator and the catalog take 55 ms, and the compilers 35 to 50.
+A job at scale 0.01, on four workers of four cores, still took 133 ms in its second 400, against a goal of 50: workers 88, of which compilers 20, the coordinator 23 and the catalog 22.

@@ -133,6 +133,16 @@ By the medians that is **1.28 times the jobs, on 0.80 of the processor time and 
 The jobs' p99 was 2.21, 2.18 and 2.38 s, against 2.38, 2.60 and 2.68 s. Without the compilers, the 80 jobs took 143, 117 and 149 processor seconds, against 172, 177 and 177:
 the run in which the compilers worked most needed a fifth less for the rest. That was not traced. Nor was it traced why cbe1aa43's third line took 277 s instead of about 100; its timed jobs were no slower.
 
+**`night-1`.** No job was wrong or failed.
+
+| Build | Jobs an hour | Processor ms for a job | Compilers, % | MB for a job | Over DuckDB's rate | DuckDB's processor ms for a job | The cores' wait for the host, s |
+|---|---|---|---|---|---|---|---|
+| cbe1aa43 | 110,483; 162,056; 151,362 | 671; 555; 608 | 8.8; 8.1; 8.0 | 4.84 | 0.42; 0.54; 0.46 | 359; 327; 300 | 502; 3; 1 |
+| 04c8926c | 232,338; 253,242; 260,050 | 352; 348; 344 | 11.2; 12.4; 12.8 | 3.41; 3.41; 3.42 | 0.81; 0.78; 0.80 | 338; 307; 304 | 157; 4; 1 |
+
+By the medians that is **1.67 times the jobs, on 0.57 of the processor time and 0.70 of the bytes,** and 0.80 of DuckDB's rate. The goals are 2.5 times the jobs, and twice DuckDB's.
+The workers' cores were busy for only 59 to 66% of the time.
+
 ## How far to trust them
 - **Rates follow the host.** The machine's cores waited for the host's for 500 to 1,400 processor seconds in each run of `night-10`, and for over 200 in
   the first two of `night-1`. Those rates are too low: the third run of `night-1`, which hardly waited, was 19% faster than the first. The nights' processor time

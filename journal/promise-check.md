@@ -349,7 +349,7 @@ The run's disks were started again, and gave all the same figures:
 | Not used | An aggregate below the join | 465,317 | 840,693 |
 | Used | As written | 150,207 | 461,981 |
 
-So each job kept its own bound, and the check had compared two snapshots. The verdict was not eased, and this can recur.
+So each job kept its own bound, and the check had compared two snapshots. The rule [has since been replaced](#the-new-rule-for-p38).
 It also shows [W9](promises-audit.md#where-the-documents-promise-less) in a real job. The early aggregate was expected to halve the rows and merged none, so **`aware` moved 0.7% more than the naive plan of the query as written.**
 
 ### Slips of the new workloads
@@ -370,6 +370,71 @@ A large first INSERT failed other transactions, but the check fills its tables b
 ### A limited pool is often idle
 No sample of seeds 2003 and 2004 had more than `max_jobs` running. But in 225 of seed 2004's 496 the pool ran nothing while jobs waited, faults included.
 Each place that the catalog deals out is good for one job, and these jobs are short. The manual allows that wait.
+
+## History, keys, random values and jobs that recur
+[P110 to P151](../docs/promises.md#history-and-backups) list what is promised of these. Their authors wrote `past`, `keys`, `claims` and three queries of `values`. A model that wrote none of the system read those, and added the rest.
+
+| Mechanism | Reached by | What was added | Not reached |
+|---|---|---|---|
+| History and clones | `past` | A retention by hand where disks are filled | FOR TIMESTAMP, rights, and the notices of erasure |
+| Backups with rows | `whole backup` | All of it. Copying and restoring each meet a fault, and the new cluster loses a disk at once. | S3; a command that is killed; the rows of tables other than the ledger, which must only be readable |
+| Reruns | `reruns` | All of it. `sessions` never corrected a source. | External files, `--rerun`, backfills |
+| Keys | `keys`, `claims` | `claims` only counted duplicates, so a lost or wrongly refused claim passed. Neither had a forged record. | Partial indexes |
+| Random values | `dice` | All of it | No run counts the tasks that were repeated. |
+| Arrays, row functions, recursion | `values` | | Stored arrays |
+| Fingerprints first | `doubles` | All of it. A run counts the jobs that sent under half of their `shuffled_bytes`. | |
+| Two widths | `--two-widths` | All of it. With its 12 cores, the check's cluster had only one. | Widening for size |
+| Patches and materialized views | `patched` | All of it. A run without a patch fails. | A patch's bytes against a real run of `naive`, where [a bug is open](../docs/known-issues.md) |
+
+Each seed ran once, one at a time, at load averages of 13 to 90 on 32 cores. All had `resent`. In each that held, 4 batches through JDBC and 22 to 51 through ODBC were sent again.
+
+| Commit | Seed | Faults | Requests | Patches | Result |
+|---|---|---|---|---|---|
+| 59338284 | 3001 | 20 | 9,066 | Not built yet | **Broken**: P26, twice, by [a recursion](#the-recursion-in-seed-3001) |
+| 59338284 | 3002 | 16 | 2,956 | | Held |
+| 20ed3b50 | 3003 | 19 | 8,840 | 72 | Held |
+| 20ed3b50 | 3004 | 21 | 16,005 | 118 | **Broken**: P26 and P110, 276 times, by [evicted history](#the-evicted-history-in-seed-3004) |
+| 04c8926c | 3005 | 15 | 6,458 | 57 | Held |
+| 04c8926c | 3006 | 17 | 9,940 | 65 | Held |
+| 592c161d | 3007 | 17 | 11,508 | | **The check failed**, by [a slip in its new rule](#the-new-rule-for-p38). No promise was broken. |
+| 592c161d | 3008 | 11 | 6,994 | | Held |
+| 592c161d | 3009 | 20 | 15,325 | 46 | Held |
+
+Six jobs were planned for over 3 s of the clock, and one for 19 s. Five of them read Parquet files, and each request that fits one of the six overlaps a pause, a cut or a lost majority.
+
+| Seed | `--seconds` | Options | `--only`, beside `resent` | `--faults`, with `--each-fault` |
+|---|---|---|---|---|
+| 3001 | 100 | `--two-widths` | past, keys, claims, reruns, dice, doubles, values, groups, patched | kill, whole backup, worker disk, aimed, flicker, pause, one way |
+| 3002 | 100 | | The default workloads | |
+| 3003 | 120 | `--two-widths --computed-copies` | patched, dice, doubles, groups, sessions, reruns | worker disk, aimed, flicker, damage, all coordinators, two workers, lost replies, kill |
+| 3004 | 110 | | past, keys, claims, patched, ledger | power cut, whole backup, full disk, worker disk, dead disk, drain, rack power cut, whole backup, hung disk |
+| 3005 | 110 | `--small-groups --tls` | values, past, patched, reruns, keys, claims, erased | |
+| 3006 | 100 | | past, values, patched, ledger | full disk, whole backup, power cut, full disk, worker disk |
+| 3007 | 90 | | names, types, ordered, iceberg, foreign, deletes, revoked, intruder, s3-folder, s3-file.parquet, imports, exports, moments, lent, heirs, founded | |
+| 3008 | 80 | `--small-groups --computed-copies` | heavy, pages, splits, computed, pooled, placement, stops, dice | takeover, one of two disks, one worker, no majority, wrong clock |
+| 3009 | 90 | `--two-widths` | ledger, swap, folder, orders, patched, past, keys, claims, reruns, dice, doubles, values, groups | aimed, worker disk, kill, whole backup, pause, one way, all coordinators |
+
+No run had an upgrade, or `reuse`, `hostile`, `crowded`, `churn`, `regroup` or `closed`. Of the 112 forged records, 97 were tried on these runs, and each was caught. Most of the others need workloads or faults that were not run.
+
+### The recursion in seed 3001
+A WITH RECURSIVE query failed with 42704, because a second layout of its table was dropped while it ran. The layouts that a recursion read were neither checked nor pinned.
+A fuzzer had found the same cause, and 7ba8b81d fixed it. No answer was wrong. Seeds 3005, 3006 and 3009 ran the same query on the fix.
+
+### The evicted history in seed 3004
+One worker's disk was full from 70 s to 96 s. From 71 s on, 219 readings and 57 writes were told that their version was not kept (42P01). None got other rows.
+
+- **Mostly the workload was wrong.** [The manual](../docs/history.md#what-it-costs) lets a full disk evict history, unless its retention was set by hand. So `past` now sets one, in runs that fill disks and in no others.
+  The verdict is unchanged, and still demands every version. The seed was not run again; 3006 filled disks four times and held. This needs a second reader.
+- **It also showed a bug.** Eviction went on for nine seconds after the disk was freed, and took versions that were published meanwhile. A full disk's limit stood for twelve seconds, so that it should not fall before the evicted files were deleted, but it could not rise either. 592c161d fixed that.
+
+It remains so that one disk which something else fills for a few seconds can end the default history of all tables that have files on it.
+
+### The new rule for P38
+The old rule compared adjacent jobs among the last hundred, and took the layouts to be at rest. Now every last reading's two jobs are compared, 21 to 66 pairs a run, and `system.layouts` is listed before and after each pair.
+If it changed, both run again, up to ten times. The last pair always counts, so no query is excused. Two forged records show that. It needs a second reader.
+
+The rule also fails a run in which some workload had no pair. In seed 3007 that hit `names`, whose tables were all gone by then, so that only its listing was read, which is no job.
+Listings are now left out of that guard, and the same record then held. It is not counted among the seeds that held.
 
 ## The worker that froze in seed 306
 The cluster had been upgraded from 9b87dbd5, and was being rolled back. One second after a worker had started again **with the old build**, and 0.2 s after the next worker was killed,

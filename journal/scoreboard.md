@@ -143,6 +143,16 @@ the run in which the compilers worked most needed a fifth less for the rest. Tha
 By the medians that is **1.67 times the jobs, on 0.57 of the processor time and 0.70 of the bytes,** and 0.80 of DuckDB's rate. The goals are 2.5 times the jobs, and twice DuckDB's.
 The workers' cores were busy for only 59 to 66% of the time.
 
+**`tpcds`.** No job was wrong or failed.
+
+| Build | Jobs an hour | Processor ms for a job | Compilers, % | MB for a job | Over DuckDB's rate | DuckDB's processor ms for a job | Queries over twice DuckDB's processor time | The cores' wait for the host, s |
+|---|---|---|---|---|---|---|---|---|
+| cbe1aa43 | 50,646; 65,270; 77,297 | 1,665; 1,428; 1,256 | 7.1; 6.8; 6.9 | 10.4 | 0.38; 0.42; 0.38 | 741; 668; 514 | 51; 44; 44 | 204; 33; 5 |
+| cd7f0105 | 81,161; 84,530; 105,244 | 992; 1,031; 869 | 10.6; 13.0; 14.0 | 3.38; 3.44; 3.37 | 0.59; 0.54; 0.59 | 698; 650; 582 | 35; 34; 32 | 77; 22; 1 |
+
+By the medians that is **1.30 times the jobs, on 0.69 of the processor time and 0.33 of the bytes. The held-out queries gained little.** Each alone, they took 35.5, 32.6 and 31.5 processor seconds
+against 43.1, 38.5 and 33.6, and exchanged 88 MB against 85. Those for tuning took 54.6, 49.2 and 48.4 s against 108.4, 100.0 and 84.9, and exchanged 248 MB against 950. Queries 4 and 11 account for 624 of the 700 MB saved.
+
 ## How far to trust them
 - **Rates follow the host.** The machine's cores waited for the host's for 500 to 1,400 processor seconds in each run of `night-10`, and for over 200 in
   the first two of `night-1`. Those rates are too low: the third run of `night-1`, which hardly waited, was 19% faster than the first. The nights' processor time

@@ -90,9 +90,18 @@ class AggregateOperatorsTest {
       List<List<Value>> expected = job.expected();
       assertThat(TestOperatorStreams.multiset(rows))
           .isEqualTo(TestOperatorStreams.multiset(expected));
-      assertThat(rows.stream().map(row -> row.subList(0, segmentKeys)).toList())
-          .isEqualTo(expected.stream().map(row -> row.subList(0, segmentKeys)).toList());
+      assertThat(segmentsOf(rows, segmentKeys)).isEqualTo(segmentsOf(expected, segmentKeys));
     }
+  }
+
+  @Test
+  void theGroupsOfOneSegmentMaySpellItsKeyWithOtherDigits() {
+    streamAggregateAgreesAndKeepsTheOrderOfSegments(3087469790028224118L);
+  }
+
+  /** 1.5 and 1.50 name one segment, whose groups come in any order. */
+  private static List<List<Value>> segmentsOf(List<List<Value>> rows, int segmentKeys) {
+    return rows.stream().map(row -> TestOperatorStreams.key(row.subList(0, segmentKeys))).toList();
   }
 
   @Property(tries = 400)

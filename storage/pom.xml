@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.stowage</groupId>
     <artifactId>stowage</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
 
   <artifactId>stowage-storage</artifactId>
@@ -82,6 +82,13 @@
     <dependency>
       <groupId>com.google.jimfs</groupId>
       <artifactId>jimfs</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.stowage</groupId>
+      <artifactId>stowage-model</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
       <scope>test</scope>
     </dependency>
   </dependencies>

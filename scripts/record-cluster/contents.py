@@ -139,6 +139,46 @@ def changed_tables() -> list[str]:
     ]
 
 
+def history() -> list[str]:
+    """Kept versions, and what is made of them."""
+    by_key = "PARTITIONED BY HASH (k)"
+    return [
+        *mixed_table("versioned", by_key),
+        "ALTER TABLE versioned SET RETENTION '7 days'",
+        "DELETE FROM versioned WHERE id % 3 = 0",
+        "CREATE TABLE cloned CLONE versioned",
+        "UPDATE cloned SET price = 0 WHERE id = 1",
+        "CREATE OR REPLACE TABLE versioned AS SELECT id, k FROM hashed WHERE id < 10",
+        *mixed_table("undropped", by_key),
+        "DROP TABLE undropped",
+        "UNDROP TABLE undropped",
+    ]
+
+
+def constraints_and_routines() -> list[str]:
+    """Tables whose names end in `_guarded` refuse a second copy of their rows."""
+    return [
+        "CREATE TABLE keys_guarded (id INTEGER PRIMARY KEY, k INTEGER CHECK (k < 100), code TEXT UNIQUE,"
+        " at TIMESTAMPTZ DEFAULT now(), mail TEXT)",
+        "CREATE UNIQUE INDEX one_mail ON keys_guarded (mail)",
+        f"INSERT INTO keys_guarded (id, k, code, mail) SELECT i, i % 9, 'c' || i, 'm' || i FROM {NUMBERS}",
+        "INSERT INTO keys_guarded (id, k) VALUES (1, 50) ON CONFLICT (id) DO UPDATE SET k = excluded.k",
+        "CREATE TABLE nested (id INTEGER, k INTEGER, stops TEXT[], doc JSONB, span INTERVAL, due TIME(3))",
+        "INSERT INTO nested SELECT i, i % 5, ARRAY['z', 's' || i, NULL], jsonb_build_object('i', i),"
+        f" i * INTERVAL '25 hours', TIME '10:00' + i * INTERVAL '1.5 seconds' FROM {NUMBERS}",
+        "ALTER TABLE nested ALTER COLUMN k TYPE BIGINT",
+        "CREATE FUNCTION fee(price NUMERIC, rate NUMERIC DEFAULT 0.5) RETURNS NUMERIC RETURN price * rate",
+        "CREATE FUNCTION ids_of(wanted INTEGER) RETURNS TABLE (id INTEGER) LANGUAGE sql"
+        " AS 'SELECT id FROM hashed WHERE k = wanted'",
+        "CREATE VIEW fees AS SELECT id, fee(price) FROM hashed",
+        *mixed_table("summed", "PARTITIONED BY HASH (k)"),
+        "CREATE MATERIALIZED VIEW sums_guarded AS SELECT min(id) AS id, k, sum(price) FROM summed GROUP BY k",
+        "INSERT INTO summed (id, k, price) VALUES (100, 1, 1000)",
+        "REFRESH MATERIALIZED VIEW sums_guarded",
+        "INSERT INTO summed (id, k, price) VALUES (101, 2, 2000)",
+    ]
+
+
 def views_and_rights(schema: str) -> list[str]:
     return [
         "CREATE VIEW totals AS SELECT k, count(*) AS n, sum(price) AS total FROM hashed GROUP BY k",
@@ -175,6 +215,8 @@ def schema_contents(schema: str) -> list[str]:
         f"SET search_path = {schema}",
         *computed_tables(),
         *changed_tables(),
+        *history(),
+        *constraints_and_routines(),
         *views_and_rights(schema),
         "RESET search_path",
     ]
@@ -205,7 +247,10 @@ LATE_CHANGES = [
     "GRANT SELECT ON early.two_keys TO early_reader",
 ]
 
+KEPT_VERSIONS = "SELECT name, version, row_count FROM system.table_history WHERE name LIKE '%.versioned'"
+
 LISTINGS = [
+    KEPT_VERSIONS,
     "SELECT name, owner, partitions, row_count FROM system.tables",
     "SELECT table_name, name, automatic, rows_behind, row_count FROM system.layouts",
     "SELECT name, superuser, can_login FROM system.users",
@@ -232,6 +277,13 @@ def queries(schema: str) -> list[tuple[str, str]]:
                   f" JOIN {schema}.bounded b ON j.k = b.id GROUP BY j.note"),
         ("admin", f"INSERT INTO {schema}.all_types (id) VALUES (NULL)"),
         ("admin", f"INSERT INTO {schema}.all_types (id, c_limited) VALUES (0, 'far too long')"),
+        ("admin", f"INSERT INTO {schema}.keys_guarded (id) VALUES (2)"),
+        ("admin", f"INSERT INTO {schema}.keys_guarded (id, code) VALUES (100, 'c2')"),
+        ("admin", f"INSERT INTO {schema}.keys_guarded (id, mail) VALUES (100, 'm2')"),
+        ("admin", f"INSERT INTO {schema}.keys_guarded (id, k) VALUES (100, 100)"),
+        ("admin", f"SELECT id, {schema}.fee(id, 2) FROM {schema}.ids_of(3)"),
+        ("admin", f"DROP FUNCTION {schema}.fee"),
+        ("admin", f"DROP TABLE {schema}.summed"),
         ("admin", f"DROP VIEW {schema}.totals"),
         ("admin", f"SELECT id FROM {schema}.dropped"),
         (reader, f"SELECT k, n FROM {schema}.totals"),

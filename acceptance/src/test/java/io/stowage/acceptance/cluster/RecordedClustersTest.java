@@ -3,6 +3,7 @@ package io.stowage.acceptance.cluster;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import io.stowage.acceptance.cluster.RecordedCluster.Answer;
 import io.stowage.acceptance.cluster.RecordedCluster.Answers;
 import io.stowage.catalog.client.RemoteCatalog;
@@ -39,7 +40,7 @@ final class RecordedClustersTest {
       List.of("early.hash_narrow", "late.hash_whole", "early.hash_wide", "late.range_narrow");
 
   @ParameterizedTest
-  @ValueSource(ints = {4, 5})
+  @ValueSource(ints = {4, 5, 6})
   void aStoppedClusterOpensWholeAndTakesWrites(int version) throws IOException {
     try (var cluster =
         new MultiProcessTestCluster(
@@ -50,12 +51,14 @@ final class RecordedClustersTest {
         recorded.keyedWrites().forEach((key, sql) -> repeatUnderKey(check, key, sql));
         loadUnderOldKey(cluster, version);
         check.each(NUMERIC_KEYS, table -> meetNewNumericKeys(check, table));
+        useHistoryKeysAndMaterializedViews(check, version);
         check.each(
-            recorded.tables().entrySet(), table -> write(check, table.getKey(), table.getValue()));
+            Maps.filterKeys(recorded.tables(), name -> !name.endsWith("_guarded")).entrySet(),
+            table -> write(check, table.getKey(), table.getValue()));
         if (version == 4) {
           // Its files record values that the pattern no longer gives.
           check.expectError("ALTER TABLE late.by_pattern DROP SUBPARTITION ('n')", "55000");
-        } else {
+        } else if (version == 5) {
           requirePlainNumericAtItsScale(check, "late.hash_numeric");
         }
       }
@@ -63,7 +66,7 @@ final class RecordedClustersTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {4, 5})
+  @ValueSource(ints = {4, 5, 6})
   void aBackupRestoresWholeAndTakesWrites(int version) throws IOException {
     try (var cluster =
         new MultiProcessTestCluster(
@@ -71,10 +74,28 @@ final class RecordedClustersTest {
       Answers recorded = new RecordedCluster(version).answersIn(cluster.folder());
       requireAsRecorded(cluster, recorded);
       try (var check = new RecordedAnswerCheck(cluster)) {
+        useHistoryKeysAndMaterializedViews(check, version);
         for (String table : List.of("early.edited", "late.hash_numeric", "late.laid_out")) {
           write(check, table, requireNonNull(recorded.tables().get(table)));
         }
       }
+    }
+  }
+
+  /** Clusters have these from version 6 on. The view lacks the last row of its table. */
+  private static void useHistoryKeysAndMaterializedViews(RecordedAnswerCheck check, int version) {
+    for (String schema : version < 6 ? List.<String>of() : List.of("early", "late")) {
+      check.execute("UNDROP TABLE %s.dropped".formatted(schema));
+      check.expectAlike("TABLE " + schema + ".dropped", "TABLE " + schema + ".undropped");
+      check.execute("REFRESH MATERIALIZED VIEW %s.sums_guarded".formatted(schema));
+      check.expectAlike(
+          "TABLE " + schema + ".sums_guarded",
+          "SELECT min(id) AS id, k, sum(price) FROM %s.summed GROUP BY k".formatted(schema));
+      check.execute(
+          "INSERT INTO %s.keys_guarded (id, k) VALUES (2, 77), (200, 77) ON CONFLICT (id) DO UPDATE SET k = excluded.k"
+              .formatted(schema));
+      check.expectNumber("SELECT count(*) FROM %s.keys_guarded".formatted(schema), 49);
+      check.expectNumber("SELECT count(at) FROM %s.keys_guarded WHERE k = 77".formatted(schema), 2);
     }
   }
 
@@ -178,7 +199,9 @@ final class RecordedClustersTest {
       } catch (SQLException e) {
         told = e.getSQLState();
       }
-      assertThat(told).as(row).isEqualTo(version == 5 && row.startsWith("1") ? "done" : "40003");
+      assertThat(told)
+          .as(row)
+          .isEqualTo(version == 4 ? "40003" : row.startsWith("1") ? "done" : "40003");
     }
   }
 

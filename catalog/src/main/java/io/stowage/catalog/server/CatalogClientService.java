@@ -2,6 +2,7 @@ package io.stowage.catalog.server;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.stowage.catalog.access.UsableLocation;
 import io.stowage.catalog.codec.CatalogRequestCodec;
 import io.stowage.catalog.codec.EncodedMessage;
 import io.stowage.catalog.raft.RaftReplica;
@@ -35,6 +36,7 @@ import io.stowage.protocol.wire.CatalogProto.MemberStatus;
 import io.stowage.protocol.wire.MembershipMessageCodec;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
@@ -195,11 +197,12 @@ final class CatalogClientService {
 
   private MembershipCatalogCommand.MigrateCluster migration(CatalogState stored, int version) {
     // Another request may have migrated it just now, and then this command changes nothing.
+    List<UsableLocation> plain =
+        stored.clusterVersion().orElse(version) < SoftwareRelease.ENCRYPTED_LOCATIONS_VERSION
+            ? stored.read(new CatalogQuery.ListLocations(UserIdentity.ADMIN))
+            : List.of();
     return new MembershipCatalogCommand.MigrateCluster(
-        version,
-        stored.read(new CatalogQuery.ListLocations(UserIdentity.ADMIN)).stream()
-            .map(usable -> locations.encrypt(usable.location()))
-            .toList());
+        version, plain.stream().map(usable -> locations.encrypt(usable.location())).toList());
   }
 
   /**

@@ -29,6 +29,9 @@ record ClusterMigration(
     if (stored < 6 && target >= 6) {
       toVersion6();
     }
+    if (stored < 7 && target >= 7) {
+      toVersion7();
+    }
     return nodes.clusterVersion();
   }
 
@@ -45,5 +48,10 @@ record ClusterMigration(
     objects.tables().assumeGoals();
     attempts.pinByIds(IdMigration.apply(objects, workspaces));
     objects.history().begin(now);
+  }
+
+  private void toVersion7() {
+    replicas.keepFilesForUpgrade();
+    nodes.setUnboundViews(true);
   }
 }

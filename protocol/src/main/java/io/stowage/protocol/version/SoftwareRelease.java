@@ -57,10 +57,13 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
   /** The cluster version from which a new cluster starts closed, and users get schemas. */
   public static final int USER_SCHEMAS_VERSION = 6;
 
+  /** The cluster version from which the options of locations are stored encrypted. */
+  public static final int ENCRYPTED_LOCATIONS_VERSION = 6;
+
   /** The cluster version from which tables, views and schemas are stored by their ids. */
   public static final int OBJECT_IDS_VERSION = 6;
 
-  private static final int VERSION = 6;
+  private static final int VERSION = 7;
 
   public static final SoftwareRelease CURRENT =
       new SoftwareRelease(System.getProperty("stowage.release", "development"), VERSION, VERSION);

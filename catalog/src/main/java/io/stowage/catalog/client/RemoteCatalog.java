@@ -145,7 +145,7 @@ public final class RemoteCatalog implements Catalog {
 
   /** Likewise. A backup with a name takes the place of none but its namesake. */
   public boolean backUp(Path file, Optional<String> name) {
-    return save(file, name, BackupPosition.getDefaultInstance());
+    return save(file, name, false);
   }
 
   /**
@@ -153,10 +153,12 @@ public final class RemoteCatalog implements Catalog {
    * that name frees its files.
    */
   public boolean backUpInPlaceOf(Path file, String name) {
-    return save(file, Optional.of(name), BackupPosition.newBuilder().setName(name).build());
+    return save(file, Optional.of(name), true);
   }
 
-  private boolean save(Path file, Optional<String> name, BackupPosition start) {
+  private boolean save(Path file, Optional<String> name, boolean replacesNamesakes) {
+    var start = BackupPosition.newBuilder().setReplacesNamesakes(replacesNamesakes);
+    name.ifPresent(start::setName);
     boolean pinned;
     AtomicLong backup = new AtomicLong();
     Path draft = file.resolveSibling(file.getFileName() + ".part");
@@ -168,7 +170,7 @@ public final class RemoteCatalog implements Catalog {
           SqlState.CONNECTION_FAILURE,
           (member, _) -> {
             backup.set(ThreadLocalRandom.current().nextLong());
-            return download(member, start.toBuilder().setBackup(backup.get()), draft);
+            return download(member, start.clone().setBackup(backup.get()), draft);
           });
       CatalogImageFile.verify(draft);
       DurableFileOperations.move(draft, file);

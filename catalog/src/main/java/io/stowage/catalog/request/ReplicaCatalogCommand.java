@@ -40,6 +40,15 @@ public sealed interface ReplicaCatalogCommand extends CatalogCommand<Integer> {
   record PinBackup(long backup) implements ReplicaCatalogCommand {}
 
   /**
+   * Likewise, under a name, so that only a backup or a release of that name frees it.
+   *
+   * @param replacesNamesakes whether others of that name are freed at once, or by {@link
+   *     NameBackup}
+   */
+  record PinNamedBackup(long backup, String name, boolean replacesNamesakes)
+      implements ReplicaCatalogCommand {}
+
+  /**
    * Unpins the backups without names that were begun before this one, now that it has been saved,
    * or else all. Rejected if that one is no longer pinned.
    */

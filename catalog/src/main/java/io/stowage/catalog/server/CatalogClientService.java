@@ -277,6 +277,11 @@ final class CatalogClientService {
   }
 
   private Optional<CatalogImage> imageFor(BackupPosition start, RaftReplica replica) {
+    ReplicaCatalogCommand pin =
+        start.hasName()
+            ? new ReplicaCatalogCommand.PinNamedBackup(
+                start.getBackup(), start.getName(), start.getReplacesNamesakes())
+            : new ReplicaCatalogCommand.PinBackup(start.getBackup());
     return replica
         .currentState()
         .filter(state -> !state.isTrusted() || isMigrated(replica))
@@ -284,14 +289,8 @@ final class CatalogClientService {
             state ->
                 state.backUp(
                     start.getBackup(),
-                    pin -> {
-                      if (answer(replica, pin).isPresent() && start.hasName()) {
-                        var _ =
-                            answer(
-                                replica,
-                                new ReplicaCatalogCommand.NameBackup(
-                                    start.getBackup(), start.getName(), true));
-                      }
+                    () -> {
+                      var _ = answer(replica, pin);
                     }));
   }
 

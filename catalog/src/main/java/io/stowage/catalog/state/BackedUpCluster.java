@@ -11,6 +11,7 @@ import io.stowage.catalog.table.TableRelocator;
 import io.stowage.catalog.table.TableVersionSet;
 import io.stowage.model.external.Location;
 import io.stowage.model.table.DataFile;
+import io.stowage.protocol.origin.CatalogOrigin;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,9 +22,25 @@ import java.util.function.Predicate;
 public record BackedUpCluster(CatalogImage image) {
   /** The number under which its files were pinned, if the catalog could pin any. */
   public Optional<Long> pin() {
-    return image.head.replicas().backups().reversed().stream()
-        .findFirst()
-        .map(BackupPins.PinnedBackup::backup);
+    return ownPin().map(BackupPins.PinnedBackup::backup);
+  }
+
+  Optional<Long> takenAt() {
+    return ownPin().map(BackupPins.PinnedBackup::takenAt);
+  }
+
+  private Optional<BackupPins.PinnedBackup> ownPin() {
+    return image.head.replicas().backups().reversed().stream().findFirst();
+  }
+
+  /** Tells clusters apart. One that was restored from a folder has an origin of its own. */
+  public Optional<CatalogOrigin> origin() {
+    return image.head.originState().origin();
+  }
+
+  /** If the cluster was restored from a folder, the latest backup that was there. */
+  public Optional<String> continuedBackup() {
+    return image.head.originState().continuedBackup();
   }
 
   public long tables() {
@@ -45,7 +62,8 @@ public record BackedUpCluster(CatalogImage image) {
         source,
         image.head.counter(),
         image.schemas.directory().lastId(),
-        image.head.lastJob());
+        image.head.lastJob(),
+        origin().map(CatalogOrigin::token));
   }
 
   /**

@@ -15,8 +15,8 @@ import java.util.OptionalLong;
  * their files, whatever has replaced them since. They are pinned as a job's inputs are, and so are
  * repaired, scrubbed and moved like all others.
  *
- * <p>A backup may fail half way. So the one before it stays pinned until it has been saved. One
- * that has been given a name stays until it is released, or another gets that name.
+ * <p>A backup may fail half way. So the one before it, of the same name or likewise without one,
+ * stays pinned until it has been saved.
  */
 final class BackupPins {
   /** The oldest is the last that is known to have been saved. The others may have failed. */
@@ -27,6 +27,10 @@ final class BackupPins {
   record PinnedBackup(long backup, List<Long> versions, Optional<String> name, long takenAt) {
     BackupSummary summary() {
       return new BackupSummary(name, takenAt, !versions.isEmpty());
+    }
+
+    boolean isCopyElsewhere() {
+      return name.isPresent() && versions.isEmpty();
     }
   }
 
@@ -41,20 +45,50 @@ final class BackupPins {
     backups.forEach(each -> tables.pinVersions(each.versions()));
   }
 
+  /** In a restored catalog, only the backup that was restored still has its files on workers. */
+  static List<PinnedBackup> afterRestoring(List<PinnedBackup> image) {
+    return image.stream()
+        .filter(each -> each.isCopyElsewhere() || each.equals(image.getLast()))
+        .toList();
+  }
+
   List<PinnedBackup> image() {
     return List.copyOf(backups);
   }
 
   int pin(long backup, long now) {
+    return pin(backup, Optional.empty(), now);
+  }
+
+  int pin(ReplicaCatalogCommand.PinNamedBackup command, long now) {
+    if (indexOf(command.backup()) >= 0) {
+      return 0;
+    }
+    makeRoomFor(command.name());
+    if (command.replacesNamesakes()) {
+      release(command.name());
+    }
+    return pin(command.backup(), Optional.of(command.name()), now);
+  }
+
+  private int pin(long backup, Optional<String> name, long now) {
     if (indexOf(backup) >= 0) {
       return 0;
     }
-    if (unnamed().size() == MOST_BACKUPS) {
-      unpin(unnamed().subList(1, 2));
+    List<PinnedBackup> earlier = name.map(this::named).orElseGet(this::unnamed);
+    if (earlier.size() == MOST_BACKUPS) {
+      unpin(earlier.subList(1, 2));
     }
-    backups.add(new PinnedBackup(backup, tables.currentVersions(), Optional.empty(), now));
+    backups.add(new PinnedBackup(backup, tables.currentVersions(), name, now));
     tables.pinVersions(backups.getLast().versions());
     return 1;
+  }
+
+  /** Records that a URL has this cluster's rows. */
+  void noteCopyAt(String url, long backup, long takenAt) {
+    if (named(url).isEmpty()) {
+      backups.add(new PinnedBackup(backup, List.of(), Optional.of(url), takenAt));
+    }
   }
 
   int release(OptionalLong before) {
@@ -72,19 +106,7 @@ final class BackupPins {
   int name(ReplicaCatalogCommand.NameBackup command) {
     PinnedBackup old = require(command.backup());
     List<PinnedBackup> namesakes = named(command.name());
-    if (namesakes.isEmpty() && backups.size() - unnamed().size() >= MOST_NAMED) {
-      // One that keeps no files is only the record of a copy elsewhere.
-      backups.remove(
-          backups.stream()
-              .filter(each -> each.name.isPresent() && each.versions.isEmpty())
-              .findFirst()
-              .orElseThrow(
-                  () ->
-                      new StowageException(
-                          SqlState.CONFIGURATION_LIMIT_EXCEEDED,
-                          "%d backups are kept by name already; release one"
-                              .formatted(MOST_NAMED))));
-    }
+    makeRoomFor(command.name());
     backups.set(
         indexOf(old.backup),
         new PinnedBackup(
@@ -96,6 +118,22 @@ final class BackupPins {
       tables.unpinVersions(old.versions);
     }
     return unpin(namesakes.stream().filter(other -> other.backup != old.backup).toList());
+  }
+
+  private void makeRoomFor(String name) {
+    if (named(name).isEmpty()
+        && backups.stream().flatMap(each -> each.name.stream()).distinct().count() >= MOST_NAMED) {
+      backups.remove(
+          backups.stream()
+              .filter(PinnedBackup::isCopyElsewhere)
+              .findFirst()
+              .orElseThrow(
+                  () ->
+                      new StowageException(
+                          SqlState.CONFIGURATION_LIMIT_EXCEEDED,
+                          "%d backups are kept by name already; release one"
+                              .formatted(MOST_NAMED))));
+    }
   }
 
   private PinnedBackup require(long backup) {

@@ -63,9 +63,8 @@ public final class CatalogImage {
 
   private static final JobFailure FORGOTTEN_OUTCOME =
       new JobFailure(
-              SqlState.SYSTEM_ERROR,
-              "the catalog was restored from a backup that was taken while the job ran")
-          .withOutputInDoubt();
+          SqlState.SYSTEM_ERROR,
+          "the catalog was restored from a backup that was taken while the job ran");
 
   /** The parts that are small enough to be encoded in one piece. */
   record ImageHeader(
@@ -158,16 +157,17 @@ public final class CatalogImage {
   public CatalogImage restoredAt(long now) {
     CatalogState state = new CatalogState(withoutNodes(now));
     state.beginHistory(CatalogTime.exactly(now));
-    // Running one again could replace newer output, or append its rows twice.
+    // Running one again could replace newer output, or publish what has since been cancelled.
     unfinished.stream()
-        .filter(job -> job.submission().writesOutside())
         .map(
             job ->
                 new JobCatalogCommand.Abort(
                     job.id(),
                     Optional.of(job.owner()),
                     JobState.FAILED,
-                    FORGOTTEN_OUTCOME,
+                    job.submission().writesOutside()
+                        ? FORGOTTEN_OUTCOME.withOutputInDoubt()
+                        : FORGOTTEN_OUTCOME,
                     JobMetrics.NONE))
         .forEach(abort -> state.apply(abort, CatalogTime.exactly(now)));
     return state.image();
@@ -190,13 +190,12 @@ public final class CatalogImage {
             nodes.placementDue(),
             List.of());
     // Forget the revocations: a revoked replica may since have become one of the last.
-    // Of the backups, only this one still has its files.
     var copies =
         new ReplicaTracker.Image(
             true,
             List.of(),
             Map.of(),
-            head.replicas().backups().reversed().stream().limit(1).toList(),
+            BackupPins.afterRestoring(head.replicas().backups()),
             0,
             Optional.empty());
     return new CatalogImage(

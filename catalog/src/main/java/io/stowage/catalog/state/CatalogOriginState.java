@@ -14,16 +14,21 @@ import java.util.Optional;
  * @param predecessor an earlier catalog of this cluster, which some node remembers
  * @param forgotten a number of the sequence that some node has been given and that this catalog has
  *     not issued, or 0
+ * @param continuedBackup if the cluster was restored from a folder, that folder's latest backup
+ *     then
  */
 record CatalogOriginState(
-    Optional<CatalogOrigin> origin, Optional<CatalogOrigin> predecessor, long forgotten) {
+    Optional<CatalogOrigin> origin,
+    Optional<CatalogOrigin> predecessor,
+    long forgotten,
+    Optional<String> continuedBackup) {
   static final CatalogOriginState BLANK =
-      new CatalogOriginState(Optional.empty(), Optional.empty(), 0);
+      new CatalogOriginState(Optional.empty(), Optional.empty(), 0, Optional.empty());
 
   CatalogOriginState founded(CatalogOrigin proposed) {
     return origin.isPresent()
         ? this
-        : new CatalogOriginState(Optional.of(proposed), predecessor, forgotten);
+        : new CatalogOriginState(Optional.of(proposed), predecessor, forgotten, continuedBackup);
   }
 
   /**
@@ -32,7 +37,7 @@ record CatalogOriginState(
    */
   CatalogOriginState afterSeeing(CatalogOrigin remembered) {
     return origin.map(remembered::precedes).orElse(true)
-        ? new CatalogOriginState(origin, Optional.of(remembered), forgotten)
+        ? new CatalogOriginState(origin, Optional.of(remembered), forgotten, continuedBackup)
         : this;
   }
 
@@ -41,11 +46,15 @@ record CatalogOriginState(
    * deliberately.
    */
   CatalogOriginState restored() {
-    return new CatalogOriginState(origin, Optional.empty(), 0);
+    return new CatalogOriginState(origin, Optional.empty(), 0, continuedBackup);
   }
 
   CatalogOriginState afterForgetting(long number) {
-    return new CatalogOriginState(origin, predecessor, number);
+    return new CatalogOriginState(origin, predecessor, number, continuedBackup);
+  }
+
+  CatalogOriginState continuing(String backup) {
+    return new CatalogOriginState(origin, predecessor, forgotten, Optional.of(backup));
   }
 
   boolean isTrusted() {

@@ -40,7 +40,6 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
@@ -134,7 +133,9 @@ public final class CatalogState {
             stores, attempts, ender, new AttemptStarter(stores, attempts), takeovers);
     replicas =
         new ReplicaTracker(image.head.replicas(), sequence, nodes, tables, attempts.liveAttempts());
-    restorer = new ClusterRestorer(stores, replicas);
+    restorer =
+        new ClusterRestorer(
+            stores, replicas, backup -> originState = originState.continuing(backup));
     proposer = new CommandProposer(this, nodes, tables);
     queries =
         new CatalogQueryProcessor(
@@ -178,16 +179,17 @@ public final class CatalogState {
    * Returns an image for a backup, of exactly the state whose files were pinned for it. Empty if
    * this member did not get to apply the command.
    *
-   * @param log commits a command, and returns once this member has applied it or has given up
+   * @param pin commits the command that pins it, and returns once this member has applied it or has
+   *     given up
    */
-  public Optional<CatalogImage> backUp(long backup, Consumer<CatalogCommand<?>> log) {
+  public Optional<CatalogImage> backUp(long backup, Runnable pin) {
     // A catalog that has stopped itself takes no command, but can be kept by way of a backup.
     if (clusterVersion().isEmpty() || !isTrusted()) {
       return Optional.of(image());
     }
     awaitedImages.put(backup, Optional.empty());
     try {
-      log.accept(new ReplicaCatalogCommand.PinBackup(backup));
+      pin.run();
       return awaitedImages.getOrDefault(backup, Optional.empty());
     } finally {
       awaitedImages.remove(backup);
@@ -211,9 +213,15 @@ public final class CatalogState {
   private int applyToReplicas(ReplicaCatalogCommand command, long now) {
     int affected = replicas.apply(command, now);
     if (command instanceof ReplicaCatalogCommand.PinBackup(long backup) && affected > 0) {
-      awaitedImages.computeIfPresent(backup, (_, _) -> Optional.of(image().withoutTableHistory()));
+      takeAwaitedImage(backup);
+    } else if (command instanceof ReplicaCatalogCommand.PinNamedBackup named && affected > 0) {
+      takeAwaitedImage(named.backup());
     }
     return affected;
+  }
+
+  private void takeAwaitedImage(long backup) {
+    awaitedImages.computeIfPresent(backup, (_, _) -> Optional.of(image().withoutTableHistory()));
   }
 
   /**

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.CatalogUser;
 import io.stowage.catalog.access.GrantedLocation;
+import io.stowage.catalog.naming.ObjectDirectory;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.paging.PageKey;
 import io.stowage.catalog.paging.PagedSortedMap;
@@ -22,12 +23,16 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
  * Applies the commands of a restore. Its progress is stored outside the heap, beside the history.
+ *
+ * @param continuing is told the backup after which this cluster may add its own to the folder
  */
-record ClusterRestorer(CatalogStores stores, ReplicaTracker replicas) {
+record ClusterRestorer(CatalogStores stores, ReplicaTracker replicas, Consumer<String> continuing) {
+  private static final PageKey ORIGIN = PageKey.section('R').and("origin");
   private static final PageKey SOURCE = PageKey.section('R').and("source");
   private static final PageKey RUNNING = PageKey.section('R').and("running");
   private static final PageKey FINISHED = PageKey.section('R').and("finished");
@@ -44,9 +49,9 @@ record ClusterRestorer(CatalogStores stores, ReplicaTracker replicas) {
         requireRunning(restore);
         pages().put(PARTS.and(part), bytes.toByteArray());
       }
-      case RestoreCatalogCommand.FinishRestore(long restore) -> {
-        if (!has(FINISHED.and(restore))) {
-          finish(restore, now);
+      case RestoreCatalogCommand.FinishRestore finish -> {
+        if (!has(FINISHED.and(finish.restore()))) {
+          finish(finish, now);
         }
       }
     }
@@ -57,14 +62,14 @@ record ClusterRestorer(CatalogStores stores, ReplicaTracker replicas) {
    * The files of any earlier write, even of one that failed, could have the names of restored ones.
    */
   private void begin(RestoreCatalogCommand.BeginRestore begin, CatalogTime now) {
-    if (!has(SOURCE.and(begin.source()))
-        && (stores.nodes().hasPlacement() || stores.directory().image().lastId() > 0)) {
+    if (!has(SOURCE.and(begin.source())) && !isNewFor(begin.origin())) {
       throw new StowageException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "a backup can be restored only into a new cluster, in which no table, schema or user has been created; start one");
     }
     clear(RUNNING, PARTS);
     pages().add(SOURCE.and(begin.source()));
+    begin.origin().map(ORIGIN::and).ifPresent(pages()::add);
     pages().add(RUNNING.and(begin.restore()));
     stores.sequence().adoptUpTo(begin.lastNumber(), now.millis());
     stores.directory().reserveIdsUpTo(begin.lastObjectId() + 1);
@@ -72,7 +77,17 @@ record ClusterRestorer(CatalogStores stores, ReplicaTracker replicas) {
     replicas.apply(new ReplicaCatalogCommand.SuspendGarbageCollection(true), now.millis());
   }
 
-  private void finish(long restore, CatalogTime now) {
+  /** A restore that broke off has reserved ids, and has left files of its own origin on workers. */
+  private boolean isNewFor(Optional<String> origin) {
+    ObjectDirectory.Image directory = stores.directory().image();
+    return !stores.nodes().hasPlacement()
+        && (directory.lastId() <= 0
+            || (directory.ids().isEmpty()
+                && origin.map(ORIGIN::and).filter(this::has).isPresent()));
+  }
+
+  private void finish(RestoreCatalogCommand.FinishRestore finish, CatalogTime now) {
+    long restore = finish.restore();
     requireRunning(restore);
     CatalogImage image = stagedImage();
     AccessControl access = stores.accessControl();
@@ -110,7 +125,10 @@ record ClusterRestorer(CatalogStores stores, ReplicaTracker replicas) {
     access.locations().restore(own);
     stores.objects().history().begin(now);
     replicas.apply(new ReplicaCatalogCommand.SuspendGarbageCollection(false), now.millis());
-    clear(SOURCE, RUNNING, PARTS);
+    long takenAt = new BackedUpCluster(image).takenAt().orElse(now.millis());
+    finish.url().ifPresent(url -> replicas.noteCopyAt(url, restore, takenAt));
+    finish.latestBackup().ifPresent(continuing);
+    clear(SOURCE, ORIGIN, RUNNING, PARTS);
     pages().add(FINISHED.and(restore));
   }
 

@@ -121,6 +121,10 @@ final class ReplicaTracker {
     return backups.image();
   }
 
+  void noteCopyAt(String url, long backup, long takenAt) {
+    backups.noteCopyAt(url, backup, takenAt);
+  }
+
   boolean isSuspended() {
     return suspended;
   }
@@ -163,6 +167,7 @@ final class ReplicaTracker {
       case ReplicaCatalogCommand.ConfirmDiscarded(ReplicaReport replicaReport) ->
           confirmDiscarded(replicaReport);
       case ReplicaCatalogCommand.PinBackup(long backup) -> backups.pin(backup, now);
+      case ReplicaCatalogCommand.PinNamedBackup named -> backups.pin(named, now);
       case ReplicaCatalogCommand.NameBackup naming -> backups.name(naming);
       case ReplicaCatalogCommand.ReleaseNamedBackup(String name) -> backups.release(name);
       case ReplicaCatalogCommand.ReleaseBackups(OptionalLong before) -> {

@@ -12,11 +12,14 @@ import io.stowage.catalog.client.CatalogMember;
 import io.stowage.catalog.client.CatalogTestDriver;
 import io.stowage.catalog.client.RemoteCatalog;
 import io.stowage.catalog.codec.CatalogRequestCodec;
+import io.stowage.catalog.disk.CatalogImageFile;
 import io.stowage.catalog.job.TableChange;
+import io.stowage.catalog.reply.BackupSummary;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.catalog.request.ReplicaCatalogCommand;
+import io.stowage.catalog.state.CatalogState;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.DataFile;
@@ -498,6 +501,18 @@ class CatalogServerTest {
       group.catalog.backUpInPlaceOf(root.resolve("backup"), "s3://b");
       assertThat(CatalogTestDriver.withoutHistory(group.catalog).call(question).dead())
           .containsExactly(replaced);
+    }
+  }
+
+  @Test
+  void aNamedBackupHasItsNameInItsOwnImage() throws IOException {
+    try (InProcessCatalogGroup group = new InProcessCatalogGroup(root, 1).found()) {
+      new CatalogTestDriver(group.catalog, 2).write("t", w(0), w(1));
+      group.catalog.backUp(root.resolve("backup"), Optional.of("year-end"));
+      var restored = new CatalogState(CatalogImageFile.read(root.resolve("backup")).restoredAt(1));
+      assertThat(restored.read(new CatalogQuery.ListBackups()))
+          .extracting(BackupSummary::name)
+          .containsExactly(Optional.of("year-end"));
     }
   }
 

@@ -43,9 +43,10 @@ public record ClusterRestore(
   /** Without a name, it takes the latest. */
   public void run(Optional<String> wanted, CredentialKey key)
       throws IOException, InterruptedException {
+    Optional<String> latest = folder.names().reversed().stream().findFirst();
     String name =
         wanted
-            .or(() -> folder.names().reversed().stream().findFirst())
+            .or(() -> latest)
             .orElseThrow(
                 () ->
                     new StowageException(
@@ -66,7 +67,9 @@ public record ClusterRestore(
     catalog.call(stored.beginning(restore, folder.location().url() + " " + name));
     Predicate<Location> usable = new LocationEncryption(key)::canDecrypt;
     stage(restore, download(stored, usable));
-    catalog.call(new RestoreCatalogCommand.FinishRestore(restore));
+    catalog.call(
+        new RestoreCatalogCommand.FinishRestore(
+            restore, Optional.of(folder.location().url()), latest));
     progress.accept("Restored %,d tables from backup %s.".formatted(stored.tables(), name));
     stored.locations().stream()
         .filter(usable.negate())

@@ -40,11 +40,13 @@ import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.statement.SqlStatement;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -120,7 +122,7 @@ public record PlanningSnapshot(
                                     .find(name)
                                     .or(() -> external.findTarget(name, statement))));
     return new PlanningSnapshot(
-        tables.withViews(read.views(), read.closed()),
+        tables.withViews(read.views(), read.closed(), isReadable(needs, read)),
         topology,
         now,
         user,
@@ -132,6 +134,24 @@ public record PlanningSnapshot(
         read.tables(),
         read.materialized(),
         topology.cluster(JOBS_SHARING_A_WORKER, ColocationGroup.CLUSTER));
+  }
+
+  /**
+   * The catalog has checked the user's own right to read only what {@code needs} asks to read. If
+   * the binder takes a name for any other object that it has sent, the parser has overlooked that
+   * name.
+   */
+  private static Predicate<String> isReadable(List<RequiredPrivilege> needs, ReadTablesReply read) {
+    Set<String> unchecked = new HashSet<>();
+    read.tables().forEach(table -> unchecked.add(table.name()));
+    read.views().forEach(view -> unchecked.add(view.name()));
+    for (RequiredPrivilege need : needs) {
+      if (need.right() == RequiredPrivilege.Right.SELECT
+          || need.right() == RequiredPrivilege.Right.REFRESH) {
+        unchecked.remove(need.table());
+      }
+    }
+    return name -> !unchecked.contains(name);
   }
 
   /** A stored join may be divided at values of its partner, which may be closed. */
@@ -239,7 +259,7 @@ public record PlanningSnapshot(
     TableLookup replaced =
         name -> name.equals(table.name()) ? Optional.of(table) : tables.find(name);
     return new PlanningSnapshot(
-        replaced.withViews(views, closed),
+        replaced.withViews(views, closed, tables::isReadable),
         topology,
         now,
         user,

@@ -169,6 +169,8 @@ class RowChangeRacesAndRightsTest extends InMemoryClusterTestBase {
       DELETE FROM t WHERE k = 1; DELETE, SELECT
       UPDATE t SET v = 0; UPDATE
       UPDATE t SET v = k; UPDATE, SELECT
+          UPDATE t SET v = length(to_json(t.*)::text); UPDATE, SELECT
+          DELETE FROM t WHERE to_json(t.*)::text = ''; DELETE, SELECT
       DELETE FROM t WHERE EXISTS (SELECT 1 FROM t OFFSET 5); DELETE, SELECT
       TRUNCATE t; TRUNCATE
       MERGE INTO t USING (VALUES (1)) s(k) ON t.k = s.k WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT VALUES (1); DELETE, INSERT, SELECT

@@ -3,8 +3,10 @@ package io.stowage.model.table;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Looks up tables by name, in one state of the catalog. */
@@ -23,9 +25,23 @@ public interface TableLookup {
   }
 
   /**
+   * Whether the statement's own text may read or call an object. The lookup also has those that the
+   * statement only writes, and the inputs of its views.
+   */
+  default boolean isReadable(String name) {
+    return true;
+  }
+
+  /** The same tables, and these views, all of which may be read. */
+  default TableLookup withViews(Collection<View> views) {
+    return withViews(views, List.of(), _ -> true);
+  }
+
+  /**
    * The same tables, and these views, of whose inputs some may be {@linkplain #isClosed closed}.
    */
-  default TableLookup withViews(Collection<View> views, Collection<String> closed) {
+  default TableLookup withViews(
+      Collection<View> views, Collection<String> closed, Predicate<String> isReadable) {
     Map<String, View> byName = views.stream().collect(Collectors.toMap(View::name, view -> view));
     TableLookup tables = this;
     return new TableLookup() {
@@ -42,6 +58,11 @@ public interface TableLookup {
       @Override
       public boolean isClosed(String name) {
         return closed.contains(name);
+      }
+
+      @Override
+      public boolean isReadable(String name) {
+        return isReadable.test(name);
       }
     };
   }

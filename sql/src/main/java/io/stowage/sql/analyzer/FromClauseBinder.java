@@ -128,9 +128,10 @@ record FromClauseBinder(StatementBindingContext context, NameScope outer) {
 
   private BoundFrom named(List<SqlToken> name, Optional<Alias> alias) {
     Optional<SqlToken> ownName = Optional.of(name.getLast());
-    BoundQuery withQuery =
-        name.size() == 1 ? outer.withQueries().get(name.getFirst().value()) : null;
-    if (withQuery != null) {
+    Optional<BoundQuery> visible =
+        name.size() == 1 ? outer.withQuery(name.getFirst()) : Optional.empty();
+    if (visible.isPresent()) {
+      BoundQuery withQuery = visible.get();
       if (withQuery.plan().operator() instanceof MaterializedScan scan) {
         context.readsOfRecursions.getOrDefault(scan, new HashSet<>()).add(name.getFirst());
       }

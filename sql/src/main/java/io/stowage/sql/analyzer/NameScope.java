@@ -24,13 +24,14 @@ import java.util.stream.Stream;
  * The names that an expression can refer to. A name is looked up in the FROM clause of its own
  * query, and then in those of the enclosing queries, from the inside out.
  *
- * @param withQueries the visible WITH queries, including those of enclosing queries
+ * @param withQueries the visible WITH queries, including those of enclosing queries. One of WITH
+ *     RECURSIVE is empty where it is visible but cannot be read.
  * @param subqueries the subqueries already bound in this scope, by their text, so that a subquery
  *     in GROUP BY is recognized when the select list repeats it
  */
 record NameScope(
     Optional<NameScope> outer,
-    Map<String, BoundQuery> withQueries,
+    Map<String, Optional<BoundQuery>> withQueries,
     FromClauseNamespace names,
     ClauseContext clause,
     Map<List<?>, List<BoundExpression>> subqueries) {
@@ -54,9 +55,32 @@ record NameScope(
   }
 
   NameScope with(String name, BoundQuery query) {
-    Map<String, BoundQuery> more = new HashMap<>(withQueries);
+    return with(name, Optional.of(query));
+  }
+
+  /**
+   * Keeps a name for a query of WITH RECURSIVE that is not yet bound, so that it means no table.
+   */
+  NameScope reserving(String name) {
+    return with(name, Optional.empty());
+  }
+
+  private NameScope with(String name, Optional<BoundQuery> query) {
+    Map<String, Optional<BoundQuery>> more = new HashMap<>(withQueries);
     more.put(name, query);
     return new NameScope(outer, more, names, clause, subqueries);
+  }
+
+  /** The WITH query that a name in FROM means, unless it means a table. */
+  Optional<BoundQuery> withQuery(SqlToken name) {
+    Optional<BoundQuery> query = withQueries.getOrDefault(name.value(), Optional.empty());
+    if (query.isEmpty() && withQueries.containsKey(name.value())) {
+      throw name.error(
+          SqlState.INVALID_RECURSION,
+          "recursive query \"%s\" can read itself only in the last term of its UNION; for a table of that name, write its schema"
+              .formatted(name.value()));
+    }
+    return query;
   }
 
   /** This scope and those around it, from the inside out. */

@@ -92,7 +92,9 @@ record QueryBinder(StatementBindingContext context) {
     return scope;
   }
 
-  private BoundQuery withQuery(QueryExpression.WithQuery written, NameScope scope) {
+  private BoundQuery withQuery(QueryExpression.WithQuery written, NameScope outer) {
+    NameScope scope =
+        written.recursive().isPresent() ? outer.reserving(written.name().value()) : outer;
     return written
         .recursive()
         .flatMap(_ -> new RecursiveQueryBinder(context, written).bind(scope))

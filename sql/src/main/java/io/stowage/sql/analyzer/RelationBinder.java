@@ -82,6 +82,11 @@ record RelationBinder(StatementBindingContext context) {
   }
 
   private BoundQuery bind(String relation) {
+    if (!context.mayRead(relation)) {
+      throw new StowageException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied to read \"%s\" here".formatted(relation));
+    }
     TableLookup tables = context.environment.tables();
     return tables
         .findView(relation)

@@ -120,7 +120,8 @@ final class RowChangeBinder {
               new FromClauseNamespace.Schema(ObjectNames.schemaOf(table.name()), true));
     }
     ClauseContext clause = ClauseContext.plain(change.verb().name());
-    matchedScope = outer.nested(targetNames.joinedWith(source.names()), clause);
+    FromClauseNamespace both = targetNames.joinedWith(source.names());
+    matchedScope = outer.nested(context.mayRead(table.name()) ? both : source.names(), clause);
     unmatchedScope = outer.nested(source.names(), clause);
     conditions =
         change

@@ -82,7 +82,8 @@ public final class SqlFunctionBinder {
       throw call.unsupported(
           "a function that calls itself, or is nested so deeply,", "use WITH RECURSIVE");
     }
-    return name.flatMap(context.environment.tables()::findView)
+    return name.filter(context::mayRead)
+        .flatMap(context.environment.tables()::findView)
         .filter(View::isFunction)
         .map(function -> new SqlFunctionBinder(context, function));
   }

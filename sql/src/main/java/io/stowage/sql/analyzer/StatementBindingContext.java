@@ -75,6 +75,14 @@ final class StatementBindingContext {
         : environment.sessionValue(function);
   }
 
+  /**
+   * Whether the text that is being bound may read or call an object. That of a view or a function
+   * can name only its inputs, whose rights the catalog has checked.
+   */
+  boolean mayRead(String object) {
+    return !expanding.isEmpty() || environment.tables().isReadable(object);
+  }
+
   boolean isInFunction() {
     return !expanding.isEmpty() && expanding.getFirst().isFunction();
   }

@@ -217,6 +217,7 @@ final class RowChangeAstBuilder {
   private static boolean namesColumns(ParseTree node) {
     return node instanceof ColumnContext
         || node instanceof AllColumnsContext
+        || (node instanceof QueryGrammarParser.CallContext call && call.qualifiedName() != null)
         || IntStream.range(0, node.getChildCount()).anyMatch(i -> namesColumns(node.getChild(i)));
   }
 }

@@ -36,7 +36,7 @@ class OlderViewTest {
             new View.InputColumn(KEPT, Optional.of("k"), true));
     View view =
         new View("v", query, "UTC", List.of(KEPT), List.of(new View.Input("t", "t", columns)), 0);
-    TableLookup tables = TableLookup.of(List.of()).withViews(List.of(input, view), List.of());
+    TableLookup tables = TableLookup.of(List.of()).withViews(List.of(input, view));
     return new StatementBinder(tables, ClusterShape.even(1, 1, 1), Instant.EPOCH)
         .bind((SqlStatement.Planned) StatementParser.parseOne(reader));
   }
@@ -47,7 +47,7 @@ class OlderViewTest {
         List.of(new Field("m", DataType.TIMESTAMP), new Field("r", DataType.DOUBLE));
     String text = "SELECT date_trunc('month', DATE '2024-03-05') AS m, sqrt(4.0) AS r";
     View old = new View("v", text, "UTC", listed, List.of(), 0);
-    TableLookup tables = TableLookup.of(List.of()).withViews(List.of(old), List.of());
+    TableLookup tables = TableLookup.of(List.of()).withViews(List.of(old));
     var create =
         (SqlStatement.CreateView) StatementParser.parseOne("CREATE OR REPLACE VIEW v AS " + query);
     return new ViewDefinitionBinder(

@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.stowage.acceptance.cluster.ExternalProcessRun;
 import io.stowage.acceptance.sqlfuzz.database.InProcessCluster;
 import io.stowage.cli.StowageMain;
+import io.stowage.gateway.console.WebConsoleServer;
 import io.stowage.gateway.server.PostgresProtocolServer;
+import io.stowage.protocol.rpc.NodeAddress;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.sql.Connection;
@@ -13,8 +15,10 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** A cluster within this process, and the {@code stowage} command as its client. */
@@ -34,6 +38,10 @@ final class CommandTestbed implements AutoCloseable {
         "jdbc:postgresql://127.0.0.1:%d/stowage?preferQueryMode=simple".formatted(gateway.port()),
         "admin",
         PASSWORD);
+  }
+
+  WebConsoleServer serveHttp() {
+    return new WebConsoleServer(NodeAddress.loopback(0), gateway, Map.of(), InstantSource.system());
   }
 
   /** Runs a command in this process, which is quicker than by the launcher. */

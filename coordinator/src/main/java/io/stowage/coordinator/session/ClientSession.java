@@ -264,6 +264,16 @@ public final class ClientSession implements AutoCloseable {
   }
 
   /**
+   * Runs a message of one statement, which takes no input. Its rows are left for the caller to
+   * read, and all else that it does has been committed.
+   */
+  public StatementReply runAsMessage(SqlStatement statement, List<ParameterValue> parameters) {
+    var responder = new ReplyKeepingResponder(own -> execute(own, parameters));
+    runMessage(List.of(statement), responder);
+    return responder.reply();
+  }
+
+  /**
    * Parses a text into one or more statements. A text that does not parse is recorded as a failed
    * job.
    */

@@ -208,7 +208,7 @@ final class HttpJob {
           SqlState.FEATURE_NOT_SUPPORTED,
           "transactions, SET, temporary tables, cursors and prepared statements need PostgreSQL's protocol, since over HTTP each job has a session of its own; give settings in \"settings\"");
     }
-    StatementReply reply = session.execute(statement, request.parameters());
+    StatementReply reply = session.runAsMessage(statement, request.parameters());
     isPublished =
         statement instanceof SqlStatement.Explain explain
             && explain.analyze()

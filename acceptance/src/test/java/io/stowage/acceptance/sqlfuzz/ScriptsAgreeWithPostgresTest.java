@@ -98,6 +98,9 @@ class ScriptsAgreeWithPostgresTest {
     "functions.sql, false",
     "patterns.sql, false",
     "subquery-order.sql, false",
+    "row-order.sql, false",
+    "upserts.sql, false",
+    "whole-rows.sql, false",
     "column-types.sql, false",
     "columns.sql, false"
   })

@@ -59,3 +59,15 @@ SELECT * FROM large, later ORDER BY 1;
 DROP TABLE facts CASCADE;
 SELECT count(*) FROM pg_matviews WHERE schemaname = 'stored';
 DROP SCHEMA stored;
+
+RESET search_path;
+create table takings AS SELECT i % 100 AS depot, i * 37 % 1009 AS price FROM generate_series(1, 5000) i;
+CREATE MATERIALIZED VIEW ranking AS SELECT depot, sum(price) AS total FROM takings GROUP BY depot ORDER BY total DESC, depot;
+CREATE MATERIALIZED VIEW depots_by_rank (name) AS SELECT depot FROM takings GROUP BY depot ORDER BY sum(price) DESC, depot;
+CREATE UNIQUE INDEX ON depots_by_rank (name);
+INSERT INTO takings VALUES (7, 100000);
+REFRESH MATERIALIZED VIEW ranking;
+REFRESH MATERIALIZED VIEW depots_by_rank WITH NO DATA;
+REFRESH MATERIALIZED VIEW depots_by_rank;
+SELECT * FROM ranking LIMIT 10;
+SELECT * FROM depots_by_rank;

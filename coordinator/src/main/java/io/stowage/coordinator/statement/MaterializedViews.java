@@ -4,15 +4,12 @@ import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.reply.MaterializedTable;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.LogicalQuery;
-import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.schema.ObjectKind;
 import io.stowage.model.table.TableConstraint;
 import io.stowage.model.table.View;
 import io.stowage.sql.bind.ParameterValue;
-import io.stowage.sql.bind.TableDefinition;
 import io.stowage.sql.bind.ViewDefinitionBinder;
 import io.stowage.sql.statement.LayoutClauses;
 import io.stowage.sql.statement.SqlStatement;
@@ -95,24 +92,6 @@ record MaterializedViews(PlanningSnapshot snapshot) {
             .flatMap(View::materialization)
             .orElseThrow()
             .layout();
-    LogicalQuery query = snapshot.binder().bind(refresh.withLayout(LayoutClauses.parse(layout)));
-    List<TableConstraint> constraints = snapshot.tables().get(refresh.table()).constraints();
-    if (constraints.isEmpty()) {
-      return query;
-    }
-    // Its unique indexes are checked as by an INSERT into an empty table.
-    var write = (LogicalWrite) query.root().operator();
-    LogicalQuery checked =
-        snapshot
-            .with(TableDefinition.standIn(refresh.table(), write.fields(), constraints))
-            .binder()
-            .bind(
-                new SqlStatement.Insert(
-                    refresh.text(), refresh.table(), List.of(), refresh.query()));
-    return new LogicalQuery(
-        checked.shared(),
-        new LogicalPlan(
-            write.withInput(checked.root().columns(), List.of()), checked.root().inputs()),
-        checked.sealed());
+    return snapshot.binder().bind(refresh.withLayout(LayoutClauses.parse(layout)));
   }
 }

@@ -10,7 +10,6 @@ import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
-import io.stowage.model.expr.SortKey;
 import io.stowage.model.type.DataType;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.planbuilder.GroupByPlanner;
@@ -54,7 +53,8 @@ final class AggregationAnalyzer {
   private final LogicalPlanBuilder input;
   private final FromClauseNamespace from;
   private final SqlToken select;
-  private final List<SortKey> inputOrder;
+  private final RelationOrder inputOrder;
+  private final RelationOrderPlanner orders;
   private final Map<Column, ColumnReference> references = new HashMap<>();
   private final Map<List<?>, BoundExpression> results = new HashMap<>();
   private final Map<Expr, Integer> firstKeyWithValue = new HashMap<>();
@@ -70,25 +70,20 @@ final class AggregationAnalyzer {
   private @Nullable GroupByPlanner grouping;
   private final Set<Column> ungrouped = new HashSet<>();
 
-  /** The calls that collect values in no order of their own. */
-  private final List<UnorderedCall> collections = new ArrayList<>();
-
-  private record UnorderedCall(
-      String name,
-      List<BoundExpression> arguments,
-      Optional<Expr> filter,
-      BoundExpression result) {}
+  /** The calls that collect values without DISTINCT, and what stands for their results. */
+  private final Map<CollectingCall, BoundExpression> collections = new LinkedHashMap<>();
 
   private record ColumnReference(FromClauseNamespace.VisibleColumn column, SqlToken token) {}
 
   AggregationAnalyzer(
-      SubqueryPlaceholders subqueries,
+      StatementBindingContext context,
       LogicalPlanBuilder input,
       FromClauseNamespace from,
       SqlToken select,
-      List<SortKey> inputOrder) {
+      RelationOrder inputOrder) {
     this.inputOrder = inputOrder;
-    this.subqueries = subqueries;
+    this.subqueries = context.subqueries;
+    this.orders = context.orders;
     this.input = input;
     this.from = from;
     this.select = select;
@@ -206,37 +201,41 @@ final class AggregationAnalyzer {
     return results.computeIfAbsent(
         List.of(name, arguments, distinct, filter),
         _ -> {
-          Optional<Expr> passes = filter.map(input::column);
-          if (name.startsWith("percentile")
-              && arguments.size() > 1
-              && arguments.getFirst().is(DataType.Kind.ARRAY)) {
-            return percentiles(name, arguments, passes);
-          }
-          if (AggregateFunctionResolver.isOrdered(name)) {
-            return OrderedSetAggregatePlanner.apply(name, arguments, passes, grouping());
-          }
-          List<BoundExpression> guarded =
-              Stream.concat(
-                      CollectingAggregates.inOrder(name, arguments, inputOrder).stream(),
-                      passes
-                          .filter(_ -> CollectingAggregates.mindsNulls(name))
-                          .map(BoundExpression::of)
-                          .stream())
-                  .map(a -> a.map(value -> guarded(value, passes)))
-                  .toList();
-          AggregateFunctionResolver.Accumulator into = grouping().accumulator(distinct, passes);
-          BoundExpression result =
-              distinct
-                  ? AggregateFunctionResolver.applyToDistinct(name, guarded, into)
-                  : AggregateFunctionResolver.apply(name, guarded, into);
+          BoundExpression result = plan(name, arguments, distinct, filter);
           if (filter.isEmpty() && arguments.stream().allMatch(BoundExpression::isConstant)) {
             result.columns().forEach(ofConstants::add);
           }
-          if (!distinct && CollectingAggregates.isUnordered(name, arguments)) {
-            collections.add(new UnorderedCall(name, arguments, filter, result));
+          if (!distinct && CollectingAggregates.exists(name)) {
+            collections.put(new CollectingCall(name, arguments, filter), result);
           }
           return result;
         });
+  }
+
+  private BoundExpression plan(
+      String name, List<BoundExpression> arguments, boolean distinct, Optional<Expr> filter) {
+    Optional<Expr> passes = filter.map(input::column);
+    if (name.startsWith("percentile")
+        && arguments.size() > 1
+        && arguments.getFirst().is(DataType.Kind.ARRAY)) {
+      return percentiles(name, arguments, passes);
+    }
+    if (AggregateFunctionResolver.isOrdered(name)) {
+      return OrderedSetAggregatePlanner.apply(name, arguments, passes, grouping());
+    }
+    List<BoundExpression> guarded =
+        Stream.concat(
+                arguments.stream(),
+                passes
+                    .filter(_ -> CollectingAggregates.mindsNulls(name))
+                    .map(BoundExpression::of)
+                    .stream())
+            .map(a -> a.map(value -> guarded(value, passes)))
+            .toList();
+    AggregateFunctionResolver.Accumulator into = grouping().accumulator(distinct, passes);
+    return distinct
+        ? AggregateFunctionResolver.applyToDistinct(name, guarded, into)
+        : AggregateFunctionResolver.apply(name, guarded, into);
   }
 
   /** A percentile for each of an array of fractions. */
@@ -283,36 +282,21 @@ final class AggregationAnalyzer {
   }
 
   /**
-   * {@code array_agg(id), array_agg(name)} must list the rows in one order, but by itself each
-   * would sort its own values. So each is computed again, sorted by the values of all. The first
-   * computation is then unused, and is dropped from the plan.
+   * The order of a {@link CollectingCall} is known only once all are bound, so each is then planned
+   * again. The first computation is unused, and is dropped from the plan.
    */
-  private void alignCollections() {
-    if (collections.size() < 2
-        || collections.stream().noneMatch(call -> CollectingAggregates.mindsNulls(call.name()))) {
-      return;
-    }
-    List<BoundExpression> keys =
-        collections.stream()
-            .flatMap(
-                call ->
-                    call.arguments().stream()
-                        .filter(argument -> !argument.isConstant())
-                        .map(argument -> argument.map(value -> guarded(value, call.filter()))))
-            .distinct()
-            .map(CollectingAggregates::tieBreaker)
-            .toList();
-    for (UnorderedCall call : List.copyOf(collections)) {
-      List<BoundExpression> sorted =
-          Stream.concat(
-                  CollectingAggregates.inOrder(call.name(), call.arguments(), inputOrder).stream(),
-                  keys.stream())
-              .toList();
-      Streams.forEachPair(
-          call.result().columns(),
-          aggregate(call.name(), sorted, false, call.filter()).columns(),
-          partsOfKeys::put);
-    }
+  private void sortCollections() {
+    List<CollectingCall> calls = List.copyOf(collections.keySet());
+    collections.forEach(
+        (call, result) -> {
+          List<BoundExpression> sorted = call.sortedAmong(calls, inputOrder, orders);
+          if (!sorted.equals(call.arguments())) {
+            Streams.forEachPair(
+                result.columns(),
+                plan(call.name(), sorted, false, call.filter()).columns(),
+                partsOfKeys::put);
+          }
+        });
   }
 
   /**
@@ -331,7 +315,7 @@ final class AggregationAnalyzer {
         partsOfKeys.put(column, grouping().accumulator().min(column));
       }
     }
-    alignCollections();
+    sortCollections();
     rowMarkers.forEach(marker -> partsOfKeys.put(marker, grouping().accumulator().max(marker)));
     grouping().finish();
     from.planColumns().forEach(this::noteInput);

@@ -49,7 +49,9 @@ public final class AnalyzedQuery {
     StatementBindingContext context =
         new StatementBindingContext(environment, query.token().resolution());
     return new AnalyzedQuery(
-        context, new QueryBinder(context).bind(query, NameScope.outermost(), targets));
+        context,
+        context.orders.bind(
+            () -> new QueryBinder(context).bind(query, NameScope.outermost(), targets)));
   }
 
   /** The rows that a DELETE, UPDATE or MERGE changes, as {@link RowChangeBinder} describes them. */
@@ -57,7 +59,11 @@ public final class AnalyzedQuery {
       RowChangeSyntax change, Table target, BindingEnvironment environment) {
     StatementBindingContext context =
         new StatementBindingContext(environment, change.target().resolution());
-    return new AnalyzedQuery(context, new RowChangeBinder(context, change, target).bind());
+    return new AnalyzedQuery(
+        context,
+        context.orders.bind(
+            () ->
+                context.wholeRows.bind(() -> new RowChangeBinder(context, change, target).bind())));
   }
 
   public static UniqueKeyEffects keyEffectsOf(
@@ -102,14 +108,15 @@ public final class AnalyzedQuery {
                 rows.fields().stream(), new ExpressionBinder(context, scope).bind(using).stream())
             .toList();
     return new AnalyzedQuery(
-        context, new BoundQuery(rows.plan(), rows.names(), fields, List.of(), false));
+        context, new BoundQuery(rows.plan(), rows.names(), fields, RelationOrder.NONE, false));
   }
 
-  /** All the rows of a view. */
+  /** A view's own query, with its ORDER BY. */
   public static AnalyzedQuery of(View view, BindingEnvironment environment) {
     StatementBindingContext context =
         new StatementBindingContext(environment, NameResolution.PUBLIC);
-    return new AnalyzedQuery(context, new RelationBinder(context).expand(view));
+    return new AnalyzedQuery(
+        context, context.orders.bind(() -> new RelationBinder(context).definitionOf(view)));
   }
 
   /** The value that a field's computed DEFAULT has now, and whether each row gets another. */
@@ -174,7 +181,7 @@ public final class AnalyzedQuery {
 
   /** The top-level ORDER BY. */
   public List<SortKey> order() {
-    return query.isOrderInherited() ? List.of() : query.order();
+    return query.isOrderInherited() ? List.of() : query.order().sorted();
   }
 
   /**
@@ -182,7 +189,7 @@ public final class AnalyzedQuery {
    * query reads.
    */
   public List<SortKey> resultOrder() {
-    return query.order();
+    return query.order().sorted();
   }
 
   public LogicalQuery rootedIn(LogicalOperator root) {

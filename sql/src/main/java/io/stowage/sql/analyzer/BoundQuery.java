@@ -21,18 +21,35 @@ import java.util.stream.Stream;
  * A query whose names and types are resolved: its plan and its output columns.
  *
  * @param fields the outputs, each either a constant or an expression over the plan's columns
- * @param order the query's ORDER BY
- * @param isOrderInherited whether that is the ORDER BY of the subquery that it reads. A table need
- *     not keep such an order.
+ * @param isOrderInherited whether the order comes from what it reads, and not from its own ORDER
+ *     BY. A table need not keep such an order.
  */
 record BoundQuery(
     LogicalPlan plan,
     List<String> names,
     List<BoundExpression> fields,
-    List<SortKey> order,
+    RelationOrder order,
     boolean isOrderInherited) {
   static BoundQuery of(RelationPlan relation, List<String> names) {
-    return new BoundQuery(relation.plan(), names, relation.fields(), List.of(), false);
+    return of(relation, names, RelationOrder.NONE);
+  }
+
+  static BoundQuery of(RelationPlan relation, List<String> names, RelationOrder order) {
+    return new BoundQuery(relation.plan(), names, relation.fields(), order, true);
+  }
+
+  /** The fields beyond those that have names are not shown, and give the order. */
+  static BoundQuery orderedByRest(
+      RelationPlan relation, List<String> names, RelationOrder.Ties ties) {
+    List<SortKey> keys =
+        relation.fields().stream()
+            .skip(names.size())
+            .map(field -> SortKey.ascending((Column) field.value()))
+            .toList();
+    return of(
+        new RelationPlan(relation.plan(), relation.fields().subList(0, names.size())),
+        names,
+        new RelationOrder(keys, List.of(), ties));
   }
 
   static BoundQuery scan(Table table, ColumnIdAllocator ids) {

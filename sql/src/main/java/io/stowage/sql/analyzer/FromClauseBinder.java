@@ -3,7 +3,6 @@ package io.stowage.sql.analyzer;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
-import io.stowage.model.expr.SortKey;
 import io.stowage.model.external.ExternalTableName;
 import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.JoinSide;
@@ -18,6 +17,7 @@ import io.stowage.sql.planbuilder.LogicalPlanBuilder;
 import io.stowage.sql.planbuilder.RelationPlan;
 import io.stowage.sql.planbuilder.UnnestPlanner;
 import io.stowage.sql.subquery.OuterValueForms;
+import io.stowage.sql.subquery.RowCountBound;
 import io.stowage.sql.syntax.ExpressionSyntax;
 import io.stowage.sql.syntax.FromClauseItem;
 import io.stowage.sql.syntax.FromClauseItem.Alias;
@@ -46,19 +46,21 @@ import java.util.stream.Collectors;
  * @param outer the scope around the query that has this clause
  */
 record FromClauseBinder(StatementBindingContext context, NameScope outer) {
-  /**
-   * A plan, the names of its columns, and the order of its rows if it is a subquery with an ORDER
-   * BY.
-   */
-  record BoundFrom(LogicalPlan plan, FromClauseNamespace names, List<SortKey> order) {
+  /** A plan, the names of its columns, and the order of its rows. */
+  record BoundFrom(LogicalPlan plan, FromClauseNamespace names, RelationOrder order) {
     BoundFrom(LogicalPlan plan, FromClauseNamespace names) {
-      this(plan, names, List.of());
+      this(plan, names, RelationOrder.NONE);
     }
   }
 
   BoundFrom bind(Optional<FromClauseItem> from) {
     return from.map(item -> bind(item, FromClauseNamespace.empty()))
-        .orElseGet(() -> new BoundFrom(LogicalPlanBuilder.oneRow(), FromClauseNamespace.empty()));
+        .orElseGet(
+            () ->
+                new BoundFrom(
+                    LogicalPlanBuilder.oneRow(),
+                    FromClauseNamespace.empty(),
+                    RelationOrder.ONE_ROW));
   }
 
   /**
@@ -113,7 +115,8 @@ record FromClauseBinder(StatementBindingContext context, NameScope outer) {
         RelationPlan relation =
             new RelationPlan(joined.plan(), columns.stream().map(VisibleColumn::value).toList());
         yield aliased(
-            BoundQuery.of(relation, columns.stream().map(VisibleColumn::name).toList()),
+            BoundQuery.of(
+                relation, columns.stream().map(VisibleColumn::name).toList(), joined.order()),
             Optional.empty(),
             Optional.of(alias));
       }
@@ -182,6 +185,31 @@ record FromClauseBinder(StatementBindingContext context, NameScope outer) {
   private BoundFrom join(FromClauseItem.JoinedTable join, FromClauseNamespace before) {
     BoundFrom first = bind(join.left(), before);
     BoundFrom second = bind(join.right(), before.followedBy(first.names()));
+    RelationOrder ofFirst = first.order();
+    RelationOrder ofSecond =
+        RowCountBound.of(second.plan()) == RowCountBound.ANY
+            ? second.order()
+            : RelationOrder.ONE_ROW;
+    if (!ofSecond.keys().isEmpty() && reads(second.plan(), first.plan())) {
+      LogicalPlanBuilder rows = new LogicalPlanBuilder(context.ids, first.plan());
+      ofFirst = context.orders.beforeExpansion(rows, ofFirst);
+      first = new BoundFrom(rows.build(), first.names());
+    }
+    BoundFrom joined = join(join, first, second);
+    return new BoundFrom(
+        joined.plan(),
+        joined.names(),
+        join.kind() == JoinKind.RIGHT
+            ? ofSecond.joinedWith(ofFirst)
+            : ofFirst.joinedWith(ofSecond));
+  }
+
+  private boolean reads(LogicalPlan right, LogicalPlan left) {
+    Set<Column> free = context.subqueries.freeColumns(right);
+    return !free.isEmpty() && !Collections.disjoint(free, left.columns());
+  }
+
+  private BoundFrom join(FromClauseItem.JoinedTable join, BoundFrom first, BoundFrom second) {
     OuterValueForms forms = new OuterValueForms(context.subqueries, first.plan().columns());
     BoundFrom right = new BoundFrom(forms.restore(second.plan()), second.names());
     BoundFrom left =
@@ -192,8 +220,7 @@ record FromClauseBinder(StatementBindingContext context, NameScope outer) {
                     .extend(forms.assignments())
                     .build(),
                 first.names());
-    Set<Column> free = context.subqueries.freeColumns(right.plan());
-    boolean isLateral = !free.isEmpty() && !Collections.disjoint(free, left.plan().columns());
+    boolean isLateral = reads(right.plan(), left.plan());
     if (join.kind().pads(JoinSide.LEFT) && isLateral) {
       throw join.token()
           .error(

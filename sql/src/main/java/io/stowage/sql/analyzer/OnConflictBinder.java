@@ -10,16 +10,15 @@ import io.stowage.model.expr.SortKey;
 import io.stowage.model.expr.WindowFrame;
 import io.stowage.model.plan.Filter;
 import io.stowage.model.plan.LogicalPlan;
-import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.MaterializedScan;
+import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableConstraint;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
 import io.stowage.sql.planbuilder.RelationPlan;
 import io.stowage.sql.planbuilder.WindowPlanner;
-import io.stowage.sql.rewrite.draft.ColumnRenaming;
 import io.stowage.sql.rewrite.scalar.ExpressionSimplifier;
-import io.stowage.sql.subquery.LogicalPlanCopier;
 import io.stowage.sql.subquery.RowCountBound;
 import io.stowage.sql.syntax.RowChangeSyntax;
 import io.stowage.sql.typing.BoundExpression;
@@ -42,14 +41,12 @@ import java.util.stream.Stream;
  * For DO NOTHING, the rows that conflict are left out here.
  */
 final class OnConflictBinder {
-  /** See {@link #withoutRivals}. */
-  private static final int MOST_ROUNDS = 6;
 
   private final StatementBindingContext context;
   private final Table table;
   private final LogicalPlanBuilder rows;
   private final List<Column> row;
-  private final List<SortKey> order;
+  private final RelationOrder order;
   private final List<TableConstraint> arbiters;
   private Expr recursLater = Literal.FALSE;
 
@@ -113,7 +110,7 @@ final class OnConflictBinder {
                       checks.bind(arbiter), checks.storedKeys(arbiter, _ -> Literal.TRUE)))));
     }
     return RowCountBound.of(all) == RowCountBound.ANY
-        ? withoutRivals(kept, row, sequence, 1)
+        ? withoutRivals(kept, sequence)
         : new ProposedRows(kept.build(), row);
   }
 
@@ -121,12 +118,63 @@ final class OnConflictBinder {
    * Keeps the rows that would be inserted if they came one by one. A row wins if it is the first
    * with each of its keys. With two keys, a row may also win because the one before it lost: of (1,
    * a), (2, a) and (2, b), the first and the last are inserted. So the rows that share no key with
-   * a winner go into another round, which is nearly always empty.
+   * a winner go into another round of a recursion, until there are none.
    */
-  private ProposedRows withoutRivals(
-      LogicalPlanBuilder plan, List<Column> fields, List<SortKey> sequence, int round) {
-    var checks = new ConstraintCheckPlanner(context, table, plan, fields);
-    List<BoundKey> keys = arbiters.stream().map(checks::bind).toList();
+  private ProposedRows withoutRivals(LogicalPlanBuilder plan, List<SortKey> sequence) {
+    if (arbiters.size() <= 1) {
+      return new ProposedRows(
+          plan.filter(List.of(isFirst(plan, keysOf(row), sequence))).build(), row);
+    }
+    RecursionPlanner recursion = new RecursionPlanner(context);
+    List<Column> carried =
+        Stream.concat(row.stream(), sequence.stream().map(SortKey::column)).toList();
+    MaterializedScan first = recursion.term(round(plan, carried, sequence));
+    MaterializedScan previous = recursion.rows(first.columns(), Optional.empty());
+    LogicalPlan before = recursion.reading(previous).plan();
+    LogicalPlanBuilder open =
+        new LogicalPlanBuilder(context.ids, before)
+            .filter(List.of(ConditionalFunctionResolver.not(before.columns().getLast())));
+    MaterializedScan next =
+        recursion.term(round(open, before.columns().subList(0, carried.size()), sequence));
+    MaterializedScan all =
+        recursion.rows(
+            first.columns(),
+            Optional.of(
+                new RecursiveRows.Rounds(
+                    first, next, previous, Optional.empty(), Optional.empty())));
+    return new ProposedRows(
+        LogicalPlan.of(new Filter(all.columns().getLast()), LogicalPlan.of(all)),
+        all.columns().subList(0, row.size()));
+  }
+
+  /**
+   * The rows that win or are still open, each followed by whether it wins.
+   *
+   * @param carried a row's fields, and then its value for each key of the sequence
+   */
+  private RelationPlan round(
+      LogicalPlanBuilder plan, List<Column> carried, List<SortKey> sequence) {
+    List<BoundKey> keys = keysOf(carried.subList(0, row.size()));
+    Column wins =
+        isFirst(
+            plan,
+            keys,
+            IntStream.range(0, sequence.size())
+                .mapToObj(
+                    i -> new SortKey(carried.get(row.size() + i), sequence.get(i).direction()))
+                .toList());
+    Expr isOpen = ConditionalFunctionResolver.not(meetsWinner(plan, keys, wins));
+    return plan.filter(List.of(ConditionalFunctionResolver.or(List.of(wins, isOpen))))
+        .select(Stream.concat(carried.stream(), Stream.of(wins)).map(BoundExpression::of).toList());
+  }
+
+  private List<BoundKey> keysOf(List<Column> fields) {
+    return arbiters.stream().map(key -> BoundKey.of(context, key, table.fields(), fields)).toList();
+  }
+
+  /** Whether a row is the first with each of its keys. */
+  private static Column isFirst(
+      LogicalPlanBuilder plan, List<BoundKey> keys, List<SortKey> sequence) {
     List<Expr> follows = new ArrayList<>(List.of(Literal.FALSE));
     for (BoundKey key : keys) {
       Expr number = WindowPlanner.rowNumber(plan, key.groups(plan), sequence);
@@ -136,13 +184,12 @@ final class OnConflictBinder {
                   key.applies(),
                   FunctionCall.predicate(ScalarFunction.GREATER, number, Literal.bigint(1)))));
     }
-    Column wins =
-        plan.column(
-            ConditionalFunctionResolver.not(ConditionalFunctionResolver.or(follows)), "is_first");
-    if (keys.size() <= 1) {
-      return new ProposedRows(plan.filter(List.of(wins)).build(), fields);
-    }
-    List<Expr> settled = new ArrayList<>(List.of(wins));
+    return plan.column(
+        ConditionalFunctionResolver.not(ConditionalFunctionResolver.or(follows)), "is_first");
+  }
+
+  private static Expr meetsWinner(LogicalPlanBuilder plan, List<BoundKey> keys, Column wins) {
+    List<Expr> settled = new ArrayList<>();
     for (BoundKey key : keys.reversed()) {
       WindowPlanner rivals = new WindowPlanner(plan, key.groups(plan), List.of());
       settled.add(
@@ -154,36 +201,7 @@ final class OnConflictBinder {
                       .value())));
       rivals.finish();
     }
-    Column isOpen =
-        plan.column(
-            ConditionalFunctionResolver.not(ConditionalFunctionResolver.or(settled)), "is_open");
-    if (round == MOST_ROUNDS) {
-      checks.refuseIf(
-          isOpen,
-          SqlState.FEATURE_NOT_SUPPORTED,
-          Literal.text(
-              "the new rows conflict with each other in long chains of different keys; name one key after ON CONFLICT, or use DISTINCT ON"));
-      return new ProposedRows(plan.filter(List.of(wins)).build(), fields);
-    }
-    LogicalPlan judged = context.shared.rereadable(plan.build());
-    LogicalPlanCopier.Copy copy = LogicalPlanCopier.copy(context.subqueries, judged);
-    ColumnRenaming renaming = copy.renaming();
-    ProposedRows later =
-        withoutRivals(
-            new LogicalPlanBuilder(context.ids, copy.plan())
-                .filter(List.of(renaming.column(isOpen))),
-            renaming.columns(fields),
-            sequence.stream()
-                .map(key -> new SortKey(renaming.column(key.column()), key.direction()))
-                .toList(),
-            round + 1);
-    List<Column> united = fields.stream().map(context.ids::like).toList();
-    return new ProposedRows(
-        LogicalPlan.of(
-            new UnionAll(united, List.of(fields, later.row())),
-            LogicalPlan.of(new Filter(wins), judged),
-            later.plan()),
-        united);
+    return ConditionalFunctionResolver.or(settled);
   }
 
   /** The proposed rows for a DO UPDATE with a WHERE, with the column {@link #recursLater}. */
@@ -219,14 +237,10 @@ final class OnConflictBinder {
 
   /** Adds the columns that give the order in which the rows are proposed. */
   private List<SortKey> addSequence(LogicalPlanBuilder plan) {
-    var identities = new RowIdentityPlanner(context);
-    if (arbiters.size() <= 1 && !identities.isCheap(plan.build())) {
-      return order;
-    }
-    RowIdentityPlanner.Identified identified = identities.identify(plan.build());
-    plan.continueFrom(identified.plan());
-    return Stream.concat(order.stream(), identified.identity().stream().map(SortKey::ascending))
-        .toList();
+    List<SortKey> keys = context.orders.read(order);
+    return arbiters.size() <= 1 && !new RowIdentityPlanner(context).isCheap(plan.build())
+        ? keys
+        : context.orders.withoutTies(plan, order).keys();
   }
 
   private List<TableConstraint> findArbiters(RowChangeSyntax.Upsert upsert, SqlToken target) {

@@ -19,6 +19,7 @@ import io.stowage.sql.typing.ScalarFunctionResolver;
 import io.stowage.sql.typing.TypeCoercion;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -94,10 +95,11 @@ record PredicateBinder(ExpressionBinder expressions) {
           LogicalPlanBuilder rows = new LogicalPlanBuilder(expressions.context().ids, query.plan());
           GroupByPlanner all = new GroupByPlanner(rows, List.of());
           String name = CollectingAggregates.ARRAY_AGG;
+          var call = new CollectingCall(name, query.fields(), Optional.empty());
           Expr array =
               AggregateFunctionResolver.apply(
                       name,
-                      CollectingAggregates.inOrder(name, query.fields(), query.order()),
+                      call.sortedAmong(List.of(call), query.order(), expressions.context().orders),
                       all.accumulator())
                   .value();
           all.finish();

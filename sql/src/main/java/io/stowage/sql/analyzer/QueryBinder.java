@@ -1,7 +1,6 @@
 package io.stowage.sql.analyzer;
 
 import io.stowage.model.error.SqlState;
-import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.table.Field;
 import io.stowage.sql.lexer.SqlToken;
@@ -14,6 +13,7 @@ import io.stowage.sql.syntax.QueryBody;
 import io.stowage.sql.syntax.QueryBody.SetOperation;
 import io.stowage.sql.syntax.QueryExpression;
 import io.stowage.sql.typing.BoundExpression;
+import io.stowage.sql.typing.CollectingAggregates;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -39,11 +39,7 @@ record QueryBinder(StatementBindingContext context) {
   private BoundQuery bindClauses(QueryExpression query, NameScope outer, List<Field> targets) {
     NameScope scope = with(query.with(), outer);
     if (query.body() instanceof QueryBody.Select select) {
-      int marked = context.wholeRows.count();
-      BoundQuery bound = new SelectBinder(context, select, scope).bind(query);
-      return context.wholeRows.count() == marked
-          ? bound
-          : new SelectBinder(context, select, scope).bind(query);
+      return context.wholeRows.bind(() -> new SelectBinder(context, select, scope).bind(query));
     }
     if (query.orderBy().isEmpty() && query.limit().isEmpty() && query.offset().isEmpty()) {
       return switch (query.body()) {
@@ -62,13 +58,7 @@ record QueryBinder(StatementBindingContext context) {
     List<BoundExpression> fields =
         withQuery.fields().stream().map(f -> f.map(copy.renaming()::expr)).toList();
     return new BoundQuery(
-        copy.plan(),
-        withQuery.names(),
-        fields,
-        withQuery.order().stream()
-            .map(key -> new SortKey(copy.renaming().column(key.column()), key.direction()))
-            .toList(),
-        true);
+        copy.plan(), withQuery.names(), fields, withQuery.order().renamed(copy.renaming()), true);
   }
 
   /** A WITH query is computed once, unless it reads the row of an enclosing query. */
@@ -125,18 +115,41 @@ record QueryBinder(StatementBindingContext context) {
                 "the queries of %s differ in their number of columns".formatted(operation.kind()));
       }
     }
+    if (isUnion && operation.all()) {
+      return written.get(1).token().locateErrors(() -> concatenated(inputs));
+    }
     List<RelationPlan> relations = inputs.stream().map(BoundQuery::relation).toList();
     SetOperationPlanner operations = new SetOperationPlanner(context.ids);
     Supplier<RelationPlan> combined =
         () ->
             isUnion
-                ? operations.union(relations, operation.all())
+                ? operations.union(relations, false)
                 : operations.intersectOrExcept(
                     relations.getFirst(),
                     relations.getLast(),
                     operation.kind() == SetOperation.Kind.INTERSECT,
                     operation.all());
     return BoundQuery.of(written.get(1).token().locateErrors(combined), inputs.getFirst().names());
+  }
+
+  /** UNION ALL, whose order is the number of a row's input, and then that input's own order. */
+  private BoundQuery concatenated(List<BoundQuery> inputs) {
+    boolean hasKeys = inputs.stream().anyMatch(input -> !input.order().keys().isEmpty());
+    RelationOrder.Ties ties = RelationOrder.Ties.NONE;
+    List<RelationPlan> numbered = new ArrayList<>();
+    for (BoundQuery input : inputs) {
+      List<BoundExpression> fields = new ArrayList<>(input.fields());
+      fields.add(BoundExpression.whole(numbered.size()));
+      if (hasKeys) {
+        fields.add(BoundExpression.of(CollectingAggregates.packed(input.order().keys())));
+      }
+      numbered.add(new RelationPlan(input.plan(), fields));
+      ties = ties.or(input.order().ties());
+    }
+    return BoundQuery.orderedByRest(
+        new SetOperationPlanner(context.ids).union(numbered, true),
+        inputs.getFirst().names(),
+        ties);
   }
 
   /**
@@ -173,10 +186,14 @@ record QueryBinder(StatementBindingContext context) {
       if (!targets.isEmpty()) {
         readings.endRow(start);
       }
+      if (values.rows().size() > 1) {
+        terms.add(BoundExpression.whole(rows.size()));
+      }
       rows.add(terms);
     }
-    return BoundQuery.of(
+    return BoundQuery.orderedByRest(
         values.token().locateErrors(() -> new ValuesAndSeriesPlanner(context.ids).values(rows)),
-        IntStream.rangeClosed(1, width).mapToObj(i -> "column" + i).toList());
+        IntStream.rangeClosed(1, width).mapToObj(i -> "column" + i).toList(),
+        RelationOrder.Ties.NONE);
   }
 }

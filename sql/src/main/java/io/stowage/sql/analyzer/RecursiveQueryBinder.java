@@ -7,18 +7,17 @@ import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.expr.WindowFrame;
 import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.MaterializedScan;
-import io.stowage.model.plan.Project;
-import io.stowage.model.plan.Project.Assignment;
 import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.type.DataType;
 import io.stowage.sql.planbuilder.GroupByPlanner;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
 import io.stowage.sql.planbuilder.RelationPlan;
 import io.stowage.sql.planbuilder.SetOperationPlanner;
-import io.stowage.sql.subquery.LogicalPlanCopier;
+import io.stowage.sql.planbuilder.WindowPlanner;
 import io.stowage.sql.syntax.QueryBody;
 import io.stowage.sql.syntax.QueryBody.SetOperation;
 import io.stowage.sql.syntax.QueryExpression;
@@ -29,18 +28,18 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 
 /** Binds a query of WITH RECURSIVE that reads itself. {@link RecursiveRows} shows its plan. */
 record RecursiveQueryBinder(StatementBindingContext context, QueryExpression.WithQuery written) {
   /** Empty if the query is not a UNION whose last term reads it. */
   Optional<BoundQuery> bind(NameScope outer) {
-    return bind(outer, false);
+    return bind(outer, !context.orders.defers());
   }
 
   /**
-   * A random value is a function of its row, and under UNION ALL a row can come again in a later
-   * round. So if the last term has random values, a hidden column {@code countsRounds}.
+   * With {@code countsRounds}, two hidden columns hold a row's round and its position in that. They
+   * are the order of the rows. Random values need them too, since those are a function of their
+   * row, and under UNION ALL a row can come again in a later round.
    */
   private Optional<BoundQuery> bind(NameScope outer, boolean countsRounds) {
     QueryExpression query = written.query();
@@ -70,13 +69,14 @@ record RecursiveQueryBinder(StatementBindingContext context, QueryExpression.Wit
     List<Column> stored = new ArrayList<>(shape);
     if (countsRounds) {
       stored.add(context.ids.fresh("round", DataType.BIGINT));
+      stored.add(context.ids.fresh("position", DataType.BIGINT));
     }
-    MaterializedScan previous = recursiveRows(stored, Optional.empty());
+    MaterializedScan previous = parts().rows(stored, Optional.empty());
     int randomCalls = context.random.calls();
     context.readsOfRecursions.put(previous, new HashSet<>());
     BoundQuery next =
         queries.body(
-            union.inputs().getLast(), scope.with(written.name().value(), queryOf(previous, first)));
+            union.inputs().getLast(), scope.with(written.name().value(), roundOf(previous, first)));
     int reads = Objects.requireNonNull(context.readsOfRecursions.remove(previous)).size();
     if (reads == 0) {
       return Optional.empty();
@@ -96,63 +96,74 @@ record RecursiveQueryBinder(StatementBindingContext context, QueryExpression.Wit
     RelationPlan start = converted(first, shape);
     RelationPlan step = converted(next, shape);
     if (countsRounds) {
-      start = withRound(start, LogicalPlanBuilder.oneRow(), Literal.bigint(0));
-      step = withRoundAfter(step, reading(previous));
+      start = withRound(start, first.order(), LogicalPlanBuilder.oneRow(), Literal.bigint(0));
+      step = withRoundAfter(step, next.order(), parts().reading(previous));
     }
     RecursiveRows.Rounds rounds =
         union.all()
             ? new RecursiveRows.Rounds(
                 apart(start), apart(step), previous, Optional.empty(), Optional.empty())
-            : withoutRepeats(start, step, previous);
-    return Optional.of(queryOf(recursiveRows(stored, Optional.of(rounds)), first));
+            : withoutRepeats(start, step, previous, shape.size());
+    return Optional.of(
+        BoundQuery.orderedByRest(
+            RelationPlan.of(LogicalPlan.of(parts().rows(stored, Optional.of(rounds)))),
+            first.names(),
+            context.orders.defers() ? RelationOrder.Ties.DEFERRED : RelationOrder.Ties.UNORDERED));
   }
 
-  private RelationPlan withRoundAfter(RelationPlan step, RelationPlan previous) {
+  private RelationPlan withRoundAfter(
+      RelationPlan step, RelationOrder order, RelationPlan previous) {
     GroupByPlanner all =
         new GroupByPlanner(new LogicalPlanBuilder(context.ids, previous.plan()), List.of());
-    Expr last = all.accumulator().max(previous.fields().getLast().value());
+    Expr last = all.accumulator().max(previous.fields().get(step.fields().size()).value());
     return withRound(
         step,
+        order,
         all.finish().build(),
         FunctionCall.of(ScalarFunction.ADD, DataType.BIGINT, last, Literal.bigint(1)));
   }
 
-  private RelationPlan withRound(RelationPlan term, LogicalPlan oneRow, Expr round) {
+  private RelationPlan withRound(
+      RelationPlan term, RelationOrder order, LogicalPlan oneRow, Expr round) {
     LogicalPlanBuilder plan =
         new LogicalPlanBuilder(context.ids, term.plan()).join(JoinKind.INNER, oneRow, List.of());
     List<BoundExpression> fields = new ArrayList<>(term.fields());
     fields.add(BoundExpression.of(plan.column(round, "round")));
+    fields.add(order.keys().isEmpty() ? BoundExpression.of(Literal.bigint(0)) : rank(plan, order));
     return plan.select(fields);
   }
 
+  private static BoundExpression rank(LogicalPlanBuilder plan, RelationOrder order) {
+    WindowPlanner window = new WindowPlanner(plan, List.of(), order.keys());
+    BoundExpression rank = window.call("rank", List.of(), WindowFrame.WHOLE);
+    window.finish();
+    return rank;
+  }
+
   private RecursiveRows.Rounds withoutRepeats(
-      RelationPlan start, RelationPlan step, MaterializedScan previous) {
+      RelationPlan start, RelationPlan step, MaterializedScan previous, int width) {
     SetOperationPlanner sets = new SetOperationPlanner(context.ids);
-    MaterializedScan earlier = recursiveRows(previous.columns(), Optional.empty());
-    MaterializedScan next = apart(sets.intersectOrExcept(step, reading(earlier), false, false));
+    MaterializedScan earlier = parts().rows(previous.columns(), Optional.empty());
+    MaterializedScan next = apart(sets.except(step, parts().reading(earlier), width));
     return new RecursiveRows.Rounds(
-        apart(sets.union(List.of(start), false)),
+        apart(sets.distinct(List.of(start), width)),
         next,
         previous,
         Optional.of(earlier),
-        Optional.of(apart(sets.union(List.of(reading(next), reading(earlier)), false))));
+        Optional.of(
+            apart(sets.distinct(List.of(parts().reading(next), parts().reading(earlier)), width))));
   }
 
-  private RelationPlan reading(MaterializedScan scan) {
-    return RelationPlan.of(LogicalPlanCopier.copy(context.subqueries, LogicalPlan.of(scan)).plan());
+  private RecursionPlanner parts() {
+    return new RecursionPlanner(context);
   }
 
-  private MaterializedScan recursiveRows(
-      List<Column> shape, Optional<RecursiveRows.Rounds> rounds) {
-    return context.shared.apart(
-        LogicalPlan.of(new RecursiveRows(shape.stream().map(context.ids::like).toList(), rounds)));
-  }
-
-  private static BoundQuery queryOf(MaterializedScan scan, BoundQuery named) {
-    RelationPlan rows = RelationPlan.of(LogicalPlan.of(scan));
-    return BoundQuery.of(
-        new RelationPlan(rows.plan(), rows.fields().subList(0, named.names().size())),
-        named.names());
+  /** The rows of the round before, which have an order only if the first term gave them one. */
+  private static BoundQuery roundOf(MaterializedScan scan, BoundQuery first) {
+    BoundQuery rows =
+        BoundQuery.orderedByRest(
+            RelationPlan.of(LogicalPlan.of(scan)), first.names(), RelationOrder.Ties.UNORDERED);
+    return first.order().keys().isEmpty() ? BoundQuery.of(rows.relation(), rows.names()) : rows;
   }
 
   /** As in PostgreSQL, the first term decides the types, and the other must not widen them. */
@@ -183,10 +194,9 @@ record RecursiveQueryBinder(StatementBindingContext context, QueryExpression.Wit
       }
       fields.add(BoundExpression.of(plan.column(value, column.name())));
     }
-    return plan.select(fields);
+    return new RelationPlan(plan.select(term.order().keptBeside(fields)).plan(), fields);
   }
 
-  /** A term as a shared subplan, with a column of its own for each output. */
   private MaterializedScan apart(RelationPlan term) {
     if (!context.subqueries.freeColumns(term.plan()).isEmpty()) {
       throw written
@@ -195,22 +205,11 @@ record RecursiveQueryBinder(StatementBindingContext context, QueryExpression.Wit
               "a recursive query that reads an enclosing query's columns",
               "start it from all their values, carry those along, and join on them");
     }
-    Set<Expr> taken = new HashSet<>();
-    List<Assignment> outputs =
-        term.fields().stream()
-            .map(BoundExpression::value)
-            .map(
-                value ->
-                    value instanceof Column column && taken.add(column)
-                        ? Assignment.keep(column)
-                        : new Assignment(context.ids.fresh("copy", value.type()), value))
-            .toList();
-    LogicalPlan plan =
-        LogicalPlan.of(new Project(outputs), context.decorrelator.decorrelate(term.plan()));
+    MaterializedScan scan = parts().term(term);
     if (context.readsOfRecursions.keySet().stream()
-        .anyMatch(other -> context.shared.reads(plan, other.outputId()))) {
+        .anyMatch(other -> context.shared.reads(LogicalPlan.of(scan), other.outputId()))) {
       throw written.name().unsupported("a recursive query that reads the one around it");
     }
-    return context.shared.apart(plan);
+    return scan;
   }
 }

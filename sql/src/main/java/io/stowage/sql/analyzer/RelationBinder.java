@@ -26,6 +26,7 @@ import io.stowage.sql.typing.ComparisonKeys;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /**
  * Binds the name of a table to a scan, and that of a view to the view's query. The optimizer thus
@@ -107,7 +108,16 @@ record RelationBinder(StatementBindingContext context) {
     return scan;
   }
 
-  BoundQuery expand(View view) {
+  private BoundQuery expand(View view) {
+    return expand(view, query -> guarded(view, query));
+  }
+
+  /** A view's own query, to which the statement must add no conditions. */
+  BoundQuery definitionOf(View view) {
+    return expand(view, query -> query);
+  }
+
+  private BoundQuery expand(View view, UnaryOperator<BoundQuery> forReader) {
     if (context.expanding.size() == MOST_NESTED_VIEWS) {
       throw new StowageException(
           SqlState.STATEMENT_TOO_COMPLEX,
@@ -119,7 +129,8 @@ record RelationBinder(StatementBindingContext context) {
       List<SqlToken> tokens = TokenCursor.of(view.query()).takeUntil(_ -> false);
       context.ids.budget().spendOnView(view.query().length(), tokens.size());
       ParsedQuery parsed = ParsedQuery.parseStored(tokens);
-      return guarded(view, new QueryBinder(context).bind(parsed.tree(), NameScope.outermost()))
+      return forReader
+          .apply(new QueryBinder(context).bind(parsed.tree(), NameScope.outermost()))
           .withNames(view.fields().stream().map(Field::name).toList());
     } catch (SqlTextException e) {
       if (context.expanding.size() > 1) {
@@ -144,16 +155,19 @@ record RelationBinder(StatementBindingContext context) {
       return query;
     }
     LogicalPlanBuilder rows =
-        new LogicalPlanBuilder(context.ids, context.decorrelator.decorrelate(query.plan()));
+        new LogicalPlanBuilder(
+            context.ids, context.shared.sealed(context.decorrelator.decorrelate(query.plan())));
     // The view may be ordered by values that it does not show, so only each row's number leaves it.
-    List<SortKey> order =
-        query.order().isEmpty()
-            ? List.of()
-            : List.of(
-                SortKey.ascending(
-                    rows.column(WindowPlanner.rowNumber(rows, List.of(), query.order()))));
-    return new BoundQuery(
-        context.shared.sealed(rows.build()), query.names(), query.fields(), order, true);
+    RelationOrder order = query.order();
+    if (!order.keys().isEmpty()) {
+      List<SortKey> number =
+          List.of(
+              SortKey.ascending(
+                  rows.column(WindowPlanner.rowNumber(rows, List.of(), order.keys()))));
+      order =
+          new RelationOrder(number, order.sorted().isEmpty() ? List.of() : number, order.ties());
+    }
+    return new BoundQuery(rows.build(), query.names(), query.fields(), order, true);
   }
 
   /** An input of a view, with the columns that it had when the view was created. */

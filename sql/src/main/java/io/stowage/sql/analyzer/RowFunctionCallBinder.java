@@ -4,7 +4,6 @@ import com.google.common.collect.Streams;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
-import io.stowage.model.expr.SortKey;
 import io.stowage.model.type.DataType;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
@@ -18,6 +17,7 @@ import io.stowage.sql.typing.RowFunctionResolver.RowFunction;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * Binds a function in FROM that computes its rows. Its arguments may read the sources before it.
@@ -48,29 +48,40 @@ record RowFunctionCallBinder(StatementBindingContext context, NameScope scope) {
       return unnested(
           call,
           column,
-          new RowFunction(
-              List.of(Literal.bigint(1)),
-              List.of(DataType.BIGINT),
-              List.of(),
-              _ -> List.of(value)));
+          _ ->
+              new RowFunction(
+                  List.of(Literal.bigint(1)),
+                  List.of(DataType.BIGINT),
+                  List.of(),
+                  _ -> List.of(value)));
     }
     List<BoundExpression> arguments =
         context.constants.inlinedFor(name.value(), expressions.bind(call.arguments()));
     return name.locateErrors(
         () ->
             isConstantSeries(name, arguments) && !call.withOrdinality() && call.declared().isEmpty()
-                ? BoundQuery.of(
-                    new ValuesAndSeriesPlanner(context.ids).series(column, arguments),
-                    List.of(column))
+                ? series(column, arguments)
                 : unnested(
                     call,
                     column,
-                    RowFunctionResolver.resolve(name.value(), arguments, call.declared())));
+                    plan ->
+                        RowFunctionResolver.resolve(
+                            name.value(),
+                            UnnestPlanner.computedOnce(plan, arguments),
+                            call.declared())));
+  }
+
+  private BoundQuery series(String column, List<BoundExpression> arguments) {
+    var series = new ValuesAndSeriesPlanner(context.ids).series(column, arguments);
+    return BoundQuery.of(series.rows(), List.of(column), RelationOrder.byPosition(series.order()));
   }
 
   private BoundQuery unnested(
-      FromClauseItem.TableFunction call, String column, RowFunction function) {
+      FromClauseItem.TableFunction call,
+      String column,
+      Function<LogicalPlanBuilder, RowFunction> resolved) {
     LogicalPlanBuilder plan = new LogicalPlanBuilder(context.ids, LogicalPlanBuilder.oneRow());
+    RowFunction function = resolved.apply(plan);
     UnnestPlanner.UnnestedRows rows = UnnestPlanner.add(plan, column, List.of(function));
     List<Expr> values = new ArrayList<>(rows.columns().getFirst());
     List<String> names =
@@ -90,7 +101,7 @@ record RowFunctionCallBinder(StatementBindingContext context, NameScope scope) {
         plan.select(fields).plan(),
         names.subList(0, shown),
         fields.subList(0, shown),
-        List.of(SortKey.ascending(rows.ordinal())),
+        RelationOrder.ofElements(rows.ordinal()),
         true);
   }
 }

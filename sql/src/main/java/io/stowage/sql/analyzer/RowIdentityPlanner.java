@@ -5,6 +5,7 @@ import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Filter;
 import io.stowage.model.plan.GenerateSeries;
@@ -26,6 +27,7 @@ import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
 import io.stowage.sql.planbuilder.WindowPlanner;
+import io.stowage.sql.typing.CollectingAggregates;
 import io.stowage.sql.typing.ConditionalFunctionResolver;
 import io.stowage.sql.typing.TypeCoercion;
 import java.util.ArrayList;
@@ -135,18 +137,23 @@ record RowIdentityPlanner(StatementBindingContext context) {
       return List.of(identify(inputs.getFirst()), new Identified(inputs.getLast(), List.of()));
     }
     return inputs.stream()
-        .map(input -> join.kind() == JoinKind.FULL ? digested(input, 0) : identify(input))
+        .map(input -> join.kind() == JoinKind.FULL ? packed(input, 0) : identify(input))
         .toList();
   }
 
-  /** The identity is a constant {@code number} and one digest. */
-  private Identified digested(LogicalPlan plan, int number) {
+  /**
+   * The identity is a constant {@code number} and one value that sorts as the old identity does.
+   */
+  private Identified packed(LogicalPlan plan, int number) {
     Identified rows = identify(plan);
     LogicalPlanBuilder builder = new LogicalPlanBuilder(context.ids, rows.plan());
     List<Column> identity =
         List.of(
             builder.column(Literal.bigint(number), "input"),
-            builder.column(digest(rows.identity()), "row_digest"));
+            builder.column(
+                CollectingAggregates.packed(
+                    rows.identity().stream().map(SortKey::ascending).toList()),
+                "position"));
     return new Identified(builder.build(), identity);
   }
 
@@ -154,7 +161,7 @@ record RowIdentityPlanner(StatementBindingContext context) {
     List<LogicalPlan> plans = new ArrayList<>();
     List<List<Column>> sources = new ArrayList<>();
     for (int i = 0; i < inputs.size(); i++) {
-      Identified input = digested(inputs.get(i), i);
+      Identified input = packed(inputs.get(i), i);
       plans.add(input.plan());
       sources.add(
           Stream.concat(union.sources().get(i).stream(), input.identity().stream()).toList());
@@ -162,7 +169,7 @@ record RowIdentityPlanner(StatementBindingContext context) {
     List<Column> identity =
         List.of(
             context.ids.fresh("input", DataType.BIGINT),
-            context.ids.fresh("row_digest", DataType.UUID));
+            context.ids.fresh("position", DataType.BYTEA));
     return new Identified(
         new LogicalPlan(new UnionAll(union(union.columns(), identity), sources), plans), identity);
   }

@@ -11,7 +11,6 @@ import io.stowage.model.plan.Limit;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.planbuilder.GroupByPlanner;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
-import io.stowage.sql.planbuilder.UnnestPlanner;
 import io.stowage.sql.planbuilder.WindowPlanner;
 import io.stowage.sql.syntax.ExpressionSyntax;
 import io.stowage.sql.syntax.OrderByItem;
@@ -49,10 +48,9 @@ final class SelectBinder {
   private final SelectListRowFunctions rowFunctions;
 
   /**
-   * As in PostgreSQL, the rows of an ordered subquery keep their order until something else orders
-   * or groups them.
+   * As in PostgreSQL, the rows of FROM keep their order until something else orders or groups them.
    */
-  private final List<SortKey> inputOrder;
+  private final RelationOrder inputOrder;
 
   /**
    * The column computed for each expression, so that a sort key that equals an output uses the same
@@ -77,13 +75,8 @@ final class SelectBinder {
     this.plan = new LogicalPlanBuilder(context.ids, from.plan());
     this.list = new SelectList(select.items(), scope);
     this.aggregation =
-        new AggregationAnalyzer(
-            context.subqueries,
-            plan,
-            from.names(),
-            select.token(),
-            inputOrder.isEmpty() ? UnnestPlanner.orderOfElements(from.plan()) : inputOrder);
-    this.windows = new WindowFunctionAnalyzer(select.windows(), context.ids);
+        new AggregationAnalyzer(context, plan, from.names(), select.token(), inputOrder);
+    this.windows = new WindowFunctionAnalyzer(select.windows(), context);
     this.rowFunctions = new SelectListRowFunctions(plan);
   }
 
@@ -153,28 +146,32 @@ final class SelectBinder {
     }
 
     UnaryOperator<BoundExpression> regrouped = group(having);
-    List<SortKey> kept = aggregation.isUsed() ? List.of() : inputOrder;
+    RelationOrder kept = aggregation.isUsed() ? RelationOrder.NONE : inputOrder;
     windows.compute(plan, regrouped, kept);
     qualify.map(regrouped).ifPresent(condition -> plan.filter(condition.value().conjuncts()));
-    List<SortKey> ofElements = rowFunctions.plan(regrouped);
+    if (rowFunctions.arePending()) {
+      kept = context.orders.beforeExpansion(plan, kept);
+    }
+    RelationOrder ofElements = rowFunctions.plan(regrouped);
+
     List<BoundExpression> fields = project(outputs.stream().map(regrouped).toList());
-    boolean inherits = query.orderBy().isEmpty() && !select.distinct();
-    List<SortKey> order =
-        inherits
-            ? thenByElements(kept, ofElements)
-            : order(
-                query.orderBy(), sortKeys.stream().map(regrouped).toList(), distinctOn.isEmpty());
+    RelationOrder order = select.distinct() ? RelationOrder.NONE : kept.expandedBy(ofElements);
+    boolean inherits = query.orderBy().isEmpty();
+    if (!inherits) {
+      List<SortKey> orderBy =
+          order(query.orderBy(), sortKeys.stream().map(regrouped).toList(), distinctOn.isEmpty());
+      order =
+          order.sortedBy(
+              orderBy.isEmpty() || select.distinct()
+                  ? orderBy
+                  : RelationOrder.both(orderBy, ofElements.sorted()));
+    }
     if (!distinctOn.isEmpty()) {
-      keepFirstOfEach(distinctOn.stream().map(regrouped).toList(), order);
+      keepFirstOfEach(distinctOn.stream().map(regrouped).toList(), order.keys());
     }
-    if (!inherits && !order.isEmpty() && !select.distinct()) {
-      order = thenByElements(order, ofElements);
-    }
-    limit(query, order);
-    List<BoundExpression> needed =
-        Stream.concat(fields.stream(), order.stream().map(k -> BoundExpression.of(k.column())))
-            .toList();
-    return new BoundQuery(plan.select(needed).plan(), list.names(), fields, order, inherits);
+    limit(query, order.sorted());
+    return new BoundQuery(
+        plan.select(order.keptBeside(fields)).plan(), list.names(), fields, order, inherits);
   }
 
   /**
@@ -191,13 +188,6 @@ final class SelectBinder {
     having.ifPresent(
         condition -> plan.filter(aggregation.afterGrouping(condition).value().conjuncts()));
     return aggregation::afterGrouping;
-  }
-
-  /** If the rows have an order, or there is only one, the elements of each stay in theirs. */
-  private List<SortKey> thenByElements(List<SortKey> ofRows, List<SortKey> ofElements) {
-    return ofRows.isEmpty() && select.from().isPresent()
-        ? ofRows
-        : Stream.concat(ofRows.stream(), ofElements.stream()).toList();
   }
 
   private List<BoundExpression> project(List<BoundExpression> outputs) {

@@ -4,13 +4,11 @@ import com.google.common.collect.Streams;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
-import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.Project.Assignment;
 import io.stowage.model.type.DataType;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
-import io.stowage.sql.planbuilder.RelationPlan;
 import io.stowage.sql.planbuilder.UnnestPlanner;
 import io.stowage.sql.planbuilder.ValuesAndSeriesPlanner;
 import io.stowage.sql.typing.BoundExpression;
@@ -87,13 +85,17 @@ final class SelectListRowFunctions {
     return pending.stream().filter(call -> !Collections.disjoint(call.columns(), read));
   }
 
+  boolean arePending() {
+    return !pending.isEmpty();
+  }
+
   /**
    * Plans the calls so far, and returns the order of the rows that each input row becomes.
    *
    * @param restated gives an argument in terms of the plan's present columns
    */
-  List<SortKey> plan(UnaryOperator<BoundExpression> restated) {
-    List<SortKey> order = new ArrayList<>();
+  RelationOrder plan(UnaryOperator<BoundExpression> restated) {
+    RelationOrder order = RelationOrder.ONE_ROW;
     for (List<RowCall> together :
         pending.stream()
             .collect(Collectors.groupingBy(RowCall::depth, TreeMap::new, Collectors.toList()))
@@ -102,19 +104,20 @@ final class SelectListRowFunctions {
       List<List<Expr>> values;
       if (pending.size() == 1
           && RowFunctionCallBinder.isConstantSeries(first.name(), first.arguments())) {
-        RelationPlan series =
+        ValuesAndSeriesPlanner.Series series =
             first
                 .name()
                 .locateErrors(
                     () ->
                         new ValuesAndSeriesPlanner(plan.ids())
                             .series(first.name().value(), first.arguments()));
-        plan.join(JoinKind.INNER, series.plan(), List.of());
+        plan.join(JoinKind.INNER, series.rows().plan(), List.of());
+        order = RelationOrder.byPosition(series.order());
         values =
             List.of(
                 List.of(
                     TypeCoercion.to(
-                        series.fields().getFirst(), first.columns().getFirst().type())));
+                        series.rows().fields().getFirst(), first.columns().getFirst().type())));
       } else {
         UnnestPlanner.UnnestedRows rows =
             UnnestPlanner.add(
@@ -125,11 +128,12 @@ final class SelectListRowFunctions {
                         call ->
                             RowFunctionResolver.resolve(
                                 call.name().value(),
-                                call.arguments().stream().map(restated).toList(),
+                                UnnestPlanner.computedOnce(
+                                    plan, call.arguments().stream().map(restated).toList()),
                                 List.of()))
                     .toList());
         values = rows.columns();
-        order.add(SortKey.ascending(rows.ordinal()));
+        order = order.expandedBy(RelationOrder.ofElements(rows.ordinal()));
       }
       plan.extend(
           Streams.zip(

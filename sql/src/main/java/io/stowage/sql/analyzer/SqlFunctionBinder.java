@@ -268,7 +268,9 @@ public final class SqlFunctionBinder {
     names.replaceAll(name -> name.isEmpty() ? own : name);
     if (call.withOrdinality()) {
       fields.add(
-          BoundExpression.of(rows.column(WindowPlanner.rowNumber(rows, List.of(), query.order()))));
+          BoundExpression.of(
+              rows.column(
+                  WindowPlanner.rowNumber(rows, List.of(), context.orders.read(query.order())))));
       names.add("ordinality");
     }
     return new BoundQuery(rows.build(), names, fields, query.order(), true);

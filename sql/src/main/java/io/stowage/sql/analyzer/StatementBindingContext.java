@@ -51,6 +51,7 @@ final class StatementBindingContext {
   final Map<Column, List<Expr>> primaryKeys = new HashMap<>();
 
   final RandomValuePlanner random = new RandomValuePlanner(this);
+  final RelationOrderPlanner orders = new RelationOrderPlanner(this);
   final WholeRowReferences wholeRows = new WholeRowReferences();
 
   private final NameResolution resolution;

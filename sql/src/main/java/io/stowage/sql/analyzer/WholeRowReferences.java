@@ -10,18 +10,24 @@ import io.stowage.sql.planbuilder.ColumnIdAllocator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * Lets {@code count(t.*)} tell a row of {@code t} from the NULLs with which an outer join pads it.
  * Such a source gets a column that is TRUE in all its rows. That is known to be needed only after
- * FROM has been bound, so the SELECT is then bound again.
+ * FROM has been bound, so the statement is then bound again.
  */
 final class WholeRowReferences {
   /** By the token that names the source. */
   private final Map<SqlToken, Expr> markers = new HashMap<>();
 
-  int count() {
-    return markers.size();
+  /**
+   * Binds a SELECT or a change of rows, and again if it has referred to a source without a marker.
+   */
+  BoundQuery bind(Supplier<BoundQuery> statement) {
+    int marked = markers.size();
+    BoundQuery bound = statement.get();
+    return markers.size() == marked ? bound : statement.get();
   }
 
   /** A value that is NULL where the source is padded. */

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -44,6 +45,7 @@ final class WindowFunctionAnalyzer {
 
   private final List<QueryBody.NamedWindow> definitions;
   private final ColumnIdAllocator ids;
+  private final RelationOrderPlanner orders;
   private final Map<Partitioning, Map<PendingCall, BoundExpression>> pending =
       new LinkedHashMap<>();
 
@@ -60,7 +62,9 @@ final class WindowFunctionAnalyzer {
       List<SortDirection> directions,
       boolean usesInputOrder) {
     WindowPlanner over(
-        LogicalPlanBuilder plan, UnaryOperator<BoundExpression> reading, List<SortKey> inputOrder) {
+        LogicalPlanBuilder plan,
+        UnaryOperator<BoundExpression> reading,
+        Supplier<List<SortKey>> inputOrder) {
       return new WindowPlanner(
           plan,
           keys.stream()
@@ -69,7 +73,7 @@ final class WindowFunctionAnalyzer {
               .map(key -> plan.column(ComparisonKeys.sortable(key)))
               .toList(),
           usesInputOrder
-              ? inputOrder
+              ? inputOrder.get()
               : IntStream.range(0, order.size())
                   .mapToObj(
                       i ->
@@ -81,11 +85,25 @@ final class WindowFunctionAnalyzer {
   }
 
   private record PendingCall(
-      String function, List<BoundExpression> arguments, WindowFrame frame, boolean ignoresNulls) {}
+      String function, List<BoundExpression> arguments, WindowFrame frame, boolean ignoresNulls) {
+    List<BoundExpression> arguments(UnaryOperator<BoundExpression> reading) {
+      return arguments.stream().map(a -> a.isConstant() ? a : reading.apply(a)).toList();
+    }
 
-  WindowFunctionAnalyzer(List<QueryBody.NamedWindow> definitions, ColumnIdAllocator ids) {
+    Optional<CollectingCall> collecting(UnaryOperator<BoundExpression> reading) {
+      if (!CollectingAggregates.exists(function)) {
+        return Optional.empty();
+      }
+      List<BoundExpression> read = arguments(reading);
+      return Optional.of(
+          new CollectingCall(function, read, CollectingAggregates.filterAmong(function, read)));
+    }
+  }
+
+  WindowFunctionAnalyzer(List<QueryBody.NamedWindow> definitions, StatementBindingContext context) {
     this.definitions = definitions;
-    this.ids = ids;
+    this.ids = context.ids;
+    this.orders = context.orders;
   }
 
   /** Whether a function can be called only with OVER. */
@@ -133,7 +151,7 @@ final class WindowFunctionAnalyzer {
     }
     WindowPlanner trial =
         partitioning.over(
-            new LogicalPlanBuilder(ids, LogicalPlanBuilder.oneRow()), term -> term, List.of());
+            new LogicalPlanBuilder(ids, LogicalPlanBuilder.oneRow()), term -> term, List::of);
     WindowFrame frame = frame(window, trial, binder);
     return pending
         .computeIfAbsent(partitioning, _ -> new LinkedHashMap<>())
@@ -150,25 +168,26 @@ final class WindowFunctionAnalyzer {
    * current columns.
    */
   void compute(
-      LogicalPlanBuilder plan, UnaryOperator<BoundExpression> reading, List<SortKey> inputOrder) {
+      LogicalPlanBuilder plan, UnaryOperator<BoundExpression> reading, RelationOrder inputOrder) {
     postponedReadings.forEach(Runnable::run);
+    List<CollectingCall> collections =
+        pending.values().stream()
+            .flatMap(calls -> calls.keySet().stream())
+            .flatMap(call -> call.collecting(reading).stream())
+            .toList();
     pending.forEach(
         (partitioning, calls) -> {
-          WindowPlanner window = partitioning.over(plan, reading, inputOrder);
+          WindowPlanner window = partitioning.over(plan, reading, () -> orders.read(inputOrder));
           List<Assignment> results = new ArrayList<>();
           calls.forEach(
               (call, placeholders) -> {
                 List<BoundExpression> arguments =
-                    call.arguments().stream()
-                        .map(a -> a.isConstant() ? a : reading.apply(a))
-                        .toList();
+                    call.collecting(reading)
+                        .map(own -> own.sortedAmong(collections, inputOrder, orders))
+                        .orElseGet(() -> call.arguments(reading));
                 Iterator<Expr> parts =
                     window
-                        .call(
-                            call.function(),
-                            CollectingAggregates.inOrder(call.function(), arguments, inputOrder),
-                            call.frame(),
-                            call.ignoresNulls())
+                        .call(call.function(), arguments, call.frame(), call.ignoresNulls())
                         .parts()
                         .iterator();
                 placeholders

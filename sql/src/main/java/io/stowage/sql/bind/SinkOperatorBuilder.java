@@ -17,6 +17,7 @@ import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
+import io.stowage.model.table.TableConstraint;
 import io.stowage.sql.analyzer.AnalyzedQuery;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.statement.CopyOptions;
@@ -57,7 +58,9 @@ record SinkOperatorBuilder(ClusterShape cluster) {
     return query.rootedIn(new ResultSink(fields, columns, query.resultOrder()));
   }
 
-  LogicalQuery create(SqlStatement.CreateTableAs create, AnalyzedQuery query) {
+  /** {@code constraints} are the unique indexes of a materialized view that is refreshed. */
+  LogicalQuery create(
+      SqlStatement.CreateTableAs create, AnalyzedQuery query, List<TableConstraint> constraints) {
     List<String> names = names(create.columns(), query.names());
 
     List<Field> fields =
@@ -76,6 +79,10 @@ record SinkOperatorBuilder(ClusterShape cluster) {
               .plan()
               .column(TypeCoercion.assign(value, field), query.names().get(columns.size())));
       stored.putIfAbsent(value.value(), columns.getLast());
+    }
+    if (!constraints.isEmpty()) {
+      query.requireConstraints(
+          TableDefinition.standIn(create.table(), fields, constraints), columns, List.of());
     }
     List<SortKey> order =
         query.order().stream()

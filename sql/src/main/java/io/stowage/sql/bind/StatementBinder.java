@@ -253,8 +253,21 @@ public record StatementBinder(TableLookup tables, ClusterShape cluster, Instant 
       case SqlStatement.WriteToIceberg iceberg -> plan(iceberg.write(), parameters, readings);
       case SqlStatement.CopyToLocation copy ->
           analyze(copy.query(), environment, List.of(), query -> roots.export(copy, query));
+      case SqlStatement.CreateTableAs refresh
+          when refresh.isRefresh() && refresh.materializing().orElseThrow().withData() ->
+          withClientErrors(
+              refresh.query().tokens().getFirst(),
+              () ->
+                  roots.create(
+                      refresh,
+                      AnalyzedQuery.of(tables.findView(refresh.table()).orElseThrow(), environment),
+                      tables.get(refresh.table()).constraints()));
       case SqlStatement.CreateTableAs create ->
-          analyze(create.query(), environment, List.of(), query -> roots.create(create, query));
+          analyze(
+              create.query(),
+              environment,
+              List.of(),
+              query -> roots.create(create, query, List.of()));
       case SqlStatement.Insert insert -> {
         Table table = tables.get(insert.table());
         List<Integer> positions = positions(table, insert.columns());

@@ -32,21 +32,41 @@ import java.util.stream.Stream;
  */
 public record SetOperationPlanner(ColumnIdAllocator ids) {
   public RelationPlan union(List<RelationPlan> inputs, boolean all) {
-    LogicalPlan united = unionAll(inputs);
-    List<BoundExpression> fields =
-        fields(united.columns(), inputs.stream().map(RelationPlan::fields).toList());
-    if (all) {
-      return new RelationPlan(united, fields);
+    if (!all) {
+      return distinct(inputs, inputs.getFirst().fields().size());
     }
-    LogicalPlanBuilder plan = new LogicalPlanBuilder(ids, united);
-    GroupByPlanner grouping = new GroupByPlanner(plan, List.copyOf(keys(plan, fields)));
-    List<BoundExpression> kept = ofAnyRow(fields, grouping.accumulator());
+    LogicalPlan united = unionAll(inputs);
+    return new RelationPlan(
+        united, fields(united.columns(), inputs.stream().map(RelationPlan::fields).toList()));
+  }
+
+  /**
+   * A UNION that compares only the first {@code width} fields, and keeps the least of any other.
+   */
+  public RelationPlan distinct(List<RelationPlan> inputs, int width) {
+    RelationPlan all = union(inputs, true);
+    LogicalPlanBuilder plan = new LogicalPlanBuilder(ids, all.plan());
+    GroupByPlanner grouping =
+        new GroupByPlanner(plan, List.copyOf(keys(plan, all.fields().subList(0, width))));
+    List<BoundExpression> kept = ofAnyRow(all.fields(), width, grouping.accumulator());
     return new RelationPlan(grouping.finish().build(), kept);
+  }
+
+  /**
+   * An EXCEPT that compares only the first {@code width} fields, and keeps the least of any other.
+   */
+  public RelationPlan except(RelationPlan left, RelationPlan right, int width) {
+    return intersectOrExcept(left, right, false, false, width);
   }
 
   /** Plans INTERSECT if {@code wanted} is true, and otherwise EXCEPT. */
   public RelationPlan intersectOrExcept(
       RelationPlan left, RelationPlan right, boolean wanted, boolean all) {
+    return intersectOrExcept(left, right, wanted, all, left.fields().size());
+  }
+
+  private RelationPlan intersectOrExcept(
+      RelationPlan left, RelationPlan right, boolean wanted, boolean all, int width) {
     LogicalPlan tagged =
         unionAll(List.of(tagged(left, Literal.FALSE), tagged(right, Literal.TRUE)));
     List<BoundExpression> fields =
@@ -55,7 +75,7 @@ public record SetOperationPlanner(ColumnIdAllocator ids) {
             List.of(left.fields(), right.fields()));
     Column isRight = tagged.columns().getLast();
     LogicalPlanBuilder plan = new LogicalPlanBuilder(ids, tagged);
-    List<Column> keys = keys(plan, fields);
+    List<Column> keys = keys(plan, fields.subList(0, width));
     if (all) {
       return plan.filter(matchDuplicates(plan, keys, isRight, wanted)).select(fields);
     }
@@ -63,6 +83,7 @@ public record SetOperationPlanner(ColumnIdAllocator ids) {
     List<BoundExpression> kept =
         ofAnyRow(
             fields,
+            width,
             grouping.accumulator(false, Optional.of(ConditionalFunctionResolver.not(isRight))));
     return plan.filter(group(grouping, isRight, wanted)).select(kept);
   }
@@ -71,10 +92,14 @@ public record SetOperationPlanner(ColumnIdAllocator ids) {
     return fields.stream().map(ComparisonKeys::groupable).map(plan::column).toList();
   }
 
-  private static List<BoundExpression> ofAnyRow(List<BoundExpression> fields, Accumulator rows) {
-    return fields.stream()
-        .map(field -> ComparisonKeys.isNeeded(field) ? field.map(rows::min) : field)
-        .toList();
+  private static List<BoundExpression> ofAnyRow(
+      List<BoundExpression> fields, int width, Accumulator rows) {
+    List<BoundExpression> kept = new ArrayList<>();
+    for (BoundExpression field : fields) {
+      kept.add(
+          kept.size() >= width || ComparisonKeys.isNeeded(field) ? field.map(rows::min) : field);
+    }
+    return kept;
   }
 
   /** The columns in which these lists of terms come together. */

@@ -3,7 +3,6 @@ package io.stowage.sql.planbuilder;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
-import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.Filter;
 import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.LogicalOperator;
@@ -12,6 +11,7 @@ import io.stowage.model.plan.Project;
 import io.stowage.model.plan.Project.Assignment;
 import io.stowage.model.plan.Unnest;
 import io.stowage.model.type.DataType;
+import io.stowage.sql.typing.BoundExpression;
 import io.stowage.sql.typing.ConditionalFunctionResolver;
 import io.stowage.sql.typing.RowFunctionResolver.RowFunction;
 import java.util.ArrayDeque;
@@ -29,6 +29,21 @@ public final class UnnestPlanner {
 
   /** The columns of each function, and the number of each row among those of its input row. */
   public record UnnestedRows(List<List<Expr>> columns, Column ordinal) {}
+
+  /**
+   * A function's arguments as columns of its input. A series reads its start again for each of its
+   * rows, where a random one would be drawn anew.
+   */
+  public static List<BoundExpression> computedOnce(
+      LogicalPlanBuilder plan, List<BoundExpression> arguments) {
+    return arguments.stream()
+        .map(
+            argument ->
+                argument.isConstant()
+                    ? argument
+                    : argument.map(value -> value instanceof Column ? value : plan.column(value)))
+        .toList();
+  }
 
   /** Repeats each row of a plan for the rows of some functions, which advance together. */
   public static UnnestedRows add(
@@ -111,20 +126,5 @@ public final class UnnestPlanner {
         && others.getFirst() instanceof Unnest unnest
         && !unnest.keepsEmpty()
         && Collections.disjoint(unnest.kept(), outputs);
-  }
-
-  /** The ordinals among a plan's columns, in which order the elements of each row were unnested. */
-  public static List<SortKey> orderOfElements(LogicalPlan plan) {
-    List<SortKey> order = new ArrayList<>();
-    for (LogicalPlan node = plan; !node.inputs().isEmpty(); node = node.input()) {
-      if (node.operator() instanceof Unnest unnest) {
-        unnest
-            .ordinal()
-            .filter(plan.columns()::contains)
-            .map(SortKey::ascending)
-            .ifPresent(order::addFirst);
-      }
-    }
-    return order;
   }
 }

@@ -7,6 +7,7 @@ import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.GenerateSeries;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.Values;
@@ -14,6 +15,7 @@ import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Interval;
 import io.stowage.model.type.NumericType;
+import io.stowage.model.type.SortDirection;
 import io.stowage.model.type.Value;
 import io.stowage.sql.typing.BoundExpression;
 import io.stowage.sql.typing.Intervals;
@@ -60,7 +62,24 @@ public record ValuesAndSeriesPlanner(ColumnIdAllocator ids) {
         LogicalPlan.of(new Values(names, values)), SetOperationPlanner.fields(names, rows));
   }
 
-  public RelationPlan series(String name, List<BoundExpression> arguments) {
+  /** The rows of a series, whose values rise or fall from one to the next. */
+  public record Series(RelationPlan rows, SortKey order) {}
+
+  public Series series(String name, List<BoundExpression> arguments) {
+    RelationPlan rows = rowsOfSeries(name, arguments);
+    Column value = (Column) rows.fields().getFirst().value();
+    Field bound =
+        new Field(
+            BOUND, value.type().kind() == DataType.Kind.DECIMAL ? NumericType.PLAIN : value.type());
+    boolean falls =
+        ScalarFunctionResolver.holds(
+            ">",
+            BoundExpression.of(TypeCoercion.assign(arguments.getFirst(), bound)),
+            BoundExpression.of(TypeCoercion.assign(arguments.get(1), bound)));
+    return new Series(rows, new SortKey(value, falls ? SortDirection.DESC : SortDirection.ASC));
+  }
+
+  private RelationPlan rowsOfSeries(String name, List<BoundExpression> arguments) {
     if (arguments.size() == 3 && arguments.stream().anyMatch(ValuesAndSeriesPlanner::isTime)) {
       return times(name, arguments);
     }

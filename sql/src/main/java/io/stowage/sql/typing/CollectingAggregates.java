@@ -71,8 +71,8 @@ public final class CollectingAggregates {
   }
 
   /** A sort key for a value of any type, even one that SQL cannot sort. */
-  public static BoundExpression tieBreaker(BoundExpression value) {
-    return keyOfBytes(value.value(), SortDirection.ASC);
+  public static BoundExpression tieBreaker(Expr value) {
+    return keyOfBytes(value, SortDirection.ASC);
   }
 
   private static BoundExpression keyOfBytes(Expr value, SortDirection direction) {
@@ -87,18 +87,34 @@ public final class CollectingAggregates {
         ConditionalFunctionResolver.coalesce(key, new Literal(ofNull, DataType.BYTEA)));
   }
 
-  /**
-   * The arguments of any call, with the order of its input if it collects and has none of its own.
-   */
-  public static List<BoundExpression> inOrder(
-      String name, List<BoundExpression> arguments, List<SortKey> order) {
-    return exists(name) && further(name, arguments, Kind.BYTEA).isEmpty()
-        ? Stream.concat(
-                arguments.stream(),
-                order.stream()
-                    .map(key -> sortKey(BoundExpression.of(key.column()), key.direction())))
-            .toList()
-        : arguments;
+  /** The further arguments that sort the values in this order. */
+  public static List<BoundExpression> sortKeys(List<SortKey> order) {
+    return order.stream()
+        .map(key -> sortKey(BoundExpression.of(key.column()), key.direction()))
+        .toList();
+  }
+
+  /** One BYTEA that sorts the rows as these keys do. */
+  public static Expr packed(List<SortKey> order) {
+    List<Expr> keys = sortKeys(order).stream().map(BoundExpression::value).toList();
+    return switch (keys.size()) {
+      case 0 -> new Literal(Value.Binary.of(), DataType.BYTEA);
+      case 1 -> keys.getFirst();
+      default -> new FunctionCall(ScalarFunction.CONCAT, keys, DataType.BYTEA);
+    };
+  }
+
+  /** The arguments that SQL has. */
+  public static List<BoundExpression> valuesAmong(String name, List<BoundExpression> arguments) {
+    return arguments.subList(0, ARGUMENTS.getOrDefault(name, 0));
+  }
+
+  public static Optional<Expr> filterAmong(String name, List<BoundExpression> arguments) {
+    return further(name, arguments, Kind.BOOLEAN).stream().findFirst().map(BoundExpression::value);
+  }
+
+  public static List<BoundExpression> sortKeysAmong(String name, List<BoundExpression> arguments) {
+    return further(name, arguments, Kind.BYTEA);
   }
 
   static Expr apply(FunctionArguments a, Accumulator ofAllRows, boolean isDistinct) {

@@ -83,7 +83,7 @@ final class RowExpressionInterpreter {
                   || (call.type().kind() == DataType.Kind.DECIMAL && first instanceof Value.Real)
               ? byKernel(call, values)
               : cast(first, call.argument(0).type(), call.type());
-      case EXACT_CAST, PARSE_TIMESTAMP -> byKernel(call, values);
+      case EXACT_CAST, PARSE_TIMESTAMP, SORT_KEY -> byKernel(call, values);
       case REFUSE ->
           throw new StowageException(
               SqlState.INVALID_PARAMETER_VALUE, ((Value.Text) first).value());

@@ -1,0 +1,11 @@
+CREATE TABLE bookings AS SELECT id FROM generate_series(1, 2) id;
+CREATE TABLE clearances AS SELECT 1 AS booking, 'HAM'::text AS office;
+CREATE TABLE cleared (id int PRIMARY KEY, customs jsonb);
+INSERT INTO cleared VALUES (1), (2);
+UPDATE cleared s SET customs = to_jsonb(c) FROM bookings b LEFT JOIN clearances c ON c.booking = b.id WHERE b.id = s.id;
+SELECT * FROM cleared ORDER BY 1;
+MERGE INTO cleared s USING bookings b LEFT JOIN clearances c ON c.booking = b.id ON b.id = s.id WHEN MATCHED THEN UPDATE SET customs = jsonb_build_array(c, s);
+INSERT INTO cleared VALUES (1) ON CONFLICT (id) DO UPDATE SET customs = jsonb_build_array(excluded, cleared);
+SELECT * FROM cleared ORDER BY 1;
+DELETE FROM cleared s USING bookings b LEFT JOIN clearances c ON c.booking = b.id WHERE b.id = s.id AND to_jsonb(c) IS NOT NULL;
+SELECT id FROM cleared;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.acceptance.cluster.ExternalProcessRun;
 import io.stowage.cli.client.CoordinatorConnector;
+import io.stowage.cli.night.FileOrder;
 import io.stowage.cli.night.IcebergIdentities;
 import io.stowage.cli.night.JobDependencyGraph;
 import io.stowage.cli.night.JobFileParser;
@@ -387,7 +388,11 @@ final class CommandOutcomesTest {
       var jobs = JobFileParser.parse("f", "/f", night);
       var graph =
           JobDependencyGraph.of(
-              jobs, submitter.clusterNames(), _ -> new IcebergIdentities.Identity.Unknown());
+              jobs,
+              submitter.clusterNames(),
+              _ -> new IcebergIdentities.Identity.Unknown(),
+              FileOrder.GIVEN,
+              _ -> true);
       var plan = NightPlan.of("n", false, graph, new RerunRequest(List.of(), true), submitter);
       var endings =
           CompletableFuture.supplyAsync(

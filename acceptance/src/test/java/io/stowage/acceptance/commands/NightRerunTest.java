@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.acceptance.cluster.ExternalProcessRun;
 import io.stowage.cli.client.CoordinatorConnector;
+import io.stowage.cli.night.FileOrder;
 import io.stowage.cli.night.IcebergIdentities;
 import io.stowage.cli.night.JobDependencyGraph;
 import io.stowage.cli.night.JobFileParser;
@@ -194,7 +195,9 @@ final class NightRerunTest {
           JobDependencyGraph.of(
               JobFileParser.parse("night.sql", folder.toRealPath() + "/night.sql", night),
               submitter.clusterNames(),
-              _ -> new IcebergIdentities.Identity.Unknown());
+              _ -> new IcebergIdentities.Identity.Unknown(),
+              FileOrder.GIVEN,
+              _ -> true);
       var request = new RerunRequest(List.of(), true);
       var plan = NightPlan.of("monday", true, graph, request, submitter);
       cluster.execute("SET job_key = '%s/rerun-2'; %s".formatted(key, insert));

@@ -1,5 +1,6 @@
 package io.stowage.cli.command;
 
+import io.stowage.cli.night.FileOrder;
 import io.stowage.cli.night.RerunRequest;
 import io.stowage.cli.night.RetryingJobSubmitter;
 import io.stowage.model.error.SqlState;
@@ -59,6 +60,24 @@ final class NightOptions {
       paramLabel = "TIME",
       description = "When the night should have ended: the next 06:00 here, or a TIMESTAMPTZ.")
   @Nullable String deadline;
+
+  @Option(
+      names = "--order",
+      paramLabel = "given|dependencies",
+      description =
+          "Whether a job reads a table before a later file creates or replaces it, or waits for that file.")
+  @Nullable String order;
+
+  FileOrder order() {
+    return switch (order) {
+      case null -> FileOrder.UNSTATED;
+      case "given" -> FileOrder.GIVEN;
+      case "dependencies" -> FileOrder.DEPENDENCIES;
+      default ->
+          throw new StowageException(
+              SqlState.INVALID_PARAMETER_VALUE, "--order takes given or dependencies");
+    };
+  }
 
   /** One date of a backfill. */
   record BackfillDay(String parameter, String date) {}

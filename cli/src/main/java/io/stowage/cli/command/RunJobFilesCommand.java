@@ -132,9 +132,15 @@ public final class RunJobFilesCommand extends CliSubcommand {
   private boolean runNight(String night, List<ScriptJob> jobs) throws IOException, SQLException {
     try (var submitter = new RetryingJobSubmitter(target.coordinators(), PATIENCE)) {
       options.applyTo(submitter);
+      var names = submitter.clusterNames();
       var graph =
           JobDependencyGraph.of(
-              jobs, submitter.clusterNames(), new IcebergIdentityLookup(target.coordinators()));
+              jobs,
+              names,
+              new IcebergIdentityLookup(target.coordinators()),
+              options.order(),
+              names.existing()::contains);
+      graph.turnedFiles().forEach(out()::println);
       NightPlan plan = NightPlan.of(night, isNamed(), graph, options.request(), submitter);
       if (options.dryRun) {
         plan.jobs().forEach(this::announce);

@@ -1,6 +1,7 @@
 package io.stowage.cli.night;
 
 import io.stowage.model.error.StowageException;
+import io.stowage.model.external.ExternalTableName;
 import io.stowage.model.external.ExternalUrls;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
@@ -15,18 +16,20 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Keeps the jobs that touch the same external files in the order given, if one of them writes them.
  * A job is taken to touch whatever starts with any URL that it spells out, up to the first
- * wildcard, and to write only the targets of its COPYs.
+ * wildcard, and to write only the targets of its COPYs. One that computes a URL may read any file.
  */
 final class ExternalFileOrder {
   /** A bare path must name a folder before any wildcard, or {@code '/.*'} would be the root. */
   private static final Pattern URL =
       Pattern.compile("(?s)(?:s3a?://\\w|file:/|/[/.]*[^/.\\s*?\\[{]).*");
 
+  private static final String START_OF_ANY_URL = "";
   private static final int LONGEST_URL = 4096;
   private static final int MOST_LINKS = 40;
 
@@ -84,13 +87,27 @@ final class ExternalFileOrder {
   }
 
   private static List<String> urlsIn(String statement) {
-    return TokenCursor.of(statement).takeUntil(_ -> false).stream()
+    List<SqlToken> tokens = TokenCursor.of(statement).takeUntil(_ -> false);
+    if (computesUrl(tokens)) {
+      return List.of(START_OF_ANY_URL);
+    }
+    return tokens.stream()
         .filter(token -> token.kind() == SqlToken.Kind.STRING)
         .map(SqlToken::value)
         .filter(URL.asMatchPredicate())
         .flatMap(text -> spellingsOf(text.split("[*?\\[{]", 2)[0]).stream())
         .distinct()
         .toList();
+  }
+
+  private static boolean computesUrl(List<SqlToken> tokens) {
+    return IntStream.range(0, tokens.size() - 3)
+        .filter(at -> ExternalTableName.FUNCTIONS.contains(tokens.get(at).value()))
+        .filter(at -> tokens.get(at + 1).is("("))
+        .anyMatch(
+            at ->
+                tokens.get(at + 2).kind() != SqlToken.Kind.STRING
+                    || !(tokens.get(at + 3).is(",") || tokens.get(at + 3).is(")")));
   }
 
   private static List<String> spellingsOf(String text) {

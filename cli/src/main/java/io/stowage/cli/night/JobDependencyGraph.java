@@ -8,19 +8,19 @@ import com.google.common.graph.Traverser;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.ObjectNames;
-import io.stowage.model.schema.SchemaCommand;
 import io.stowage.sql.lexer.IcebergTableReference;
-import io.stowage.sql.statement.SqlStatement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -32,8 +32,9 @@ import java.util.stream.Stream;
  * <p>The exception is for files in no particular order. Given {@code CREATE TABLE b AS SELECT *
  * FROM a} in one file and {@code CREATE TABLE a AS ...} in a later one, the second runs first. Such
  * an <em>early read</em> waits until the table has been filled, unless its own file writes that
- * table too, or the table's writers depend on it. Which tables already exist plays no part in that,
- * so the order is the same in every run.
+ * table too, or the table's writers depend on it.
+ *
+ * <p>A job whose effect is not fully known is a <em>barrier</em>, which no other job passes.
  */
 public final class JobDependencyGraph {
   /**
@@ -77,6 +78,9 @@ public final class JobDependencyGraph {
   private final ListMultimap<String, Integer> readers = ArrayListMultimap.create();
   private final ListMultimap<String, Integer> writers = ArrayListMultimap.create();
   private final Set<Integer> systemReaders = new TreeSet<>();
+  private final NavigableSet<Integer> barriers = new TreeSet<>();
+  private final FileOrder order;
+  private final Predicate<String> existed;
 
   /** For each job, the earlier ones that may write or read its Iceberg tables by other names. */
   private final ListMultimap<Integer, Integer> aliasWriters = ArrayListMultimap.create();
@@ -87,7 +91,13 @@ public final class JobDependencyGraph {
   private final Map<Read, Integer> awaited = new LinkedHashMap<>();
 
   private JobDependencyGraph(
-      List<ScriptJob> jobs, ClusterNames cluster, IcebergIdentities icebergTables) {
+      List<ScriptJob> jobs,
+      ClusterNames cluster,
+      IcebergIdentities icebergTables,
+      FileOrder order,
+      Predicate<String> existed) {
+    this.order = order;
+    this.existed = existed;
     this.jobs = jobs;
     this.objects = new ScriptObjectUse(jobs, cluster, icebergTables);
     this.files = new ExternalFileOrder(jobs);
@@ -105,19 +115,46 @@ public final class JobDependencyGraph {
         writers.put(object, job);
       }
     }
-    new TreeSet<>(writers.keySet()).forEach(this::noteEarlyReads);
+    if (order != FileOrder.GIVEN) {
+      new TreeSet<>(writers.keySet()).forEach(this::noteEarlyReads);
+    }
   }
 
+  /**
+   * Throws if the order of two files is in doubt.
+   *
+   * @param existed whether an object was there before the night's first run
+   */
   public static JobDependencyGraph of(
       List<ScriptJob> jobs,
       ClusterNames cluster,
-      Function<IcebergTableReference, IcebergIdentities.Identity> identityOf) {
+      Function<IcebergTableReference, IcebergIdentities.Identity> identityOf,
+      FileOrder order,
+      Predicate<String> existed) {
     IcebergIdentities icebergTables = new IcebergIdentities(jobs, identityOf);
-    JobDependencyGraph order = new JobDependencyGraph(jobs, cluster, icebergTables);
-    order.breakCycles();
-    icebergTables.possibleAliases().forEach(order::keepOrderGiven);
-    order.awaited.keySet().forEach(order::requireNoDrop);
-    return order;
+    var graph = new JobDependencyGraph(jobs, cluster, icebergTables, order, existed);
+    graph.breakCycles();
+    icebergTables.possibleAliases().forEach(graph::keepOrderGiven);
+    IntStream.range(0, jobs.size())
+        .filter(job -> !graph.objects.isFullyKnown(job))
+        .forEach(graph.barriers::add);
+    graph.awaited.forEach(graph::requireClearOrder);
+    return graph;
+  }
+
+  /** A sentence for each two files that do not run in the order given. */
+  public List<String> turnedFiles() {
+    Map<List<String>, String> sentences = new LinkedHashMap<>();
+    awaited.forEach(
+        (early, filler) ->
+            sentences.putIfAbsent(
+                List.of(fileOf(early.job()), fileOf(filler)),
+                "%s waits for the later %s, because it reads %s"
+                    .formatted(
+                        jobs.get(early.job()).origin(),
+                        jobs.get(filler).origin(),
+                        early.object())));
+    return List.copyOf(sentences.values());
   }
 
   List<ScriptJob> jobs() {
@@ -197,65 +234,62 @@ public final class JobDependencyGraph {
             .filter(reader -> reader < all.getFirst() && !writingFiles.contains(fileOf(reader)))
             .filter(reader -> objects.queriedBy(reader).contains(object))
             .toList();
+    TableLoad load = loadOf(object);
+    if (early.isEmpty()
+        || (order == FileOrder.UNSTATED
+            && existed.test(object)
+            && load.beginsByEditingIfExists())) {
+      return;
+    }
     for (int reader : early) {
-      lastFiller(object, reader).ifPresent(last -> awaited.put(new Read(reader, object), last));
+      load.lastFillerFor(reader).ifPresent(last -> awaited.put(new Read(reader, object), last));
     }
   }
 
-  /**
-   * If the night begins by creating the object, the job after which it is complete. The file that
-   * creates it may also edit it, but no reader waits for what else takes rows away.
-   */
-  private Optional<Integer> lastFiller(String object, int reader) {
-    List<Integer> all =
-        writers.get(object).stream().dropWhile(job -> onlyDropsIfExists(job, object)).toList();
-    if (all.isEmpty()
-        || objects
-            .createdFor(all.getFirst(), object)
-            .filter(made -> made.equals(object) || objects.queriesInPlaceOf(reader, object, made))
-            .isEmpty()) {
-      return Optional.empty();
-    }
-    int creator = all.getFirst();
-    boolean isNew =
-        StatementEffect.of(objects.changesOf(creator, object).getFirst())
-            != StatementEffect.MAY_CREATE;
-    return all.stream()
-        .takeWhile(
-            job ->
-                objects.changesOf(job, object).stream()
-                    .map(StatementEffect::of)
-                    .allMatch(
-                        effect ->
-                            switch (effect) {
-                              case KEEPS, MAY_CREATE -> true;
-                              case CREATES, REPLACES -> job == creator;
-                              case EDITS -> isNew && fileOf(job).equals(fileOf(creator));
-                              case REMOVES -> false;
-                            }))
-        .reduce((_, later) -> later);
-  }
-
-  private boolean onlyDropsIfExists(int job, String object) {
-    return objects.changesOf(job, object).stream()
-        .allMatch(
-            statement ->
-                (statement instanceof SqlStatement.DropTable drop && drop.ifExists())
-                    || (statement
-                            instanceof SqlStatement.ChangeSchema(_, SchemaCommand.PurgeTables purge)
-                        && purge.ifExists()));
+  private TableLoad loadOf(String object) {
+    return new TableLoad(object, writers.get(object), jobs, objects);
   }
 
   /** The reader may be saving the old rows, or waiting for the new. A wrong guess loses either. */
-  private void requireNoDrop(Read early) {
-    int first = writers.get(early.object()).getFirst();
-    if (onlyDropsIfExists(first, early.object())) {
+  private void requireClearOrder(Read early, int filler) {
+    String start =
+        "%s reads %s, which %s "
+            .formatted(
+                jobs.get(early.job()).origin(),
+                early.object(),
+                jobs.get(writers.get(early.object()).getFirst()).origin());
+    String choice = ". To read the old rows, add --order given; to read the new ones, ";
+    Integer barrier = barriers.ceiling(early.job());
+    if (barrier != null && barrier <= filler) {
       throw new StowageException(
           SqlState.FEATURE_NOT_SUPPORTED,
-          ("%s reads %s, which %s drops and a later statement creates. To read the old rows, put"
-                  + " both into one file; to read the new ones, name the second file first")
-              .formatted(jobs.get(early.job()).origin(), early.object(), jobs.get(first).origin()));
+          start
+              + "makes later, but no job can pass "
+              + jobs.get(barrier).origin()
+              + choice
+              + "name the second file first");
     }
+    boolean drops = loadOf(early.object()).beginsWithDrop();
+    if (order == FileOrder.UNSTATED
+        && (drops || (existed.test(early.object()) && maySave(early.job())))) {
+      throw new StowageException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          start
+              + (drops ? "drops and a later statement creates" : "loads later")
+              + choice
+              + "add --order dependencies");
+    }
+  }
+
+  /** Whether a job's file appends or exports what the job reads, perhaps by way of other tables. */
+  private boolean maySave(int reader) {
+    Set<Integer> reached = new TreeSet<>(Set.of(reader));
+    for (int job = reader + 1; job < jobs.size() && fileOf(job).equals(fileOf(reader)); job++) {
+      if (!Collections.disjoint(reached, needs(job))) {
+        reached.add(job);
+      }
+    }
+    return reached.stream().map(jobs::get).anyMatch(ScriptJob::appendsOrExports);
   }
 
   /** An early read that cannot wait keeps the order given, which has no cycles. */
@@ -349,6 +383,11 @@ public final class JobDependencyGraph {
     }
     files.follows(job).forEach(follows::add);
     follows.addAll(aliasReaders.get(job));
+    Optional<Integer> barrier = Optional.ofNullable(barriers.lower(job));
+    barrier.ifPresent(follows::add);
+    if (barriers.contains(job)) {
+      IntStream.range(barrier.orElse(0), job).forEach(follows::add);
+    }
     return follows;
   }
 

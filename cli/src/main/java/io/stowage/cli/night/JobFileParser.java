@@ -154,7 +154,7 @@ public final class JobFileParser {
   }
 
   /** Outside a transaction, as in PostgreSQL. */
-  private static boolean hasNoEffect(SqlStatement statement) {
+  static boolean hasNoEffect(SqlStatement statement) {
     return isSetting(statement)
         || statement instanceof SqlStatement.Commit
         || statement instanceof SqlStatement.ShowSetting

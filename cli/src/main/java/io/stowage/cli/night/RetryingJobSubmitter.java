@@ -19,10 +19,12 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import org.postgresql.PGConnection;
@@ -78,10 +80,23 @@ public final class RetryingJobSubmitter implements AutoCloseable {
               rows.getString(3));
         }
       }
+      Set<String> existing = new HashSet<>(definitions.keySet());
+      for (String query :
+          List.of("SELECT name FROM system.tables", "SELECT name || '.' FROM system.schemas")) {
+        try (ResultSet rows = statement.executeQuery(query)) {
+          while (rows.next()) {
+            existing.add(rows.getString(1));
+          }
+        }
+      }
       try (ResultSet path = statement.executeQuery("SHOW search_path")) {
         path.next();
         return new ClusterNames(
-            idle.element().getMetaData().getUserName(), path.getString(1), inputs, definitions);
+            idle.element().getMetaData().getUserName(),
+            path.getString(1),
+            inputs,
+            definitions,
+            existing);
       }
     }
   }

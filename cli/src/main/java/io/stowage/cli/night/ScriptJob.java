@@ -59,6 +59,13 @@ public record ScriptJob(
         .anyMatch(statement -> statement.writesOutside() || !statement.changes().isEmpty());
   }
 
+  /** Whether it puts what it reads into a table that exists, or outside the cluster. */
+  boolean appendsOrExports() {
+    return statements.stream()
+        .map(StatementEffect::withoutExplain)
+        .anyMatch(statement -> statement.writesOutside() || statement.fills().isPresent());
+  }
+
   /** The cluster keeps no outcome under the key of a transaction that has only read. */
   boolean leavesKeyFree() {
     return statements.size() > 1 && !isWrite();

@@ -6,6 +6,7 @@ import com.google.common.collect.SetMultimap;
 import com.google.common.graph.Traverser;
 import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.ObjectNames;
+import io.stowage.model.schema.PastTableName;
 import io.stowage.model.schema.SchemaCommand;
 import io.stowage.sql.lexer.IcebergTableReference;
 import io.stowage.sql.lexer.TokenCursor;
@@ -40,6 +41,12 @@ final class ScriptObjectUse {
   private final IcebergIdentities icebergTables;
   private final SetMultimap<String, String> viewInputs = HashMultimap.create();
   private final SetMultimap<String, String> viewsAbove = HashMultimap.create();
+  private final SetMultimap<String, String> otherNames = HashMultimap.create();
+  private final Set<String> undropped = new TreeSet<>();
+
+  /** The names that are a plain view or a function at any time of the night. */
+  private final Set<String> expanded = new TreeSet<>();
+
   private final List<List<Readings>> jobs = new ArrayList<>();
   private final Set<String> changedByAny = new TreeSet<>();
 
@@ -47,6 +54,7 @@ final class ScriptObjectUse {
     this.cluster = cluster;
     this.icebergTables = icebergTables;
     cluster.viewInputs().forEach(this::link);
+    expanded.addAll(cluster.definitions().keySet());
     for (ScriptJob job : night) {
       String path = cluster.searchPath();
       for (SqlStatement setting : job.settings()) {
@@ -76,9 +84,20 @@ final class ScriptObjectUse {
     return ExternalInputs.digestOf(all);
   }
 
-  /** The tables and views that the job's queries read. */
+  /** The tables and views that the job's queries read. A materialized view has rows of its own. */
   Set<String> queriedBy(int job) {
-    return closure(viewInputs, readingsOf(job).flatMap(this::reads).toList());
+    return closure(
+        Multimaps.filterKeys(viewInputs, expanded::contains),
+        readingsOf(job).flatMap(this::reads).toList());
+  }
+
+  /** Nothing tells what a materialized view reads while it is dropped. */
+  boolean isFullyKnown(int job) {
+    return readingsOf(job).allMatch(StatementEffect::isKnown)
+        && readingsOf(job)
+            .filter(it -> StatementEffect.refreshes(it) || StatementEffect.drops(it))
+            .flatMap(it -> closure(otherNames, it.changes()).stream())
+            .noneMatch(undropped::contains);
   }
 
   /** A transaction that creates a table and then reads it does not read the old rows. */
@@ -116,6 +135,11 @@ final class ScriptObjectUse {
    */
   Set<String> readBy(int job) {
     Set<String> read = queriedBy(job);
+    // A table's history goes with it when it is renamed.
+    read.addAll(
+        closure(
+            otherNames,
+            read.stream().filter(PastTableName::isOne).map(PastTableName::tableOf).toList()));
     List<String> used =
         readingsOf(job).flatMap(it -> Stream.concat(it.names(), carriedOff(it))).toList();
     for (String name : closure(viewInputs, used)) {
@@ -170,7 +194,8 @@ final class ScriptObjectUse {
   }
 
   private Stream<String> reads(SqlStatement statement) {
-    if (statement instanceof SqlStatement.CreateTableAs create && create.isRefresh()) {
+    if (StatementEffect.withoutExplain(statement) instanceof SqlStatement.CreateTableAs create
+        && create.isRefresh()) {
       return viewInputs.get(create.table()).stream();
     }
 
@@ -210,6 +235,9 @@ final class ScriptObjectUse {
           && create.materializing().isPresent()
           && !create.isRefresh()) {
         readings.stream().flatMap(this::reads).forEach(input -> link(create.table(), input));
+      } else if (statement
+          instanceof SqlStatement.ChangeSchema(_, SchemaCommand.UndropTable undrop)) {
+        undropped.add(undrop.name());
       } else if (statement instanceof SqlStatement.ChangeSchema change
           && change.command() instanceof SchemaCommand.RenameObject rename) {
         for (String from : withContents(rename.name()).toList()) {
@@ -224,6 +252,11 @@ final class ScriptObjectUse {
   }
 
   private void alias(String from, String to) {
+    otherNames.put(from, to);
+    otherNames.put(to, from);
+    if (expanded.contains(from)) {
+      expanded.add(to);
+    }
     List.copyOf(viewInputs.get(from)).forEach(input -> link(to, input));
     List.copyOf(viewsAbove.get(from)).forEach(view -> link(view, to));
   }

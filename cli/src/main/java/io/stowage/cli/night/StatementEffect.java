@@ -49,6 +49,81 @@ enum StatementEffect {
     };
   }
 
+  /**
+   * Whether the names in a statement tell all that it reads and changes. One of any other kind,
+   * such as a DROP INDEX, which does not name its table, keeps its place against all other jobs.
+   */
+  static boolean isKnown(SqlStatement statement) {
+    return switch (statement) {
+      case SqlStatement.Explain explain -> isKnown(explain.statement());
+      case SqlStatement.Several several ->
+          several.parts().stream().allMatch(StatementEffect::isKnown);
+      case SqlStatement.ChangeSchema change ->
+          switch (change.command()) {
+            case SchemaCommand.CreateSchema _,
+                SchemaCommand.DropObjects _,
+                SchemaCommand.RenameObject _,
+                SchemaCommand.SetComment _,
+                SchemaCommand.CloneTable _,
+                SchemaCommand.RestoreTable _,
+                SchemaCommand.SetRetention _,
+                SchemaCommand.PurgeTables _,
+                SchemaCommand.PurgeDropped _ ->
+                true;
+            default -> false;
+          };
+      case SqlStatement.Select _,
+          SqlStatement.CreateTable _,
+          SqlStatement.CreateTableAs _,
+          SqlStatement.CreateView _,
+          SqlStatement.Insert _,
+          SqlStatement.ChangeRows _,
+          SqlStatement.Truncate _,
+          SqlStatement.DropTable _,
+          SqlStatement.CopyToLocation _,
+          SqlStatement.WriteToIceberg _,
+          SqlStatement.SetLayout _,
+          SqlStatement.AlterColumns _,
+          SqlStatement.SplitPartition _,
+          SqlStatement.SplitLargePartitions _,
+          SqlStatement.Regroup _,
+          SqlStatement.ReplaceSubpartition _,
+          SqlStatement.CompactTable _,
+          SqlStatement.ChangeSecondLayout _,
+          SqlStatement.SetSetting _,
+          SqlStatement.ResetSetting _,
+          SqlStatement.ShowSetting _,
+          SqlStatement.Begin _,
+          SqlStatement.Commit _,
+          SqlStatement.Savepoint _ ->
+          true;
+      default -> JobFileParser.hasNoEffect(statement);
+    };
+  }
+
+  static boolean refreshes(SqlStatement statement) {
+    return withoutExplain(statement) instanceof SqlStatement.CreateTableAs create
+        && create.isRefresh();
+  }
+
+  static boolean drops(SqlStatement statement) {
+    return statement instanceof SqlStatement.DropTable
+        || (statement instanceof SqlStatement.ChangeSchema(String _, SchemaCommand command)
+            && (command instanceof SchemaCommand.DropObjects
+                || command instanceof SchemaCommand.PurgeTables));
+  }
+
+  /** Whether it may put new rows into a table that exists. */
+  static boolean addsRows(SqlStatement statement) {
+    return switch (withoutExplain(statement)) {
+      case SqlStatement.ChangeRows change ->
+          change.syntax().upsert().isPresent()
+              || change.syntax().verb() == RowChangeSyntax.Verb.MERGE;
+      case SqlStatement.ReplaceSubpartition replace -> replace.newRows().isPresent();
+      default -> statement.fills().isPresent();
+    };
+  }
+
   /** Whether something that a reader could see before the statement may be gone after it. */
   static boolean destroys(SqlStatement statement) {
     return switch (of(statement)) {

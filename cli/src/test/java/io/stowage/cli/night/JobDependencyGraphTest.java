@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ImmutableMultimap;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimap;
 import io.stowage.cli.night.IcebergIdentities.Identity;
 import io.stowage.cli.night.JobDependencyGraph.JobWithDependencies;
@@ -14,7 +15,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -348,6 +348,70 @@ final class JobDependencyGraphTest {
         .containsExactly("1.sql[]", "0.sql[0]");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"DROP INDEX i", "DROP INDEX i, j", "ALTER INDEX i RENAME TO j", "UNDROP TABLE m"})
+  void aStatementOfUnknownEffectKeepsItsPlaceAgainstAllOthers(String statement) {
+    assertThat(steps(NO_VIEWS, "TRUNCATE a; TRUNCATE b", statement, "INSERT INTO c VALUES (1)"))
+        .extracting(JobWithDependencies::prerequisites)
+        .containsExactly(Set.of(), Set.of(), Set.of(0, 1), Set.of(2));
+    assertThatThrownBy(
+            () -> order("CREATE TABLE r AS TABLE u", statement, "CREATE TABLE u (k int)"))
+        .hasMessageContaining("no job can pass 1.sql:1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UNDROP TABLE m; INSERT INTO t VALUES (1); REFRESH MATERIALIZED VIEW m",
+        "TRUNCATE a; INSERT INTO b SELECT * FROM t FOR VERSION AS OF 5; DROP TABLE t PURGE",
+        "ALTER TABLE t RENAME TO u; INSERT INTO b SELECT * FROM t FOR VERSION AS OF 5; DROP TABLE u PURGE",
+        "TRUNCATE a; INSERT INTO t VALUES (1); INSERT INTO b SELECT * FROM t FOR TIMESTAMP AS OF now()",
+        "TRUNCATE a; COPY t TO '/lake/n/t.csv'; INSERT INTO b SELECT * FROM read_csv(format('/lake/%s/t.csv', 'n'))"
+      })
+  void anInputThatIsNotNamedPlainlyOrdersJobsToo(String night) {
+    assertThat(steps(NO_VIEWS, night).getLast().prerequisites()).contains(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        SAVE,
+        "COPY t TO '/lake/t.csv'",
+        "CREATE TABLE s AS TABLE t; INSERT INTO archive TABLE s"
+      })
+  void aFileThatMayBeSavingTheOldRowsNeedsAStatedOrder(String save) {
+    for (String load :
+        List.of(
+            "CREATE OR REPLACE TABLE t AS TABLE raw",
+            "CREATE TABLE IF NOT EXISTS t (k int); INSERT INTO t VALUES (1)")) {
+      assertThatThrownBy(() -> order(save, load))
+          .hasMessageContainingAll("--order given", "--order dependencies");
+      assertThat(graph(FileOrder.GIVEN, save, load).steps().getFirst().job().file())
+          .isEqualTo("0.sql");
+      JobDependencyGraph turned = graph(FileOrder.DEPENDENCIES, save, load);
+      assertThat(turned.steps().getLast().job().file()).isEqualTo("0.sql");
+      assertThat(turned.turnedFiles())
+          .singleElement()
+          .asString()
+          .startsWith("0.sql:1 waits for the later 1.sql:1");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE IF NOT EXISTS u (k int); INSERT INTO u VALUES (1); DELETE FROM u WHERE k < 0",
+        "CREATE TABLE IF NOT EXISTS u (k int); TRUNCATE u; INSERT INTO u VALUES (1)",
+        "CREATE OR REPLACE TABLE u AS TABLE raw; CREATE OR REPLACE TABLE u AS SELECT DISTINCT * FROM u",
+        "CREATE MATERIALIZED VIEW IF NOT EXISTS u AS TABLE raw; REFRESH MATERIALIZED VIEW u"
+      })
+  void aReaderWaitsForAllOfAnotherFilesLoad(String load) {
+    List<JobWithDependencies> steps = steps(NO_VIEWS, "CREATE TABLE report AS TABLE u", load);
+    assertThat(steps.getLast().job().file()).isEqualTo("0.sql");
+    assertThat(steps.getLast().needs()).contains(steps.size() - 2);
+  }
+
   private static List<JobWithDependencies> steps(Multimap<String, String> views, String... files) {
     return steps(views, table -> new Identity.Known(table.toString()), files);
   }
@@ -356,13 +420,26 @@ final class JobDependencyGraphTest {
       Multimap<String, String> views,
       Function<IcebergTableReference, Identity> identityOf,
       String... files) {
+    return graph(views, identityOf, FileOrder.UNSTATED, files).steps();
+  }
+
+  private static JobDependencyGraph graph(FileOrder order, String... files) {
+    return graph(NO_VIEWS, _ -> new Identity.Missing(), order, files);
+  }
+
+  /** Of all tables, only {@code t} exists. */
+  private static JobDependencyGraph graph(
+      Multimap<String, String> views,
+      Function<IcebergTableReference, Identity> identityOf,
+      FileOrder order,
+      String... files) {
     List<ScriptJob> jobs = new ArrayList<>();
     for (int file = 0; file < files.length; file++) {
       jobs.addAll(JobFileParser.parse(file + ".sql", "/" + file, files[file]));
     }
-    return JobDependencyGraph.of(
-            jobs, new ClusterNames("ana", "public", views, Map.of()), identityOf)
-        .steps();
+    var cluster =
+        new ClusterNames("ana", "public", views, Maps.toMap(views.keySet(), _ -> ""), Set.of("t"));
+    return JobDependencyGraph.of(jobs, cluster, identityOf, order, cluster.existing()::contains);
   }
 
   /** Each step's target, what it needs and what it follows. */

@@ -37,6 +37,9 @@ public final class ScriptedS3Server implements AutoCloseable {
   /** So many of the next requests are answered with 503. */
   public final AtomicInteger throttled = new AtomicInteger();
 
+  /** The prefixes whose listings have no key in their first page. */
+  public final Set<String> startingWithEmptyPage = ConcurrentHashMap.newKeySet();
+
   private final HttpServer server;
 
   public ScriptedS3Server() throws IOException {
@@ -104,9 +107,11 @@ public final class ScriptedS3Server implements AutoCloseable {
     listedPrefixes.add(prefix);
     StringBuilder page = new StringBuilder("<ListBucketResult>");
     String key = files.ceilingKey(query.getOrDefault("continuation-token", prefix));
+    boolean isEmpty =
+        startingWithEmptyPage.contains(prefix) && !query.containsKey("continuation-token");
     for (int count = 0; key != null && key.startsWith(prefix); count++) {
       int slash = query.containsKey("delimiter") ? key.indexOf('/', prefix.length()) : -1;
-      if (count == 1000) {
+      if (count == 1000 || isEmpty) {
         page.append("<NextContinuationToken>%s</NextContinuationToken>".formatted(key));
         break;
       } else if (slash >= 0) {

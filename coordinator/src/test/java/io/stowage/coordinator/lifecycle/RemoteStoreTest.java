@@ -143,4 +143,21 @@ class RemoteStoreTest extends ExternalFilesTestBase {
         .contains("sampled files");
     assertThat(run("SELECT * FROM read_parquet('s3://b/t') WHERE day = 1001")).isEqualTo(row);
   }
+
+  @Test
+  void manyFoldersWhoseNamesShareNoStartAreListed() {
+    for (int i = 0; i < 1200; i++) {
+      put("t/city=%c/%d.csv".formatted(0x4E00 + i / 4, i), "k\n1\n");
+    }
+    run("SET statement_timeout = '60s'");
+    assertThat(run("SELECT count(*) FROM read_csv('s3://b/t')")).isEqualTo("1200");
+  }
+
+  @Test
+  void anEmptyPageDoesNotHideATablesLog() {
+    put("in/_delta_log/0.json", "{}");
+    put("in/day=1/a.csv", "k\n1\n");
+    store.startingWithEmptyPage.add("in/_delta_log/");
+    assertThat(error("SELECT * FROM read_csv('s3://b/in/day=1')")).startsWith("0A000");
+  }
 }

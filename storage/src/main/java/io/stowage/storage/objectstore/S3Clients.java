@@ -9,7 +9,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import software.amazon.awssdk.core.SdkSystemSetting;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
-import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
@@ -17,7 +16,7 @@ import software.amazon.awssdk.services.s3.S3ClientBuilder;
 /** Makes the S3 client of a location from its options, and keeps it for later jobs. */
 public final class S3Clients {
   private static final int MOST_KEPT = 64;
-  private static final Duration CONNECT_TIME = Duration.ofSeconds(5);
+  static final Duration CONNECT_TIME = Duration.ofSeconds(5);
   static final Duration LONGEST_SILENCE = Duration.ofSeconds(60);
 
   /** Connections belong to the JVM and not to a client, so one that is dropped needs no closing. */
@@ -38,7 +37,7 @@ public final class S3Clients {
     Region region = regionOf(location);
     S3ClientBuilder builder =
         S3Client.builder()
-            .httpClientBuilder(http())
+            .httpClient(new WholeAnswerHttpClient())
             .region(region)
             // Path style reaches stores that have no host name for each bucket; there is no gain to
             // measure. It is off without an endpoint because Amazon prefers host names. Turn it on
@@ -58,12 +57,6 @@ public final class S3Clients {
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED);
     endpoint.map(URI::create).ifPresent(builder::endpointOverride);
     return builder.credentialsProvider(S3Credentials.of(location, region)).build();
-  }
-
-  static UrlConnectionHttpClient.Builder http() {
-    return UrlConnectionHttpClient.builder()
-        .connectionTimeout(CONNECT_TIME)
-        .socketTimeout(LONGEST_SILENCE);
   }
 
   private static Region regionOf(Location location) {

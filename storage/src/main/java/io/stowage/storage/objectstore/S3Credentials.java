@@ -39,7 +39,7 @@ final class S3Credentials {
     }
     StsClientBuilder tokens =
         StsClient.builder()
-            .httpClientBuilder(S3Clients.http())
+            .httpClient(new WholeAnswerHttpClient())
             .region(region)
             .credentialsProvider(own);
     location

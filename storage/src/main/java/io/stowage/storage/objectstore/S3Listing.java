@@ -1,8 +1,11 @@
 package io.stowage.storage.objectstore;
 
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import io.stowage.model.external.StoredObject;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -67,9 +70,11 @@ final class S3Listing implements FolderBrowser {
               folders.addAll(foldersIn(page));
             });
     List<String> starts = startsOf(folders);
+    // Dividing the one start of many folders would only give that start again.
+    boolean isIndivisible = starts.size() == 1 && folders.size() > 1;
     listAll(
         starts,
-        parts * starts.size(),
+        isIndivisible ? ENOUGH_PARTS : parts * starts.size(),
         files ->
             found.accept(
                 files.stream()
@@ -97,8 +102,10 @@ final class S3Listing implements FolderBrowser {
     return all.stream().filter(it -> all.stream().filter(it::startsWith).count() == 1).toList();
   }
 
+  /** A page may be empty although more follow. */
   boolean hasAny(String prefix) {
-    return !page(prefix, it -> it.maxKeys(1)).contents().isEmpty();
+    return pagesFrom(page(prefix, it -> it.maxKeys(1)), prefix, null)
+        .anyMatch(page -> !page.contents().isEmpty());
   }
 
   @Override
@@ -132,7 +139,7 @@ final class S3Listing implements FolderBrowser {
             Optional.of(first),
             Optional::isPresent,
             last ->
-                last.filter(S3Listing::hasMore)
+                last.filter(this::hasMore)
                     .map(
                         before ->
                             page(
@@ -143,8 +150,16 @@ final class S3Listing implements FolderBrowser {
         .map(Optional::orElseThrow);
   }
 
-  private static boolean hasMore(ListObjectsV2Response page) {
-    return page.nextContinuationToken() != null && !page.nextContinuationToken().isEmpty();
+  private boolean hasMore(ListObjectsV2Response page) {
+    boolean hasToken =
+        page.nextContinuationToken() != null && !page.nextContinuationToken().isEmpty();
+    if (!hasToken && Objects.equals(page.isTruncated(), true)) {
+      throw new StowageException(
+          SqlState.IO_ERROR,
+          "the store of %s gave a part of a listing, and no token to ask for the rest"
+              .formatted(bucket.location()));
+    }
+    return hasToken;
   }
 
   /** XML cannot hold every character of a key, so the keys are asked for as in a URL. */

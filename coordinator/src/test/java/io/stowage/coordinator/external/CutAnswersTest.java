@@ -1,0 +1,97 @@
+package io.stowage.coordinator.external;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.coordinator.external.CuttingProxy.Cut;
+import io.stowage.model.external.Location;
+import io.stowage.model.external.StoredObject;
+import io.stowage.storage.objectstore.ObjectReader;
+import io.stowage.storage.objectstore.ObjectStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Wherever one answer of MinIO breaks off, it is asked for again, and nothing is missed. */
+class CutAnswersTest {
+  private static final byte[] CONTENTS = "1,Leeds\n".repeat(150).getBytes(UTF_8);
+  private static final String BARE_SUCCESS = "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n";
+  private static final int RANDOM_CUTS = Integer.getInteger("seeds", 8);
+  private static final List<String> REQUESTS =
+      List.of(
+          "HEAD .*",
+          "GET [^?]*",
+          "GET .*list-type.*",
+          "GET .*uploads.*",
+          "GET .*uploadId.*",
+          "POST .*uploads.*",
+          "PUT .*partNumber.*",
+          "POST .*uploadId.*",
+          "DELETE .*uploadId.*",
+          "DELETE [^?]*");
+
+  @TempDir Path folder;
+
+  @Test
+  void noReadIsShortAndNoPublishedFileIsMissing() throws IOException {
+    try (MinioTestServer minio = new MinioTestServer(folder)) {
+      Location direct = minio.location("lake");
+      try (var proxy = new CuttingProxy(direct.option(Location.ENDPOINT).orElseThrow())) {
+        Map<String, String> options = new HashMap<>(direct.options());
+        options.put(Location.ENDPOINT, proxy.endpoint());
+        ObjectStore store = ObjectStore.of(new Location("lake", direct.url(), options));
+        Random random = new Random(1);
+        for (String request : REQUESTS) {
+          for (Cut cut : cutsOf(request, random)) {
+            proxy.arm(cut);
+            writeReadAndDelete(store, ObjectStore.of(direct), request);
+            assertThat(proxy.hasCut()).as(request).isTrue();
+          }
+        }
+      }
+    }
+  }
+
+  private static List<Cut> cutsOf(String request, Random random) {
+    List<Cut> cuts = new ArrayList<>();
+    if (!request.startsWith("DELETE")) {
+      cuts.add(new Cut(request, false, _ -> BARE_SUCCESS));
+    }
+    for (String end : List.of("HTTP/1.1 20", "Content-Length: \\d", "ETag: \"..", "\r\n\r\n")) {
+      cuts.add(new Cut(request, true, all -> all.replaceFirst("(?is)(" + end + ").*", "$1")));
+    }
+    for (int round = 0; round < RANDOM_CUTS; round++) {
+      double share = random.nextDouble();
+      cuts.add(new Cut(request, true, all -> all.substring(0, (int) (share * all.length()))));
+    }
+    return cuts;
+  }
+
+  private static void writeReadAndDelete(ObjectStore store, ObjectStore direct, String request) {
+    String url = "s3://lake/out/a.csv";
+    String token = store.prepare(url, CONTENTS);
+    String witness = store.prepare(url, new byte[0]);
+    assertThat(store.isPending(url, token)).as(request).isTrue();
+    store.publishUnderOwnName(url, token);
+    StoredObject file = direct.find(url).orElseThrow();
+    assertThat(store.find(url)).as(request).contains(file);
+    List<StoredObject> listed = new ArrayList<>();
+    store.list("s3://lake/out/", listed::add);
+    assertThat(listed).as(request).containsExactly(file);
+    try (ObjectReader reader = store.open(file)) {
+      assertThat(reader.read(0, (int) file.size())).as(request).isEqualTo(CONTENTS);
+    }
+    direct.publish(url, direct.prepare(url, CONTENTS), witness);
+    assertThat(store.isMarked(url, witness)).as(request).isTrue();
+    store.discardWitness(url, witness);
+    assertThat(direct.isPending(url, witness)).as(request).isFalse();
+    store.delete(url);
+    assertThat(direct.find(url)).as(request).isEmpty();
+  }
+}

@@ -96,7 +96,9 @@ public final class CopyToSink implements ExternalSink {
         : new ExternalOutput(
             target,
             "%s%05d".formatted(folder.partPrefix(id), task),
-            copy.suffix(),
+            target.format() instanceof ExternalFileFormat.Csv csv
+                ? FolderMarkers.markOf(csv.delimiter()) + copy.suffix()
+                : copy.suffix(),
             false,
             firstLine);
   }

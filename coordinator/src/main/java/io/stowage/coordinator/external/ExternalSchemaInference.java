@@ -35,6 +35,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
@@ -331,6 +332,16 @@ final class ExternalSchemaInference {
         .csv()
         .map(csv -> column.tally.convention(type, csv, evidence.get()))
         .orElse(ValueConvention.UNDECIDED);
+  }
+
+  /** Those of the CSV files that were seen. */
+  String delimiters() {
+    return columns.values().stream()
+        .flatMap(column -> column.tally.delimiters().stream())
+        .distinct()
+        .sorted()
+        .map(String::valueOf)
+        .collect(Collectors.joining());
   }
 
   /** Whether the files are CSV without a header. */

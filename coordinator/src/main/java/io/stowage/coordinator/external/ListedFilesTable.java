@@ -12,6 +12,7 @@ import io.stowage.model.external.ExternalUrls;
 import io.stowage.model.external.FileColumnNames;
 import io.stowage.model.external.Location;
 import io.stowage.model.external.StoredObject;
+import io.stowage.model.external.TextConventions;
 import io.stowage.model.external.ValueConvention;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.table.Field;
@@ -284,7 +285,7 @@ final class ListedFilesTable implements ExternalTable {
           case DECIMAL_COMMA -> Optional.of("has decimal commas");
           case DAY_FIRST -> Optional.of("has the day before the month");
           case MONTH_FIRST -> Optional.of("has the month before the day");
-          case UNDECIDED, DECIMAL_POINT, YEAR_FIRST ->
+          case UNDECIDED, PRESUMED_POINT, DECIMAL_POINT, YEAR_FIRST ->
               column
                   .tally()
                   .remarkOnText()
@@ -405,7 +406,7 @@ final class ListedFilesTable implements ExternalTable {
         options.format(),
         columns,
         List.copyOf(schema.columns().keySet()),
-        conventions,
+        new TextConventions(conventions, schema.delimiters()),
         isSampled() && options.columns().isEmpty());
   }
 

@@ -1,48 +1,29 @@
 package io.stowage.coordinator.external;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.columns.vector.Batch;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.model.expr.Column;
-import io.stowage.model.expr.Literal;
 import io.stowage.model.external.ExternalFile;
 import io.stowage.model.external.ExternalSplit;
-import io.stowage.model.external.ExternalTableName;
-import io.stowage.model.external.ExternalUrls;
-import io.stowage.model.plan.Scan;
-import io.stowage.model.table.Field;
-import io.stowage.model.type.DataType;
-import io.stowage.model.type.Value;
-import io.stowage.model.type.ValueTextFormat;
-import io.stowage.storage.external.ExternalSplitReader;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** A file as people save it gives the rows of a clean one, or an error that says what to do. */
-class CsvIntakeTest {
+class CsvIntakeTest extends CsvFilesTestBase {
   private static final String CLEAN =
       "id,city,kg,sent\n1,Leeds,1249.5,2026-03-04\n2,Porto,7.25,2026-03-15\n3,Ghent,9,2026-04-01\n";
   private static final String ROWS =
       "1|Leeds|1249.5|2026-03-04\n2|Porto|7.25|2026-03-15\n3|Ghent|9|2026-04-01";
   private static final String TABLE = "id BIGINT|city TEXT|kg DOUBLE|sent DATE\n" + ROWS;
-
-  @TempDir Path folder;
-  private int writes;
 
   @Test
   void theShapeOfAFileDoesNotMatter() throws IOException {
@@ -123,7 +104,7 @@ class CsvIntakeTest {
     assertThat(read("k,n\na,\"1,234\"\n")).contains("line 2, column n", "decimal => '.'");
     assertThat(read("k,n\na,\"1,234\"\n", "decimal", ".")).endsWith("n BIGINT\na|1234");
     assertThat(read("k;n\na;1.234\n")).contains("line 2, column n", "decimal => ','");
-    assertThat(read("k;n;m\na;1.234;0,5\n")).endsWith("a|1234|0.5");
+    assertThat(read("k;n;m\na;1.234;0,5\n")).contains("line 2, column n", "decimal => ','");
     assertThat(read("k,n\na,1.234\n")).endsWith("a|1.234");
     assertThat(read("a;b,c\nd;e,f\n")).contains("line 1", "delimiter => ';'");
     assertThat(read("Staff\nname;city\nAnn;Leeds\nBo;Porto\n")).contains("line 1", "skip => 1");
@@ -172,7 +153,7 @@ class CsvIntakeTest {
       assertThat(read("%1$s,kg\nAnn,1\n%1$s,kg\nBo,2\n".formatted(start)))
           .isEqualTo("name TEXT|kg BIGINT\nAnn|1\nBo|2");
     }
-    assertThat(read("a,b\nc,d\na,b\n")).endsWith("c|d\na|b");
+    assertThat(read("a,b\nc,d\na,b\n")).endsWith("TEXT\nc|d");
   }
 
   @Test
@@ -325,7 +306,7 @@ class CsvIntakeTest {
     write("a.csv", header + "true,1,1,1,1234,2024-01-01,2024-01-01,,1\n");
     write(
         "b.csv",
-        header + "F,,99999999999999999999,1e3,01234,2024-02-29,2024-01-01 10:00:00,,2023-02-29\n");
+        header + "f,,99999999999999999999,1e3,01234,2024-02-29,2024-01-01 10:00:00,,2023-02-29\n");
     assertThat(readFolder())
         .startsWith(
             "flag BOOLEAN|n BIGINT|big DECIMAL(38,0)|x DOUBLE|zip TEXT|day DATE|at TIMESTAMP|column8 TEXT|\u00E9 TEXT\n");
@@ -432,79 +413,5 @@ class CsvIntakeTest {
       }
     }
     assertThat(cutsThatHeld).isGreaterThan(500);
-  }
-
-  private void write(String name, String text) throws IOException {
-    Path file = folder.resolve(name);
-    Files.createDirectories(file.getParent());
-    Files.writeString(file, text, UTF_8);
-    // Summaries are cached by a file's size and time.
-    Files.setLastModifiedTime(file, FileTime.fromMillis(1000L * ++writes));
-  }
-
-  private String read(String text, String... options) throws IOException {
-    write("a.csv", text);
-    return readAt(folder.resolve("a.csv"), options);
-  }
-
-  private String readFolder(String... options) throws IOException {
-    return readAt(folder, options);
-  }
-
-  /** The columns and then a line for each row, or else the error. */
-  private String readAt(Path path, String... options) throws IOException {
-    try {
-      ExternalTable table = open(path, options);
-      List<String> lines = new ArrayList<>();
-      lines.add(
-          table.table().fields().stream()
-              .map(field -> field.name() + " " + field.type())
-              .collect(Collectors.joining("|")));
-      filesOf(table).forEach(file -> lines.addAll(rowsOf(table, ExternalSplit.whole(file))));
-      return String.join("\n", lines);
-    } catch (StowageException e) {
-      return e.state().code() + " " + e.getMessage();
-    }
-  }
-
-  private ExternalTable open(Path path, String... options) throws IOException {
-    Map<String, String> given = new HashMap<>();
-    for (int i = 0; i < options.length; i += 2) {
-      given.put(options[i], options[i + 1]);
-    }
-    List<String> urls = List.of(ExternalUrls.canonical(path.toRealPath().toString()));
-    return LocalFileSet.list(urls, List.of(ExternalUrls.canonical(folder.toRealPath().toString())))
-        .openQuickly(new ExternalTableName(ExternalTableName.READ_CSV, urls, given));
-  }
-
-  private static List<Integer> fieldsOf(ExternalTable table) {
-    return IntStream.range(0, table.table().fields().size()).boxed().toList();
-  }
-
-  private static List<ExternalFile> filesOf(ExternalTable table) {
-    List<Field> fields = table.table().fields();
-    List<Column> columns =
-        fieldsOf(table).stream().map(c -> new Column(c, "c", fields.get(c).type())).toList();
-    return table.files(new Scan("t", columns, fieldsOf(table), Literal.TRUE));
-  }
-
-  private static List<String> rowsOf(ExternalTable table, ExternalSplit split) {
-    List<DataType> types = table.table().fields().stream().map(Field::type).toList();
-    List<String> lines = new ArrayList<>();
-    try (var reader = ExternalSplitReader.open(table.source(), split, fieldsOf(table))) {
-      for (Batch batch = reader.next(); batch != null; batch = reader.next()) {
-        for (List<Value> row : batch.toRows(types)) {
-          lines.add(
-              IntStream.range(0, row.size())
-                  .mapToObj(
-                      c ->
-                          row.get(c).equals(Value.NULL)
-                              ? "NULL"
-                              : ValueTextFormat.format(types.get(c), row.get(c)))
-                  .collect(Collectors.joining("|")));
-        }
-      }
-    }
-    return lines;
   }
 }

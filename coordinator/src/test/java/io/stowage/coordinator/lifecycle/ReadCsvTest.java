@@ -124,7 +124,9 @@ class ReadCsvTest extends ExternalFilesTestBase {
   @Test
   void oddLinesLongAfterTheSampleAreReadAsThoseWithinIt() throws IOException {
     String late = "400000,12\" pipe\r\n\r\n,\r\nid,note\r\n\"\",27\" screen\r\n";
-    write("large.csv", ("Notes\r\n" + largeText(ReadCsvTest::plainNote) + late).replace(',', ';'));
+    write(
+        "large.csv",
+        ("Notes\r\n\r\n" + largeText(ReadCsvTest::plainNote) + late).replace(',', ';'));
     List<Task> tasks = recordTasks();
     assertThat(
             run(

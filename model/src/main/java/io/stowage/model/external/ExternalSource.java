@@ -3,7 +3,6 @@ package io.stowage.model.external;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import java.util.List;
-import java.util.Map;
 
 /**
  * What a worker needs to know of an external table, apart from which files to read.
@@ -11,7 +10,6 @@ import java.util.Map;
  * @param columns one for each of the table's fields
  * @param storedNames all the columns that planning has found in the files, whether or not the table
  *     has them. Without any, names are matched exactly.
- * @param conventions for CSV, by the stored name of a column of numbers or dates
  * @param sampled whether only some files have decided the columns. Any other that has one more has
  *     the job planned again, with all files.
  */
@@ -20,17 +18,16 @@ public record ExternalSource(
     ExternalFileFormat format,
     List<ExternalColumn> columns,
     List<String> storedNames,
-    Map<String, ValueConvention> conventions,
+    TextConventions conventions,
     boolean sampled) {
   public ExternalSource {
     columns = List.copyOf(columns);
     storedNames = List.copyOf(storedNames);
-    conventions = Map.copyOf(conventions);
   }
 
   public ExternalSource(
       Location location, ExternalFileFormat format, List<ExternalColumn> columns) {
-    this(location, format, columns, List.of(), Map.of(), false);
+    this(location, format, columns, List.of(), TextConventions.NONE, false);
   }
 
   /** The names of one file's columns, as {@link #columns} spells them. */

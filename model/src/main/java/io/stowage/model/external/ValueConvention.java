@@ -4,6 +4,8 @@ package io.stowage.model.external;
 public enum ValueConvention {
   /** Such a value is an error. */
   UNDECIDED,
+  /** Nothing shows the decimal mark, so 1.234 is read as in a clean file, and 1,234 is an error. */
+  PRESUMED_POINT,
   DECIMAL_POINT,
   DECIMAL_COMMA,
   DAY_FIRST,

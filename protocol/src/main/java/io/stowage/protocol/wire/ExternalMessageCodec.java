@@ -14,6 +14,7 @@ import io.stowage.model.external.FileBucket;
 import io.stowage.model.external.IcebergDeleteFile;
 import io.stowage.model.external.Location;
 import io.stowage.model.external.StoredObject;
+import io.stowage.model.external.TextConventions;
 import io.stowage.model.external.ValueConvention;
 import io.stowage.model.external.WrittenObject;
 import io.stowage.model.stage.TaskInput;
@@ -87,7 +88,8 @@ final class ExternalMessageCodec {
             .addAllColumns(each(source.columns(), ExternalMessageCodec::encode))
             .setSampled(source.sampled())
             .addAllStoredNames(source.storedNames());
-    source.conventions().forEach((name, it) -> message.putConventions(name, it.name()));
+    message.setDelimiters(source.conventions().delimiters());
+    source.conventions().byColumn().forEach((name, it) -> message.putConventions(name, it.name()));
     message
         .getLocationBuilder()
         .setName(source.location().name())
@@ -133,7 +135,7 @@ final class ExternalMessageCodec {
         },
         each(message.getColumnsList(), ExternalMessageCodec::decode),
         message.getStoredNamesList(),
-        conventions,
+        new TextConventions(conventions, message.getDelimiters()),
         message.getSampled());
   }
 

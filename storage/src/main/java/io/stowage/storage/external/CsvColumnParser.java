@@ -7,6 +7,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.external.CsvReadOptions;
 import io.stowage.model.external.ExternalColumn;
+import io.stowage.model.external.TextConventions;
 import io.stowage.model.external.ValueConvention;
 import io.stowage.model.table.SqlIdentifiers;
 import io.stowage.model.type.DataType;
@@ -23,9 +24,6 @@ import java.util.regex.Pattern;
  */
 final class CsvColumnParser {
   private static final Pattern ZERO_FRACTION = Pattern.compile("(?<=\\d)\\.0*$");
-
-  private static final String DATE = "2024-01-31";
-  private static final String SECONDS = "2024-01-31 23:59:59";
 
   private final ExternalColumn column;
   private final DataType type;
@@ -47,22 +45,26 @@ final class CsvColumnParser {
 
   CsvColumnParser(
       ExternalColumn column,
-      ValueConvention convention,
+      TextConventions conventions,
       CsvReadOptions options,
       CsvRowReader rows,
       int position) {
     this.column = column;
     this.type = column.type();
-    this.convention = convention;
+
     this.options = options;
     this.rows = rows;
     this.position = position;
     this.width = rows.layout().names().size();
     this.isNumber = CsvColumnTally.isNumber(type);
+    this.convention =
+        isNumber
+            ? options
+                .decimal()
+                .orElse(decimalMark(conventions, column.name(), rows.layout().tellingDelimiter()))
+            : options.dateOrder().orElse(conventions.of(column.name()));
     this.trustsPoints =
-        convention == ValueConvention.DECIMAL_POINT
-            || (convention == ValueConvention.UNDECIDED
-                && rows.layout().syntax().delimiter() == ',');
+        convention == ValueConvention.DECIMAL_POINT || convention == ValueConvention.PRESUMED_POINT;
     for (Kind kind : Kind.values()) {
       boolean hasPoint = kind == Kind.FRACTION || kind == Kind.LONG_FRACTION;
       if (kind == Kind.TWO_NUMBERS
@@ -71,6 +73,21 @@ final class CsvColumnParser {
         plainKinds.add(kind);
       }
     }
+  }
+
+  /** What the sample shows holds only for files with its delimiter. */
+  private static ValueConvention decimalMark(
+      TextConventions sample, String column, char delimiter) {
+    ValueConvention shown = sample.of(column);
+    if (shown != ValueConvention.UNDECIDED
+        && sample.delimiters().equals(String.valueOf(delimiter))) {
+      return shown;
+    }
+    boolean hasPoints =
+        shown == ValueConvention.DECIMAL_POINT || shown == ValueConvention.PRESUMED_POINT;
+    return delimiter == ',' || (delimiter != ';' && hasPoints)
+        ? ValueConvention.PRESUMED_POINT
+        : ValueConvention.UNDECIDED;
   }
 
   /** Whether a type may be inferred for a column that has such a value. */
@@ -89,6 +106,8 @@ final class CsvColumnParser {
       case INSTANT -> type.equals(DataType.TIMESTAMPTZ);
       case BLANK,
           GROUPED_DIGITS,
+          NUMBER_OR_LIST,
+          DATE_OR_VERSION,
           NUMBER_WITH_UNIT,
           CODE,
           ABBREVIATED_ZONE,
@@ -137,39 +156,16 @@ final class CsvColumnParser {
   }
 
   private boolean mayParseAsItIs(UnparsedCells cells) {
-    if (!column.guessed() && (trustsPoints || !isNumber)) {
+    if (!column.guessed() && (isNumber ? trustsPoints : !type.isDateOrTime())) {
       return true;
     }
     for (int cell = position; cell < cells.rows() * width; cell += width) {
-      if (!cells.isNull(cell)
-          && !suitsIfItParses(cells.bytes(), cells.start(cell), cells.end(cell))
-          && !isPlain(cells, cell)) {
+      if (!cells.isNull(cell) && !isPlain(cells, cell)) {
+
         return false;
       }
     }
     return true;
-  }
-
-  /** A glance at a few bytes, which spares nearly every cell of a clean file a second reading. */
-  private boolean suitsIfItParses(byte[] bytes, int from, int to) {
-    int length = to - from;
-    if (isNumber) {
-      return trustsPoints
-          && length > 0
-          && length <= CsvNumberSpelling.SAFE_DIGITS
-          && bytes[from] >= '1'
-          && bytes[from] <= '9'
-          && type.kind() != DataType.Kind.DECIMAL;
-    }
-    boolean startsWithDate =
-        length >= DATE.length() && bytes[from + 4] == '-' && bytes[from + 7] == '-';
-    return startsWithDate
-        && (length == DATE.length()
-            ? plainKinds.contains(Kind.DATE)
-            : length == SECONDS.length()
-                && bytes[to - 3] == ':'
-                && bytes[to - 6] == ':'
-                && plainKinds.contains(Kind.TIMESTAMP));
   }
 
   private boolean isPlain(UnparsedCells cells, int cell) {
@@ -244,12 +240,7 @@ final class CsvColumnParser {
       boolean isPadded = kind == Kind.CODE && convention == ValueConvention.DECIMAL_COMMA;
       return isPadded ? text.replace(".", "").replace(',', '.') : text;
     }
-    boolean isFraction = kind == Kind.TWO_NUMBERS && trustsPoints && text.contains(".");
-    String plain =
-        spelling
-            .under(isFraction ? ValueConvention.DECIMAL_POINT : convention)
-            .filter(_ -> kind != Kind.SHORT_DATE || options.dateOrder().isPresent())
-            .orElseThrow(() -> doubt(text, spelling));
+    String plain = readingOf(text, spelling).orElseThrow(() -> doubt(text, spelling));
     if (type.isInteger()) {
       plain = ZERO_FRACTION.matcher(plain).replaceFirst("");
     }
@@ -259,19 +250,37 @@ final class CsvColumnParser {
     return plain;
   }
 
+  private Optional<String> readingOf(String text, CsvSpelling spelling) {
+    Kind kind = spelling.kind();
+    if (convention == ValueConvention.PRESUMED_POINT) {
+      return spelling
+          .under(ValueConvention.DECIMAL_POINT)
+          .filter(_ -> kind != Kind.TWO_NUMBERS || text.contains("."));
+    }
+    if (isNumber || options.dateOrder().isPresent()) {
+      return spelling.under(convention);
+    }
+    boolean needsOption =
+        kind == Kind.SHORT_DATE || (kind == Kind.DATE_OR_VERSION && column.guessed());
+    return spelling.under(spelling.usual().orElse(convention)).filter(_ -> !needsOption);
+  }
+
   private Kind kindOfReading(Kind kind, String plain) {
-    if (kind == Kind.SHORT_DATE) {
+    if (kind == Kind.SHORT_DATE || kind == Kind.DATE_OR_VERSION) {
       return CsvSpelling.of(plain).kind();
     }
     boolean mayBeCode =
-        kind == Kind.GROUPED_DIGITS && !suits(type, Kind.FRACTION) && options.decimal().isEmpty();
+        (kind == Kind.GROUPED_DIGITS || kind == Kind.NUMBER_OR_LIST)
+            && !suits(type, Kind.FRACTION)
+            && options.decimal().isEmpty();
     return isNumber && kind != Kind.NOT_FINITE && !mayBeCode
         ? CsvNumberSpelling.kindOf(plain)
         : kind;
   }
 
   private StowageException doubt(String text, CsvSpelling spelling) {
-    boolean isAmbiguous = spelling.evidence().isEmpty();
+    boolean isAmbiguous =
+        spelling.evidence().isEmpty() && (isNumber || options.dateOrder().isEmpty());
     String problem =
         isNumber
             ? isAmbiguous
@@ -279,7 +288,7 @@ final class CsvColumnParser {
                 : "does not have the decimal mark that is expected, which is a "
                     + (convention == ValueConvention.DECIMAL_COMMA ? "comma" : "point")
             : isAmbiguous
-                ? "is a date whose order of day, month and year is not known"
+                ? "may be a date whose order of day, month and year is not known"
                 : "is a date with another order of day and month than is expected";
     String choices =
         isNumber
@@ -298,6 +307,7 @@ final class CsvColumnParser {
           case MISSING -> "if it stands for no value, use null => '%s'".formatted(text.strip());
           case NUMBER_WITH_UNIT -> "take away the unit or sign beside it";
           case GROUPED_DIGITS -> "if these are thousands, use decimal => ','";
+          case NUMBER_OR_LIST -> "if these are thousands, use decimal => '.'";
           case DATE, TIMESTAMP, ABBREVIATED_ZONE ->
               type.equals(DataType.TIMESTAMPTZ) || kind == Kind.ABBREVIATED_ZONE
                   ? "its time zone is missing or in doubt, so say that PostgreSQL's reading in UTC will do with "
@@ -308,7 +318,7 @@ final class CsvColumnParser {
               "give a type that suits all, as in " + types(DataType.DOUBLE);
           case LONG_WHOLE, WIDE_WHOLE, LONG_FRACTION ->
               "give a type that keeps its digits, as in " + types("NUMERIC");
-          case BLANK, BOOLEAN, WHOLE, CODE, SHORT_DATE, WORD -> "mend the value";
+          case BLANK, BOOLEAN, WHOLE, CODE, DATE_OR_VERSION, SHORT_DATE, WORD -> "mend the value";
         };
     return misfit(
         "\"%.60s\" is no %s, which the column is taken to be; %s, or keep the text with %s"

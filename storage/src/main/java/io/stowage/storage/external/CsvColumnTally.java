@@ -42,9 +42,6 @@ public final class CsvColumnTally {
   /** The conventions under which one of the {@link Kind#TWO_NUMBERS} is a fraction. */
   private final Set<ValueConvention> fractionsUnder = EnumSet.noneOf(ValueConvention.class);
 
-  /** Whether a number such as 1.249 is in a file whose delimiter suggests decimal commas. */
-  private boolean doubtsPoint;
-
   /** Those of the column's files. Files that differ in it may differ in their decimal marks too. */
   private final Set<Character> delimiters = new HashSet<>();
 
@@ -77,7 +74,7 @@ public final class CsvColumnTally {
       counts[kind.ordinal()]++;
       sawPoint |= kind == Kind.FRACTION || kind == Kind.LONG_FRACTION;
       if (kind == Kind.TWO_NUMBERS) {
-        addTwoNumbers(DECIMAL_POINT, delimiter);
+        fractionsUnder.add(DECIMAL_POINT);
       }
       words = kind == Kind.WORD ? words : 0;
     }
@@ -115,7 +112,7 @@ public final class CsvColumnTally {
     counts[kind.ordinal()]++;
     isPlain = false;
     if (kind == Kind.TWO_NUMBERS) {
-      addTwoNumbers(text.contains(".") ? DECIMAL_POINT : DECIMAL_COMMA, delimiter);
+      fractionsUnder.add(text.contains(".") ? DECIMAL_POINT : DECIMAL_COMMA);
     } else {
       // Between commas, "1,2" is as likely to be a list.
       spelling
@@ -130,12 +127,8 @@ public final class CsvColumnTally {
     return kind;
   }
 
-  private void addTwoNumbers(ValueConvention mark, char delimiter) {
-    fractionsUnder.add(mark);
-    if (mark == DECIMAL_POINT && delimiter == ',') {
-      evidence.add(DECIMAL_POINT);
-    }
-    doubtsPoint |= mark == DECIMAL_COMMA || delimiter == ';';
+  public Set<Character> delimiters() {
+    return Set.copyOf(delimiters);
   }
 
   public void addAll(CsvColumnTally other) {
@@ -143,7 +136,7 @@ public final class CsvColumnTally {
     evidence.addAll(other.evidence);
     fractionsUnder.addAll(other.fractionsUnder);
     delimiters.addAll(other.delimiters);
-    doubtsPoint |= other.doubtsPoint;
+
     isPlain &= other.isPlain;
     mayBeDays &= other.mayBeDays;
     firstDay = firstDay.or(() -> other.firstDay);
@@ -180,25 +173,27 @@ public final class CsvColumnTally {
   }
 
   /**
-   * How the column's values are read as a type. An option decides, or else its own values, or else
-   * those of the other columns.
+   * How the column's values are read as a type. An option decides, or else its own values.
+   *
+   * @param others what all columns show. That never chooses a reading, but tells a file from a
+   *     clean one, in which 1.234 is a fraction.
    */
   public ValueConvention convention(
       DataType type, CsvReadOptions options, Set<ValueConvention> others) {
-    if (isNumber(type)) {
+    if (!isNumber(type)) {
       return options
-          .decimal()
-          .or(() -> Optional.of(UNDECIDED).filter(_ -> doubtsPoint && delimiters.size() > 1))
-          .or(() -> shown(evidence, DECIMAL_POINT, DECIMAL_COMMA))
-          .or(() -> shown(others, DECIMAL_POINT, DECIMAL_COMMA))
-          .orElse(doubtsPoint ? UNDECIDED : DECIMAL_POINT);
+          .dateOrder()
+          .or(() -> shown(evidence, DAY_FIRST, MONTH_FIRST))
+          .filter(_ -> type.isDateOrTime())
+          .orElse(UNDECIDED);
     }
+    boolean mayHaveCommas =
+        others.contains(DECIMAL_COMMA)
+            || (delimiters.equals(Set.of(';')) && !others.contains(DECIMAL_POINT));
     return options
-        .dateOrder()
-        .or(() -> shown(evidence, DAY_FIRST, MONTH_FIRST))
-        .or(() -> shown(others, DAY_FIRST, MONTH_FIRST))
-        .filter(_ -> type.isDateOrTime())
-        .orElse(UNDECIDED);
+        .decimal()
+        .or(() -> shown(evidence, DECIMAL_POINT, DECIMAL_COMMA))
+        .orElse(mayHaveCommas ? UNDECIDED : ValueConvention.PRESUMED_POINT);
   }
 
   private static Optional<ValueConvention> shown(
@@ -231,7 +226,7 @@ public final class CsvColumnTally {
   private DataType numberType(ValueConvention decimalMark) {
     boolean hasFractions =
         fractions() + count(Kind.NOT_FINITE) > 0
-            || (decimalMark == UNDECIDED
+            || ((decimalMark == UNDECIDED || decimalMark == ValueConvention.PRESUMED_POINT)
                 ? !fractionsUnder.isEmpty()
                 : fractionsUnder.contains(decimalMark));
     if (!hasFractions) {
@@ -256,7 +251,7 @@ public final class CsvColumnTally {
   private boolean isMoments() {
     long moments = count(Kind.MOMENTS);
     long others = filled() - moments - count(Kind.MISSING);
-    return moments > count(Kind.SHORT_DATE)
+    return moments > count(Kind.SHORT_DATE) + count(Kind.DATE_OR_VERSION)
         ? moments > others
         : moments > 0 && moments >= 9 * others;
   }

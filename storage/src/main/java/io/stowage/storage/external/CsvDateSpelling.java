@@ -41,6 +41,7 @@ final class CsvDateSpelling {
 
   private final Map<ValueConvention, String> readings = new EnumMap<>(ValueConvention.class);
   private final String rest;
+  private Optional<ValueConvention> usual = Optional.empty();
 
   private CsvDateSpelling(String rest) {
     this.rest = rest;
@@ -62,20 +63,24 @@ final class CsvDateSpelling {
                 ? Kind.TIMESTAMP
                 : parts.group("zone") == null ? Kind.ABBREVIATED_ZONE : Kind.INSTANT;
     if (parts.group("month") != null) {
-      date.add(UNDECIDED, parts.group("year"), monthOf(parts.group("month")), parts.group("day"));
+      date.addAroundMonth(parts.group("day"), monthOf(parts.group("month")), parts.group("year"));
     } else if (parts.group("month2") != null) {
       date.add(
           UNDECIDED, parts.group("year2"), monthOf(parts.group("month2")), parts.group("day2"));
     } else if (!date.addNumeric(
         parts.group("a"), parts.group("mark"), parts.group("b"), parts.group("c"))) {
       kind = Kind.SHORT_DATE;
+    } else if (parts.group("mark").equals(".") && text.length() < PADDED.length()) {
+      kind = Kind.DATE_OR_VERSION;
     }
     boolean isValid =
         !date.readings.isEmpty()
             && (time == null
                 || CsvSpelling.parses(
                     DataType.TIMESTAMPTZ, date.readings.values().iterator().next()));
-    return isValid ? Optional.of(new CsvSpelling(kind, date.readings)) : Optional.empty();
+    return isValid
+        ? Optional.of(new CsvSpelling(kind, date.readings, date.usual))
+        : Optional.empty();
   }
 
   /**
@@ -98,10 +103,22 @@ final class CsvDateSpelling {
             text.substring(0, 2), text.substring(2, 3), text.substring(3, 5), text.substring(6));
     return date.readings.isEmpty()
         ? Optional.empty()
-        : Optional.of(new CsvSpelling(Kind.DATE, date.readings));
+        : Optional.of(new CsvSpelling(Kind.DATE, date.readings, date.usual));
   }
 
-  /** Returns whether the year has all its digits. Nobody writes the month first between dots. */
+  /** As in PostgreSQL, only the order 'ymd' makes the 26 of 26-Mar-04 a year. */
+  private void addAroundMonth(String before, String month, String after) {
+    if (before.length() != after.length()) {
+      add(UNDECIDED, after, month, before);
+      return;
+    }
+    usual = Optional.of(DAY_FIRST);
+    add(DAY_FIRST, after, month, before);
+    add(MONTH_FIRST, after, month, before);
+    add(YEAR_FIRST, before, month, after);
+  }
+
+  /** Returns whether the year has all its digits. */
   private boolean addNumeric(String a, String mark, String b, String c) {
     boolean dotted = mark.equals(".");
     if (a.length() == 4 && c.length() <= 2) {
@@ -110,9 +127,10 @@ final class CsvDateSpelling {
         add(UNDECIDED, a, b, c);
       }
     } else if (a.length() <= 2 && c.length() == 4) {
-      if (dotted || Integer.parseInt(a) == Integer.parseInt(b)) {
+      if (Integer.parseInt(a) == Integer.parseInt(b)) {
         add(UNDECIDED, c, b, a);
       } else {
+        usual = Optional.of(DAY_FIRST).filter(_ -> dotted);
         add(DAY_FIRST, c, b, a);
         add(MONTH_FIRST, c, a, b);
       }

@@ -42,8 +42,7 @@ record CsvHeadRows(CsvSyntax syntax, List<Row> rows, Optional<StowageException> 
    *
    * @param end the offset of what follows it, which starts in {@code nextLine}
    */
-  record Row(List<String> cells, long line, long start, long end, long nextLine)
-      implements CsvTotalsRow.Cells {
+  record Row(List<String> cells, long line, long start, long end, long nextLine) {
     int width() {
       return cells.size();
     }
@@ -53,8 +52,7 @@ record CsvHeadRows(CsvSyntax syntax, List<Row> rows, Optional<StowageException> 
     }
 
     /** Without spaces around it, and empty beyond the row's end. */
-    @Override
-    public String cell(int column) {
+    String cell(int column) {
       return column < width() ? cells.get(column).strip() : "";
     }
 
@@ -122,6 +120,24 @@ record CsvHeadRows(CsvSyntax syntax, List<Row> rows, Optional<StowageException> 
       throw first.doubt(head, commas);
     }
     return first;
+  }
+
+  /**
+   * For a file of COPY's whose name shows no delimiter. That means commas, unless a release wrote
+   * it that marked no names.
+   */
+  static CsvHeadRows ofUnmarkedPart(Head head, CsvReadOptions options) {
+    CsvHeadRows commas = split(head, options, ',');
+    if (commas.rows.isEmpty() || commas.rows.getFirst().isSplit()) {
+      return commas;
+    }
+    for (char delimiter : DELIMITERS.substring(1).toCharArray()) {
+      CsvHeadRows other = split(head, options, delimiter);
+      if (other.tableRows() >= commas.rows.size()) {
+        throw other.doubt(head, commas);
+      }
+    }
+    return commas;
   }
 
   private StowageException doubt(Head head, CsvHeadRows other) {

@@ -17,6 +17,7 @@ import java.util.List;
  * @param hasDateOrTruth whether one of the {@code values} is no number
  * @param counts whether the {@code values} rise by one, as numbered columns and years do
  * @param recurs whether one of the {@code texts} is in its column again
+ * @param hasLoneWord whether one of the {@code names} is above nothing but several numbers or dates
  */
 record CsvHeaderEvidence(
     int names,
@@ -25,7 +26,8 @@ record CsvHeaderEvidence(
     boolean startsWithValue,
     boolean hasDateOrTruth,
     boolean counts,
-    boolean recurs) {
+    boolean recurs,
+    boolean hasLoneWord) {
   private static final int COMPARED_ROWS = 12;
 
   static CsvHeaderEvidence of(Row line, List<Row> all, CsvSyntax syntax) {
@@ -41,6 +43,7 @@ record CsvHeaderEvidence(
     boolean hasDateOrTruth = false;
     boolean counts = true;
     boolean recurs = false;
+    boolean hasLoneWord = false;
     String previous = "";
     for (int c = 0; c < line.width(); c++) {
       String cell = line.cell(c);
@@ -63,13 +66,24 @@ record CsvHeaderEvidence(
         hasDateOrTruth |= !kinds.isEmpty() && !own.isLike(Kind.WHOLE);
       } else if (isTyped) {
         names++;
+        hasLoneWord |=
+            own == Kind.WORD
+                && kinds.size() > 1
+                && kinds.stream().allMatch(it -> it.isValue() && it != Kind.CODE);
       } else {
         texts++;
         recurs |= below.stream().anyMatch(row -> row.cell(column).equals(cell));
       }
     }
     return new CsvHeaderEvidence(
-        names, values, texts, startsWithValue, hasDateOrTruth, counts && values > 1, recurs);
+        names,
+        values,
+        texts,
+        startsWithValue,
+        hasDateOrTruth,
+        counts && values > 1,
+        recurs,
+        hasLoneWord);
   }
 
   private static boolean follows(String previous, String number) {

@@ -23,7 +23,15 @@ record CsvLayout(
     List<String> header,
     EmptyRows emptyRows,
     boolean doubtsTotals,
+    boolean isWrittenByCopy,
     List<String> notes) {
+  /**
+   * The delimiter, as far as it says anything about the decimal mark. COPY always writes points.
+   */
+  char tellingDelimiter() {
+    return isWrittenByCopy ? ',' : syntax.delimiter();
+  }
+
   /** What a line of nothing but delimiters is. */
   enum EmptyRows {
     KEPT,

@@ -64,8 +64,11 @@ final class CsvLayoutDetector {
         options
             .delimiter()
             .or(() -> hasSep ? Optional.of(sep.group(1).charAt(0)) : Optional.empty())
-            .or(() -> isWrittenByCopy(head) ? Optional.of(',') : Optional.empty());
-    CsvHeadRows split = CsvHeadRows.detect(head, options, delimiter);
+            .or(() -> FolderMarkers.delimiterOf(ExternalUrls.nameOf(head.url())));
+    CsvHeadRows split =
+        delimiter.isEmpty() && isWrittenByCopy(head)
+            ? CsvHeadRows.ofUnmarkedPart(head, options)
+            : CsvHeadRows.detect(head, options, delimiter);
     if (split.rows().isEmpty() && !head.isAll() && mayGrow) {
       return Optional.empty();
     }
@@ -80,7 +83,7 @@ final class CsvLayoutDetector {
   }
 
   private CsvLayout layout() {
-    if (options.delimiter().isEmpty() && syntax.delimiter() != ',') {
+    if (isDelimiterGuessed()) {
       notes.add("the delimiter is '%s'".formatted(syntax.delimiterText()));
     }
     if (options.escape().isEmpty() && syntax.escape() != syntax.quote()) {
@@ -95,7 +98,17 @@ final class CsvLayoutDetector {
       // Blank lines alone are the NULLs of one column.
       return withoutHeader(hasRows ? Math.max(1, width) : 0);
     }
-    int first = options.skip().isPresent() ? 0 : firstRowOfTable();
+    boolean mayHaveTitle = options.skip().isEmpty() && options.header().isEmpty() && !isOwnFile;
+    int first = mayHaveTitle ? firstRowOfTable() : 0;
+    if (mayHaveTitle && options.skipAfterHeader().isEmpty()) {
+      requireNoLaterHeader(first);
+    }
+    if (options.header().isPresent()
+        && options.maxBadLines() == 0
+        && !fits(rows.getFirst())
+        && firstFullRow() > 0) {
+      throw tooFewNames(rows.get(firstFullRow()));
+    }
     CsvHeaderEvidence evidence = evidenceOf(first);
     if (options.header().isEmpty() && evidence.isRow()) {
       notes.add("there is no header");
@@ -109,36 +122,88 @@ final class CsvLayoutDetector {
     return withHeader(first, evidence);
   }
 
-  /** Passes over titles and remarks. */
-  private int firstRowOfTable() {
+  /** The first row that has the table's width, and values in most of its columns. */
+  private int firstFullRow() {
     long used =
         IntStream.range(0, width)
             .filter(c -> rows.stream().anyMatch(row -> !row.cell(c).isEmpty()))
             .count();
-    int first =
-        IntStream.range(0, rows.size())
-            .filter(r -> fits(rows.get(r)) && 2L * rows.get(r).filled() > used)
-            .findFirst()
-            .orElse(0);
+    return IntStream.range(0, rows.size())
+        .filter(r -> fits(rows.get(r)) && 2L * rows.get(r).filled() > used)
+        .findFirst()
+        .orElse(0);
+  }
+
+  /** Passes over titles and remarks, if the line below them cannot be a row. */
+  private int firstRowOfTable() {
+    int first = firstFullRow();
     Row top = rows.getFirst();
     if (first == 0 || evidenceOf(0).isRow()) {
       return 0;
     }
     Row found = rows.get(first);
-    Row above = rows.get(first - 1);
-    boolean isSetApart = above.nextLine() < found.line() || above.cell(0).startsWith("#");
+    boolean isSetApart = followsBlankLine(first) || rows.get(first - 1).cell(0).startsWith("#");
     boolean areRemarks =
         rows.subList(0, first).stream()
             .allMatch(row -> row.filled() == 1 || row.cell(0).startsWith("#"));
     CsvHeaderEvidence evidence = evidenceOf(first);
-    if (evidence.isHeader() || (isSetApart && areRemarks && !evidence.hasValues())) {
+    // One word above numbers may be a row of a file with an unnamed column, or with only one.
+    boolean mayBeOneColumn =
+        isDelimiterGuessed()
+            && rows.stream()
+                .flatMap(row -> row.cells().stream())
+                .noneMatch(cell -> cell.contains(","));
+    boolean mayBeRow = !isSetApart && !evidence.isSecondHeader() && (fits(top) || mayBeOneColumn);
+    if ((evidence.isHeader() && !mayBeRow) || (isSetApart && areRemarks && !evidence.hasValues())) {
       notes.add("the lines before line %d are passed over".formatted(found.line()));
       return first;
     }
     if (fits(top) && (top.filled() > 1 || top.cell(0).isEmpty())) {
       return 0;
     }
-    throw error(
+    throw tooFewNames(found);
+  }
+
+  private boolean isDelimiterGuessed() {
+    return options.delimiter().isEmpty() && syntax.delimiter() != ',';
+  }
+
+  private boolean followsBlankLine(int row) {
+    return row < rows.size() && rows.get(row - 1).nextLine() < rows.get(row).line();
+  }
+
+  /** A title may be as wide as the table, and then only a second header gives it away. */
+  private void requireNoLaterHeader(int first) {
+    for (int r = first + 1; r < rows.size() - 1; r++) {
+      boolean startsBlock = followsBlankLine(r) && !followsBlankLine(r + 1);
+      boolean isNext = r == first + 1;
+      if ((startsBlock || isNext)
+          && !rows.get(r).repeats(rows.get(first))
+          && mayBeHeader(r, startsBlock, isNext)) {
+        throw error(
+            rows.get(r),
+            "it may be the header, below a title, or a row; if the table starts there, use skip => %d, and otherwise skip => %d"
+                .formatted(rows.get(r).line() - 1, first == 0 ? 0 : rows.get(first).line() - 1));
+      }
+    }
+  }
+
+  private boolean mayBeHeader(int row, boolean startsBlock, boolean followsFirst) {
+    CsvHeaderEvidence evidence = evidenceOf(row);
+    if (evidence.hasValues()) {
+      return false;
+    }
+    if (width == 1) {
+      return startsBlock && followsFirst && evidence.isHeader();
+    }
+    return startsBlock
+        ? followsFirst || evidence.isHeader()
+        : evidence.hasLoneWord() && !evidence.isSecondHeader() && options.maxBadLines() == 0;
+  }
+
+  private StowageException tooFewNames(Row found) {
+    Row top = rows.getFirst();
+    return error(
         top,
         "it has %d values, but line %d has %d with the delimiter '%s'; if the table starts there, use skip => %d, and otherwise mend the header, or name the real delimiter, as in delimiter => '%s'"
             .formatted(
@@ -164,7 +229,7 @@ final class CsvLayoutDetector {
   }
 
   private CsvLayout withoutHeader(int count) {
-    requireNoSubtotals(rows, count);
+
     List<String> names = IntStream.rangeClosed(1, count).mapToObj(c -> "column" + c).toList();
     return new CsvLayout(
         syntax,
@@ -176,6 +241,7 @@ final class CsvLayoutDetector {
         List.of(),
         emptyRows(),
         doubtsTotals(),
+        isOwnFile,
         notes);
   }
 
@@ -222,7 +288,7 @@ final class CsvLayoutDetector {
               "it names a column twice; if it is a row, use header => false, and if it is not, skip => %d as well"
                   .formatted(header.nextLine() - 1)));
     }
-    requireNoSubtotals(below, columns);
+
     return new CsvLayout(
         syntax,
         names,
@@ -233,36 +299,18 @@ final class CsvLayoutDetector {
         isUnlikeRows(names, evidence) ? header.cells().subList(0, columns) : List.of(),
         emptyRows(),
         doubtsTotals(),
+        isOwnFile,
         notes);
   }
 
-  /** Above text, {@code name,city} is hardly a row as well, but {@code a,b} may be. */
+  /** A header such as {@code 0,1} may be a row as well, and so may any in what COPY wrote. */
   private boolean isUnlikeRows(List<String> names, CsvHeaderEvidence evidence) {
-    boolean areWords = !evidence.hasValues() && names.stream().allMatch(name -> name.length() > 1);
-    return names.size() > 1 && (evidence.isHeader() || (areWords && !isOwnFile));
+    return names.size() > 1 && !evidence.startsWithValue() && !isOwnFile;
   }
 
   /** Totals that COPY wrote are rows of a query's result. */
-  private boolean mayHaveTotals() {
-    return !options.deniesHeader() && !isOwnFile;
-  }
-
   private boolean doubtsTotals() {
-    return mayHaveTotals() && options.skipFooter().isEmpty();
-  }
-
-  /** Leaving out a grand total does not settle the subtotals above it. */
-  private void requireNoSubtotals(List<Row> table, int columns) {
-    if (!mayHaveTotals() || options.skipFooter().equals(Optional.of(0))) {
-      return;
-    }
-    for (int count = 2; count <= table.size() - options.skipFooter().orElse(1); count++) {
-      if (new CsvTotalsRow(table.subList(0, count), columns).endsFirstGroup()) {
-        throw error(
-            table.get(count - 1),
-            "it looks like the totals of the rows above it, and more lines follow; if the table ends there, leave out the last lines, as with skip_footer => 2, and otherwise delete the subtotals, or keep all rows with skip_footer => 0");
-      }
-    }
+    return !options.deniesHeader() && !isOwnFile && !options.skipFooter().equals(Optional.of(0));
   }
 
   /** A spreadsheet writes an empty row just as COPY and other programs write a row of NULLs. */

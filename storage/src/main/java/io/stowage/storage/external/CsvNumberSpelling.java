@@ -37,6 +37,7 @@ final class CsvNumberSpelling {
   private static final Pattern GROUPED =
       Pattern.compile("\\d{1,3}(?:(?: \\d{3})++|(?:\\.\\d{3}){2,}+)");
 
+  private static final Pattern LIST = Pattern.compile("\\d++(?:,\\d++){2,}+");
   private static final List<String> CURRENCIES = List.of("EUR", "USD", "GBP", "CHF");
 
   private static final Pattern WITH_UNIT =
@@ -81,7 +82,10 @@ final class CsvNumberSpelling {
     if (!readings.values().stream().allMatch(plain::equals)) {
       return Optional.of(new CsvSpelling(Kind.TWO_NUMBERS, readings));
     }
-    Kind kind = GROUPED.matcher(text).matches() ? Kind.GROUPED_DIGITS : kindOf(plain);
+    Kind kind =
+        GROUPED.matcher(text).matches()
+            ? Kind.GROUPED_DIGITS
+            : LIST.matcher(text).matches() ? Kind.NUMBER_OR_LIST : kindOf(plain);
     return Optional.of(
         readings.size() == 1 ? new CsvSpelling(kind, readings) : CsvSpelling.plain(kind, plain));
   }

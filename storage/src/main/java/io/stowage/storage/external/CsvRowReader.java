@@ -12,12 +12,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a range of a CSV file as rows of cells, without its blank lines and repeated headers. Every
- * rule looks at one line, or at the file's end, so it holds wherever a range begins.
+ * rule but that for totals looks at one line, so it holds wherever a range begins.
  */
 final class CsvRowReader implements AutoCloseable {
   private static final String BYTE_ORDER_MARK = "\uFEFF";
@@ -27,7 +26,7 @@ final class CsvRowReader implements AutoCloseable {
   private final CsvLayout layout;
   private final CsvReadOptions options;
   private final int columns;
-  private final boolean startsFile;
+
   private final boolean endsFile;
   private final long linesBefore;
   private final byte[] firstName;
@@ -40,9 +39,7 @@ final class CsvRowReader implements AutoCloseable {
   private final CsvFileTokenizer tokenizer;
   private UnparsedCells previous = new UnparsedCells();
 
-  /** The last batch may be too short to show that its last row has totals. */
-  private UnparsedCells beforePrevious = previous;
-
+  private final List<CsvTotalsCheck> totals;
   private final CsvBadLines badLines;
 
   /** Those of the last rows, if any may be set aside. */
@@ -54,7 +51,6 @@ final class CsvRowReader implements AutoCloseable {
   /** Whether the current row has been read to its end. */
   private boolean isSplit;
 
-  private long batches;
   private boolean ended;
   private boolean hasSeenBreakInRow;
 
@@ -72,7 +68,7 @@ final class CsvRowReader implements AutoCloseable {
     this.layout = layout;
     this.options = options;
     this.columns = layout.names().size();
-    this.startsFile = startsFile;
+    this.totals = CsvTotalsCheck.of(url, layout, options, startsFile);
     this.endsFile = endsFile;
     this.linesBefore = layout.rowsLine() - 1;
     String name = layout.header().stream().findFirst().orElse("");
@@ -114,12 +110,11 @@ final class CsvRowReader implements AutoCloseable {
       cells.dropOpenRow();
     }
     if (cells.rows() > 0) {
-      beforePrevious = previous;
       previous = cells;
-      batches++;
+      totals.forEach(check -> check.add(cells));
     }
     if (ended) {
-      requireCleanEnd();
+      totals.forEach(check -> check.end(endsFile));
     }
     return cells.rows() > 0 || !ended ? cells : null;
   }
@@ -250,30 +245,6 @@ final class CsvRowReader implements AutoCloseable {
         url,
         line(),
         "it has only delimiters; pass over such empty rows with empty_rows => false, or read them as NULLs with empty_rows => true");
-  }
-
-  private void requireCleanEnd() {
-    if (endsFile && layout.doubtsTotals() && endsWithTotals()) {
-      throw CsvErrors.format(
-          url,
-          previous.line(previous.rows() - 1),
-          "it looks like a row of totals; leave it out with skip_footer => 1, or keep it with skip_footer => 0");
-    }
-  }
-
-  private boolean endsWithTotals() {
-    List<CsvTotalsRow.Cells> rows =
-        Stream.of(beforePrevious, previous)
-            .flatMap(cells -> IntStream.range(0, cells.rows()).mapToObj(row -> textsOf(cells, row)))
-            .toList();
-    return !rows.isEmpty() && new CsvTotalsRow(rows, columns).endsFile(startsFile && batches <= 2);
-  }
-
-  private CsvTotalsRow.Cells textsOf(UnparsedCells cells, int row) {
-    return column -> {
-      int cell = row * columns + column;
-      return cells.isNull(cell) ? "" : cells.string(cell).strip();
-    };
   }
 
   private long line() {

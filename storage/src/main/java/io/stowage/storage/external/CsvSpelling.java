@@ -22,8 +22,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param readings the value as PostgreSQL spells it, under each convention that allows it. One that
  *     is the same under all is under {@link ValueConvention#UNDECIDED} alone.
+ * @param usual the convention that this form has unless an option says otherwise, as the day comes
+ *     first in 04.03.2026
  */
-record CsvSpelling(Kind kind, Map<ValueConvention, String> readings) {
+record CsvSpelling(
+    Kind kind, Map<ValueConvention, String> readings, Optional<ValueConvention> usual) {
+  CsvSpelling(Kind kind, Map<ValueConvention, String> readings) {
+    this(kind, readings, Optional.empty());
+  }
+
   /** The sorts of text. */
   enum Kind {
     BLANK,
@@ -42,6 +49,8 @@ record CsvSpelling(Kind kind, Map<ValueConvention, String> readings) {
     TWO_NUMBERS,
     /** Such as 123 456 789 or 10.100.200.123, which phone numbers and addresses look like too. */
     GROUPED_DIGITS,
+    /** Such as 103,104,105. */
+    NUMBER_OR_LIST,
     /** Such as 12 kg or $12. */
     NUMBER_WITH_UNIT,
     /** Such as 007 or +4930123456, which a number would not keep. */
@@ -51,6 +60,8 @@ record CsvSpelling(Kind kind, Map<ValueConvention, String> readings) {
     INSTANT,
     /** A time in a zone such as IST or CST, which has several meanings. */
     ABBREVIATED_ZONE,
+    /** Such as 1.2.2019. */
+    DATE_OR_VERSION,
     /** A date with a year of two digits, which could be any of its parts. */
     SHORT_DATE,
     /** Such as n/a or #DIV/0!. */
@@ -123,7 +134,8 @@ record CsvSpelling(Kind kind, Map<ValueConvention, String> readings) {
       }
     }
     String lower = text.toLowerCase(Locale.ROOT);
-    if (TRUTHS.contains(lower)) {
+    // PostgreSQL writes t and f, whereas T and F are codes.
+    if (TRUTHS.contains(text.length() == 1 ? text : lower)) {
       return plain(Kind.BOOLEAN, text);
     }
     if (NOT_FINITE.matcher(lower).matches()) {
@@ -151,7 +163,8 @@ record CsvSpelling(Kind kind, Map<ValueConvention, String> readings) {
       return number;
     }
     if (to - from < DATE_LENGTH) {
-      return isPlain(DataType.BOOLEAN, bytes, from, to) ? Kind.BOOLEAN : null;
+      boolean isCapital = to - from == 1 && bytes[from] < 'a';
+      return !isCapital && isPlain(DataType.BOOLEAN, bytes, from, to) ? Kind.BOOLEAN : null;
     }
     if (isPlain(DataType.TIMESTAMP, bytes, from, to)) {
       return to - from == DATE_LENGTH ? Kind.DATE : Kind.TIMESTAMP;
@@ -178,7 +191,7 @@ record CsvSpelling(Kind kind, Map<ValueConvention, String> readings) {
 
   /** The convention that it proves, since no other allows it. */
   Optional<ValueConvention> evidence() {
-    return readings.size() == 1 && kind != Kind.SHORT_DATE
+    return readings.size() == 1 && usual.isEmpty() && kind != Kind.SHORT_DATE
         ? readings.keySet().stream().filter(it -> it != ValueConvention.UNDECIDED).findAny()
         : Optional.empty();
   }

@@ -8,7 +8,6 @@ import io.stowage.model.external.CsvReadOptions;
 import io.stowage.model.external.ExternalColumn;
 import io.stowage.model.external.ExternalSource;
 import io.stowage.model.external.ExternalSplit;
-import io.stowage.model.external.ValueConvention;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.type.DataType;
 import io.stowage.storage.objectstore.ObjectReader;
@@ -70,9 +69,7 @@ final class CsvSplitReader implements FileColumnReader {
     for (ExternalColumn column : Stream.concat(wanted.stream(), others).toList()) {
       int position = names.indexOf(column.name());
       if (position >= 0) {
-        ValueConvention convention =
-            source.conventions().getOrDefault(column.name(), ValueConvention.UNDECIDED);
-        parsers.add(new CsvColumnParser(column, convention, options, lines, position));
+        parsers.add(new CsvColumnParser(column, source.conventions(), options, lines, position));
       }
     }
     this.width = (int) types.stream().filter(Optional::isPresent).count();

@@ -1,137 +1,144 @@
 package io.stowage.storage.external;
 
-import io.stowage.model.external.ValueConvention;
 import io.stowage.storage.external.CsvSpelling.Kind;
 import java.math.BigDecimal;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.BiPredicate;
-import java.util.function.Predicate;
+import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Recognizes a row of totals, which would double every sum. It has nothing but numbers and a label.
- *
- * @param rows the rows up to and including the one in question, at least one
+ * Judges whether a row holds the totals of some others. Its label may be in any language, so its
+ * numbers decide. But {@code Hull,3} below {@code Leeds,1} and {@code York,2} is an ordinary row,
+ * so a sum counts only with two signs that it is no accident.
  */
-record CsvTotalsRow(List<? extends Cells> rows, int width) {
+final class CsvTotalsRow {
   private static final String WORDS =
       "(?iu)(?:grand |sub-?|zwischen)?(?:totals?|sum|summe|gesamt(?:summe|ergebnis)?|totaal|totale|summa|suma|razem|\u0438\u0442\u043E\u0433\u043E|\u5408\u8A08|\u5408\u8BA1)";
-  private static final Pattern LABEL = Pattern.compile(WORDS + ":?");
+  private static final Pattern LABEL = Pattern.compile(WORDS + "\\h?:?");
   private static final Pattern LONG_LABEL = Pattern.compile(WORDS + "[: ].*");
+  private static final Pattern WORD = Pattern.compile("(?<!\\p{L})" + WORDS + "(?!\\p{L})");
 
-  /** A spreadsheet calls a group's row "Leeds Total". */
-  private static final Pattern GROUP_LABEL = Pattern.compile("(?:.* )?" + WORDS + "(?:[: ].*)?");
+  /** Fewer numbers, or shorter ones, often add up to the next one by chance. */
+  private static final int MANY_TERMS = 3;
 
-  /** Fewer numbers add up to the next one by chance. */
-  private static final int FEWEST_UNLABELLED_TERMS = 3;
+  private static final int MANY_DIGITS = 3;
 
-  /** The texts of one row, without spaces around them. */
-  interface Cells {
-    String cell(int column);
+  private final CsvRowNumbers row;
+  private final CsvColumnSums others;
+  private final List<Kind> kinds;
+
+  /** The columns in which the row has the sum of the others. */
+  private final List<Integer> summed;
+
+  CsvTotalsRow(CsvRowNumbers row, CsvColumnSums others) {
+    this.row = row;
+    this.others = others;
+    this.kinds = IntStream.range(0, row.width()).mapToObj(row::kind).toList();
+    this.summed = columns(c -> isNumber(c) && others.isSum(c, row.number(c))).boxed().toList();
+  }
+
+  static boolean hasWordForTotal(String text) {
+    return WORD.matcher(text).find();
+  }
+
+  /** Whether its label alone makes a file's last row a total, whatever its numbers are. */
+  boolean isCalledTotal() {
+    int[] words = columns(c -> kinds.get(c) == Kind.WORD).toArray();
+    if (words.length != 1
+        || columns(this::isNumber).findFirst().orElse(-1) < words[0]
+        || any(c -> kinds.get(c).isValue() && !isNumber(c))) {
+      return false;
+    }
+    String label = row.text(words[0]);
+    return LABEL.matcher(label).matches()
+        || (any(this::isGap) && LONG_LABEL.matcher(label).matches());
   }
 
   /**
-   * For a file's last row. Without a known label, only its numbers can show it: each is the sum of
-   * the rows above, or, if those are only a part of the file, at least that.
+   * Whether it has a label or a gap, and sums that are more than counting or repeating.
+   *
+   * @param isNamed whether it has a known word for a total
    */
-  boolean endsFile(boolean hasAllRows) {
-    Optional<String> label = label();
-    if (label.isEmpty()) {
+  boolean holdsSums(boolean isNamed) {
+    if (summed.isEmpty() || kinds.stream().allMatch(Kind::isValue)) {
       return false;
     }
-    if (LABEL.matcher(label.get()).matches()
-        || (!gaps().isEmpty() && LONG_LABEL.matcher(label.get()).matches())) {
-      return words().getFirst() < numbers().getFirst();
+    boolean isTrivial = summed.stream().allMatch(c -> others.terms(c) == 1 || countsToThree(c));
+    return isTrivial ? isNamed && otherValues() == 0 : isNamed || otherValues() <= summed.size();
+  }
+
+  /**
+   * Whether it {@link #holdsSums} beyond chance.
+   *
+   * @param followsSums whether an earlier row held sums too
+   */
+  boolean isTotal(boolean isNamed, boolean isLast, boolean followsSums) {
+    if (!holdsSums(isNamed)) {
+      return false;
     }
-    return gaps().stream().anyMatch(this::isFilledAbove)
-        && holdsForNumbers(
-            FEWEST_UNLABELLED_TERMS, hasAllRows ? CsvTotalsRow::isSum : CsvTotalsRow::reachesSum);
+    boolean hasNewGap = any(c -> isGap(c) && !others.hasGap(c));
+    boolean isDistinctive =
+        summed.stream().map(row::number).distinct().count() > 1
+            || summed.stream().anyMatch(c -> digitsOf(row.number(c)) >= MANY_DIGITS);
+    if (summed.stream().allMatch(c -> others.terms(c) == 1)) {
+      return hasNewGap || followsSums || isDistinctive;
+    }
+    // A running sum of numbers with both signs meets one of them sooner or later.
+    boolean hasManyTerms =
+        summed.stream()
+            .anyMatch(
+                c ->
+                    others.terms(c) >= MANY_TERMS
+                        && (isLast || Math.abs(row.number(c)) > others.largest(c)));
+    long signs =
+        Stream.of(hasManyTerms, hasNewGap, isDistinctive, isLast, followsSums)
+            .filter(sign -> sign)
+            .count();
+    return signs + (isNamed ? 2 : 0) >= (otherValues() == 0 ? 2 : 3);
   }
 
-  /** For a row that others follow. It needs both a label and the sums of the rows above. */
-  boolean endsFirstGroup() {
-    return IntStream.range(0, width)
-            .mapToObj(rows.getLast()::cell)
-            .filter(Predicate.not(String::isEmpty))
-            .limit(1)
-            .anyMatch(GROUP_LABEL.asMatchPredicate())
-        && label().isPresent()
-        && holdsForNumbers(
-            gaps().stream().anyMatch(this::isFilledAbove) ? 1 : 2, CsvTotalsRow::isSum);
+  /** Whether each of its numbers is at least the sum of so many others. */
+  boolean reachesSums(int fewestTerms) {
+    return any(this::isNumber)
+        && columns(c -> kinds.get(c).isValue())
+            .allMatch(
+                c ->
+                    others.terms(c) >= fewestTerms
+                        && Math.abs(row.number(c)) >= Math.abs(others.sum(c)));
   }
 
-  /** The row's one word or an empty text, if all else in it is numbers and gaps. */
-  private Optional<String> label() {
-    List<Integer> numbers = numbers();
-    List<Integer> words = words();
-    return numbers.isEmpty()
-            || words.size() > 1
-            || numbers.size() + gaps().size() + words.size() < width
-        ? Optional.empty()
-        : Optional.of(words.isEmpty() ? "" : rows.getLast().cell(words.getFirst()));
+  /** As 1, 2, 3 and 10, 20, 30 do. */
+  private boolean countsToThree(int column) {
+    return others.terms(column) == 2
+        && others.isSum(column, Math.copySign(1.5 * others.largest(column), row.number(column)));
   }
 
-  private List<Integer> numbers() {
-    return columnsWhere(Kind.NUMBERS::contains);
+  /** Its dates, and its numbers that are no sums. */
+  private long otherValues() {
+    return columns(c -> kinds.get(c).isValue() && !summed.contains(c))
+        .filter(c -> !isNumber(c) || row.number(c) != 0 || others.sum(c) != 0)
+        .count();
   }
 
-  private List<Integer> gaps() {
-    return columnsWhere(kind -> kind == Kind.BLANK || kind == Kind.MISSING);
+  private static int digitsOf(double number) {
+    return BigDecimal.valueOf(number).stripTrailingZeros().precision();
   }
 
-  private List<Integer> words() {
-    return columnsWhere(kind -> kind == Kind.WORD);
+  private boolean isNumber(int column) {
+    return Kind.NUMBERS.contains(kinds.get(column));
   }
 
-  private List<Integer> columnsWhere(Predicate<Kind> test) {
-    return IntStream.range(0, width)
-        .filter(column -> test.test(CsvSpelling.of(rows.getLast().cell(column)).kind()))
-        .boxed()
-        .toList();
+  private boolean isGap(int column) {
+    return kinds.get(column) == Kind.BLANK || kinds.get(column) == Kind.MISSING;
   }
 
-  private Stream<String> above(int column) {
-    return rows.stream().limit(rows.size() - 1L).map(row -> row.cell(column));
+  private boolean any(IntPredicate test) {
+    return columns(test).findAny().isPresent();
   }
 
-  private boolean isFilledAbove(int column) {
-    return above(column).noneMatch(String::isEmpty);
-  }
-
-  /** Compares each of the row's numbers with those above it that are not zero. */
-  private boolean holdsForNumbers(int fewestTerms, BiPredicate<BigDecimal, List<BigDecimal>> test) {
-    BiPredicate<Integer, ValueConvention> holds =
-        (column, mark) -> {
-          List<BigDecimal> terms =
-              above(column)
-                  .flatMap(text -> number(text, mark).stream())
-                  .filter(term -> term.signum() != 0)
-                  .toList();
-          return terms.size() >= fewestTerms
-              && number(rows.getLast().cell(column), mark)
-                  .filter(total -> test.test(total, terms))
-                  .isPresent();
-        };
-    return Stream.of(ValueConvention.DECIMAL_POINT, ValueConvention.DECIMAL_COMMA)
-        .anyMatch(mark -> numbers().stream().allMatch(column -> holds.test(column, mark)));
-  }
-
-  private static boolean isSum(BigDecimal total, List<BigDecimal> terms) {
-    return total.compareTo(terms.stream().reduce(BigDecimal.ZERO, BigDecimal::add)) == 0;
-  }
-
-  private static boolean reachesSum(BigDecimal total, List<BigDecimal> terms) {
-    BigDecimal sum = terms.stream().map(BigDecimal::abs).reduce(BigDecimal.ZERO, BigDecimal::add);
-    return total.abs().compareTo(sum) >= 0;
-  }
-
-  private static Optional<BigDecimal> number(String text, ValueConvention mark) {
-    CsvSpelling spelling = CsvSpelling.of(text);
-    return Kind.NUMBERS.contains(spelling.kind()) && spelling.kind() != Kind.NOT_FINITE
-        ? spelling.under(mark).map(BigDecimal::new)
-        : Optional.empty();
+  private IntStream columns(IntPredicate test) {
+    return IntStream.range(0, row.width()).filter(test);
   }
 }

@@ -136,7 +136,7 @@ public record ExternalFileSummary(
             }
           }
           bytesPerRow[c] += bytes;
-          tallies.get(c).add(cells, c, width, layout.syntax().delimiter());
+          tallies.get(c).add(cells, c, width, layout.tellingDelimiter());
         }
         rows += cells.rows();
         if (lines.offset() >= sampleBytes) {

@@ -5,6 +5,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.external.ExternalUrls;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -24,6 +25,8 @@ public final class FolderMarkers {
 
   private static final Pattern PART = Pattern.compile("part-\\p{XDigit}{12}-\\d+-\\d+\\.[a-z.]+");
 
+  private static final Map<Character, String> DELIMITER_MARKS =
+      Map.of(';', ".semicolon", '\t', ".tab", '|', ".bar");
   private static final int MOST_LISTINGS = 3;
 
   private FolderMarkers() {}
@@ -31,6 +34,17 @@ public final class FolderMarkers {
   /** Whether a file has a name that COPY gives to those of a folder. */
   public static boolean isPartOfCopy(String name) {
     return PART.matcher(name).matches();
+  }
+
+  /** What COPY puts before the ending of a folder's files, so that their delimiter is known. */
+  public static String markOf(char delimiter) {
+    return DELIMITER_MARKS.getOrDefault(delimiter, "");
+  }
+
+  static Optional<Character> delimiterOf(String name) {
+    return DELIMITER_MARKS.keySet().stream()
+        .filter(delimiter -> name.contains(markOf(delimiter) + ".") && isPartOfCopy(name))
+        .findAny();
   }
 
   /** The error for a folder that has {@link #INCOMPLETE} or one of the {@link #TABLE_LOGS}. */

@@ -1,0 +1,168 @@
+package io.stowage.coordinator.external;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stowage.model.external.ExternalFile;
+import io.stowage.model.external.ExternalSplit;
+import io.stowage.storage.external.FolderMarkers;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** An option is obeyed, and what has two readings keeps its text or is refused. */
+class CsvTwoReadingsTest extends CsvFilesTestBase {
+  private static final String CITIES = "city,parcels,kg\nLeeds,1,10\nYork,2,20\nHull,4,40\n";
+  private static final String DECLARED = "id BIGINT, kg NUMERIC(8, 3)";
+
+  @Test
+  void aRowWithTheSumsOfOthersIsATotalInAnyLanguage() throws IOException {
+    for (String label : List.of("Total 2026", "Overall Total", "Total (3 cities)", "Toplam", "")) {
+      assertThat(read(CITIES + label + ",7,70\n")).contains("line 5", "skip_footer => 1");
+      assertThat(read(CITIES + label + ",7,70\nMean,2,23\n")).contains("line 5", "skip_footer");
+      assertThat(read("city,kg\na,10\nb,20\nc,40\n" + label + ",70\n")).contains("line 5");
+      assertThat(read(CITIES.replaceFirst("\n", "\n" + label + ",7,70\n")))
+          .contains("line 2", "skip_after_header => 1");
+    }
+    assertThat(read("city,unit,kg,mean\na,kg,11,2\nb,kg,25,4\nTotal 2026,kg,36,3\n"))
+        .contains("line 4");
+    assertThat(read("city,kg\na,0.1\nb,0.2\nc,0.3\nAll,0.6000000000000001\n")).contains("line 5");
+    assertThat(
+            read("city,kg\n" + "a,1\n".repeat(9000) + "a Total,9000\nb,1\n", "columns", "kg int"))
+        .contains("line 9002");
+    assertThat(read("city,kg\na,5\na Total,5\nb,7\nb,9\nb Total,16\nc,1\n")).contains("line 6");
+  }
+
+  @Test
+  void soIsASubtotalWithoutALabel() throws IOException {
+    assertThat(read("city,kg\na,10\na,20\na,40\n,70\nb,1\nb,2\n")).contains("line 5", "subtotals");
+  }
+
+  @Test
+  void sumsByChanceAreRows() throws IOException {
+    for (String rows :
+        List.of(
+            "a,1,10|b,2,20|c,3,30",
+            "1,a,x|2,b,y|3,c,",
+            "a,x,1|b,y,1|c,z,1|d,w,3|e,v,2",
+            "1,Alder,5|2,Birch,9|3,Total Oil,4",
+            "a,x,250|b,y,-500|c,z,375|d,w,125|e,v,1")) {
+      assertThat(read("p,q,r\n" + rows.replace('|', '\n'))).startsWith("p ");
+    }
+  }
+
+  @Test
+  void aPartOfAFileThatMayHoldItsTotalsHasItReadWhole() throws IOException {
+    String rows = "Leeds,2\n".repeat(5000);
+    for (String text :
+        List.of(
+            rows + "Toplam,10000\n", "Total,10000\n" + rows, rows + "Total,10000\n" + "York,1\n")) {
+      write("a.csv", "city,kg\n" + text);
+      ExternalTable table = open(folder, "columns", "city text, kg int");
+      ExternalFile file = filesOf(table).getFirst();
+      long cut = file.object().size() / 2;
+      assertThatThrownBy(
+              () -> {
+                rowsOf(table, new ExternalSplit(file, 0, cut));
+                rowsOf(table, new ExternalSplit(file, cut, file.object().size() - cut));
+              })
+          .hasMessageContaining("may hold its totals");
+      assertThat(readFolder("columns", "city text, kg int")).contains("line ", "totals");
+    }
+  }
+
+  @Test
+  void aLateValueMeetsTheTestOfTheSample() throws IOException {
+    for (String delimiter : List.of(";", "\t", "|", ",")) {
+      String text = ("id;kg\n" + "1;8\n".repeat(9000) + "0;\"1,250\"\n").replace(";", delimiter);
+      assertThat(read(text, "columns", DECLARED)).contains("line 9002", "decimal => ','");
+      assertThat(read(text, "columns", DECLARED, "decimal", ",")).endsWith("0|1.250");
+    }
+    assertThat(read("id;kg\n" + "1;8\n".repeat(9000) + "0;1.250\n", "columns", DECLARED))
+        .contains("line 9002");
+  }
+
+  @Test
+  void soDoesALateFileWithAnotherDelimiter() throws IOException {
+    for (int day = 0; day < 100; day++) {
+      write("%03d.csv".formatted(day), day == 98 ? "id;kg\n98;1,250\n" : "id,kg\n1,1.5\n");
+    }
+    assertThat(readFolder("columns", DECLARED)).contains("098.csv, line 2", "decimal => ','");
+  }
+
+  @Test
+  void codesAreNotChanged() throws IOException {
+    assertThat(read("v\n1001\n1002\n1003\n1001_2\n")).contains("line 5", "\"1001_2\" is no BIGINT");
+    String lists = "id,v\n1,\"103,104,105\"\n2,\"201,202\"\n";
+    assertThat(read(lists)).contains("line 2", "decimal => '.'");
+    assertThat(read(lists, "decimal", ".")).endsWith("1|103104105\n2|201202");
+    assertThat(read("v\n1.2.2019\n")).contains("line 2", "date_order", "TEXT");
+    assertThat(read("v\n1.2.2019\n", "date_order", "dmy")).endsWith("2019-02-01");
+    assertThat(read("v\n1.2.2019\n", "types", "v date")).endsWith("2019-02-01");
+    assertThat(read("id\tkg\tlat\n1\t12,5\t52.123\n")).contains("line 2, column lat");
+    assertThat(read("id,sex\n1,F\n2,F\n")).endsWith("TEXT\n1|F\n2|F");
+  }
+
+  @Test
+  void theOrderOfDatesIsObeyed() throws IOException {
+    assertThat(read("d\n03.04.2026\n03.25.2026\n", "date_order", "mdy"))
+        .endsWith("2026-03-04\n2026-03-25");
+    assertThat(read("d\n03.04.2026\n03.25.2026\n")).contains("line 3", "date_order");
+    assertThat(read("d\n26-Mar-04\n", "date_order", "ymd")).endsWith("2026-03-04");
+    assertThat(read("d\n26-Mar-04\n", "date_order", "ymd", "types", "d date"))
+        .endsWith("2026-03-04");
+    assertThat(read("d\n04/03/2026\n", "date_order", "dmy", "types", "d date"))
+        .endsWith("2026-03-04");
+    assertThat(read("d,e\n04/03/2026,15/03/2026\n")).contains("line 2, column d", "date_order");
+  }
+
+  @Test
+  void aHeaderIsNotTakenForATitle() throws IOException {
+    String series = ",zip\nLeeds,LS1\nDresden,01067\nBerlin,10115\nParis,75001\n";
+    assertThat(read(series).lines()).hasSize(5);
+    assertThat(read(series, "header", "true").lines()).hasSize(5);
+    String bars = "article\nshirt|XL\nshoe|42\nshoe|43\nhat|58\n";
+    assertThat(read(bars)).contains("line 1", "skip => 1", "delimiter => ','");
+    assertThat(read(bars, "header", "true")).contains("line 1", "delimiter => ','");
+    assertThat(read(bars, "delimiter", ",").lines()).hasSize(5);
+    assertThat(read("Weights\n\n" + CITIES, "header", "true")).contains("line 1", "skip => 2");
+  }
+
+  @Test
+  void norATitleForTheHeader() throws IOException {
+    for (String title :
+        List.of("Exported by,Ann\n\n", "Exported by,Ann\n", "By,Ann\nOn,2026-03-04\n\n")) {
+      String text = title + "city,kg\nLeeds,9\nYork,120\n";
+      String lines = Long.toString(title.lines().count());
+      assertThat(read(text)).contains("skip => " + lines);
+      assertThat(read(text, "skip", lines)).isEqualTo("city TEXT|kg BIGINT\nLeeds|9\nYork|120");
+    }
+    assertThat(read("Staff, March\n\nname,city\nAnn,Leeds\n")).contains("line 3", "skip => 2");
+    assertThat(read("k,v\nname,Ann\nage,30\nkg,70\n", "skip", "0").lines()).hasSize(4);
+  }
+
+  @Test
+  void theDelimiterOfWhatCopyWroteIsFound() throws IOException {
+    String part = "part-aaaaaaaaaaaa-00000-0000%s.csv";
+    for (char delimiter : ";\t|".toCharArray()) {
+      String text = "id;name;kg\n1;a, b;1.250\n".replace(';', delimiter);
+      String marked = part.formatted(FolderMarkers.markOf(delimiter));
+      write(marked, text);
+      assertThat(readAt(folder.resolve(marked)))
+          .isEqualTo("id BIGINT|name TEXT|kg DOUBLE\n1|a, b|1.25");
+      write(part.formatted(""), text);
+      assertThat(readAt(folder.resolve(part.formatted("")))).contains("line 1", "delimiter => ");
+    }
+  }
+
+  @Test
+  void whatLooksCleanIsReadAsClean() throws IOException {
+    assertThat(read("Ann,Leeds\nBob,York\n")).isEqualTo("Ann TEXT|Leeds TEXT\nBob|York");
+    assertThat(read("Ann,Leeds\nBob,York\n", "header", "false")).endsWith("Ann|Leeds\nBob|York");
+    assertThat(read("v\n1.1\n1.10\n")).isEqualTo("v DOUBLE\n1.1\n1.1");
+    assertThat(read("v\n1.1\n1.10\n", "types", "v text")).endsWith("1.1\n1.10");
+    String padded = "city,harvest\nLeeds ,46085\n";
+    assertThat(read(padded)).endsWith("Leeds |46085");
+    assertThat(read(padded, "trim", "true", "types", "harvest date")).endsWith("Leeds|2026-03-04");
+  }
+}

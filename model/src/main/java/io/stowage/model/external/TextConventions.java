@@ -1,0 +1,22 @@
+package io.stowage.model.external;
+
+import java.util.Map;
+
+/**
+ * What planning has decided about the values of text files.
+ *
+ * @param byColumn for CSV, by the stored name of a column of numbers or dates
+ * @param delimiters those of the files that decided. A file with another may have another decimal
+ *     mark too.
+ */
+public record TextConventions(Map<String, ValueConvention> byColumn, String delimiters) {
+  public static final TextConventions NONE = new TextConventions(Map.of(), "");
+
+  public TextConventions {
+    byColumn = Map.copyOf(byColumn);
+  }
+
+  public ValueConvention of(String column) {
+    return byColumn.getOrDefault(column, ValueConvention.UNDECIDED);
+  }
+}

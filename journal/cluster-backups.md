@@ -15,10 +15,9 @@ All were reasoned, and none was timed.
 | Do files keep their ids? | Yes | Erasure compares attempts with versions. So the new cluster must never have written a file, and its sequence forgets its gaps and jumps past the old one's. |
 
 A copy is a named pin. A second copy to the same folder takes the name, which frees the pin of one that died and stops one that still runs, so no lock in the store is needed.
-The member that pins it also names it, before it sends the image. At first the command did that afterwards, so one that died in between left a pin that no later copy freed. A leader that falls between the two commands still leaves one, which `catalog release` frees.
-`--keep` deletes only files that were listed before its pin was taken. Two *clusters* that prune one folder are not kept apart.
+One command pins it and names it. At first those were two, so a process or a leader that died in between left a pin that no later copy freed.
+`--keep` deletes only files that were listed before its pin was taken. [verified-backups.md](verified-backups.md) says how damage, clocks, late deletions and other clusters are handled.
 
 ## What is left
 - Transfers do not pass through the workers' flow control, so a backup competes with jobs for the links.
 - The command lists all files in its heap, and the last step of a restore is one long command. Neither has been tried with millions of files.
-- A file that is damaged in the store is found only by a restore, since a later backup checks only its size.

@@ -44,16 +44,20 @@ public final class CatalogImageFile {
   }
 
   public static void verify(Path file) throws IOException {
+    if (!isWhole(file)) {
+      throw new StowageException(
+          SqlState.DATA_CORRUPTED,
+          "%s is damaged, or is not an image of a catalog".formatted(file));
+    }
+  }
+
+  public static boolean isWhole(Path file) throws IOException {
     CRC32C checksum = new CRC32C();
     try (InputStream in = Files.newInputStream(file)) {
       ByteStreams.exhaust(
           new CheckedInputStream(
               ByteStreams.limit(in, Math.max(0, Files.size(file) - Integer.BYTES)), checksum));
-      if (!Arrays.equals(in.readAllBytes(), Ints.toByteArray((int) checksum.getValue()))) {
-        throw new StowageException(
-            SqlState.DATA_CORRUPTED,
-            "%s is damaged, or is not an image of a catalog".formatted(file));
-      }
+      return Arrays.equals(in.readAllBytes(), Ints.toByteArray((int) checksum.getValue()));
     }
   }
 }

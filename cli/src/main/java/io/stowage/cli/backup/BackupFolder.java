@@ -12,23 +12,18 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.external.ExternalUrls;
 import io.stowage.model.external.Location;
 import io.stowage.model.external.StoredObject;
-import io.stowage.model.table.DataFile;
 import io.stowage.protocol.disk.OwnerOnlyFiles;
-import io.stowage.protocol.link.BackupTransferApi;
 import io.stowage.storage.objectstore.ObjectReader;
 import io.stowage.storage.objectstore.ObjectStore;
 import io.stowage.storage.objectstore.PendingObject;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -41,10 +36,8 @@ import java.util.stream.Stream;
  * catalog in {@code catalogs}, which appears only when all its files are there.
  */
 public final class BackupFolder {
-  private static final Pattern NAME = Pattern.compile("\\d{8}T\\d{9}Z");
-  private static final DateTimeFormatter NAMING =
-      DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmssSSS'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
-  private static final Pattern FILE_NAME = Pattern.compile("[-\\d]+-\\p{XDigit}{8}");
+  private static final Pattern FILE_NAME =
+      Pattern.compile("[-\\d]+-\\p{XDigit}{8}(\\." + BackupNames.PATTERN + ")?");
   private static final int CHUNK_BYTES = 1 << 20;
 
   private static final Map<String, String> VARIABLES =
@@ -116,7 +109,7 @@ public final class BackupFolder {
         locations(catalog)
             .filter(each -> !each.readers().isEmpty() || !each.writers().isEmpty())
             .map(GrantedLocation::location)
-            .filter(each -> each.contains(location.url()) || location.contains(each.url()))
+            .filter(each -> overlap(withoutLinks(each), withoutLinks(location)))
             .findFirst();
     if (shared.isPresent()) {
       throw new StowageException(
@@ -125,35 +118,42 @@ public final class BackupFolder {
               .formatted(shared.get(), location.url()));
     }
     if (!ExternalUrls.isS3(location.url())) {
-      for (String folder : List.of(urlOf(""), BackupTransferApi.filesIn(location))) {
+      for (String folder : List.of(urlOf(""), filePrefix())) {
         OwnerOnlyFiles.folder(Path.of(ExternalUrls.withoutScheme(folder)));
       }
     }
   }
 
+  private static boolean overlap(Location one, Location other) {
+    return one.contains(other.url()) || other.contains(one.url());
+  }
+
+  private static Location withoutLinks(Location location) {
+    if (ExternalUrls.isS3(location.url())) {
+      return location;
+    }
+    try {
+      String real = new File(ExternalUrls.withoutScheme(location.url())).getCanonicalPath();
+      return new Location(location.name(), ExternalUrls.canonical(real), Map.of());
+    } catch (IOException e) {
+      throw new StowageException(
+          SqlState.IO_ERROR, "cannot resolve %s: %s".formatted(location.url(), e.getMessage()), e);
+    }
+  }
+
   /** The names of its backups, oldest first. */
   public List<String> names() {
-    return list(urlOf(""), NAME).keySet().stream().map(ExternalUrls::nameOf).sorted().toList();
-  }
-
-  /** The size of each file that a backup has stored, by URL. */
-  Map<String, Long> files() {
-    return list(BackupTransferApi.filesIn(location), FILE_NAME);
-  }
-
-  /** Those of these files that are not there at their size. */
-  List<DataFile> missingAmong(List<DataFile> wanted) {
-    Map<String, Long> present = files();
-    return wanted.stream()
-        .filter(
-            file ->
-                present.getOrDefault(BackupTransferApi.urlOf(location, file), -1L) != file.size())
+    return list(urlOf(""), BackupNames.PATTERN).keySet().stream()
+        .map(ExternalUrls::nameOf)
+        .sorted()
         .toList();
   }
 
-  /** Returns the new backup's name. */
-  String add(Path image, Instant takenAt) throws IOException {
-    String name = NAMING.format(takenAt);
+  BackupFileListing files() {
+    return new BackupFileListing(filePrefix(), new TreeMap<>(list(filePrefix(), FILE_NAME)));
+  }
+
+  void add(Path image, String name) throws IOException {
     try (InputStream in = Files.newInputStream(image);
         PendingObject target = objects.create(urlOf(name))) {
       for (byte[] chunk = in.readNBytes(CHUNK_BYTES);
@@ -164,26 +164,43 @@ public final class BackupFolder {
       objects.publishUnderOwnName(urlOf(name), target.finish());
       objects.sync(urlOf(name));
     }
-    return name;
   }
 
   BackedUpCluster read(String name) throws IOException {
-    StoredObject object =
-        Optional.of(name)
-            .filter(NAME.asMatchPredicate())
-            .flatMap(_ -> objects.find(urlOf(name)))
-            .orElseThrow(
-                () ->
-                    new StowageException(
+    return readIfWhole(name)
+        .orElseThrow(
+            () ->
+                find(name).isPresent()
+                    ? new StowageException(
+                        SqlState.DATA_CORRUPTED,
+                        "%s is damaged; `stowage restore --list` names the other backups"
+                            .formatted(urlOf(name)))
+                    : new StowageException(
                         SqlState.UNDEFINED_FILE,
                         "%s has no backup %s; `stowage restore --list` names those that it has"
                             .formatted(location.url(), name)));
-    try (ScratchFile copy = ScratchFile.create();
-        ObjectReader reader = objects.open(object);
-        InputStream in = reader.stream(0, object.size())) {
-      Files.copy(in, copy.path());
-      return new BackedUpCluster(CatalogImageFile.read(copy.path()));
+  }
+
+  /** Empty if its image is gone, or does not match its checksum. */
+  Optional<BackedUpCluster> readIfWhole(String name) throws IOException {
+    Optional<StoredObject> object = find(name);
+    if (object.isEmpty()) {
+      return Optional.empty();
     }
+    try (ScratchFile copy = ScratchFile.create();
+        ObjectReader reader = objects.open(object.get());
+        InputStream in = reader.stream(0, object.get().size())) {
+      Files.copy(in, copy.path());
+      return CatalogImageFile.isWhole(copy.path())
+          ? Optional.of(new BackedUpCluster(CatalogImageFile.read(copy.path())))
+          : Optional.empty();
+    }
+  }
+
+  private Optional<StoredObject> find(String name) {
+    return Optional.of(name)
+        .filter(BackupNames.PATTERN.asMatchPredicate())
+        .flatMap(_ -> objects.find(urlOf(name)));
   }
 
   /** It must be gone for good before its files go. */
@@ -194,6 +211,10 @@ public final class BackupFolder {
 
   void deleteFile(String url) {
     objects.delete(url);
+  }
+
+  private String filePrefix() {
+    return location.url() + "/files/";
   }
 
   private String urlOf(String name) {

@@ -1,10 +1,7 @@
 package io.stowage.cli.backup;
 
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Maps;
 import io.stowage.catalog.client.RemoteCatalog;
 import io.stowage.catalog.disk.CatalogImageFile;
-import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.catalog.state.BackedUpCluster;
@@ -12,180 +9,178 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
-import io.stowage.model.table.WorkerId;
-import io.stowage.protocol.link.BackupTransferApi;
 import io.stowage.protocol.rpc.RpcTransport;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
- * Copies one state of a running cluster to a folder. The catalog pins that state, the workers send
- * the files that the folder lacks, and the catalog's image goes last.
+ * Copies one state of a running cluster to a folder. The catalog pins that state, the workers check
+ * the folder's files and send those that are missing or damaged, and the catalog's image goes last.
  *
  * <p>The pin is named after the folder. A later backup to the same folder takes that name, and so
- * frees the pin of one that died, and stops one that still runs.
+ * frees the pin of one that died, and stops one that still runs. Nothing stops another cluster in
+ * that way, so a folder belongs to the cluster that wrote its latest backup.
  */
 public record ClusterBackup(
     RemoteCatalog catalog, RpcTransport transport, BackupFolder folder, Consumer<String> progress) {
-  /** Each round tries another holder, and together they outlast a worker's restart. */
-  private static final int MOST_FRUITLESS_ROUNDS = 6;
 
-  private static final Duration BETWEEN_ROUNDS = Duration.ofSeconds(2);
-  private static final int DELETIONS_PER_CHECK = 100;
-
-  /** {@code keep} is how many backups the folder should have afterwards, if not all. */
+  /** {@code keep} is how many of this cluster's backups the folder should keep, if not all. */
   public void run(OptionalInt keep) throws IOException, InterruptedException {
     folder.closeToOthers(catalog);
-    Set<String> earlierFiles = folder.files().keySet();
+    BackupFileListing earlierFiles = folder.files();
+    boolean isKnown =
+        catalog.call(new CatalogQuery.ListBackups()).stream()
+            .anyMatch(backup -> backup.name().equals(Optional.of(url())));
 
     try (ScratchFile image = ScratchFile.create()) {
       Instant takenAt = Instant.now();
-      catalog.backUpInPlaceOf(image.path(), folder.location().url());
+      catalog.backUpInPlaceOf(image.path(), url());
       var cluster = new BackedUpCluster(CatalogImageFile.read(image.path()));
-      long pin = cluster.pin().orElseThrow();
+      long pin =
+          cluster
+              .pin()
+              .orElseThrow(
+                  () ->
+                      new StowageException(
+                          SqlState.CANNOT_CONNECT_NOW,
+                          "no node has joined this cluster, so it has nothing to back up"));
       try (Closeable _ = () -> confirm(pin, false)) {
-        List<DataFile> files = cluster.files();
-        List<DataFile> missing = folder.missingAmong(files);
-        upload(missing);
-        if (!folder.missingAmong(files).isEmpty()) {
-          throw new StowageException(
-              SqlState.UNDEFINED_FILE,
-              "not all files have appeared under %s; the workers and this machine must see the same folder"
-                  .formatted(folder.location().url()));
-        }
-        String name = publish(image.path(), takenAt, pin);
+        List<String> earlier = folder.names();
+        Optional<String> latest = earlier.reversed().stream().findFirst();
+        Set<FileId> reusable = filesToContinue(earlier, cluster, isKnown);
+        String sent = upload(cluster.files(), latest, reusable);
+        String name = BackupNames.after(latest, takenAt, pin);
+        publish(image.path(), name, earlier, cluster);
         progress.accept(
-            "Wrote backup %s of %,d tables. Sent %,d of its %,d files, %,d bytes."
-                .formatted(
-                    name,
-                    cluster.tables(),
-                    missing.size(),
-                    files.size(),
-                    missing.stream().mapToLong(DataFile::size).sum()));
+            "Wrote backup %s of %,d tables. %s".formatted(name, cluster.tables(), sent));
         if (keep.isPresent()) {
-          prune(name, earlierFiles, keep.getAsInt() - 1, cluster);
+          new BackupPruner(folder, earlierFiles, () -> confirm(pin, true), progress)
+              .keep(keep.getAsInt(), name, cluster);
         }
+      } catch (StowageException e) {
+        if (e.state() == SqlState.OBJECT_IN_USE && !isKnown) {
+          catalog.call(new ReplicaCatalogCommand.ReleaseNamedBackup(url()));
+        }
+        throw e;
       }
     }
   }
 
   /**
-   * A backup that has begun meanwhile may not see this one, and so may delete its files. Once the
-   * second check has passed, any other begins later and sees it.
+   * Throws unless the folder is this cluster's. Returns the files of its latest whole backup, which
+   * no earlier command can still be about to delete.
+   *
+   * @param isKnown whether the cluster has used this URL, which decides if no backup is whole
    */
-  private String publish(Path image, Instant takenAt, long pin) throws IOException {
-    confirm(pin, true);
-    String name = folder.add(image, takenAt);
+  private Set<FileId> filesToContinue(
+      List<String> earlier, BackedUpCluster cluster, boolean isKnown) throws IOException {
+    boolean isInherited = false;
+    for (String name : earlier.reversed()) {
+      isInherited |= cluster.continuedBackup().equals(Optional.of(name));
+      Optional<BackedUpCluster> backup = folder.readIfWhole(name);
+      if (backup.isPresent()) {
+        if (!isInherited) {
+          requireSameCluster(name, backup.get(), cluster);
+        }
+        return backup.get().files().stream().map(DataFile::id).collect(Collectors.toSet());
+      }
+    }
+    if (!earlier.isEmpty() && !isInherited && !isKnown) {
+      throw refusal("only damaged backups, which may be another cluster's");
+    }
+    return Set.of();
+  }
+
+  /** Returns a report of what was sent. */
+  private String upload(List<DataFile> files, Optional<String> latest, Set<FileId> reusable)
+      throws InterruptedException {
+    BackupFileListing before = folder.files();
+    Function<DataFile, String> urlOf =
+        file ->
+            before.copiesOf(file).stream()
+                .filter(_ -> reusable.contains(file.id()))
+                .findFirst()
+                .orElseGet(() -> before.urlAfter(latest, file));
+    Predicate<DataFile> isListed = file -> before.sizes().containsKey(urlOf.apply(file));
+    List<DataFile> missing = files.stream().filter(isListed.negate()).toList();
+    var upload =
+        new BackupUpload(
+            catalog, new WorkerTransfers(transport, progress), folder.location(), urlOf);
+    var _ = upload.run(missing);
+    long damaged = upload.run(files.stream().filter(isListed).toList());
+
+    BackupFileListing after = folder.files();
+    if (!files.stream().allMatch(file -> after.fullCopiesOf(file).contains(urlOf.apply(file)))) {
+      throw new StowageException(
+          SqlState.UNDEFINED_FILE,
+          "not all files have appeared under %s; the workers and this machine must see the same folder"
+              .formatted(url()));
+    }
+    return "Sent %,d of its %,d files, %,d bytes.%s"
+        .formatted(
+            missing.size(),
+            files.size(),
+            missing.stream().mapToLong(DataFile::size).sum(),
+            damaged == 0 ? "" : " Replaced %,d more that were damaged there.".formatted(damaged));
+  }
+
+  /**
+   * A backup that has begun meanwhile may not see this one, and so may delete its files. Once the
+   * second check has passed, any other sees it. Of two clusters, at least one sees the other's.
+   */
+  private void publish(Path image, String name, List<String> earlier, BackedUpCluster cluster)
+      throws IOException {
+    Set<String> checked = new HashSet<>(earlier);
+    requireUndisturbed(checked, cluster);
+    folder.add(image, name);
     try {
-      confirm(pin, true);
+      var _ = folder.read(name);
+      checked.add(name);
+      requireUndisturbed(checked, cluster);
     } catch (StowageException e) {
       folder.remove(name);
       throw e;
     }
-    return name;
+  }
+
+  private void requireUndisturbed(Set<String> checked, BackedUpCluster cluster) throws IOException {
+    confirm(cluster.pin().orElseThrow(), true);
+    for (String name : folder.names()) {
+      if (!checked.contains(name)) {
+        folder.readIfWhole(name).ifPresent(other -> requireSameCluster(name, other, cluster));
+      }
+    }
+  }
+
+  private void requireSameCluster(String name, BackedUpCluster backup, BackedUpCluster cluster) {
+    if (!backup.origin().equals(cluster.origin())) {
+      throw refusal("another cluster's backup " + name);
+    }
+  }
+
+  private StowageException refusal(String contents) {
+    return new StowageException(
+        SqlState.OBJECT_IN_USE,
+        "%s has %s, so nothing was backed up or deleted; run `stowage restore` if this cluster is to take that one's place, or else choose another folder"
+            .formatted(url(), contents));
   }
 
   private void confirm(long pin, boolean keepsFiles) {
-    catalog.call(new ReplicaCatalogCommand.NameBackup(pin, folder.location().url(), keepsFiles));
+    catalog.call(new ReplicaCatalogCommand.NameBackup(pin, url(), keepsFiles));
   }
 
-  private void upload(List<DataFile> all) throws InterruptedException {
-    List<DataFile> left = all;
-    for (int round = 0, fruitless = 0; !left.isEmpty(); round++) {
-      Thread.sleep(BETWEEN_ROUNDS.multipliedBy(fruitless));
-      Map<FileId, StowageException> failures =
-          uploadOnce(round == 0 ? left : withPresentHolders(left), round);
-      fruitless = failures.size() == left.size() ? fruitless + 1 : 0;
-      if (fruitless == MOST_FRUITLESS_ROUNDS) {
-        throw failures.values().iterator().next();
-      }
-      left = left.stream().filter(file -> failures.containsKey(file.id())).toList();
-    }
-  }
-
-  private Map<FileId, StowageException> uploadOnce(List<DataFile> files, int round)
-      throws InterruptedException {
-    ClusterTopology topology = catalog.topology();
-    Map<FileId, StowageException> failures = new HashMap<>();
-    Map<WorkerId, List<DataFile>> byWorker = new HashMap<>();
-    for (DataFile file : files) {
-      List<WorkerId> holders = file.holders().stream().filter(topology::serves).toList();
-      if (holders.isEmpty()) {
-        failures.put(
-            file.id(),
-            new StowageException(
-                SqlState.UNDEFINED_FILE,
-                "no worker that holds file %s is up".formatted(file.id())));
-      } else {
-        byWorker
-            .computeIfAbsent(
-                holders.get(Math.floorMod(file.id().hashCode() + round, holders.size())),
-                _ -> new ArrayList<>())
-            .add(file);
-      }
-    }
-    failures.putAll(
-        new WorkerTransfers(transport, progress)
-            .run(topology, byWorker, (worker, some) -> worker.upload(folder.location(), some)));
-    return failures;
-  }
-
-  /** Repair may have moved the files since they were pinned. */
-  private List<DataFile> withPresentHolders(List<DataFile> files) {
-    NavigableMap<FileId, DataFile> byId = new TreeMap<>(Maps.uniqueIndex(files, DataFile::id));
-    for (FileId next = byId.firstKey(); next != null; ) {
-      var before = new FileId(next.attempt(), next.task() - 1, Integer.MAX_VALUE);
-      List<DataFile> page =
-          catalog.call(
-              new CatalogQuery.ListLiveFiles(
-                  Optional.of(
-                      next.sequence() == 0
-                          ? before
-                          : new FileId(next.attempt(), next.task(), next.sequence() - 1))));
-      page.forEach(file -> byId.replace(file.id(), file));
-      next = page.isEmpty() ? null : byId.higherKey(page.getLast().id());
-    }
-    return List.copyOf(byId.values());
-  }
-
-  /** Only what was there before this backup began is deleted, and only while no other has begun. */
-  private void prune(String own, Set<String> earlierFiles, int kept, BackedUpCluster latest)
-      throws IOException {
-    // Another may have appeared while this one was starting.
-    List<String> earlier = folder.names().stream().filter(name -> !name.equals(own)).toList();
-    confirm(latest.pin().orElseThrow(), true);
-    int outdated = Math.max(0, earlier.size() - kept);
-    Set<String> unused = new HashSet<>(earlierFiles);
-    Consumer<BackedUpCluster> spare =
-        backup ->
-            backup
-                .files()
-                .forEach(file -> unused.remove(BackupTransferApi.urlOf(folder.location(), file)));
-    spare.accept(latest);
-    for (String name : earlier.subList(outdated, earlier.size())) {
-      spare.accept(folder.read(name));
-    }
-    earlier.subList(0, outdated).forEach(folder::remove);
-    for (List<String> some : Iterables.partition(unused, DELETIONS_PER_CHECK)) {
-      confirm(latest.pin().orElseThrow(), true);
-      some.parallelStream().forEach(folder::deleteFile);
-    }
-    progress.accept(
-        "Deleted %,d older backups, and %,d files that no other needs."
-            .formatted(outdated, unused.size()));
+  private String url() {
+    return folder.location().url();
   }
 }

@@ -12,7 +12,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.external.Location;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.WorkerId;
-import io.stowage.protocol.link.BackupTransferApi;
+import io.stowage.protocol.link.BackupTransferApi.BackupFile;
 import io.stowage.protocol.rpc.RpcTransport;
 import io.stowage.protocol.security.CredentialKey;
 import java.io.IOException;
@@ -53,20 +53,20 @@ public record ClusterRestore(
                         SqlState.UNDEFINED_FILE,
                         "there is no backup under " + folder.location().url()));
     BackedUpCluster stored = folder.read(name);
-    List<DataFile> missing = folder.missingAmong(stored.files());
+    BackupFileListing copies = folder.files();
+    List<DataFile> missing =
+        stored.files().stream().filter(file -> copies.fullCopiesOf(file).isEmpty()).toList();
     if (!missing.isEmpty()) {
       throw new StowageException(
           SqlState.UNDEFINED_FILE,
           "backup %s lacks %,d files, such as %s"
               .formatted(
-                  name,
-                  missing.size(),
-                  BackupTransferApi.urlOf(folder.location(), missing.getFirst())));
+                  name, missing.size(), copies.urlAfter(Optional.empty(), missing.getFirst())));
     }
     long restore = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
     catalog.call(stored.beginning(restore, folder.location().url() + " " + name));
     Predicate<Location> usable = new LocationEncryption(key)::canDecrypt;
-    stage(restore, download(stored, usable));
+    stage(restore, download(stored, copies, usable));
     catalog.call(
         new RestoreCatalogCommand.FinishRestore(
             restore, Optional.of(folder.location().url()), latest));
@@ -81,7 +81,8 @@ public record ClusterRestore(
   }
 
   /** A worker that has restarted meanwhile may have lost its disk, and so is asked again. */
-  private BackedUpCluster download(BackedUpCluster stored, Predicate<Location> usable)
+  private BackedUpCluster download(
+      BackedUpCluster stored, BackupFileListing copies, Predicate<Location> usable)
       throws InterruptedException {
     for (int round = 1; ; round++) {
       ClusterTopology topology = catalog.topology();
@@ -100,12 +101,16 @@ public record ClusterRestore(
                       .forEach(
                           holder ->
                               byWorker.computeIfAbsent(holder, _ -> new ArrayList<>()).add(file)));
+      int turn = round - 1;
       Optional<StowageException> failure =
           new WorkerTransfers(transport, progress)
                   .run(
                       topology,
                       byWorker,
-                      (worker, some) -> worker.download(folder.location(), some))
+                      (worker, some) ->
+                          worker.download(
+                              folder.location(),
+                              some.stream().map(file -> copyOf(file, copies, turn)).toList()))
                   .values()
                   .stream()
                   .findFirst();
@@ -121,6 +126,12 @@ public record ClusterRestore(
       }
       Thread.sleep(BETWEEN_ROUNDS.multipliedBy(round));
     }
+  }
+
+  /** If the folder has several copies of a file, each round tries another. */
+  private static BackupFile copyOf(DataFile file, BackupFileListing copies, int turn) {
+    List<String> urls = copies.fullCopiesOf(file);
+    return new BackupFile(file, urls.get(turn % urls.size()));
   }
 
   private void stage(long restore, BackedUpCluster moved) throws IOException {

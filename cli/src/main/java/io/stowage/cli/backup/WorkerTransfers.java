@@ -63,7 +63,7 @@ record WorkerTransfers(RpcTransport transport, Consumer<String> progress) {
       threads.shutdown();
       while (!threads.awaitTermination(BETWEEN_REPORTS.toSeconds(), TimeUnit.SECONDS)) {
         progress.accept(
-            "Copied %,d of %,d files."
+            "Copied or checked %,d of %,d files."
                 .formatted(moved.sum(), byWorker.values().stream().mapToLong(List::size).sum()));
       }
     }

@@ -2,7 +2,6 @@ package io.stowage.protocol.link;
 
 import io.stowage.model.external.Location;
 import io.stowage.model.table.DataFile;
-import java.util.HexFormat;
 import java.util.List;
 
 /**
@@ -10,23 +9,15 @@ import java.util.List;
  * calls block, check every file's checksum, and may be repeated.
  */
 public interface BackupTransferApi {
-  void upload(Location backup, List<DataFile> files);
+  /** A file, and the URL of its copy in the backup. */
+  record BackupFile(DataFile file, String url) {}
+
+  /**
+   * Returns once each copy has been read and found whole. The result is the number of those that
+   * had to be sent first, because they were missing or damaged.
+   */
+  int upload(Location backup, List<BackupFile> files);
 
   /** Returns once the files are synced. */
-  void download(Location backup, List<DataFile> files);
-
-  /** The prefix of the URLs of all files in a backup. */
-  static String filesIn(Location backup) {
-    return backup.url() + "/files/";
-  }
-
-  /** The size and the checksum keep apart the files of clusters that use one folder in turn. */
-  static String urlOf(Location backup, DataFile file) {
-    return filesIn(backup)
-        + file.id()
-        + "-"
-        + file.size()
-        + "-"
-        + HexFormat.of().toHexDigits(file.checksum());
-  }
+  void download(Location backup, List<BackupFile> files);
 }

@@ -1,7 +1,6 @@
 package io.stowage.protocol.remote;
 
 import io.stowage.model.external.Location;
-import io.stowage.model.table.DataFile;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.BackupTransferApi;
 import io.stowage.protocol.rpc.NodeAddress;
@@ -14,7 +13,6 @@ import io.stowage.protocol.wire.BackupProto.Transferred;
 import io.stowage.protocol.wire.TableMessageCodec;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.BiConsumer;
 
 /** The RPC client of a worker's {@link BackupTransferApi}, and the service that it calls. */
 public final class BackupTransferRpc implements BackupTransferApi {
@@ -22,6 +20,9 @@ public final class BackupTransferRpc implements BackupTransferApi {
 
   /** The deadline grows by a second for so many bytes. */
   private static final long SLOWEST_BYTES_PER_SECOND = 256 << 10;
+
+  /** A damaged copy is read, sent, and read again. */
+  private static final int MOST_PASSES = 3;
 
   private static final RpcMethod<BackupTransfer, Transferred> UPLOAD =
       RpcMethod.of("upload", BackupTransfer.parser(), Transferred.parser());
@@ -36,38 +37,54 @@ public final class BackupTransferRpc implements BackupTransferApi {
 
   public static RpcService serve(WorkerId worker, BackupTransferApi own) {
     return new RpcService(serviceOf(worker))
-        .answers(UPLOAD, request -> run(request, own::upload))
-        .answers(DOWNLOAD, request -> run(request, own::download));
+        .answers(
+            UPLOAD,
+            request ->
+                Transferred.newBuilder()
+                    .setSent(own.upload(locationOf(request), filesOf(request)))
+                    .build())
+        .answers(
+            DOWNLOAD,
+            request -> {
+              own.download(locationOf(request), filesOf(request));
+              return Transferred.getDefaultInstance();
+            });
   }
 
   @Override
-  public void upload(Location backup, List<DataFile> files) {
-    call(UPLOAD, backup, files);
+  public int upload(Location backup, List<BackupFile> files) {
+    return call(UPLOAD, backup, files).getSent();
   }
 
   @Override
-  public void download(Location backup, List<DataFile> files) {
-    call(DOWNLOAD, backup, files);
+  public void download(Location backup, List<BackupFile> files) {
+    var _ = call(DOWNLOAD, backup, files);
   }
 
-  private void call(
-      RpcMethod<BackupTransfer, Transferred> method, Location backup, List<DataFile> files) {
+  private Transferred call(
+      RpcMethod<BackupTransfer, Transferred> method, Location backup, List<BackupFile> files) {
     var request = BackupTransfer.newBuilder().setUrl(backup.url()).putAllOptions(backup.options());
-    files.forEach(file -> request.addFiles(TableMessageCodec.encode(file.withoutHolders())));
-    var _ =
-        stub.call(
-            method,
-            request.build(),
-            DEADLINE.plusSeconds(
-                files.stream().mapToLong(DataFile::size).sum() / SLOWEST_BYTES_PER_SECOND));
+    for (BackupFile copy : files) {
+      request.addFiles(
+          BackupTransfer.BackupFile.newBuilder()
+              .setFile(TableMessageCodec.encode(copy.file().withoutHolders()))
+              .setUrl(copy.url()));
+    }
+    long bytes = files.stream().mapToLong(copy -> copy.file().size()).sum();
+    return stub.call(
+        method,
+        request.build(),
+        DEADLINE.plusSeconds(MOST_PASSES * bytes / SLOWEST_BYTES_PER_SECOND));
   }
 
-  private static Transferred run(
-      BackupTransfer request, BiConsumer<Location, List<DataFile>> work) {
-    work.accept(
-        new Location("backup", request.getUrl(), request.getOptionsMap()),
-        request.getFilesList().stream().map(TableMessageCodec::decode).toList());
-    return Transferred.getDefaultInstance();
+  private static Location locationOf(BackupTransfer request) {
+    return new Location("backup", request.getUrl(), request.getOptionsMap());
+  }
+
+  private static List<BackupFile> filesOf(BackupTransfer request) {
+    return request.getFilesList().stream()
+        .map(copy -> new BackupFile(TableMessageCodec.decode(copy.getFile()), copy.getUrl()))
+        .toList();
   }
 
   private static String serviceOf(WorkerId worker) {

@@ -1,5 +1,6 @@
 package io.stowage.worker.node;
 
+import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.external.Location;
 import io.stowage.model.external.StoredObject;
@@ -13,47 +14,91 @@ import io.stowage.storage.store.ReplicaFileReader;
 import io.stowage.storage.store.ReplicaFileWriter;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
 
 /** Copies a worker's files to a backup and back, on the caller's thread. */
 record BackupTransfers(LocalDataFileStore store) implements BackupTransferApi {
   private static final int CHUNK_BYTES = 4 << 20;
 
   @Override
-  public void upload(Location backup, List<DataFile> files) {
+  public int upload(Location backup, List<BackupFile> files) {
     ObjectStore objects = ObjectStore.of(backup);
-    for (DataFile file : files) {
-      String url = BackupTransferApi.urlOf(backup, file);
-      try (ReplicaFileReader source = store.send(file);
-          PendingObject target = objects.create(url)) {
-        while (source.hasNext()) {
-          target.write(source.next(CHUNK_BYTES));
-        }
-        objects.publishUnderOwnName(url, target.finish());
-        objects.sync(url);
+    int sent = 0;
+    for (BackupFile copy : files) {
+      if (!isIntact(objects, copy)) {
+        upload(objects, copy.url(), copy.file());
+        verify(objects, copy);
+        sent++;
+      }
+    }
+    return sent;
+  }
+
+  private void upload(ObjectStore objects, String url, DataFile file) {
+    try (ReplicaFileReader source = store.send(file);
+        PendingObject target = objects.create(url)) {
+      while (source.hasNext()) {
+        target.write(source.next(CHUNK_BYTES));
+      }
+      objects.publishUnderOwnName(url, target.finish());
+      objects.sync(url);
+    }
+  }
+
+  private static boolean isIntact(ObjectStore objects, BackupFile copy) {
+    try {
+      verify(objects, copy);
+      return true;
+    } catch (StowageException _) {
+      return false;
+    }
+  }
+
+  private static void verify(ObjectStore objects, BackupFile copy) {
+    StoredObject object =
+        objects
+            .find(copy.url())
+            .filter(found -> found.size() == copy.file().size())
+            .orElseThrow(() -> notWhole(copy));
+    CRC32C checksum = new CRC32C();
+    read(objects, object, checksum::update);
+    if ((int) checksum.getValue() != copy.file().checksum()) {
+      throw notWhole(copy);
+    }
+  }
+
+  private static StowageException notWhole(BackupFile copy) {
+    return new StowageException(
+        SqlState.DATA_CORRUPTED,
+        "%s does not read back as it was written; check that store".formatted(copy.url()));
+  }
+
+  private static void read(ObjectStore objects, StoredObject object, Consumer<ByteBuffer> chunks) {
+    try (ObjectReader source = objects.open(object)) {
+      for (long offset = 0; offset < object.size(); offset += CHUNK_BYTES) {
+        chunks.accept(
+            ByteBuffer.wrap(
+                source.read(offset, (int) Math.min(CHUNK_BYTES, object.size() - offset))));
       }
     }
   }
 
   @Override
-  public void download(Location backup, List<DataFile> files) {
+  public void download(Location backup, List<BackupFile> files) {
     ObjectStore objects = ObjectStore.of(backup);
-    for (DataFile file : files) {
-      if (!isIntact(file)) {
-        store.delete(file.id());
-        download(objects, BackupTransferApi.urlOf(backup, file), file);
+    for (BackupFile copy : files) {
+      if (!isIntact(copy.file())) {
+        store.delete(copy.file().id());
+        download(objects, copy.url(), copy.file());
       }
     }
-    store.sync(files.stream().map(DataFile::id).toList());
+    store.sync(files.stream().map(copy -> copy.file().id()).toList());
   }
 
   private void download(ObjectStore objects, String url, DataFile file) {
-    try (ObjectReader source = objects.open(new StoredObject(url, file.size(), ""));
-        ReplicaFileWriter target = store.receive(file.id())) {
-      for (long offset = 0; offset < file.size(); offset += CHUNK_BYTES) {
-        target.write(
-            ByteBuffer.wrap(
-                source.read(offset, (int) Math.min(CHUNK_BYTES, file.size() - offset))));
-      }
+    try (ReplicaFileWriter target = store.receive(file.id())) {
+      read(objects, new StoredObject(url, file.size(), ""), target::write);
       target.complete(file.size(), file.checksum());
     }
   }

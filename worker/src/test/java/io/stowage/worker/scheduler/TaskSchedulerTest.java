@@ -76,6 +76,7 @@ class TaskSchedulerTest {
   @Test
   void aTaskThatWaitsInASystemCallLosesItsCore() throws IOException {
     Pipe pipe = Pipe.open();
+    var readersThread = new CompletableFuture<Thread>();
     try (Pipe.SinkChannel sink = pipe.sink();
         Pipe.SourceChannel source = pipe.source()) {
       CompletableFuture<Integer> reader =
@@ -83,6 +84,7 @@ class TaskSchedulerTest {
               job("ann"),
               cancellation,
               _ -> {
+                readersThread.complete(Thread.currentThread());
                 try {
                   return source.read(ByteBuffer.allocate(1));
                 } catch (IOException e) {
@@ -90,10 +92,19 @@ class TaskSchedulerTest {
                 }
               });
       assertThat(small()).succeedsWithin(PATIENCE);
+      awaitSystemCall(readersThread.join());
       var _ = scheduler.findStalls();
       assertThat(scheduler.findStalls().affect(cancellation)).isTrue();
       sink.write(ByteBuffer.allocate(1));
       assertThat(reader).succeedsWithin(PATIENCE).isEqualTo(1);
+    }
+  }
+
+  /** A task may lose its core on its way to the call, and then still computes for a moment. */
+  private static void awaitSystemCall(Thread reader) {
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    while (!reader.getStackTrace()[0].getMethodName().equals("read0")) {
+      assertThat(System.nanoTime()).isLessThan(deadline);
     }
   }
 

@@ -31,6 +31,7 @@ final class TutorialTest {
     ExternalProcessRun.run(ROOT.resolve("scripts/release"), archive).succeeded();
     ExternalProcessRun.run("tar", "-xf", archive, "-C", folder, "--strip-components=1").succeeded();
     assertIsSelfContained(folder);
+    ExternalProcessRun.run(folder.resolve("stowage"), "demo", "--scale", "0.01").succeeded();
     List<MatchResult> steps =
         STEP.matcher(Files.readString(folder.resolve("docs/tutorial.md"))).results().toList();
     String script =

@@ -55,6 +55,11 @@ final class ProgressPrintingSystemUnderTest implements SystemUnderTest {
   }
 
   @Override
+  public SystemUnderTest unwrapped() {
+    return system;
+  }
+
+  @Override
   public void close() throws SQLException, IOException {
     system.close();
   }

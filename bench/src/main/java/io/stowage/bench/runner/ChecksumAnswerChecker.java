@@ -52,7 +52,7 @@ public final class ChecksumAnswerChecker implements AnswerChecker {
   public Map<String, String> check(
       SystemUnderTest system, BenchmarkJobList jobList, List<WorkloadJob> published)
       throws IOException, InterruptedException {
-    StowageSystemUnderTest cluster = (StowageSystemUnderTest) system;
+    StowageSystemUnderTest cluster = (StowageSystemUnderTest) system.unwrapped();
     Map<String, String> wrong = new ConcurrentHashMap<>();
     DependencyOrderedJobRunner.JobAction check =
         job ->

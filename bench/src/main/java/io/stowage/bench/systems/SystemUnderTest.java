@@ -24,6 +24,11 @@ public interface SystemUnderTest extends AutoCloseable {
   /** Removes a job's output, if there is one. */
   void drop(String table) throws SQLException, IOException;
 
+  /** The system that does the work, if this one only passes calls on. */
+  default SystemUnderTest unwrapped() {
+    return this;
+  }
+
   @Override
   void close() throws SQLException, IOException;
 }

@@ -43,7 +43,17 @@ record RecordedCluster(int version) {
       Map<String, Answer> tables,
       Map<String, Answer> views,
       List<Answer> queries,
-      Map<String, String> keyedWrites) {}
+      Map<String, String> keyedWrites) {
+    /** A backup of the catalog has no kept versions. */
+    Answers withoutHistory() {
+      Pattern past = Pattern.compile("table_history|AS OF");
+      return new Answers(
+          tables,
+          views,
+          queries.stream().filter(query -> !past.matcher(query.sql()).find()).toList(),
+          keyedWrites);
+    }
+  }
 
   /** What every later release must answer. */
   Answers answersIn(Path folder) throws IOException {

@@ -48,10 +48,14 @@ final class RecordedClustersTest {
       Answers recorded = new RecordedCluster(version).answersIn(cluster.folder());
       requireAsRecorded(cluster, recorded);
       try (var check = new RecordedAnswerCheck(cluster)) {
-        recorded.keyedWrites().forEach((key, sql) -> repeatUnderKey(check, key, sql));
+        recorded.keyedWrites().forEach((key, sql) -> repeatUnderKey(check, version, key, sql));
         loadUnderOldKey(cluster, version);
         check.each(NUMERIC_KEYS, table -> meetNewNumericKeys(check, table));
-        useHistoryKeysAndMaterializedViews(check, version);
+        useKeysAndMaterializedViews(check, version);
+        for (String schema : schemasWithHistory(version)) {
+          check.execute("UNDROP TABLE %s.dropped".formatted(schema));
+          check.expectAlike("TABLE " + schema + ".dropped", "TABLE " + schema + ".undropped");
+        }
         check.each(
             Maps.filterKeys(recorded.tables(), name -> !name.endsWith("_guarded")).entrySet(),
             table -> write(check, table.getKey(), table.getValue()));
@@ -71,10 +75,10 @@ final class RecordedClustersTest {
     try (var cluster =
         new MultiProcessTestCluster(
             new RecordedCluster(version)::unpackAndRestore, RecordedCluster.AS_RECORDED)) {
-      Answers recorded = new RecordedCluster(version).answersIn(cluster.folder());
+      Answers recorded = new RecordedCluster(version).answersIn(cluster.folder()).withoutHistory();
       requireAsRecorded(cluster, recorded);
       try (var check = new RecordedAnswerCheck(cluster)) {
-        useHistoryKeysAndMaterializedViews(check, version);
+        useKeysAndMaterializedViews(check, version);
         for (String table : List.of("early.edited", "late.hash_numeric", "late.laid_out")) {
           write(check, table, requireNonNull(recorded.tables().get(table)));
         }
@@ -82,11 +86,14 @@ final class RecordedClustersTest {
     }
   }
 
-  /** Clusters have these from version 6 on. The view lacks the last row of its table. */
-  private static void useHistoryKeysAndMaterializedViews(RecordedAnswerCheck check, int version) {
-    for (String schema : version < 6 ? List.<String>of() : List.of("early", "late")) {
-      check.execute("UNDROP TABLE %s.dropped".formatted(schema));
-      check.expectAlike("TABLE " + schema + ".dropped", "TABLE " + schema + ".undropped");
+  /** History, keys and materialized views came together. */
+  private static List<String> schemasWithHistory(int version) {
+    return version < 6 ? List.of() : List.of("early", "late");
+  }
+
+  /** The view lacks the last row of its table. */
+  private static void useKeysAndMaterializedViews(RecordedAnswerCheck check, int version) {
+    for (String schema : schemasWithHistory(version)) {
       check.execute("REFRESH MATERIALIZED VIEW %s.sums_guarded".formatted(schema));
       check.expectAlike(
           "TABLE " + schema + ".sums_guarded",
@@ -175,12 +182,13 @@ final class RecordedClustersTest {
   }
 
   /** Only a sending with the same settings can be shown to be the same. */
-  private static void repeatUnderKey(RecordedAnswerCheck check, String key, String sql) {
+  private static void repeatUnderKey(
+      RecordedAnswerCheck check, int version, String key, String sql) {
     String setKey = "SET job_key = '%s'".formatted(key);
     assertThat(check.errorOf(setKey, sql)).isEmpty();
     assertThat(check.errorOf(setKey, sql + ", (202, 3)")).contains("22023");
     assertThat(check.errorOf("SET LOCAL TIME ZONE 'Asia/Tokyo'; " + setKey + "; " + sql))
-        .contains("40003");
+        .contains(version < 6 ? "40003" : "22023");
   }
 
   /** Version 4 recorded nothing of the rows that a transaction copied. */

@@ -78,9 +78,10 @@ final class UpgradeTest {
     }
   }
 
-  @Test
-  void theSavedFoldersStillHaveEveryRowAfterTheTablesAreGone() throws Exception {
-    var recording = new RecordedCluster(4);
+  @ParameterizedTest
+  @ValueSource(ints = {4, 6})
+  void theSavedFoldersStillHaveEveryRowAfterTheTablesAreGone(int version) throws Exception {
+    var recording = new RecordedCluster(version);
     try (var cluster =
         new MultiProcessTestCluster(recording::unpack, RecordedCluster.AS_RECORDED)) {
       cluster.execute("DROP SCHEMA early CASCADE");
@@ -107,7 +108,8 @@ final class UpgradeTest {
       cluster.stowage("down").succeeded();
       RecordedCluster.restore(cluster.folder(), backup);
       cluster.stowage("up").succeeded();
-      RecordedClustersTest.requireAsRecorded(cluster, recording.answersIn(cluster.folder()));
+      RecordedClustersTest.requireAsRecorded(
+          cluster, recording.answersIn(cluster.folder()).withoutHistory());
     }
   }
 

@@ -200,7 +200,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 [The promise check](promise-check.md) records the runs that look for more.
 
 ### The 26 that were open at cbe1aa43
-[The known issues](../docs/known-issues.md) lists what is open today.
+[The known issues](../README.md#known-issues) lists what is open today.
 
 | Closed by | Bugs |
 |---|---|

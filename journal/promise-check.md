@@ -384,7 +384,7 @@ Each place that the catalog deals out is good for one job, and these jobs are sh
 | Arrays, row functions, recursion | `values` | | Stored arrays |
 | Fingerprints first | `doubles` | All of it. A run counts the jobs that sent under half of their `shuffled_bytes`. | |
 | Two widths | `--two-widths` | All of it. With its 12 cores, the check's cluster had only one. | Widening for size |
-| Patches and materialized views | `patched` | All of it. A run without a patch fails. | A patch's bytes against a real run of `naive`, where [a bug is open](../docs/known-issues.md) |
+| Patches and materialized views | `patched` | All of it. A run without a patch fails. | A patch's bytes against a real run of `naive`, where [a bug is open](../README.md#known-issues) |
 
 Each seed ran once, one at a time, at load averages of 13 to 90 on 32 cores. All had `resent`. In each that held, 4 batches through JDBC and 22 to 51 through ODBC were sent again.
 

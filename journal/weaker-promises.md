@@ -5,13 +5,13 @@ For each, the stronger promise must be **kept**, be shown **impossible**, or be 
 [the open problems](README.md#open-problems) that break a promise. This audit was made by a model that wrote none of the system. It rests on the entries that it links to,
 on [the promise check](promise-check.md), and on trying what neither settled.
 
-[A page of the manual](../docs/known-issues.md) lists every open bug, also those that were found after this audit.
+[A page of the manual](../README.md#known-issues) lists every open bug, also those that were found after this audit.
 
 ## W1 to W15
 | | The stronger promise | Verdict |
 |---|---|---|
 | W1 | A job fails only for a fault | **Kept** for faults: the brief allows a clean failure, the check demands a fault for each, and [lost results are computed again](bugs/job-result-not-recomputed.md). Races with older jobs [no longer count](bugs/job-many-updates-lose-races.md). **Open** for a write that reads both a long listing and a busy table: [`outcome-listing-write-loses-every-race`](bugs/outcome-listing-write-loses-every-race.md). |
-| W2 | PostgreSQL's meaning | **Kept** for the four that it names: [a subquery's order](bugs/sql-documented-differences.md), [days of intervals](bugs/sql-interval-days-become-hours.md), [CHAR(n)](bugs/sql-char-is-not-padded.md) and [ungrouped columns](bugs/sql-catalog-queries-differ.md). Other values still differ, and are **open**: [`sql-trailing-zeros-differ`](bugs/sql-trailing-zeros-differ.md), and the other `sql-*` among [the known issues](../docs/known-issues.md). |
+| W2 | PostgreSQL's meaning | **Kept** for the four that it names: [a subquery's order](bugs/sql-documented-differences.md), [days of intervals](bugs/sql-interval-days-become-hours.md), [CHAR(n)](bugs/sql-char-is-not-padded.md) and [ungrouped columns](bugs/sql-catalog-queries-differ.md). Other values still differ, and are **open**: [`sql-trailing-zeros-differ`](bugs/sql-trailing-zeros-differ.md), and the other `sql-*` among [the known issues](../README.md#known-issues). |
 | W3 | Two machines have the output when a job is done | **Kept** as far as can be: the holders are called before [a job's commit](bugs/replica-commit-counts-dead-holder.md) and [a transaction's](bugs/replica-transaction-commits-on-dead-holder.md). Noticing a loss after that call is **impossible**. |
 | W4 | Writes outside the cluster are atomic, and a key settles them | **Kept** for [keys](bugs/external-copy-unknown-for-good.md), [cancels](bugs/external-cancelled-export-unknown-for-good.md), [paused coordinators](bugs/external-paused-coordinator-overwrites.md) and [rights](bugs/access-export-after-revoke.md). **Impossible** [once the evidence is destroyed](bugs/external-may-exist.md). That a folder's files appear one by one cannot be helped in S3, and is **open** for file systems: [`external-folder-appears-file-by-file`](bugs/external-folder-appears-file-by-file.md). Also **open**: [a single file that is taken away at once](bugs/external-taken-file-in-doubt.md), and [a late CREATE in some REST catalogs](bugs/external-iceberg-create-after-drop.md). |
 | W5 | The hour of the third copy does not start again | **Kept**: [it outlasts the coordinators](bugs/replica-copy-deadline-starts-again.md). |

@@ -1,5 +1,5 @@
 # Open: rank 2.
-"""Promise 4: a patched job can shuffle more than the naive plan, if its join returns far more rows than it reads, or if its filters drop nearly all changed rows.
+"""Broken promise: a patched job can shuffle more than the naive plan, if its join returns far more rows than it reads, or if its filters drop nearly all changed rows.
 
 Promise: docs/guarantees.md, "Frugal".
 Cause: a patch exchanges the changed days and the ids of the outdated rows, and no measured saving pays for them.

@@ -12,12 +12,7 @@ import io.stowage.model.table.Field;
 import io.stowage.protocol.engine.CopyInputChunk;
 import io.stowage.protocol.engine.ResultRowFormat;
 import io.stowage.sql.statement.CopyOptions;
-import java.io.BufferedOutputStream;
-import java.io.File;
-import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -26,13 +21,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 
-/**
- * A COPY's input in a file, so that it takes no memory and every attempt can read it again. It uses
- * streams, since a channel would close itself when a cancellation interrupts its thread.
- */
+/** A COPY's input in a file, so that it takes no memory and every attempt can read it again. */
 public final class CopyInputSpool implements AutoCloseable {
   private static final int CHUNK_BYTES = 4 << 20;
-  private static final int BUFFER_BYTES = 64 << 10;
 
   /** The disk space that a spool leaves free for other users of the disk. */
   private static final long SPARE_DISK_BYTES = 256 << 20;
@@ -44,8 +35,7 @@ public final class CopyInputSpool implements AutoCloseable {
   private final CopyInputSplitter splitter;
   private final Optional<PgTupleTranscoder> tuples;
   private final boolean isOnlyHashed;
-  private final File file;
-  private final OutputStream out;
+  private final ChecksummedSpoolFile file;
   private final Hasher hasher = Hashing.sha256().newHasher();
   private Optional<HashCode> digest = Optional.empty();
   private List<CopyInputSplitter.InputRange> ranges = List.of();
@@ -71,8 +61,9 @@ public final class CopyInputSpool implements AutoCloseable {
         isBinary && !isOnlyHashed ? Optional.of(new PgTupleTranscoder(columns)) : Optional.empty();
     this.splitter = CopyInputSplitter.of(options, CHUNK_BYTES);
     try {
-      file = Files.createTempFile(Files.createDirectories(folder), "copy-", ".spool").toFile();
-      out = new BufferedOutputStream(new FileOutputStream(file), BUFFER_BYTES);
+      file =
+          new ChecksummedSpoolFile(
+              Files.createTempFile(Files.createDirectories(folder), "copy-", ".spool").toFile());
     } catch (IOException e) {
       throw failure(e);
     }
@@ -109,14 +100,14 @@ public final class CopyInputSpool implements AutoCloseable {
     bytesSinceCheck += array.length;
     if (bytesSinceCheck > CHUNK_BYTES) {
       bytesSinceCheck = 0;
-      if (file.getUsableSpace() < SPARE_DISK_BYTES) {
+      if (file.usableSpace() < SPARE_DISK_BYTES) {
         throw new StowageException(
             SqlState.DISK_FULL,
             "the coordinator's disk has no room for the input; copy it in several parts");
       }
     }
     try {
-      out.write(array);
+      file.append(array);
     } catch (IOException e) {
       throw failure(e);
     }
@@ -128,7 +119,7 @@ public final class CopyInputSpool implements AutoCloseable {
     ranges = splitter.finish();
     digest = Optional.of(hasher.hash());
     try {
-      out.close();
+      file.finish();
     } catch (IOException e) {
       throw failure(e);
     }
@@ -152,24 +143,17 @@ public final class CopyInputSpool implements AutoCloseable {
 
   CopyInputChunk chunk(int index) {
     CopyInputSplitter.InputRange range = ranges.get(index);
-    byte[] bytes = new byte[range.length()];
-    try (RandomAccessFile in = new RandomAccessFile(file, "r")) {
-      in.seek(range.offset());
-      in.readFully(bytes);
+    try {
+      byte[] bytes = file.read(range.offset(), range.length());
+      return new CopyInputChunk(ImmutableBytes.adopt(bytes), range.firstLine(), format);
     } catch (IOException e) {
       throw failure(e);
     }
-    return new CopyInputChunk(ImmutableBytes.adopt(bytes), range.firstLine(), format);
   }
 
   @Override
   public void close() {
-    try {
-      out.close();
-    } catch (IOException _) {
-      // What could not be flushed is about to be deleted.
-    }
-    var _ = file.delete();
+    file.delete();
     allowance.release(charged.getAndSet(0));
   }
 

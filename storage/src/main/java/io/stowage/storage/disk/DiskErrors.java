@@ -8,7 +8,10 @@ import java.util.regex.Pattern;
 
 /** Translates I/O exceptions into errors with an SQLSTATE. */
 public final class DiskErrors {
-  /** Java reports no error number, only the system's message for it. */
+  /**
+   * Java reports no error number, only the system's message for it, which the launcher keeps in
+   * English.
+   */
   private static final Pattern FULL =
       Pattern.compile("No space left|[Qq]uota exceeded|not enough space");
 

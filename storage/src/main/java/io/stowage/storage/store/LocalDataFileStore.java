@@ -14,7 +14,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -22,9 +21,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -55,6 +56,15 @@ public final class LocalDataFileStore implements DataFileSink {
 
   /** The disk of each synced file. It stays empty on a worker that has only one. */
   private final Map<FileId, Disk> locations = new ConcurrentHashMap<>();
+
+  /**
+   * All disks of a file that was found on several, because it was restored while one of them was
+   * out of use. Only its checksum, which its first reader brings, tells which is intact.
+   */
+  private final Map<FileId, List<Disk>> duplicates = new ConcurrentHashMap<>();
+
+  /** The files of batches whose sync has failed, perhaps for only one of them. */
+  private final Set<UnsyncedFile> leftByFailedSyncs = ConcurrentHashMap.newKeySet();
 
   private final Map<FileId, UnsyncedFile> unsynced = new ConcurrentHashMap<>();
   private final AtomicLong draftNumbers = new AtomicLong();
@@ -103,28 +113,53 @@ public final class LocalDataFileStore implements DataFileSink {
       if (path.toString().endsWith(UnsyncedFile.SUFFIX)) {
         deleteLeftover(path);
       } else if (hasSeveralDisks()) {
-        idOf(path).ifPresent(id -> locations.merge(id, disk, (a, b) -> keepNewer(id, a, b)));
+        idOf(path).ifPresent(id -> noteFound(id, disk));
       }
     }
     return folder;
   }
 
-  /**
-   * A file is on two disks if it was restored while one of them was out of use, or damaged. The
-   * newer replica is then the one that the catalog counts.
-   */
-  private Disk keepNewer(FileId id, Disk one, Disk other) {
-    boolean otherIsNewer = writtenAt(pathOn(other, id)).isAfter(writtenAt(pathOn(one, id)));
-    deleteLeftover(pathOn(otherIsNewer ? one : other, id));
-    return otherIsNewer ? other : one;
+  private void noteFound(FileId id, Disk disk) {
+    Disk first = locations.putIfAbsent(id, disk);
+    if (first != null) {
+      duplicates.computeIfAbsent(id, _ -> new CopyOnWriteArrayList<>(List.of(first))).add(disk);
+    }
   }
 
-  private static Instant writtenAt(Path file) {
-    try {
-      return Files.getLastModifiedTime(file).toInstant();
-    } catch (IOException _) {
-      return Instant.MIN;
+  private void keepOneIntactReplica(DataFile file) {
+    duplicates.getOrDefault(file.id(), List.of()).stream()
+        .filter(disk -> works(disk) && isIntactOn(disk, file))
+        .findFirst()
+        .ifPresent(
+            intact ->
+                // A replica that arrives meanwhile settles it instead.
+                unsynced.computeIfAbsent(
+                    file.id(),
+                    id -> {
+                      if (duplicates.containsKey(id)) {
+                        locations.put(id, intact);
+                        deleteDuplicatesBeside(intact, id);
+                      }
+                      return null;
+                    }));
+  }
+
+  private boolean isIntactOn(Disk disk, DataFile file) {
+    try (LocalFileReader reader =
+        openIfPresent(file, disk, pathOn(disk, file.id()))
+            .orElseThrow(() -> DamagedFileException.missing(file.id()))) {
+      reader.checkSize();
+      readWhole(new ReplicaFileReader(reader, 0), _ -> {});
+      return true;
+    } catch (DamagedFileException _) {
+      return false;
     }
+  }
+
+  private void deleteDuplicatesBeside(Disk kept, FileId id) {
+    Objects.requireNonNullElse(duplicates.remove(id), List.<Disk>of()).stream()
+        .filter(disk -> !disk.equals(kept) && works(disk))
+        .forEach(disk -> deleteLeftover(pathOn(disk, id)));
   }
 
   private static void deleteLeftover(Path draft) {
@@ -188,12 +223,35 @@ public final class LocalDataFileStore implements DataFileSink {
       }
     }
     if (!drafts.isEmpty()) {
-      syncAndRenameAll(drafts);
-      drafts.stream()
-          .map(UnsyncedFile::disk)
-          .distinct()
-          .forEach(disk -> Objects.requireNonNull(folderSyncs.get(disk)).await());
-      drafts.forEach(this::noteSynced);
+      try {
+        syncAndRenameAll(drafts);
+        syncNamesOf(drafts);
+      } catch (StowageException e) {
+        leftByFailedSyncs.addAll(drafts);
+        throw e;
+      }
+    }
+  }
+
+  private void syncNamesOf(List<UnsyncedFile> renamed) {
+    renamed.stream()
+        .map(UnsyncedFile::disk)
+        .distinct()
+        .forEach(disk -> Objects.requireNonNull(folderSyncs.get(disk)).await());
+    renamed.forEach(this::noteSynced);
+  }
+
+  /** Nobody asks for these again, and only synced files are ever collected as garbage. */
+  private void finishFailedSyncs() {
+    for (UnsyncedFile draft : List.copyOf(leftByFailedSyncs)) {
+      try {
+        if (draft.equals(unsynced.get(draft.id())) && works(draft.disk())) {
+          sync(List.of(draft.id()));
+        }
+        leftByFailedSyncs.remove(draft);
+      } catch (StowageException _) {
+        // The next inventory tries again.
+      }
     }
   }
 
@@ -210,6 +268,9 @@ public final class LocalDataFileStore implements DataFileSink {
           if (before != null && !before.equals(draft.disk()) && works(before)) {
             deleteLeftover(pathOn(before, id));
           }
+          if (works(draft.disk())) {
+            deleteDuplicatesBeside(draft.disk(), id);
+          }
           return null;
         });
     if (!works(draft.disk())) {
@@ -223,9 +284,9 @@ public final class LocalDataFileStore implements DataFileSink {
             .skip(1)
             .map(draft -> CompletableFuture.runAsync(() -> syncAndRename(draft), syncThreads))
             .toArray(CompletableFuture<?>[]::new);
-    syncAndRename(drafts.getFirst());
+    var first = CompletableFuture.runAsync(() -> syncAndRename(drafts.getFirst()), Runnable::run);
     try {
-      CompletableFuture.allOf(others).join();
+      CompletableFuture.allOf(first, CompletableFuture.allOf(others)).join();
     } catch (CompletionException e) {
       throw e.getCause() instanceof StowageException cause ? cause : e;
     }
@@ -244,6 +305,9 @@ public final class LocalDataFileStore implements DataFileSink {
    * Opens a file for reading; a {@link DamagedFileException} if it is absent or of another size.
    */
   public LocalFileReader open(DataFile file) {
+    if (duplicates.containsKey(file.id())) {
+      keepOneIntactReplica(file);
+    }
     LocalFileReader opened = readerOf(file);
     try {
       opened.checkSize();
@@ -295,14 +359,19 @@ public final class LocalDataFileStore implements DataFileSink {
 
   void readWhole(DataFile file, Consumer<ByteBuffer> onChunk) {
     try (ReplicaFileReader copy = send(file)) {
-      while (copy.hasNext()) {
-        onChunk.accept(copy.next(VERIFY_BYTES));
-      }
+      readWhole(copy, onChunk);
+    }
+  }
+
+  private static void readWhole(ReplicaFileReader copy, Consumer<ByteBuffer> onChunk) {
+    while (copy.hasNext()) {
+      onChunk.accept(copy.next(VERIFY_BYTES));
     }
   }
 
   /** Every complete file, in no order. One that is added or deleted meanwhile may be left out. */
   public List<FileInventoryEntry> inventory() {
+    finishFailedSyncs();
     Map<FileId, FileInventoryEntry> found = new HashMap<>();
     unsynced.keySet().forEach(id -> found.put(id, new FileInventoryEntry(id, false)));
     try {
@@ -342,6 +411,12 @@ public final class LocalDataFileStore implements DataFileSink {
       draft.discard();
     }
     try {
+      for (Disk each : duplicates.getOrDefault(id, List.of())) {
+        if (works(each)) {
+          Files.deleteIfExists(pathOn(each, id));
+        }
+      }
+      duplicates.remove(id);
       Optional<Disk> disk = diskOf(id);
       if (disk.isPresent()) {
         Files.deleteIfExists(pathOn(disk.get(), id));

@@ -113,6 +113,19 @@ class LocalDataFileStoreTest {
   }
 
   @Test
+  void theRestOfABatchWhoseSyncFailedIsListedAsSyncedAndSoCanBeCollected() throws IOException {
+    LocalDataFileStore store = LocalDataFileStore.in(folder);
+    write(store, ID);
+    try (var drafts = Files.list(folder)) {
+      Files.delete(drafts.findAny().orElseThrow());
+    }
+    FileId other = write(store, new FileId(1, 2, 4)).id();
+    assertThatThrownBy(() -> store.sync(List.of(ID, other))).hasMessageContaining("could not sync");
+
+    assertThat(store.inventory()).containsExactly(new FileInventoryEntry(other, true));
+  }
+
+  @Test
   void filesStayReadableWhileManyThreadsSyncThem() {
     LocalDataFileStore store = LocalDataFileStore.in(folder);
     List<DataFile> files =

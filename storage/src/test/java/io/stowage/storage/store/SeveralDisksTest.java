@@ -72,6 +72,26 @@ class SeveralDisksTest {
   }
 
   @Test
+  void ofAFileOnSeveralDisksTheIntactReplicaStaysHoweverOldItIs() throws IOException {
+    LocalDataFileStore before = open();
+    List<DataFile> files = writeFiles(before);
+    for (DataFile file : files) {
+      for (String disk : List.of("a", "b", "c")) {
+        if (!isOn(disk, before, file)) {
+          Path name = before.pathOf(file.id()).getFileName();
+          Files.write(folder.resolve(disk, "files").resolve(name), new byte[100]);
+        }
+      }
+    }
+
+    files.forEach(open()::verify);
+
+    try (Stream<Path> left = Files.walk(folder)) {
+      assertThat(left.filter(path -> path.toString().endsWith(".parquet"))).hasSize(files.size());
+    }
+  }
+
+  @Test
   void aNewReplicaReplacesADamagedOneOnAnyDisk() throws IOException {
     LocalDataFileStore store = open();
     for (DataFile file : writeFiles(store)) {

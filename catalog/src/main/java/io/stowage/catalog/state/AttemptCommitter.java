@@ -18,6 +18,7 @@ import io.stowage.catalog.schema.TableHistory;
 import io.stowage.catalog.schema.TransactionCommitter;
 import io.stowage.catalog.schema.WorkspaceRegistry;
 import io.stowage.catalog.table.CommitConflictDetector;
+import io.stowage.catalog.table.ReplacementCopies;
 import io.stowage.catalog.table.TableMetadataStore;
 import io.stowage.catalog.table.TableVersionSet;
 import io.stowage.catalog.time.CatalogTime;
@@ -30,6 +31,8 @@ import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.version.SoftwareRelease;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /** Applies Commit: checks an attempt's change, publishes it and ends the job. */
 final class AttemptCommitter {
@@ -121,7 +124,7 @@ final class AttemptCommitter {
                 command.change().files().stream()
                     .map(file -> withValidReceipts(file, command))
                     .toList());
-    long required = requiredMachines(change);
+    long required = requiredMachines(job, target, change);
     List<FileId> unsafe =
         change.files().stream()
             .filter(file -> machines(file.holders()) < required)
@@ -264,16 +267,36 @@ final class AttemptCommitter {
             || commit.newcomers().getOrDefault(worker.id(), 0L) == worker.incarnation());
   }
 
-  /** A compaction must not leave a table's rows on fewer machines than they were on before. */
-  private long requiredMachines(TableChange change) {
-    long before =
-        change instanceof TableChange.Compact compact && compact.secondLayout().isEmpty()
-            ? compact.replaced().stream()
-                .mapToLong(file -> machines(tables.holders(file).orElseThrow()))
-                .max()
-                .orElse(0)
-            : 0;
-    return Math.clamp(before, Copyset.SAFE_COPIES, Copyset.COPIES);
+  /**
+   * A change that only stores the same rows anew must not leave them on fewer machines. A user's
+   * change of layout does not wait for absent machines, as no other job of a user does.
+   */
+  private int requiredMachines(JobRecord job, String target, TableChange change) {
+    var copies = new ReplacementCopies(nodes.topology());
+    int needed =
+        holdersOfRewrittenFiles(target, change)
+            .distinct()
+            .mapToInt(copies::neededFor)
+            .max()
+            .orElse(Copyset.SAFE_COPIES);
+    return change instanceof TableChange.Rewrite
+            && !job.submission().principal().equals(UserIdentity.SYSTEM)
+        ? Math.clamp(copies.possible(), Copyset.SAFE_COPIES, needed)
+        : needed;
+  }
+
+  private Stream<List<WorkerId>> holdersOfRewrittenFiles(String target, TableChange change) {
+    if (change instanceof TableChange.Compact compact && compact.secondLayout().isEmpty()) {
+      return compact.replaced().stream().map(file -> tables.holders(file).orElseThrow());
+    }
+    if (change instanceof TableChange.Rewrite rewrite
+        && nodes.clusterVersion() >= SoftwareRelease.REWRITES_KEEP_COPIES_VERSION) {
+      Set<FileId> kept = Set.copyOf(rewrite.kept());
+      return tables.manifest(target).orElseThrow().files().stream()
+          .filter(file -> !kept.contains(file.id()))
+          .map(DataFile::holders);
+    }
+    return Stream.empty();
   }
 
   private long machines(List<WorkerId> holders) {

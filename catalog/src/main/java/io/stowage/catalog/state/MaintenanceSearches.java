@@ -5,6 +5,7 @@ import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.naming.ObjectDirectory;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.catalog.placement.Copyset;
 import io.stowage.catalog.reply.FragmentedTable;
 import io.stowage.catalog.reply.MisplacedTable;
 import io.stowage.catalog.reply.OvergrownTable;
@@ -15,16 +16,20 @@ import io.stowage.catalog.table.MetadataSize;
 import io.stowage.catalog.table.MisplacedTableFinder;
 import io.stowage.catalog.table.OvergrownTableFinder;
 import io.stowage.catalog.table.RepairObstacles;
+import io.stowage.catalog.table.ReplacementCopies;
 import io.stowage.catalog.table.ReplicaSurvey;
 import io.stowage.catalog.table.SurveyedFiles;
 import io.stowage.catalog.table.TableMetadataStore;
 import io.stowage.catalog.table.TableVersionSet;
 import io.stowage.catalog.table.UnmetGoalFinder;
 import java.lang.ref.SoftReference;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -102,14 +107,17 @@ final class MaintenanceSearches {
 
   Supplier<List<OvergrownTable>> overgrownTables(Optional<String> only) {
     synchronized (stateLock) {
-      return overgrownTables.find(
-          tables.versionSets().values(),
-          name ->
-              List.of(
-                  accessControl.ownerOf(directory.keyOf(name)),
-                  accessControl.keeperOfBounds(directory.keyOf(name))),
-          nodes.topology().placement().slices(),
-          only);
+      Predicate<String> isDue = only.isPresent() ? _ -> true : canBeRewritten();
+      Supplier<List<OvergrownTable>> found =
+          overgrownTables.find(
+              tables.versionSets().values(),
+              name ->
+                  List.of(
+                      accessControl.ownerOf(directory.keyOf(name)),
+                      accessControl.keeperOfBounds(directory.keyOf(name))),
+              nodes.topology().placement().slices(),
+              only);
+      return () -> found.get().stream().filter(table -> isDue.test(table.table())).toList();
     }
   }
 
@@ -118,7 +126,29 @@ final class MaintenanceSearches {
         List.copyOf(
             Maps.filterKeys(tables.versionSets(), key -> !StorageKeys.isPrivate(key)).values());
     ClusterTopology topology = nodes.topology();
-    return () -> new MisplacedTableFinder(published, topology, this::ownerOf).find(query);
+    Predicate<String> canBeRewritten = canBeRewritten();
+    return () ->
+        new MisplacedTableFinder(published, topology, this::ownerOf)
+            .find(query).stream()
+                .filter(
+                    step -> step.secondLayout().isPresent() || canBeRewritten.test(step.table()))
+                .toList();
+  }
+
+  /**
+   * Tests, without the lock, whether enough machines are up to give a table's rows the copies that
+   * they have. The system's rewrite would otherwise do all its work, and fail at its commit.
+   */
+  private Predicate<String> canBeRewritten() {
+    var copies = new ReplacementCopies(nodes.topology());
+    if (copies.possible() == Copyset.COPIES) {
+      return _ -> true;
+    }
+    Map<String, TableVersionSet> byName = new HashMap<>();
+    for (TableVersionSet versions : tables.versionSets().values()) {
+      versions.current().ifPresent(current -> byName.put(current.table().name(), versions));
+    }
+    return name -> copies.canReplaceAllFilesOf(Objects.requireNonNull(byName.get(name)));
   }
 
   String ownerOf(String name) {

@@ -2,7 +2,6 @@ package io.stowage.catalog.table;
 
 import io.stowage.catalog.job.TableGoals;
 import io.stowage.catalog.placement.ClusterTopology;
-import io.stowage.catalog.placement.Copyset;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.table.DataFile;
@@ -61,7 +60,7 @@ public final class CompactionFileSelector {
   private final ClusterTopology topology;
   private final Set<WorkerId> avoided;
   private final Predicate<DataFile> due;
-  private final int machinesUp;
+  private final ReplacementCopies copies;
 
   public CompactionFileSelector(CompactionPolicy policy, ClusterTopology topology) {
     this(policy, topology, Set.of(), _ -> false);
@@ -81,7 +80,7 @@ public final class CompactionFileSelector {
     this.avoided = avoided;
     this.policy = policy;
     this.topology = topology;
-    this.machinesUp = topology.spares(List.of(), Copyset.COPIES).size();
+    this.copies = new ReplacementCopies(topology);
   }
 
   /**
@@ -103,17 +102,6 @@ public final class CompactionFileSelector {
                 .thenComparing(merges -> includes(merges, file -> file.deletedRows() > 0))
                 .thenComparingInt(CompactionFileSelector::fileCount))
         .orElse(List.of());
-  }
-
-  /** A file's replacement must be on as many machines as the file, counting those that are down. */
-  private boolean canBeReplaced(DataFile file) {
-    long machines =
-        file.holders().stream()
-            .flatMap(holder -> topology.worker(holder).stream())
-            .map(holder -> holder.spec().machine())
-            .distinct()
-            .count();
-    return Math.clamp(machines, Copyset.SAFE_COPIES, Copyset.COPIES) <= machinesUp;
   }
 
   private List<FileMerge> select(List<DataFile> files, TablePartitioning partitioning) {
@@ -217,7 +205,7 @@ public final class CompactionFileSelector {
   }
 
   private List<WorkerId> workersThatCanMerge(List<DataFile> files) {
-    return files.stream().allMatch(this::canBeReplaced)
+    return files.stream().allMatch(copies::canReplace)
         ? files.getFirst().readers().stream()
             .filter(topology::serves)
             .filter(worker -> files.stream().allMatch(file -> file.readers().contains(worker)))

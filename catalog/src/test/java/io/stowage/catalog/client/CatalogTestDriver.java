@@ -64,6 +64,9 @@ public final class CatalogTestDriver {
   private final SoftwareRelease release;
   public final CoordinatorId coordinator;
 
+  /** The built-in user who sends the next jobs. */
+  public String user = "admin";
+
   /** That of the jobs which are submitted from now on. */
   public Optional<SessionScope> scope = Optional.empty();
 
@@ -133,7 +136,7 @@ public final class CatalogTestDriver {
         coordinator,
         key,
         SubmissionFingerprint.ofStatement(Integer.toString(text.hashCode())),
-        "admin",
+        user,
         0,
         text,
         List.of(),

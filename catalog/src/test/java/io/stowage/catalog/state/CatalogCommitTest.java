@@ -20,6 +20,7 @@ import io.stowage.catalog.reply.PartitionSummary;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.request.WorkspaceCommand;
+import io.stowage.model.access.UserIdentity;
 import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.layout.RoutingPoint;
@@ -31,6 +32,7 @@ import io.stowage.model.table.FieldStatistics;
 import io.stowage.model.table.Recipe;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableStatistics;
+import io.stowage.model.table.WorkerId;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.SortDirection;
 import io.stowage.model.type.Value;
@@ -189,13 +191,52 @@ class CatalogCommitTest {
   }
 
   @Test
+  void aChangeOfLayoutKeepsTheThirdCopy() {
+    s.write("t", w(0), w(1), w(2));
+    assertThat(rewrite(s.start("t", "t"), w(1), w(2)))
+        .isInstanceOf(CommitReply.TooFewReplicas.class);
+    assertThat(rewrite(startAsSystem(), w(1), w(2))).isInstanceOf(CommitReply.TooFewReplicas.class);
+    assertThat(rewrite(startAsSystem(), w(0), w(1), w(2)))
+        .isInstanceOf(CommitReply.Published.class);
+  }
+
+  @Test
+  void withTwoMachinesUpOnlyAUserChangesTheLayoutOfATableWithThreeCopies() {
+    s.write("t", w(0), w(1), w(2));
+    catalog.topology().workers().keySet().stream()
+        .filter(worker -> !List.of(w(1), w(2)).contains(worker))
+        .forEach(s::kill);
+    assertThat(rewrite(startAsSystem(), w(1), w(2))).isInstanceOf(CommitReply.TooFewReplicas.class);
+    assertThat(rewrite(s.start("t", "t"), w(1), w(2))).isInstanceOf(CommitReply.Published.class);
+  }
+
+  private CatalogTestDriver.RunningJob startAsSystem() {
+    s.user = UserIdentity.SYSTEM.name();
+    CatalogTestDriver.RunningJob job = s.start("t", "t");
+    s.user = UserIdentity.ADMIN.name();
+    return job;
+  }
+
+  private CommitReply rewrite(CatalogTestDriver.RunningJob job, WorkerId... holders) {
+    Table before = s.table("t");
+    return s.commit(
+        job,
+        new TableChange.Rewrite(
+            before.layoutVersion(),
+            before.dataVersion(),
+            before.layout(),
+            List.of(),
+            List.of(file(job, 0, RoutingInterval.ALL, holders))));
+  }
+
+  @Test
   void aSplitKeepsTheOtherPartitionsFiles() {
     s.writeHashed("t", catalog.topology().placement(), partitioned(range(5)));
     Table before = s.table("t");
     List<DataFile> old = s.files("t");
     Scheme split = range(2, 5);
     CatalogTestDriver.RunningJob job = s.start("t", "t");
-    DataFile half = file(job, 0, split.interval(1), w(0), w(1));
+    DataFile half = file(job, 0, split.interval(1), w(0), w(1), w(2));
     BiFunction<List<DataFile>, List<DataFile>, CommitReply> rewrite =
         (kept, written) ->
             s.commit(
@@ -226,7 +267,7 @@ class CatalogCommitTest {
                 .dead())
         .containsExactly(old.getFirst().id());
     assertThat(catalog.call(new CatalogQuery.CountReplicasByWorker()))
-        .isEqualTo(Map.of(w(0), 2L, w(1), 2L, w(2), 1L));
+        .isEqualTo(Map.of(w(0), 2L, w(1), 2L, w(2), 2L));
   }
 
   private static TableChange append(

@@ -47,7 +47,7 @@ record OutputCommitter(
   private static final int MOST_RECOPIES = 3;
   private static final Duration COPY_TIME = Duration.ofMinutes(1);
   private static final Duration REPLICATION_TIME = Duration.ofSeconds(5);
-  private static final Duration COMPACTION_COPY_TIME = Duration.ofHours(1);
+  private static final Duration REWRITE_COPY_TIME = Duration.ofHours(1);
   private static final Duration FIRST_DEFERRAL = Duration.ofMillis(10);
   private static final Duration LONGEST_DEFERRAL = Duration.ofSeconds(1);
   private static final Duration DEFERRAL_TIME = Duration.ofHours(1);
@@ -121,13 +121,13 @@ record OutputCommitter(
   }
 
   /**
-   * Most outputs are published as soon as they have two replicas. A compaction waits for all of
-   * them, because the files that it replaces have all theirs. A replicated table waits a little, so
-   * that the next job finds it on every worker.
+   * Most outputs are published as soon as they have two replicas. A compaction or a change of
+   * layout waits for all of them, because the files that it replaces have all theirs. A replicated
+   * table waits a little, so that the next job finds it on every worker.
    */
   private TableChange awaitReplicas(TableChange change) {
-    if (change instanceof TableChange.Compact) {
-      return awaitAllReplicas(change, COMPACTION_COPY_TIME);
+    if (change instanceof TableChange.Compact || change instanceof TableChange.Rewrite) {
+      return awaitAllReplicas(change, REWRITE_COPY_TIME);
     }
     boolean replicated =
         change

@@ -63,6 +63,9 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
   /** The cluster version from which tables, views and schemas are stored by their ids. */
   public static final int OBJECT_IDS_VERSION = 6;
 
+  /** The cluster version from which a change of layout keeps the number of a table's copies. */
+  public static final int REWRITES_KEEP_COPIES_VERSION = 7;
+
   private static final int VERSION = 7;
 
   public static final SoftwareRelease CURRENT =

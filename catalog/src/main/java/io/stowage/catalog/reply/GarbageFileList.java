@@ -1,5 +1,6 @@
 package io.stowage.catalog.reply;
 
+import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import java.util.List;
 
@@ -10,6 +11,8 @@ import java.util.List;
  * @param revoked this worker's revoked replicas of files that are still live on other workers. It
  *     deletes them, and only then reports them as discarded, quoting {@code asOf}. After that
  *     report it never acts on this list again.
+ * @param recalled this worker's revoked replicas of files that lack copies. It reads each before it
+ *     acts on {@code revoked}, and reports the intact ones to be reinstated, quoting {@code asOf}.
  * @param unlisted live files for which the catalog does not list this worker as a holder. The
  *     worker should report those that it still has, so that they either count as replicas or are
  *     found to be surplus.
@@ -20,5 +23,6 @@ public record GarbageFileList(
     long asOf,
     List<FileId> dead,
     List<FileId> revoked,
+    List<DataFile> recalled,
     List<FileId> unlisted,
     List<Long> suspects) {}

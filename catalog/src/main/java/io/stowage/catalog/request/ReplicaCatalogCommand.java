@@ -31,6 +31,12 @@ public sealed interface ReplicaCatalogCommand extends CatalogCommand<Integer> {
   record ConfirmDiscarded(ReplicaReport copies) implements ReplicaCatalogCommand {}
 
   /**
+   * Makes the worker a holder again of those {@linkplain GarbageFileList#recalled() recalled}
+   * replicas that it has read and found intact.
+   */
+  record ReinstateReplicas(ReplicaReport copies) implements ReplicaCatalogCommand {}
+
+  /**
    * Suspends or resumes the collection of garbage. A restore suspends it, and so does a backup
    * before cluster version 5.
    */

@@ -1,12 +1,16 @@
 package io.stowage.catalog.state;
 
+import static java.util.Objects.requireNonNull;
+
 import io.stowage.catalog.job.JobAttempt;
+import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.Copyset;
 import io.stowage.catalog.reply.GarbageFileList;
 import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.catalog.request.ReplicaReport;
 import io.stowage.catalog.table.TableMetadataStore;
+import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.FileIdRange;
 import io.stowage.model.table.WorkerId;
@@ -27,6 +31,7 @@ import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -36,6 +41,10 @@ import java.util.stream.Stream;
  * live file is harder, because repair may copy the file back to that worker while the order to
  * delete it is on its way. So such a replica is first <em>revoked</em>, and the worker cannot
  * become a holder of the file again until it confirms that the replica is gone.
+ *
+ * <p>Older readers may keep a revoked replica for long. If its file lacks a copy meanwhile, it is
+ * <em>recalled</em>: its worker reads it, and it counts again if it is intact. Otherwise it goes at
+ * once, so that repair can use that worker.
  */
 final class ReplicaTracker {
   /**
@@ -43,6 +52,8 @@ final class ReplicaTracker {
    * revoked.
    */
   private static final int MAX_REVOKED = 100_000;
+
+  private static final int MAX_RECALLED = 10_000;
 
   /** A replica that was revoked when the catalog's sequence stood at {@code at}. */
   record RevokedReplica(WorkerId worker, FileId file, long at) {}
@@ -166,6 +177,11 @@ final class ReplicaTracker {
               .sum();
       case ReplicaCatalogCommand.ConfirmDiscarded(ReplicaReport replicaReport) ->
           confirmDiscarded(replicaReport);
+      case ReplicaCatalogCommand.ReinstateReplicas(ReplicaReport intact) ->
+          tables
+              .changeHolders(
+                  endRevocations(intact), (_, holders) -> with(List.of(intact.worker()), holders))
+              .size();
       case ReplicaCatalogCommand.PinBackup(long backup) -> backups.pin(backup, now);
       case ReplicaCatalogCommand.PinNamedBackup named -> backups.pin(named, now);
       case ReplicaCatalogCommand.NameBackup naming -> backups.name(naming);
@@ -223,16 +239,26 @@ final class ReplicaTracker {
                       .inputs()
                       .forEach(input -> oldestReader.putIfAbsent(input.key(), attempt.number())));
     }
+    Map<Boolean, List<RevokedReplica>> byNeed =
+        barred.values().stream().collect(Collectors.partitioningBy(this::isNeeded));
+    List<DataFile> recalled =
+        tables.filesForCopying(
+            requireNonNull(byNeed.get(true)).stream()
+                .limit(MAX_RECALLED)
+                .map(RevokedReplica::file)
+                .toList());
     // An attempt that began before a replica was revoked may still be sent to read it.
-    List<FileId> unread =
-        barred.values().stream()
+    Stream<FileId> unread =
+        requireNonNull(byNeed.get(false)).stream()
             .filter(
                 copy ->
                     tables
                         .tablesOf(copy.file())
                         .noneMatch(
                             table -> oldestReader.getOrDefault(table, Long.MAX_VALUE) < copy.at()))
-            .map(RevokedReplica::file)
+            .map(RevokedReplica::file);
+    List<FileId> expendable =
+        Stream.concat(recalled.stream().map(DataFile::id), unread)
             .filter(this::mayLoseRevokedReplica)
             .limit(MAX_REVOKED)
             .toList();
@@ -242,9 +268,28 @@ final class ReplicaTracker {
         new GarbageFileList(
             asOf,
             mortal.stream().filter(file -> holdersOf.apply(file).isEmpty()).toList(),
-            unread,
+            expendable,
+            recalled,
             unbarred.stream().filter(file -> isUnlisted(worker, holdersOf.apply(file))).toList(),
             hinted);
+  }
+
+  /**
+   * Whether a revoked replica would add a machine to a live file that has too few. A worker that
+   * stays is needed in place of one that is leaving.
+   */
+  private boolean isNeeded(RevokedReplica copy) {
+    Optional<List<WorkerId>> holders = tables.holders(copy.file());
+    if (holders.isEmpty() || !nodes.topology().serves(copy.worker())) {
+      return false;
+    }
+    RegisteredWorker worker = nodes.worker(copy.worker());
+    List<WorkerId> lasting =
+        reliable(copy.file(), holders.get(), Long.MAX_VALUE).stream()
+            .filter(holder -> worker.leaving() || !nodes.worker(holder).leaving())
+            .toList();
+    return !isFullSet(copy.file(), lasting)
+        && !nodes.topology().liveMachines(lasting).contains(worker.spec().machine());
   }
 
   /**
@@ -384,22 +429,26 @@ final class ReplicaTracker {
     return topology.liveMachines(holders).size() >= wanted;
   }
 
-  private int confirmDiscarded(ReplicaReport replicaReport) {
-    if (!isCurrent(replicaReport)) {
-      return 0;
+  private int confirmDiscarded(ReplicaReport discarded) {
+    int confirmed = endRevocations(discarded).size();
+    if (confirmed > 0) {
+      lastDiscard.put(discarded.worker(), sequence.next());
     }
-    Map<FileId, RevokedReplica> pending = revokedOn(replicaReport.worker());
-    int before = pending.size();
-    replicaReport
-        .files()
-        .forEach(
-            file ->
-                pending.computeIfPresent(
-                    file, (_, copy) -> copy.at() <= replicaReport.asOf() ? null : copy));
-    if (pending.size() < before) {
-      lastDiscard.put(replicaReport.worker(), sequence.next());
+    return confirmed;
+  }
+
+  /** Returns those of the files that were revoked when the worker got its verdict. */
+  private List<FileId> endRevocations(ReplicaReport report) {
+    List<FileId> ended = new ArrayList<>();
+    Map<FileId, RevokedReplica> pending = revokedOn(report.worker());
+    for (FileId file : isCurrent(report) ? report.files() : List.<FileId>of()) {
+      RevokedReplica copy = pending.get(file);
+      if (copy != null && copy.at() <= report.asOf()) {
+        pending.remove(file);
+        ended.add(file);
+      }
     }
-    return before - pending.size();
+    return ended;
   }
 
   private void revoke(RevokedReplica copy) {

@@ -152,6 +152,18 @@ final class LiveFileIndex {
         .reduce(AttemptFileGroup::withMissingHoldersFrom);
   }
 
+  List<DataFile> filesForCopying(List<FileId> files) {
+    Map<Long, AttemptFileGroup> groups = new HashMap<>();
+    return files.stream()
+        .map(
+            file -> {
+              AttemptFileGroup group =
+                  groups.computeIfAbsent(file.attempt(), attempt -> group(attempt).orElseThrow());
+              return group.file(group.indexOf(file)).forCopying();
+            })
+        .toList();
+  }
+
   /** Notes whether a table now has any of an attempt's files. */
   void setHas(String key, long attempt, boolean has) {
     List<String> keys =

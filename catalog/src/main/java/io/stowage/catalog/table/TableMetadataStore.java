@@ -393,6 +393,11 @@ public final class TableMetadataStore {
             .or(() -> kept.get(file.attempt()).flatMap(group -> group.holders(file)));
   }
 
+  /** The sizes and checksums of these live files. */
+  public List<DataFile> filesForCopying(List<FileId> files) {
+    return liveFiles.filesForCopying(files);
+  }
+
   /** The deletion vectors that a data file has in any version of any table. */
   public Stream<FileId> deletionVectorsOf(FileId file) {
     return liveFiles.keysOf(file.attempt()).stream()

@@ -145,6 +145,48 @@ class ReplicaTrackerTest {
   }
 
   @Test
+  void noReaderKeepsADamagedReplicaFromBeingReplaced() {
+    FileId file = s.write("t", w(0), w(1), w(2));
+    s.start("out", "t");
+    catalog.call(new ReplicaCatalogCommand.DropDamagedReplicas(List.of(copies(w(0), now(), file))));
+
+    GarbageFileList verdict = garbage(w(0), List.of());
+    assertThat(verdict.revoked()).containsExactly(file);
+    assertThat(verdict.recalled()).extracting(DataFile::id).containsExactly(file);
+  }
+
+  @Test
+  void aRevokedReplicaCountsAgainOnceItsFileLacksCopiesAndItsWorkerHasReadIt() {
+    FileId file = s.write("t", w(0), w(1), w(2), w(3));
+    s.start("out", "t");
+    var stale = new ReplicaCatalogCommand.ReinstateReplicas(copies(w(3), now(), file));
+    assertThat(dropSurplus(w(3), now(), file)).isOne();
+    assertThat(garbage(w(3), List.of()).recalled()).isEmpty();
+    List.of(w(0), w(1), w(2)).forEach(holder -> s.join(s.worker(holder).spec(), List.of()));
+    assertThat(holders("t")).isEmpty();
+
+    GarbageFileList verdict = garbage(w(3), List.of());
+    assertThat(verdict.revoked()).isEmpty();
+    assertThat(verdict.recalled()).extracting(DataFile::id).containsExactly(file);
+    assertThat(catalog.call(stale)).isZero();
+    catalog.call(new ReplicaCatalogCommand.ReinstateReplicas(copies(w(3), verdict.asOf(), file)));
+    assertThat(holders("t")).containsExactly(w(3));
+    assertThat(garbage(w(3), List.of()).recalled()).isEmpty();
+  }
+
+  @Test
+  void noReaderKeepsADrainFromUsingTheWorkerOfARevokedReplica() {
+    FileId file = s.write("t", w(0), w(1), w(2), w(3));
+    s.start("out", "t");
+    assertThat(dropSurplus(w(3), now(), file)).isOne();
+    catalog.call(new MembershipCatalogCommand.Drain(w(0), true));
+    assertThat(garbage(w(3), List.of()).recalled()).extracting(DataFile::id).containsExactly(file);
+
+    catalog.call(new MembershipCatalogCommand.Drain(w(3), true));
+    assertThat(garbage(w(3), List.of()).recalled()).isEmpty();
+  }
+
+  @Test
   void whileCollectionIsSuspendedAWorkerCanStillGetAFileBack() {
     FileId file = s.write("t", w(0), w(1), w(2), w(3));
     FileId dropped = s.write("u", w(0), w(1), w(2), w(3));

@@ -164,6 +164,7 @@ public final class MembershipService implements CoordinatorApi {
         garbage.asOf(),
         garbage.dead(),
         garbage.revoked(),
+        garbage.recalled(),
         garbage.suspects(),
         view.topology().workers().size());
   }
@@ -173,6 +174,14 @@ public final class MembershipService implements CoordinatorApi {
     requireOwn(member.origin());
     catalog.call(
         new ReplicaCatalogCommand.ConfirmDiscarded(
+            new ReplicaReport(member.worker(), member.incarnation(), asOf, files)));
+  }
+
+  @Override
+  public void reinstate(WorkerIncarnation member, long asOf, List<FileId> files) {
+    requireOwn(member.origin());
+    catalog.call(
+        new ReplicaCatalogCommand.ReinstateReplicas(
             new ReplicaReport(member.worker(), member.incarnation(), asOf, files)));
   }
 

@@ -1,6 +1,7 @@
 package io.stowage.protocol.link;
 
 import io.stowage.model.error.StowageException;
+import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.FileIdRange;
 import io.stowage.model.table.WorkerId;
@@ -64,14 +65,21 @@ public interface CoordinatorApi {
    *
    * @param dead files that nothing will ever need again
    * @param revoked revoked replicas, whose deletion must be confirmed, quoting {@code asOf}
+   * @param recalled revoked replicas of files that lack copies. One of these is deleted only if it
+   *     is among {@code revoked} and has been read and found damaged.
    * @param suspects attempts whose files may have died since the last verdict
    * @param workers how many workers ask the same catalog
    */
   record DeletionVerdict(
-      long asOf, List<FileId> dead, List<FileId> revoked, List<Long> suspects, int workers) {
+      long asOf,
+      List<FileId> dead,
+      List<FileId> revoked,
+      List<DataFile> recalled,
+      List<Long> suspects,
+      int workers) {
     public DeletionVerdict(
         long asOf, List<FileId> dead, List<FileId> revoked, List<Long> suspects) {
-      this(asOf, dead, revoked, suspects, 1);
+      this(asOf, dead, revoked, List.of(), suspects, 1);
     }
   }
 
@@ -104,6 +112,9 @@ public interface CoordinatorApi {
   DeletionVerdict findGarbage(WorkerIncarnation member, long asOf, List<FileId> files);
 
   void confirmDiscarded(WorkerIncarnation member, long asOf, List<FileId> files);
+
+  /** Reports the recalled replicas of the verdict {@code asOf} that are intact, and stay. */
+  void reinstate(WorkerIncarnation member, long asOf, List<FileId> files);
 
   /**
    * Returns the nodes that this coordinator has not heard from. Another coordinator calls it before

@@ -91,6 +91,14 @@ public final class CoordinatorRpcClient implements CoordinatorApi {
   }
 
   @Override
+  public void reinstate(WorkerIncarnation member, long asOf, List<FileId> files) {
+    stub.call(
+        CoordinatorRpcMethods.REINSTATE,
+        MembershipMessageCodec.encode(member, asOf, files),
+        FROM_CATALOG);
+  }
+
+  @Override
   public SilentNodeReport reportSilentNodes() {
     return MembershipMessageCodec.decode(
         stub.call(CoordinatorRpcMethods.CONSULT, Nothing.getDefaultInstance(), FROM_MEMORY));

@@ -35,6 +35,8 @@ final class CoordinatorRpcMethods {
           MembershipProto.DeletionVerdict.parser());
   static final RpcMethod<MembershipProto.FilesAsOf, Nothing> CONFIRM_DISCARDED =
       RpcMethod.of("confirm discarded", MembershipProto.FilesAsOf.parser(), Nothing.parser());
+  static final RpcMethod<MembershipProto.FilesAsOf, Nothing> REINSTATE =
+      RpcMethod.of("reinstate", MembershipProto.FilesAsOf.parser(), Nothing.parser());
   static final RpcMethod<Nothing, MembershipProto.SilentNodeReport> CONSULT =
       RpcMethod.of("consult", Nothing.parser(), MembershipProto.SilentNodeReport.parser());
 

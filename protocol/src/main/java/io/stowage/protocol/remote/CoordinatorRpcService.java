@@ -56,6 +56,12 @@ public final class CoordinatorRpcService {
               return Nothing.getDefaultInstance();
             })
         .answers(
+            CoordinatorRpcMethods.REINSTATE,
+            it -> {
+              link.reinstate(member(it.getCopies()), it.getAsOf(), files(it.getCopies()));
+              return Nothing.getDefaultInstance();
+            })
+        .answers(
             CoordinatorRpcMethods.CONSULT,
             _ -> MembershipMessageCodec.encode(link.reportSilentNodes()));
   }

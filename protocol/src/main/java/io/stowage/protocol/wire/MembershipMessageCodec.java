@@ -130,6 +130,7 @@ public final class MembershipMessageCodec {
         .setAsOf(verdict.asOf())
         .setDead(FileMessageCodec.encodeIds(verdict.dead()))
         .setRevoked(FileMessageCodec.encodeIds(verdict.revoked()))
+        .setRecalled(FileMessageCodec.encodeFiles(verdict.recalled()))
         .addAllSuspects(verdict.suspects())
         .setWorkers(verdict.workers())
         .build();
@@ -140,6 +141,7 @@ public final class MembershipMessageCodec {
         message.getAsOf(),
         FileMessageCodec.decode(message.getDead()),
         FileMessageCodec.decode(message.getRevoked()),
+        FileMessageCodec.decode(message.getRecalled()),
         message.getSuspectsList(),
         message.getWorkers());
   }

@@ -1,7 +1,9 @@
 package io.stowage.worker.membership;
 
 import io.stowage.model.error.StowageException;
+import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
+import io.stowage.protocol.link.CoordinatorApi;
 import io.stowage.protocol.link.CoordinatorApi.DeletionVerdict;
 import io.stowage.protocol.link.CoordinatorApi.WorkerIncarnation;
 import java.time.Duration;
@@ -10,6 +12,8 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +27,7 @@ final class FileGarbageCollector {
   private static final int PAGE_FILES = 500;
   private static final int MOST_SUSPECTED_FILES = 10_000;
   private static final int MOST_LOGGED_FAILURES = 100;
+  private static final long RECALLED_BYTES_PER_STEP = 256 << 20;
   private static final Duration PAUSE = Duration.ofSeconds(4);
 
   /** In a large cluster each worker asks less, so that all together stay within these. */
@@ -34,11 +39,15 @@ final class FileGarbageCollector {
   private final CoordinatorDirectory coordinators;
   private final WorkerIncarnation member;
   private final Set<FileId> loggedFailures = new HashSet<>();
+
+  /** Recalled replicas that could not be read. They are tried again once all others have been. */
+  private final Set<FileId> unreadable = new HashSet<>();
+
   private List<FileId> unreported = List.of();
   private Set<Long> suspects = Set.of();
   private long asOf;
   private int workers = 1;
-  private @Nullable DeletionVerdict unconfirmed;
+  private @Nullable Consumer<CoordinatorApi> unconfirmed;
 
   FileGarbageCollector(
       WorkerFileInventory inventory, CoordinatorDirectory coordinators, WorkerIncarnation member) {
@@ -79,15 +88,52 @@ final class FileGarbageCollector {
             > pageFiles / 10;
     workers = missedMuch ? 1 : Math.max(1, verdict.workers());
     suspects = Set.copyOf(verdict.suspects());
-    List<FileId> discarded = delete(verdict.revoked());
-    if (!discarded.isEmpty()) {
-      unconfirmed = new DeletionVerdict(verdict.asOf(), List.of(), discarded, List.of());
-      confirm();
-    }
+    boolean hasMoreToRead = settleRevokedReplicas(verdict);
 
-    return missedMuch
+    return missedMuch || hasMoreToRead
         ? Duration.ZERO
         : Collections.max(List.of(PAUSE, Duration.ofSeconds(workers / CLUSTER_CALLS_PER_SECOND)));
+  }
+
+  /** Returns whether it has reinstated some recalled replicas, and left others unread. */
+  private boolean settleRevokedReplicas(DeletionVerdict verdict) {
+    List<DataFile> read = nextToRead(verdict.recalled());
+    Set<FileId> damaged = read.isEmpty() ? Set.of() : Set.copyOf(inventory.verify(read).join());
+    unreadable.addAll(damaged);
+    List<FileId> intact =
+        read.stream().map(DataFile::id).filter(file -> !damaged.contains(file)).toList();
+    if (!intact.isEmpty()) {
+      unconfirmed = link -> link.reinstate(member, verdict.asOf(), intact);
+      confirm();
+    }
+    Set<FileId> kept =
+        verdict.recalled().stream()
+            .map(DataFile::id)
+            .filter(file -> !damaged.contains(file))
+            .collect(Collectors.toSet());
+    List<FileId> discarded =
+        delete(verdict.revoked().stream().filter(file -> !kept.contains(file)).toList());
+    if (!discarded.isEmpty()) {
+      unconfirmed = link -> link.confirmDiscarded(member, verdict.asOf(), discarded);
+      confirm();
+    }
+    return !intact.isEmpty() && read.size() < verdict.recalled().size();
+  }
+
+  /** This thread also registers the worker, so it must not read for long. */
+  private List<DataFile> nextToRead(List<DataFile> recalled) {
+    List<DataFile> next = new ArrayList<>();
+    long bytes = 0;
+    for (DataFile file : recalled) {
+      if (bytes < RECALLED_BYTES_PER_STEP && !unreadable.contains(file.id())) {
+        next.add(file);
+        bytes += file.size();
+      }
+    }
+    if (next.isEmpty()) {
+      unreadable.clear();
+    }
+    return next;
   }
 
   /** Returns the files that are gone. The others are named again by a later verdict. */
@@ -108,17 +154,17 @@ final class FileGarbageCollector {
   }
 
   /**
-   * Tells the catalog that the replicas it gave up have been deleted. No new verdict is requested
+   * Tells the catalog what has become of the replicas that it gave up. No new verdict is requested
    * until this has succeeded: it could name the same replica again, and be acted on after the
    * confirmation had let repair put a good replica there.
    */
   private void confirm() {
-    DeletionVerdict verdict = unconfirmed;
-    if (verdict != null) {
+    Consumer<CoordinatorApi> report = unconfirmed;
+    if (report != null) {
       coordinators.ask(
           link -> {
-            link.confirmDiscarded(member, verdict.asOf(), verdict.revoked());
-            return verdict;
+            report.accept(link);
+            return report;
           });
       unconfirmed = null;
     }

@@ -1,18 +1,24 @@
 package io.stowage.worker.membership;
 
+import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.storage.store.FileInventoryEntry;
 import io.stowage.storage.store.LocalDataFileStore;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
- * Lists and deletes a worker's synced files, for reporting them to the catalog and collecting
- * garbage.
+ * Lists, checks and deletes a worker's synced files, for reporting them to the catalog and
+ * collecting garbage.
  */
 public interface WorkerFileInventory {
   List<FileId> list();
 
   boolean has(FileId file);
+
+  /** Reads these files whole, and gives those that are missing or damaged. */
+  CompletableFuture<List<FileId>> verify(List<DataFile> files);
 
   void delete(FileId file);
 
@@ -21,7 +27,9 @@ public interface WorkerFileInventory {
     return 0;
   }
 
-  static WorkerFileInventory of(LocalDataFileStore store) {
+  static WorkerFileInventory of(
+      LocalDataFileStore store,
+      Function<List<DataFile>, CompletableFuture<List<FileId>>> verifier) {
     return new WorkerFileInventory() {
       @Override
       public List<FileId> list() {
@@ -34,6 +42,11 @@ public interface WorkerFileInventory {
       @Override
       public boolean has(FileId file) {
         return store.hasSynced(file);
+      }
+
+      @Override
+      public CompletableFuture<List<FileId>> verify(List<DataFile> files) {
+        return verifier.apply(files);
       }
 
       @Override

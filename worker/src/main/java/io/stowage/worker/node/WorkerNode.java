@@ -75,7 +75,7 @@ public final class WorkerNode implements AutoCloseable {
             config,
             membershipTransport,
             folders.joined(),
-            WorkerFileInventory.of(worker.store()),
+            WorkerFileInventory.of(worker.store(), worker::verify),
             () -> {
               pauses.heartbeat();
               return worker.currentLoad();

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.layout.RoutingInterval;
+import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.FileIdRange;
 import io.stowage.model.table.WorkerId;
@@ -17,6 +19,7 @@ import io.stowage.protocol.origin.JoinedCatalogIdentityFile;
 import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.storage.store.LocalDataFileStore;
+import io.stowage.storage.store.ReplicaFileWriter;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
@@ -27,6 +30,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -45,6 +49,7 @@ class WorkerMembershipStateMachineTest {
   private final List<String> calls = new ArrayList<>();
   private final List<List<Object>> pages = new ArrayList<>();
   private final List<Object> confirmed = new ArrayList<>();
+  private final List<Object> reinstated = new ArrayList<>();
   private final List<Object> ranges = new ArrayList<>();
   private final List<String> tokens = new ArrayList<>();
   @TempDir Path folder;
@@ -62,6 +67,9 @@ class WorkerMembershipStateMachineTest {
                   }
                   if (method.getName().equals("confirmDiscarded")) {
                     confirmed.addAll((List<?>) arguments[2]);
+                  }
+                  if (method.getName().equals("reinstate")) {
+                    reinstated.addAll((List<?>) arguments[2]);
                   }
                   if (method.getName().equals("reportInventory")) {
                     ranges.add(arguments[1]);
@@ -107,8 +115,7 @@ class WorkerMembershipStateMachineTest {
 
   @Test
   void servesOnlyOnceItsInventoryIsTakenAndRegistersAfreshWhenDeclaredDead() {
-    WorkerMembershipStateMachine membership =
-        steward(WorkerFileInventory.of(LocalDataFileStore.in(folder)));
+    WorkerMembershipStateMachine membership = steward(inventoryOf(LocalDataFileStore.in(folder)));
     follow(membership, SILENCE, FIRST, SILENCE);
     assertThat(membership.admitted()).isNotDone();
     follow(membership, CURRENT);
@@ -145,7 +152,7 @@ class WorkerMembershipStateMachineTest {
     DeletionVerdict givenUp =
         new DeletionVerdict(5, List.of(), List.of(new FileId(1, 0, 0)), List.of());
     follow(
-        steward(WorkerFileInventory.of(LocalDataFileStore.in(folder))),
+        steward(inventoryOf(LocalDataFileStore.in(folder))),
         FIRST,
         CURRENT,
         givenUp,
@@ -171,7 +178,7 @@ class WorkerMembershipStateMachineTest {
       Files.createFile(store.pathOf(files.get(i + 1)));
     }
     follow(
-        steward(WorkerFileInventory.of(store)),
+        steward(inventoryOf(store)),
         FIRST,
         CURRENT,
         new DeletionVerdict(5, files.subList(0, 2), files.subList(2, 4), List.of()),
@@ -194,6 +201,38 @@ class WorkerMembershipStateMachineTest {
     assertThat(ranges).containsExactly(new FileIdRange(Optional.empty(), last.from()), last, last);
   }
 
+  @Test
+  void aRecalledReplicaIsReinstatedIfItIsIntactAndDeletedOnlyIfTheCatalogAllows() {
+    LocalDataFileStore store = LocalDataFileStore.in(folder);
+    List<DataFile> files = IntStream.range(0, 3).mapToObj(task -> stored(store, task)).toList();
+    List<FileId> ids = files.stream().map(DataFile::id).toList();
+    follow(
+        steward(
+            WorkerFileInventory.of(
+                store, _ -> CompletableFuture.completedFuture(ids.subList(1, 3)))),
+        FIRST,
+        CURRENT,
+        new DeletionVerdict(5, List.of(), ids.subList(0, 2), files, List.of(), 1),
+        "reinstated",
+        "confirmed");
+    assertThat(reinstated).containsExactly(ids.get(0));
+    assertThat(confirmed).containsExactly(ids.get(1));
+    assertThat(ids).filteredOn(store::hasSynced).containsExactly(ids.get(0), ids.get(2));
+  }
+
+  private static DataFile stored(LocalDataFileStore store, int task) {
+    FileId id = new FileId(1, task, 0);
+    try (ReplicaFileWriter writer = store.receive(id)) {
+      writer.complete(0, 0);
+    }
+    store.sync(List.of(id));
+    return new DataFile(id, RoutingInterval.ALL, 0, 1, 0, 0, List.of());
+  }
+
+  private static WorkerFileInventory inventoryOf(LocalDataFileStore store) {
+    return WorkerFileInventory.of(store, _ -> CompletableFuture.completedFuture(List.of()));
+  }
+
   private static WorkerFileInventory inventoryOf(List<FileId> files) {
     return new WorkerFileInventory() {
       @Override
@@ -204,6 +243,11 @@ class WorkerMembershipStateMachineTest {
       @Override
       public boolean has(FileId file) {
         return true;
+      }
+
+      @Override
+      public CompletableFuture<List<FileId>> verify(List<DataFile> wanted) {
+        return CompletableFuture.completedFuture(List.of());
       }
 
       @Override

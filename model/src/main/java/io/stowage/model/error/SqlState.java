@@ -91,6 +91,8 @@ public enum SqlState {
   TOO_MANY_COLUMNS("54011"),
   OBJECT_NOT_IN_PREREQUISITE_STATE("55000"),
   OBJECT_IN_USE("55006"),
+  /** A job that runs again would undo a write that its night has not made. */
+  RERUN_OVERTAKEN("55R01"),
   QUERY_CANCELED("57014"),
   ADMIN_SHUTDOWN("57P01"),
   CANNOT_CONNECT_NOW("57P03"),

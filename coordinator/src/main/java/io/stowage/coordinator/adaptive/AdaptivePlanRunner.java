@@ -372,7 +372,7 @@ public final class AdaptivePlanRunner {
         ((ResultSink) last.plan().operator()).fields(),
         filled.stream().map(all::get).toList(),
         (position, lost) -> {
-          dispatcher.replaceOutputs(last, filled.get(position), lost.worker());
+          dispatcher.replaceOutputs(last, filled.get(position), lost);
           return last.taskOutputs().get(filled.get(position));
         });
   }

@@ -47,7 +47,10 @@ public final class AttemptDataTracker implements DataLocations {
   private final Map<String, TableManifest> storedJoins = new HashMap<>();
   private final Supplier<ClusterTopology> topologies;
   private final Map<Integer, StageExecution> stages = new HashMap<>();
-  private final Set<WorkerId> lost = new HashSet<>();
+
+  /** The workers that were given up, each with the incarnation that it had then. */
+  private final Map<WorkerId, Long> lost = new HashMap<>();
+
   private final Set<WorkerId> avoided = new HashSet<>();
   private final Set<FileReplica> damaged = new LinkedHashSet<>();
   private final Set<WorkerId> usable = new HashSet<>();
@@ -247,12 +250,26 @@ public final class AttemptDataTracker implements DataLocations {
                         .worker(id)
                         .filter(now -> now.serves() && now.incarnation() == was.incarnation())
                         .isEmpty()) {
-                  lost.add(id);
+                  lost.putIfAbsent(id, was.incarnation());
                 }
               });
       topology = latest;
       findUsable();
     }
+  }
+
+  /**
+   * Uses the workers again that have restarted since they were given up. Their outputs stay lost.
+   * Only for an attempt that writes nothing, since the catalog would not count their replicas.
+   */
+  void readmitRestartedWorkers() {
+    for (WorkerId worker : List.copyOf(lost.keySet())) {
+      if (topology.serves(worker) && incarnationOf(worker) > lost.getOrDefault(worker, 0L)) {
+        stages.values().forEach(stage -> stage.runs().forEach(run -> run.loseOutputsOn(worker)));
+        lost.remove(worker);
+      }
+    }
+    findUsable();
   }
 
   private void findUsable() {
@@ -261,7 +278,7 @@ public final class AttemptDataTracker implements DataLocations {
         .filter(RegisteredWorker::serves)
         .map(RegisteredWorker::id)
         .forEach(usable::add);
-    usable.removeAll(lost);
+    usable.removeAll(lost.keySet());
     if (!avoided.isEmpty()) {
       readmitNeededWorkers();
       usable.removeAll(avoided);
@@ -304,7 +321,7 @@ public final class AttemptDataTracker implements DataLocations {
 
   /** Returns false if the worker was already known to be lost. */
   boolean markLost(WorkerId worker) {
-    boolean isNew = lost.add(worker);
+    boolean isNew = lost.putIfAbsent(worker, incarnationOf(worker)) == null;
     if (isNew) {
       findUsable();
     }

@@ -219,13 +219,17 @@ public final class TaskDispatcher {
   }
 
   /**
-   * Gives up a worker that did not deliver a finished stage's output, and recomputes the lost
-   * outputs from that position on.
+   * Recomputes a finished stage's lost outputs, from the position of one that was not delivered.
+   * Its worker is given up, unless a restart explains the loss.
    */
-  public void replaceOutputs(StageExecution stage, int from, WorkerId holder)
+  public void replaceOutputs(StageExecution stage, int from, TaskOutput undelivered)
       throws InterruptedException {
     data.refresh();
-    faults.giveUp(holder);
+    data.readmitRestartedWorkers();
+    TaskExecution producer = stage.runs().get(from);
+    if (producer.isAvailable(data) && producer.output().equals(undelivered)) {
+      faults.giveUp(undelivered.worker());
+    }
     complete(stage.runs().subList(from, stage.runs().size()), run -> run.isAvailable(data));
   }
 

@@ -144,6 +144,13 @@ final class TaskExecution {
     copies.clear();
   }
 
+  void loseOutputsOn(WorkerId worker) {
+    copies.removeIf(copy -> copy.worker().equals(worker));
+    if (output != null && output.worker().equals(worker)) {
+      release();
+    }
+  }
+
   void retire() {
     retired = true;
     copies.clear();

@@ -302,6 +302,21 @@ public final class InMemoryTestCluster implements AutoCloseable {
             id, catalog.topology().worker(id).orElseThrow().incarnation()));
   }
 
+  void restart(WorkerId id) {
+    killAndDeclareDead(id);
+    engine.restart(id);
+    RegisteredWorker joining =
+        catalog.call(
+            new MembershipCatalogCommand.RegisterWorker(
+                catalog.topology().worker(id).orElseThrow().spec(), UUID.randomUUID().toString()));
+    catalog.call(
+        new MembershipCatalogCommand.ReportInventory(
+            id,
+            joining.incarnation(),
+            engine.link(id).store().inventory().stream().map(entry -> entry.id()).toList()));
+    first().view.refresh();
+  }
+
   /** The coordinator goes on running, as after a pause. */
   void declareDead(TestCoordinator coordinator) {
     catalog.call(new MembershipCatalogCommand.DeclareCoordinatorDead(coordinator.view.self()));

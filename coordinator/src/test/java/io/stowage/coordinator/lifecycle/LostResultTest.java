@@ -18,6 +18,15 @@ class LostResultTest extends InMemoryClusterTestBase {
   @ParameterizedTest
   @ValueSource(strings = {"w0", "w1", "w2", "w3"})
   void theRestIsComputedAgainWhetherOrNotItsFirstRowsWereSent(String victim) {
+    requireAllRowsDespite(() -> cluster.killAndDeclareDead(new WorkerId(victim)));
+  }
+
+  @Test
+  void workersThatHaveRestartedComputeTheRest() {
+    requireAllRowsDespite(() -> cluster.engine().workers().forEach(cluster::restart));
+  }
+
+  private void requireAllRowsDespite(Runnable fault) {
     client.run(
         "CREATE TABLE t PARTITIONED BY HASH (k) AS SELECT i AS k, repeat(md5(i::text), 8) AS v FROM generate_series(1, 60000) g(i)");
     String whole = client.run(COPY);
@@ -25,7 +34,7 @@ class LostResultTest extends InMemoryClusterTestBase {
     ByteArrayOutputStream read = new ByteArrayOutputStream();
     rows.next().orElseThrow().forEach(read::write);
 
-    cluster.killAndDeclareDead(new WorkerId(victim));
+    fault.run();
     read.writeBytes(SessionTestClient.copied(rows));
 
     assertThat(read.toString(StandardCharsets.UTF_8).equals(whole)).isTrue();

@@ -188,7 +188,12 @@ final class RecordedClustersTest {
     assertThat(check.errorOf(setKey, sql)).isEmpty();
     assertThat(check.errorOf(setKey, sql + ", (202, 3)")).contains("22023");
     assertThat(check.errorOf("SET LOCAL TIME ZONE 'Asia/Tokyo'; " + setKey + "; " + sql))
-        .contains(version < 6 ? "40003" : "22023");
+        .contains(answerToOtherWork(version));
+  }
+
+  /** Before version 6, a key has too little to show that a sending differs. */
+  private static String answerToOtherWork(int version) {
+    return version < 6 ? "40003" : "22023";
   }
 
   /** Version 4 recorded nothing of the rows that a transaction copied. */
@@ -209,7 +214,8 @@ final class RecordedClustersTest {
       }
       assertThat(told)
           .as(row)
-          .isEqualTo(version == 4 ? "40003" : row.startsWith("1") ? "done" : "40003");
+          .isEqualTo(
+              version == 4 ? "40003" : row.startsWith("1") ? "done" : answerToOtherWork(version));
     }
   }
 

@@ -16,6 +16,7 @@ public final class JdbcBatch {
       System.out.println("connected");
       Statement plain = connection.createStatement();
       PreparedStatement prepared = connection.prepareStatement(insert);
+      plain.execute("SET job_key_scope = batch");
       plain.execute("SET job_key = 'k%s'".formatted(words[4]));
       for (int i = 1; i <= Integer.parseInt(words[5]); i++) {
         plain.addBatch(insert.replace("?", Integer.toString(i)));

@@ -52,6 +52,7 @@ def send_through_odbc(port, user, password, driver, batch, total):
         print('connected', flush=True)
         cursor = connection.cursor()
         cursor.fast_executemany = driver == 'odbc fast'
+        cursor.execute('SET job_key_scope = batch')
         cursor.execute(f"SET job_key = 'k{batch}'")
         cursor.executemany(f'INSERT INTO resent VALUES ({batch}, ?)', [(i,) for i in range(1, int(total) + 1)])
         # pyodbc tells no row count of a batch.

@@ -13,7 +13,6 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -29,6 +28,7 @@ final class ResentBatchTest {
       Path.of("src/test/resources/io/stowage/acceptance/clients/odbc_keyed_batch.py")
           .toAbsolutePath();
   private static final String KEY = "SET job_key = 'k'";
+  private static final String DECLARE = "SET job_key_scope = batch";
   private static final String INSERT = "INSERT INTO t VALUES (?)";
   private static final String COUNTS = "SELECT count(*) || ' ' || count(DISTINCT k) FROM t";
 
@@ -53,7 +53,7 @@ final class ResentBatchTest {
     }
     assertThat(cluster.column(COUNTS)).containsExactly("255 255");
 
-    try (Connection connection = connect(port)) {
+    try (Connection connection = connectDeclared()) {
       assertThat(sendBatch(connection, isPrepared, 0)).isEqualTo("300 rows");
       assertThat(sendBatch(connection, isPrepared, 0)).isEqualTo("300 rows");
       assertThat(sendBatch(connection, isPrepared, 1)).as("another last row").isEqualTo("22023");
@@ -87,105 +87,90 @@ final class ResentBatchTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {"RESET job_key", "SET job_key = ''", "SELECT 1", "BEGIN; COMMIT", "DISCARD ALL"})
-  void aBatchEndsWithOtherWork(String other) throws SQLException {
+  @CsvSource({
+    "RESET job_key, batch",
+    "SET job_key TO DEFAULT, batch",
+    "DISCARD ALL, batch",
+    "RESET job_key, transaction",
+    "SET job_key = '', transaction",
+    "DISCARD ALL, transaction",
+    "SELECT 1, transaction",
+    "BEGIN; COMMIT, transaction",
+    "DELETE FROM t WHERE false, transaction"
+  })
+  void aWriteAfterTheEndOfABatchRunsEveryTime(String end, String scope) throws SQLException {
+    String insert = INSERT.replace('?', '1');
     for (int sending = 0; sending < 2; sending++) {
-      try (Connection connection = connectAsOdbc();
-          Statement statement = connection.createStatement();
-          PreparedStatement insert = connection.prepareStatement(INSERT)) {
-        insert.setInt(1, 1);
-        statement.execute(KEY);
-        insert.execute();
-        insert.execute();
-        statement.execute(other);
-        insert.execute();
-      }
-    }
-    assertThat(cluster.column(COUNTS)).containsExactly("4 1");
-  }
-
-  @Test
-  void aPreparedWriteAfterAKeyedOneRunsEveryTime() throws SQLException {
-    for (int sending = 0; sending < 2; sending++) {
-      try (Connection connection = connect(port);
-          Statement statement = connection.createStatement();
-          PreparedStatement insert = connection.prepareStatement(INSERT)) {
-        insert.setInt(1, 1);
-        statement.execute(KEY);
-        insert.execute();
-        insert.execute();
-      }
-    }
-    assertThat(cluster.column(COUNTS)).containsExactly("3 1");
-  }
-
-  @Test
-  void anOdbcBatchEndsWithItsCursor() throws Exception {
-    ExternalProcessRun.run(
-            PYTHON, "-c", "import pyodbc; assert 'PostgreSQL Unicode' in pyodbc.drivers()")
-        .require("python3-pyodbc and odbc-postgresql");
-    for (int sending = 0; sending < 2; sending++) {
-      ExternalProcessRun.run(PYTHON, "-B", ODBC_SCRIPT, port, CommandTestbed.PASSWORD, "pooled")
-          .succeeded();
-    }
-    assertThat(cluster.column(COUNTS)).containsExactly("12 10");
-  }
-
-  /** The statements are those of psycopg2's execute_values. The last is no page of the batch. */
-  @Test
-  void pagesOfValuesAreStoredOnce() throws SQLException {
-    for (int sending = 0; sending < 2; sending++) {
-      try (Connection connection = connect(port);
-          Statement statement = connection.createStatement()) {
-        statement.execute(KEY);
-        for (int first = 0; first < 250; first += 100) {
-          statement.execute(
-              IntStream.range(first, Math.min(first + 100, 250))
-                  .mapToObj("(%d,'a,(b')"::formatted)
-                  .collect(Collectors.joining(",", "INSERT INTO t VALUES ", "")));
-        }
-        statement.execute("INSERT INTO t VALUES (0, 'a')");
-      }
-    }
-    assertThat(cluster.column(COUNTS)).containsExactly("252 250");
-  }
-
-  @Test
-  void aWriteWithoutParametersIsNoPartOfTheJobBeforeIt() throws SQLException {
-    for (int sending = 0; sending < 2; sending++) {
-      try (Connection connection = connect(port);
-          Statement statement = connection.createStatement()) {
-        statement.execute(KEY);
-        statement.execute("INSERT INTO t VALUES (1)");
-        statement.execute("INSERT INTO t VALUES (1)");
-      }
+      assertThat(send("SET job_key_scope = " + scope, KEY, insert, end, insert)).isEmpty();
     }
     assertThat(cluster.column(COUNTS)).containsExactly("3 1");
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aLongBatchEndsWithAWriteOfTheOtherKind(boolean isPrepared) throws SQLException {
-    for (int sending = 0; sending < 2; sending++) {
-      try (Connection connection = connect(port);
-          PreparedStatement later =
-              connection.prepareStatement(isPrepared ? INSERT.replace('?', '0') : INSERT)) {
-        assertThat(sendBatch(connection, isPrepared, 100, 0)).isEqualTo("100 rows");
-        if (!isPrepared) {
-          later.setInt(1, 0);
-        }
-        later.execute();
-      }
-    }
-    assertThat(cluster.column(COUNTS)).containsExactly("102 101");
+  @ValueSource(
+      strings = {
+        "INSERT INTO t VALUES (1)",
+        "EXECUTE p",
+        "INSERT INTO t VALUES (1); DELETE FROM t WHERE false"
+      })
+  void aWriteThatMayRepeatAPartIsRefusedUntilItsClientSaysWhich(String write) throws SQLException {
+    String start = "PREPARE p AS INSERT INTO t VALUES (1); " + KEY;
+    assertThat(send(start, write)).isEmpty();
+    assertThat(send(start, write, write)).as("the second part has no job yet").isEmpty();
+
+    assertThat(send(start, write, write, write)).containsExactly("55000", "55000");
+    assertThat(send(start, write, write, DECLARE, write)).containsExactly("55000");
+    assertThat(cluster.column(COUNTS)).containsExactly("2 1");
+
+    assertThat(send(start, write, write, "RESET job_key", write)).containsExactly("55000");
+    assertThat(cluster.column(COUNTS)).containsExactly("3 1");
+  }
+
+  @Test
+  void aDeclaredBatchGoesOnThroughQueriesAndTransactions() throws SQLException {
+    String second = "BEGIN; INSERT INTO t VALUES (2); ";
+    String last = "UPDATE t SET k = k * 10";
+    assertThat(
+            send(
+                DECLARE,
+                KEY,
+                "INSERT INTO t VALUES (1)",
+                second + "ROLLBACK",
+                second + "COMMIT",
+                "TABLE t",
+                last))
+        .isEmpty();
+    assertThat(
+            send(
+                DECLARE,
+                KEY,
+                "INSERT INTO t VALUES (1)",
+                "TABLE t",
+                second + "COMMIT",
+                last,
+                "INSERT INTO t VALUES (3)"))
+        .isEmpty();
+
+    assertThat(cluster.column("TABLE t")).containsExactly("10", "20", "3");
+  }
+
+  @Test
+  void aJdbcListOfStatementsMayGoOnWithAnotherTable() throws SQLException {
+    cluster.execute("CREATE TABLE u (k int)");
+    String[] parts = {
+      KEY, "INSERT INTO u VALUES (1); INSERT INTO u VALUES (2)", "INSERT INTO t VALUES (1)"
+    };
+
+    assertThat(send(parts)).isEmpty();
+    assertThat(send(parts)).containsExactly("55000");
+    assertThat(cluster.column(COUNTS)).containsExactly("1 1");
   }
 
   @Test
   void eachPartKeepsItsOutcomeThoughOneFailsAndTheTableIsGone() throws SQLException {
     for (String afterwards : List.of("DROP TABLE t", "SELECT 1")) {
       List<String> told = new ArrayList<>();
-      try (Connection connection = connectAsOdbc();
+      try (Connection connection = connectDeclared();
           Statement statement = connection.createStatement();
           PreparedStatement insert = connection.prepareStatement("INSERT INTO t VALUES (6 / ?)")) {
         statement.execute("SET job_key = '%s'".formatted("k".repeat(JobSubmission.MAX_KEY_CHARS)));
@@ -224,18 +209,27 @@ final class ResentBatchTest {
     }
   }
 
-  /** Sends psqlODBC's first query as that does, after which single writes count as a batch. */
-  private Connection connectAsOdbc() throws SQLException {
-    Connection connection =
-        DriverManager.getConnection(
-            "jdbc:postgresql://127.0.0.1:%d/stowage?preferQueryMode=extendedForPrepared"
-                .formatted(port),
-            "admin",
-            CommandTestbed.PASSWORD);
-    try (Statement statement = connection.createStatement()) {
-      statement.execute("select oid, typbasetype from pg_type where typname = 'lo'");
+  /** Sends each text by itself on one connection, and returns the SQLSTATEs of those that fail. */
+  private List<String> send(String... texts) throws SQLException {
+    List<String> errors = new ArrayList<>();
+    try (Connection connection = connect(port);
+        Statement statement = connection.createStatement()) {
+      for (String text : texts) {
+        try {
+          statement.execute(text);
+        } catch (SQLException e) {
+          errors.add(e.getSQLState());
+        }
+      }
     }
-    return connection;
+    return errors;
+  }
+
+  private Connection connectDeclared() throws SQLException {
+    return DriverManager.getConnection(
+        "jdbc:postgresql://127.0.0.1:%d/stowage?options=-c%%20job_key_scope=batch".formatted(port),
+        "admin",
+        CommandTestbed.PASSWORD);
   }
 
   private static Connection connect(int port) throws SQLException {

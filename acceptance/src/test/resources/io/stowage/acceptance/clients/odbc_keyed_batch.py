@@ -16,10 +16,7 @@ connection = pyodbc.connect(
 )
 cursor = connection.cursor()
 cursor.fast_executemany = mode == "fast"
+cursor.execute("SET job_key_scope = batch")
 cursor.execute("SET job_key = 'k'")
 rows = [(k, None if k % 3 == 0 else "x" * 40 * k) for k in range(10)]
 cursor.executemany("INSERT INTO t VALUES (?, ?)", rows)
-if mode == "pooled":
-    # The connection's next borrower knows nothing of the key.
-    cursor.close()
-    connection.cursor().execute("INSERT INTO t VALUES (?, ?)", rows[1])

@@ -13,14 +13,21 @@ import java.util.List;
  *
  * @param statement a digest of the query's text
  * @param request a digest of all that was sent for it, with its parameters and settings
+ * @param sources empty if a release before cluster version 7 kept it
  */
-public record KeptResult(String statement, String request, List<Field> fields, List<Page> pages) {
+public record KeptResult(
+    String statement,
+    String request,
+    List<Field> fields,
+    List<Page> pages,
+    List<SourceObject> sources) {
   /** The most that the results of one key may take, by {@link #bytes}. */
   public static final int MOST_BYTES_PER_KEY = 1 << 20;
 
   private static final int RESULT_OVERHEAD_BYTES = 400;
   private static final int FIELD_OVERHEAD_BYTES = 200;
   private static final int PAGE_OVERHEAD_BYTES = 64;
+  private static final int SOURCE_BYTES = 128;
 
   /** Some encoded rows, compressed. */
   public record Page(int rows, ByteString compressed) {
@@ -46,6 +53,7 @@ public record KeptResult(String statement, String request, List<Field> fields, L
   /** About the heap that it takes. */
   public long bytes() {
     return RESULT_OVERHEAD_BYTES
+        + (long) SOURCE_BYTES * sources.size()
         + fields.stream().mapToLong(field -> FIELD_OVERHEAD_BYTES + field.name().length()).sum()
         + pages.stream().mapToLong(Page::bytes).sum();
   }

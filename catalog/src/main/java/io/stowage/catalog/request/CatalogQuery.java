@@ -8,6 +8,7 @@ import io.stowage.catalog.access.UsableLocation;
 import io.stowage.catalog.job.JobFilter;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.LayoutUsage;
+import io.stowage.catalog.job.SourceObject;
 import io.stowage.catalog.job.TableGoals;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.CopyRoute;
@@ -127,6 +128,10 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
    */
   record ResolveNames(UserIdentity user, NameSearch search)
       implements CatalogQuery<NameResolution> {}
+
+  /** The objects that a statement which names these reads, also through views. */
+  record FindSources(UserIdentity user, List<String> names)
+      implements CatalogQuery<List<SourceObject>> {}
 
   /** The same resolution, but for the names whose tables are now elsewhere on the path. */
   record FollowMovedNames(UserIdentity user, NameResolution names)

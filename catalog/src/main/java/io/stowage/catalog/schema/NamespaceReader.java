@@ -325,7 +325,7 @@ public record NamespaceReader(Namespace names) {
                                 name, ownerOf(view.named(name)), how.populated())));
   }
 
-  private UserIdentity ownerOf(View view) {
+  UserIdentity ownerOf(View view) {
     return accessControl()
         .find(accessControl().ownerOf(names.keyOf(view.name())))
         .orElseThrow()

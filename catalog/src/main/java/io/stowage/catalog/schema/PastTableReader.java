@@ -137,7 +137,7 @@ public record PastTableReader(CatalogObjects objects, UserIdentity user) {
   }
 
   /** A version's number is unique, so it is also found under the name that its table has now. */
-  private Optional<HistoryEntry> entryOf(PastTableName name) {
+  Optional<HistoryEntry> entryOf(PastTableName name) {
     if (name.byVersion()) {
       Predicate<HistoryEntry> isWanted = entry -> entry.version() == name.value();
       return index()

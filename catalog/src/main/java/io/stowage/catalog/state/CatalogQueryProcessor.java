@@ -22,6 +22,7 @@ import io.stowage.catalog.schema.Namespace;
 import io.stowage.catalog.schema.NamespaceReader;
 import io.stowage.catalog.schema.PastTableReader;
 import io.stowage.catalog.schema.SearchPathResolver;
+import io.stowage.catalog.schema.SourceObjectFinder;
 import io.stowage.catalog.schema.TransactionCommitter;
 import io.stowage.catalog.schema.UnerasedCopyFinder;
 import io.stowage.catalog.schema.WorkspaceRegistry;
@@ -136,6 +137,8 @@ final class CatalogQueryProcessor {
           ready(NamespaceReader.pageOf(reader.definitionsAfter(after)));
       case CatalogQuery.ResolveNames(UserIdentity user, NameSearch search) ->
           ready(new SearchPathResolver(names, user).resolve(search));
+      case CatalogQuery.FindSources(UserIdentity user, List<String> named) ->
+          ready(SourceObjectFinder.find(names, user, named));
       case CatalogQuery.FollowMovedNames(UserIdentity user, NameResolution old) ->
           ready(new SearchPathResolver(names, user).follow(old));
       case CatalogQuery.SumTableBytes() ->

@@ -13,6 +13,7 @@ import io.stowage.catalog.time.CatalogTime;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.SessionScope;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -77,7 +78,12 @@ final class JobCommandProcessor {
       case JobCatalogCommand.Isolate isolate -> takeovers.isolate(isolate, now);
       case JobCatalogCommand.ReportCrash crash -> takeovers.reportCrash(crash, now);
       case JobCatalogCommand.FindKeyHolder(UserIdentity user, String key) ->
-          jobStore.holderOf(user, key, now).map(jobStore::withResults);
+          jobStore
+              .holderOf(user, key, now)
+              .map(
+                  holder ->
+                      jobStore.withResults(
+                          holder, workspaces.namespaceOf(SessionScope.NONE).objects()));
       case JobCatalogCommand.ClaimKey claim -> intake.claim(claim, now);
       case JobCatalogCommand.WatchKey watch -> oldKeys.watch(watch, now);
       case JobCatalogCommand.HoldFailure hold ->

@@ -17,6 +17,8 @@ import io.stowage.catalog.job.KeyHolder;
 import io.stowage.catalog.replay.VersionFiveKeys;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.schema.CatalogMemoryLimit;
+import io.stowage.catalog.schema.CatalogObjects;
+import io.stowage.catalog.schema.SourceObjectFinder;
 import io.stowage.catalog.time.CatalogTime;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
@@ -30,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -227,9 +230,21 @@ final class JobRecordStore implements VersionFiveKeys.Jobs {
         id -> find(id).get().flatMap(JobRecord::target).filter(ObjectNames::isTemporary).isEmpty());
   }
 
-  /** The same holder, with the rows of its queries. */
-  KeyHolder withResults(KeyHolder holder) {
-    return new KeyHolder(holder.job(), holder.sent().withResults(results.of(holder.job().id())));
+  /** The same holder, with those rows of its queries that its user may still have. */
+  KeyHolder withResults(KeyHolder holder, CatalogObjects objects) {
+    List<KeptResult> kept = results.of(holder.job().id());
+    // A later result of a query would be taken for the one that is withheld.
+    Set<String> withheld =
+        kept.stream()
+            .filter(result -> !SourceObjectFinder.mayBeRepeated(objects, result))
+            .map(KeptResult::request)
+            .collect(Collectors.toSet());
+    return new KeyHolder(
+        holder.job(),
+        holder
+            .sent()
+            .withResults(
+                kept.stream().filter(result -> !withheld.contains(result.request())).toList()));
   }
 
   /** For a keyed job that has just succeeded. */

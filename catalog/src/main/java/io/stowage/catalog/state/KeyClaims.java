@@ -43,7 +43,8 @@ record KeyClaims(
     fenceOthers(sending, now);
     Optional<KeyHolder> holder = holderOf(sending, now);
     if (holder.isPresent()) {
-      return new ClaimReply.Taken(jobStore.withResults(holder.get()));
+      return new ClaimReply.Taken(
+          jobStore.withResults(holder.get(), workspaces.namespaceOf(sending).objects()));
     }
     long workspace =
         sending

@@ -63,6 +63,7 @@ class KeptResultStoreTest {
   private static List<KeptResult> resultOf(int bytes) {
     var page = new KeptResult.Page(1, ByteString.copyFrom(new byte[bytes]));
     return List.of(
-        new KeptResult("text", "request", List.of(new Field("k", DataType.TEXT)), List.of(page)));
+        new KeptResult(
+            "text", "request", List.of(new Field("k", DataType.TEXT)), List.of(page), List.of()));
   }
 }

@@ -51,13 +51,19 @@ class ClaimKeyCommandTest {
             "text",
             "request",
             CatalogTestDriver.FIELDS,
-            List.of(new KeptResult.Page(1, ByteString.copyFromUtf8("row"))));
+            List.of(new KeptResult.Page(1, ByteString.copyFromUtf8("row"))),
+            List.of());
     var replies =
         new KeptReplies(
             List.of(3L, 0L),
             Set.of(0),
-            List.of(new KeptReplies.RecoveredError(CatalogTestDriver.FAILURE, Set.of(1))),
-            List.of(result));
+            List.of(
+                new KeptReplies.RecoveredError(
+                    CatalogTestDriver.FAILURE, Set.of(1), Set.of("query"))),
+            List.of(result),
+            Set.of(1),
+            Map.of(0, "sources"),
+            Set.of("s.t"));
     JobSubmission sending = claimed();
     var commit =
         new JobSubmission(

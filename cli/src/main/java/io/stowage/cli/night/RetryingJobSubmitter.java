@@ -5,6 +5,7 @@ import com.google.common.collect.Multimap;
 import io.stowage.cli.client.CoordinatorConnector;
 import io.stowage.cli.client.SqlErrorClassifier;
 import io.stowage.cli.client.SqlQuoting;
+import io.stowage.coordinator.request.AlreadyCommittedException;
 import io.stowage.coordinator.request.KeyMismatchException;
 import io.stowage.coordinator.request.RowsNotKeptException;
 import io.stowage.model.schema.ObjectNames;
@@ -231,9 +232,12 @@ public final class RetryingJobSubmitter implements AutoCloseable {
     } catch (SQLException e) {
       connection.close();
       if (job.key().isPresent()) {
-        throw e;
+        // Its writes are not those of that key's job, and no retry changes that.
+        throw isCommitted(e) ? new SQLException(e.getMessage(), "22023", e) : e;
       }
-      requireDoneBefore(e);
+      if (!isCommitted(e)) {
+        requireDoneBefore(e);
+      }
       return 0;
     }
     idle.add(connection);
@@ -254,7 +258,8 @@ public final class RetryingJobSubmitter implements AutoCloseable {
       statement.execute(next.text());
       return Math.max(0, statement.getLargeUpdateCount());
     } catch (SQLException e) {
-      if (SqlErrorClassifier.raisedBy(RowsNotKeptException.ROUTINE, e).isPresent()) {
+      if (SqlErrorClassifier.raisedBy(RowsNotKeptException.ROUTINE, e).isPresent()
+          || (isCommitted(e) && !(next instanceof SqlStatement.Commit))) {
         return 0;
       }
       throw e;
@@ -285,5 +290,9 @@ public final class RetryingJobSubmitter implements AutoCloseable {
         throw new SQLException("an earlier sending is still running", "40003", error);
       }
     }
+  }
+
+  private static boolean isCommitted(SQLException error) {
+    return SqlErrorClassifier.raisedBy(AlreadyCommittedException.ROUTINE, error).isPresent();
   }
 }

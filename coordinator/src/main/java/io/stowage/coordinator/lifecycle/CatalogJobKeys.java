@@ -8,6 +8,7 @@ import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.coordinator.catalogclient.CatalogUnreachableException;
 import io.stowage.coordinator.catalogclient.JobCatalogClient;
 import io.stowage.coordinator.request.JobSettings;
+import io.stowage.coordinator.request.RepeatCheck;
 import io.stowage.coordinator.request.RepeatedReply;
 import io.stowage.coordinator.request.StatementExecutor;
 import io.stowage.coordinator.request.StatementRequest;
@@ -36,9 +37,15 @@ record CatalogJobKeys(CoordinatorContext context, JobRecovery recovery) {
     return jobClient.holderOfKey();
   }
 
-  /** A holder that has ended since it was found, with the rows that a repeated query needs. */
+  /**
+   * A holder that has ended since it was found, with the rows that a repeated query needs. Throws
+   * if it has written other tables.
+   */
   KeyHolder withReplies(StatementRequest repeat, KeyHolder found, JobRecord ended) {
     JobSettings settings = repeat.jobSettings();
+    new RepeatCheck(settings.key().orElseThrow(), found)
+        .requireSameTargets(
+            repeat.statement(), new CatalogSessionWorkspaces(context, recovery)::isPublished);
     return settings
         .key()
         .filter(_ -> RepeatedReply.isQuery(repeat.statement()))

@@ -4,6 +4,7 @@ import io.stowage.catalog.job.JobFailure;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobSubmission;
 import io.stowage.catalog.job.KeyHolder;
+import io.stowage.catalog.job.SourceObject;
 import io.stowage.catalog.reply.ClaimReply;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.JobCatalogCommand;
@@ -13,6 +14,7 @@ import io.stowage.coordinator.request.JobSettings;
 import io.stowage.coordinator.request.JobSubmissionCodec;
 import io.stowage.coordinator.request.SessionWorkspaces;
 import io.stowage.coordinator.request.StatementCancellation;
+import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -82,6 +84,11 @@ record CatalogSessionWorkspaces(CoordinatorContext context, JobRecovery recovery
   @Override
   public JobRecord awaitEnd(JobRecord job, StatementCancellation cancellation) {
     return context.batchedRequests().awaitEnd(job.id(), cancellation);
+  }
+
+  @Override
+  public List<SourceObject> sourcesOf(StatementRequest request) {
+    return context.sourcesOf(request);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.stowage.coordinator.lifecycle;
 
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.JobSubmission;
+import io.stowage.catalog.job.SourceObject;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.coordinator.activity.ClusterActivity;
 import io.stowage.coordinator.admission.MemoryAdmissionController;
@@ -12,6 +13,7 @@ import io.stowage.coordinator.catalogclient.RetryingClusterView;
 import io.stowage.coordinator.copyin.CopyInputSpool;
 import io.stowage.coordinator.dispatch.ExchangeRequestBudget;
 import io.stowage.coordinator.request.JobSettings;
+import io.stowage.coordinator.request.SessionWorkspaces;
 import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.coordinator.statement.AttemptContext;
 import io.stowage.coordinator.statement.JobIdentity;
@@ -35,6 +37,7 @@ import io.stowage.sql.analyzer.BindingEnvironment;
 import io.stowage.sql.statement.SqlStatement;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
@@ -158,5 +161,14 @@ record CoordinatorContext(
       JobMetricsCollector metrics) {
     return new AttemptContext(
         attempt, inputs, engine, clusterView::topology, exchangeRequests, metrics);
+  }
+
+  /** See {@link SessionWorkspaces#sourcesOf}. */
+  List<SourceObject> sourcesOf(StatementRequest request) {
+    JobSettings settings = request.jobSettings();
+    List<String> names = request.statement().reads().stream().sorted().toList();
+    return names.isEmpty()
+        ? List.of()
+        : catalogFor(settings).call(new CatalogQuery.FindSources(settings.user(), names));
   }
 }

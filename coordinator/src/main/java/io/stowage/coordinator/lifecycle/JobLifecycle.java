@@ -369,7 +369,10 @@ final class JobLifecycle {
   /** The job of a keyed query ends with its rows, if those are few enough to be kept. */
   private AttemptOutcome deliver(StatementRows answer, AttemptContext attemptContext) {
     Optional<KeptRowStream> kept =
-        request.jobSettings().key().map(_ -> KeptRowStream.ofJob(answer.fields()));
+        request
+            .jobSettings()
+            .key()
+            .map(_ -> KeptRowStream.ofJob(answer.fields(), context.sourcesOf(request)));
     var rows =
         new QueryResultStreamer(
             request,

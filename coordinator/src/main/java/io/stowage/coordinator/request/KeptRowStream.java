@@ -1,6 +1,7 @@
 package io.stowage.coordinator.request;
 
 import io.stowage.catalog.job.KeptResult;
+import io.stowage.catalog.job.SourceObject;
 import io.stowage.catalog.job.SubmissionFingerprint;
 import io.stowage.coordinator.reply.ResultRowStream;
 import io.stowage.coordinator.reply.StatementReply;
@@ -25,6 +26,7 @@ public final class KeptRowStream implements ResultRowStream {
   private static final long MOST_PLAIN_BYTES = 32 << 20;
 
   private final List<Field> fields;
+  private final List<SourceObject> sources;
   private final boolean endsKey;
   private final Queue<KeptResult.Page> pages = new ConcurrentLinkedQueue<>();
 
@@ -35,24 +37,25 @@ public final class KeptRowStream implements ResultRowStream {
   private volatile boolean isClosed;
 
   /** {@code endsKey} says that the key has its outcome as soon as all the rows are kept. */
-  private KeptRowStream(List<Field> fields, boolean endsKey) {
+  private KeptRowStream(List<Field> fields, List<SourceObject> sources, boolean endsKey) {
+    this.sources = sources;
     this.fields = fields;
     this.endsKey = endsKey;
   }
 
   /** For a query that has its key to itself. */
-  public static KeptRowStream ofJob(List<Field> fields) {
-    return new KeptRowStream(fields, true);
+  public static KeptRowStream ofJob(List<Field> fields, List<SourceObject> sources) {
+    return new KeptRowStream(fields, sources, true);
   }
 
   /** For a query in a keyed transaction, which may still be rolled back. */
-  public static KeptRowStream inTransaction(List<Field> fields) {
-    return new KeptRowStream(fields, false);
+  public static KeptRowStream inTransaction(List<Field> fields, List<SourceObject> sources) {
+    return new KeptRowStream(fields, sources, false);
   }
 
   /** The reply to a repeated query. */
   public static StatementReply replyTo(SqlStatement statement, KeptResult result) {
-    var rows = ofJob(result.fields());
+    var rows = ofJob(result.fields(), result.sources());
     rows.pages.addAll(result.pages());
     return replyTo(statement, rows);
   }
@@ -72,7 +75,7 @@ public final class KeptRowStream implements ResultRowStream {
 
   /** Reads the rows to their end, or until they take more than {@code room}. It takes them over. */
   public void readAhead(ResultRowStream rows, long room) {
-    long bytes = new KeptResult("", "", fields, List.of()).bytes();
+    long bytes = new KeptResult("", "", fields, List.of(), sources).bytes();
     long plainBytes = 0;
     try {
       while (bytes <= room && firstOfRest == null) {
@@ -106,7 +109,8 @@ public final class KeptRowStream implements ResultRowStream {
                 JobSubmissionCodec.digestOf(query.statement().text()),
                 digestOf(query),
                 fields,
-                List.copyOf(pages)));
+                List.copyOf(pages),
+                sources));
   }
 
   @Override

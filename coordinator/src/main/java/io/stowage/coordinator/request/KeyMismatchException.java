@@ -23,7 +23,7 @@ public final class KeyMismatchException extends StowageException {
   public KeyMismatchException(String key, long job, List<String> differences) {
     super(
         SqlState.INVALID_PARAMETER_VALUE,
-        "job key \"%s\" belongs to job %d, which has %s; choose another key"
+        "job key \"%s\" belongs to job %d, which has %s; if this is other work, choose another key"
             .formatted(key, job, String.join(", and ", differences)));
     this.job = job;
     this.hasSameContext = !differences.contains(OTHER_CONTEXT);

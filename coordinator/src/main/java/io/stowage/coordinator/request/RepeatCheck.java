@@ -5,9 +5,13 @@ import io.stowage.catalog.job.SubmissionFingerprint;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.ObjectNames;
+import io.stowage.sql.statement.SqlStatement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
  * Decides whether what is sent under a used key repeats that key's job. A key of an earlier release
@@ -57,6 +61,30 @@ public record RepeatCheck(String key, KeyHolder holder) {
 
   public KeyMismatchException mismatch(String difference) {
     return new KeyMismatchException(key, holder.job().id(), List.of(difference));
+  }
+
+  /**
+   * Throws if a name of this write meant one table to the first sending and means another now, and
+   * both exist. Success would say that the other has been written.
+   */
+  public void requireSameTargets(SqlStatement write, Predicate<String> isPublished) {
+    Set<String> first = new TreeSet<>(holder.replies().searchedTargets());
+    holder.job().target().ifPresent(first::add);
+    for (String now : write.changes()) {
+      for (String then : first) {
+        if (!first.contains(now)
+            && ObjectNames.localName(then).equals(ObjectNames.localName(now))
+            && isPublished.test(now)
+            && isPublished.test(then)) {
+          throw committed("names \"%s\", where that job wrote \"%s\"".formatted(now, then));
+        }
+      }
+    }
+  }
+
+  /** For a sending that may or may not be the committed job's work. */
+  public StowageException committed(String difference) {
+    return new AlreadyCommittedException(holder.job().id(), difference);
   }
 
   public StowageException inDoubt() {

@@ -13,7 +13,7 @@ public final class RowsNotKeptException extends StowageException {
   RowsNotKeptException(long job) {
     super(
         SqlState.FEATURE_NOT_SUPPORTED,
-        "job %d has run this query under the same key, and its rows were not kept, since there is room only for small results; send it under a new key"
+        "job %d has run this query under the same key, and its rows were not kept, since they were too many, or a table has been erased or closed to you; send it under a new key"
             .formatted(job));
   }
 }

@@ -3,6 +3,7 @@ package io.stowage.coordinator.request;
 import io.stowage.catalog.job.JobFailure;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.KeyHolder;
+import io.stowage.catalog.job.SourceObject;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.SchemaCommand;
@@ -53,4 +54,7 @@ public interface SessionWorkspaces {
 
   /** Whether a table of this name has been published. */
   boolean isPublished(String table);
+
+  /** What a statement would read now, as its session sees that. */
+  List<SourceObject> sourcesOf(StatementRequest request);
 }

@@ -94,7 +94,7 @@ public final class ClientSession implements AutoCloseable {
 
   /** As SET does, for the settings that a client sends when it connects. */
   public void set(String name, String value) {
-    batch.noteSetting(name);
+
     settings.setAtLogin(name, value);
   }
 
@@ -209,6 +209,10 @@ public final class ClientSession implements AutoCloseable {
    */
   public void beginStep(
       SqlStatement statement, BooleanSupplier isLast, Supplier<List<SqlStatement>> upcoming) {
+    expect(statement);
+    if (ImplicitTransactionRule.mayWrite(statement)) {
+      batch.noteStep(statement);
+    }
     if (!transaction.isOpen()
         && (ImplicitTransactionRule.mayWrite(statement)
             || (settings.hasKey() && ImplicitTransactionRule.isQuery(statement)))
@@ -248,6 +252,12 @@ public final class ClientSession implements AutoCloseable {
     } catch (StowageException e) {
       throw settle(e);
     } finally {
+      endPart();
+    }
+  }
+
+  private void endPart() {
+    if (!transaction.isOpen()) {
       batch.endPart();
     }
   }
@@ -255,11 +265,7 @@ public final class ClientSession implements AutoCloseable {
   /** Runs the statements of one message, as one transaction where that is needed and safe. */
   public <E extends Exception> void runMessage(
       List<SqlStatement> statements, MessageResponder<E> responder) throws E {
-    batch.endPart();
-    batch.noteMessage(statements.getFirst());
-    if (ImplicitTransactionRule.firstKeyOf(statements).isEmpty()) {
-      expect(statements.getFirst());
-    }
+    endPart();
     new MessageRunner<>(this, transaction, settings, responder).run(statements);
   }
 
@@ -387,25 +393,31 @@ public final class ClientSession implements AutoCloseable {
     switch (statement) {
       case SqlStatement.SetSetting set -> set(set);
       case SqlStatement.ResetSetting reset -> {
-        if (reset.name().stream().allMatch(SettingDefinition.JOB_KEY.name()::equalsIgnoreCase)) {
-          batch.end();
-        }
         if (reset.name().isEmpty() && transaction.isOpen()) {
           // A key names the whole transaction, though no job may have taken it yet.
           transaction.takeKeyUnlessStarted();
         }
+        if (KeyedBatch.isEndedBy(reset)) {
+          batch.end();
+        }
         settings.reset(reset.name(), reset.local());
       }
       case SqlStatement.Begin begin -> {
-        batch.end();
+        boolean isNew = !transaction.isOpen() || transaction.isImplicit();
+        endPart();
         transaction.begin(begin.modes());
+        if (isNew) {
+          batch.noteBegin(transaction.upcomingKey(), transaction.needsKey());
+        }
       }
       case SqlStatement.Commit _ -> {
         if (transaction.hasFailed()) {
           transaction.commitAfterFailure();
+          batch.noteRollback(true);
           return new StatementReply.Done(CommandTag.of(new SqlStatement.Rollback(""), 0));
         }
         transaction.commit();
+        batch.noteCommit();
       }
       case SqlStatement.Savepoint savepoint -> {
         if (savepoint.action() == SqlStatement.Savepoint.Action.SET) {
@@ -413,7 +425,11 @@ public final class ClientSession implements AutoCloseable {
         }
         transaction.apply(savepoint);
       }
-      case SqlStatement.Rollback _ -> transaction.rollBack();
+      case SqlStatement.Rollback _ -> {
+        boolean hasFailed = transaction.hasHadError();
+        transaction.rollBack();
+        batch.noteRollback(hasFailed);
+      }
       case SqlStatement.OnConnection(String _, ConnectionCommand.DiscardAll _) -> {
         batch.end();
         settings.reset(Optional.empty(), false);
@@ -426,8 +442,7 @@ public final class ClientSession implements AutoCloseable {
         }
         names.dropTemporaryTables();
       }
-      case SqlStatement.OnConnection(String _, ConnectionCommand.Deallocate _) ->
-          batch.endRowByRow();
+
       case SqlStatement.OnConnection(String _, ConnectionCommand.Fetch _) ->
           executor.requireUser(user);
       case SqlStatement.OnConnection(String _, ConnectionCommand.OnlyChecked command) ->
@@ -460,10 +475,7 @@ public final class ClientSession implements AutoCloseable {
           SqlStatement.ChangeSecondLayout _,
           SqlStatement.SplitPartition _ -> {
         if (isJob(statement)) {
-          transaction
-              .upcomingKey()
-              .filter(_ -> !transaction.isOpen() || transaction.isImplicit())
-              .ifPresentOrElse(key -> batch.noteJob(statement, key), batch::end);
+          batch.noteJob(statement, transaction.upcomingKey());
         }
         transaction.prepareFor(statement);
         return transaction.run(requestFor(statement, parameters, origin));
@@ -646,6 +658,8 @@ public final class ClientSession implements AutoCloseable {
   private StowageException failTransaction(StowageException error) {
     StowageException told = error.equals(latestSettled) ? error : transaction.fail(error);
     latestSettled = told;
+    batch.noteError(told);
+    endPart();
     return told;
   }
 
@@ -697,9 +711,8 @@ public final class ClientSession implements AutoCloseable {
 
   private void set(SqlStatement.SetSetting setting) {
     if (setting.name().equalsIgnoreCase(SettingDefinition.JOB_KEY.name())) {
-      batch.end();
+      batch.noteKey(setting.value(), transaction.isOpen());
     }
-    batch.noteSetting(setting.name());
     transaction.set(setting);
   }
 }

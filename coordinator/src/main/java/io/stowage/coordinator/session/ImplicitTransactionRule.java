@@ -27,8 +27,9 @@ final class ImplicitTransactionRule {
   }
 
   /**
-   * Under a key, a query before the write needs one too. It would take the key for itself, or, if
-   * the key is set after it, could fail in a repeat without the key being asked.
+   * Under a key, a query before the write or before another query needs one too. It would take the
+   * key for itself, or, if the key is set after it, could fail in a repeat without the key being
+   * asked.
    */
   static boolean appliesTo(List<SqlStatement> transaction, boolean hasKey) {
     boolean isKeyed = hasKey || firstKeyOf(transaction).isPresent();
@@ -47,7 +48,14 @@ final class ImplicitTransactionRule {
       hasBegun |= statement instanceof SqlStatement.Begin;
       hasKeyedQuery |= isKeyed && !hasWritten && isQuery(statement);
     }
-    return hasKeyedQuery && (hasWritten || hasBegun);
+    return hasKeyedQuery
+        && (hasWritten
+            || hasBegun
+            || transaction.stream()
+                    .filter(ImplicitTransactionRule::isQuery)
+                    .filter(ClientSession::isJob)
+                    .count()
+                > 1);
   }
 
   /** A cursor without HOLD may be declared wherever other statements share its message. */

@@ -4,11 +4,14 @@ import com.google.common.collect.Comparators;
 import io.stowage.catalog.job.JobFailure;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.KeyHolder;
+import io.stowage.catalog.job.SourceObject;
+import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.coordinator.request.JobSettings;
 import io.stowage.coordinator.request.JobSubmissionCodec;
 import io.stowage.coordinator.request.RepeatCheck;
 import io.stowage.coordinator.request.SessionWorkspaces;
 import io.stowage.coordinator.request.StatementExecutor;
+import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -16,6 +19,7 @@ import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.SessionScope;
 import io.stowage.sql.statement.SqlStatement;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -37,6 +41,9 @@ final class KeyOutcomes {
   private static final String COMMIT = SessionWorkspaces.COMMIT.text();
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
+  /** The pauses after so many add up to about a minute. */
+  private static final int MOST_REFUSALS = 21;
 
   private final UserIdentity user;
   private final StatementExecutor executor;
@@ -68,6 +75,45 @@ final class KeyOutcomes {
 
   boolean isPublished(String table) {
     return executor.workspaces().isPublished(table);
+  }
+
+  List<SourceObject> sourcesOf(StatementRequest request) {
+    return executor.workspaces().sourcesOf(request);
+  }
+
+  /**
+   * A digest of the versions of the published objects whose rows a write reads, or "" if there are
+   * none.
+   */
+  String publishedSourcesOf(StatementRequest write) {
+    if (write.statement() instanceof SqlStatement.CreateView
+        || write.statement() instanceof SqlStatement.CreateTable) {
+      return "";
+    }
+    List<String> versions =
+        sourcesOf(write).stream()
+            .filter(source -> !source.isTemporary())
+            .map(source -> source.id() + "@" + source.version())
+            .toList();
+    return versions.isEmpty() ? "" : JobSubmissionCodec.digestOf(versions.toString());
+  }
+
+  /**
+   * Runs a job of a repeat, whose client cannot be told to try again later. It waits a while for
+   * room in the queue.
+   */
+  StatementReply onceAdmitted(Supplier<StatementReply> job) {
+    for (int refusals = 0; ; refusals++) {
+      try {
+        return job.get();
+      } catch (StowageException e) {
+        if (e.state() != SqlState.INSUFFICIENT_RESOURCES || refusals == MOST_REFUSALS) {
+          throw e;
+        }
+      }
+      Duration pause = POLL_INTERVAL.multipliedBy(refusals + 1L);
+      cancellable.run(cancellation -> cancellation.sleep(pause));
+    }
   }
 
   /**

@@ -1,66 +1,40 @@
 package io.stowage.coordinator.session;
 
-import com.google.common.collect.Range;
 import io.stowage.catalog.job.JobSubmission;
+import io.stowage.catalog.job.KeyHolder;
 import io.stowage.coordinator.request.JobSubmissionCodec;
+import io.stowage.coordinator.request.KeyMismatchException;
 import io.stowage.coordinator.request.RepeatCheck;
-import io.stowage.sql.lexer.SqlToken;
-import io.stowage.sql.lexer.TokenCursor;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.sql.statement.ConnectionCommand;
 import io.stowage.sql.statement.SqlStatement;
-import java.util.List;
+import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.IntPredicate;
 
 /**
- * Carries a key over the parts into which a driver cuts one batch under autocommit. Each part is a
- * transaction of its own, so each gets a key of its own, and a batch that is sent again goes on
- * where it was interrupted.
+ * Carries a key from one transaction to the next: over the parts into which a client cuts one
+ * batch, and to the retry of a transaction that was rolled back. Each part gets a key of its own,
+ * so a batch that is sent again goes on where it was interrupted.
  *
  * <pre>
  * SET job_key = 'k'
- * Bind, Execute, ... (255 times), Sync      "k"
- * Bind, Execute, ... (45 times), Sync       "k (batch part 2)"
- * SELECT ...                                no key, and the batch is over
+ * INSERT INTO t ...      "k"
+ * INSERT INTO t ...      "k (batch part 2)"
+ * DELETE FROM u          "k (batch part 3)" if the batch is declared, and otherwise no key
  * </pre>
  *
- * <p>The protocol does not say where a batch ends, so it goes on only where a driver is known to
- * cut one:
- *
- * <ul>
- *   <li>After a part of just the length at which its own driver cuts: pgJDBC, psycopg2 or psqlODBC.
- *       Either all statements of such a batch have parameters, or none.
- *   <li>After an INSERT of just 100 rows, with one that starts alike, which is how psycopg2's
- *       execute_values sends pages.
- *   <li>On a connection of psqlODBC, which sends each row by itself, with the same prepared write
- *       until that is deallocated.
- * </ul>
+ * <p>The protocol does not say where a batch ends. Under {@code job_key_scope = batch} it ends with
+ * the next SET or RESET of the key. Otherwise a write like those before it may be a part, or may be
+ * another program's on a pooled connection. While its part has no job, both want it to run, and it
+ * is recorded as that part. Once the part has one, the first wants it skipped and the second does
+ * not, so it is refused.
  */
 final class KeyedBatch {
-  /** pgJDBC cuts at 255 statements, of which a few may be settings. */
-  private static final Range<Integer> JDBC_PART_STATEMENTS = Range.closed(250, 256);
+  private static final int MOST_SHAPES = 1000;
 
-  /** The default of psycopg2 and psqlODBC, in rows or in statements. */
-  private static final int PAGE_ROWS = 100;
-
-  /** psqlODBC asks this when it connects, and no other driver does. */
-  private static final String ODBC_GREETING =
-      "select oid, typbasetype from pg_type where typname = 'lo'";
-
-  /**
-   * What is kept of a write to recognize the next.
-   *
-   * @param text a digest of its text, if it has parameters
-   * @param pageStart a digest of its words before VALUES, if it inserts a whole page of rows
-   */
-  private record Shape(Optional<String> text, Optional<String> pageStart) {
-    static Shape of(SqlStatement write) {
-      return new Shape(textOf(write), insertStart(write, rows -> rows == PAGE_ROWS));
-    }
-  }
-
-  /** The statements before one Sync, or those of one message. */
-  private record Part(String batch, int number, int statements, Shape last) {
+  private record Part(String batch, int number) {
     String key() {
       return number == 1 ? batch : partOf(batch, "batch part " + number);
     }
@@ -68,10 +42,33 @@ final class KeyedBatch {
 
   private final SessionSettings settings;
   private final KeyOutcomes outcomes;
-  private Optional<Part> previous = Optional.empty();
+
+  /** The part that is being sent, and whether its key was set here and not by the client. */
   private Optional<Part> current = Optional.empty();
-  private boolean sendsRowByRow;
-  private boolean mayBeJdbc;
+
+  private boolean isLent;
+
+  /** Whether it has had an error that is not the outcome of its key. */
+  private boolean isUnspent;
+
+  /** Whether it is within BEGIN and COMMIT, and whether it had its key at that BEGIN. */
+  private boolean isBlock;
+
+  private boolean precedesBlock;
+
+  /**
+   * Its writes without parameters in the extended protocol, as in a JDBC batch of any statements.
+   */
+  private int listedWrites;
+
+  /** The part that may follow. If it is a retry, any write or BEGIN is that part. */
+  private Optional<Part> next = Optional.empty();
+
+  private boolean isRetry;
+  private boolean followsList;
+
+  /** Digests of the kinds and tables of the batch's writes. */
+  private final Set<String> shapes = new HashSet<>();
 
   KeyedBatch(SessionSettings settings, KeyOutcomes outcomes) {
     this.settings = settings;
@@ -87,6 +84,17 @@ final class KeyedBatch {
         + suffix;
   }
 
+  /** Whether a statement sets or resets the key. */
+  static boolean isEndedBy(SqlStatement statement) {
+    String key = SettingDefinition.JOB_KEY.name();
+    return switch (statement) {
+      case SqlStatement.SetSetting set -> set.name().equalsIgnoreCase(key);
+      case SqlStatement.ResetSetting reset -> reset.name().stream().allMatch(key::equalsIgnoreCase);
+      case SqlStatement.OnConnection(String _, ConnectionCommand.DiscardAll _) -> true;
+      default -> false;
+    };
+  }
+
   /**
    * For a write outside a transaction, before it can fail. Sets its key if it continues the batch.
    */
@@ -95,116 +103,193 @@ final class KeyedBatch {
       return;
     }
     if (settings.hasKey()) {
-      current = settings.key().map(key -> new Part(key, 1, 0, Shape.of(write)));
-    } else if (previous.filter(part -> continues(part, write)).isPresent()) {
-      Part before = previous.get();
-      if (before.number() == 1) {
-        requireKeyedParts(before.batch());
-      }
-      var next = new Part(before.batch(), before.number() + 1, 0, Shape.of(write));
-      settings.set(SettingDefinition.JOB_KEY.name(), next.key(), false);
-      current = Optional.of(next);
+      start(settings.key().orElseThrow());
+      noteShape(write);
+    } else if (next.isPresent() && (isRetry || isDeclared())) {
+      lend(next.get());
+    } else if (next.isPresent() && mayContinue(write)) {
+      requireNoJob(next.get());
+      lend(next.get());
     }
   }
 
-  private boolean continues(Part part, SqlStatement write) {
-    Shape last = part.last();
-    Optional<String> text = textOf(write);
-    // psycopg2 puts the values into the text.
-    boolean isPage = part.statements() == PAGE_ROWS && (sendsRowByRow || last.text().isEmpty());
-    if (isPage || (mayBeJdbc && JDBC_PART_STATEMENTS.contains(part.statements()))) {
-      return last.text().isPresent() == text.isPresent();
+  /** For a BEGIN, with the key that its transaction has or is going to take. */
+  void noteBegin(Optional<String> key, boolean mayTakeKey) {
+    if (key.isPresent()) {
+      start(key.get());
+    } else if (mayTakeKey && next.isPresent() && (isRetry || isDeclared())) {
+      lend(next.get());
     }
-    return last.text().isPresent()
-        ? sendsRowByRow && last.text().equals(text)
-        : last.pageStart().isPresent()
-            && last.pageStart().equals(insertStart(write, rows -> rows <= PAGE_ROWS));
+    isBlock = true;
+    precedesBlock = current.isPresent();
+    noteOtherWork();
   }
 
-  /** pgJDBC always sets DateStyle when it logs in, and a connection pooler passes that on. */
-  void noteSetting(String name) {
-    mayBeJdbc |= name.equalsIgnoreCase("DateStyle");
+  /** For each job, with the key that names it. */
+  void noteJob(SqlStatement statement, Optional<String> key) {
+    if (key.isEmpty()) {
+      noteOtherWork();
+      return;
+    }
+    start(key.get());
+    if (ImplicitTransactionRule.mayWrite(statement)) {
+      noteShape(statement);
+    }
   }
 
-  /** For the first statement of each message, which may show what the client's driver is. */
-  void noteMessage(SqlStatement first) {
-    sendsRowByRow |= first.text().startsWith(ODBC_GREETING);
+  /** For each write of the extended protocol. */
+  void noteStep(SqlStatement write) {
+    listedWrites += hasParameters(write) ? 0 : 1;
   }
 
-  /** For each job outside BEGIN and COMMIT, with the key that names it. */
-  void noteJob(SqlStatement statement, String key) {
-    Optional<Part> part = current.filter(own -> own.key().equals(key));
-    current =
-        Optional.of(
-            new Part(
-                part.map(Part::batch).orElse(key),
-                part.map(Part::number).orElse(1),
-                part.map(Part::statements).orElse(0) + 1,
-                Shape.of(statement)));
+  /**
+   * A part keeps its number until it has an outcome. Otherwise a retry would be stored under a
+   * later number, and a repeat that needs no retry would store it again under this one.
+   */
+  void noteError(StowageException told) {
+    boolean isCertain = isDeclared() || isRetry;
+    isUnspent |=
+        told.state() == SqlState.INSUFFICIENT_RESOURCES
+            ? isCertain || isLent
+            : isCertain
+                && (told.state().leavesOutcomeUnknown() || told instanceof KeyMismatchException);
   }
 
-  /** A part that has only been prepared does not count, and leaves no key of its own behind. */
+  void noteCommit() {
+    isUnspent = false;
+    endPart();
+  }
+
+  /** As in PostgreSQL, a key that was set within the transaction goes with it. */
+  void noteRollback(boolean hasFailed) {
+    boolean mayRetry = precedesBlock && (isUnspent || !hasFailed);
+    isUnspent |= !hasFailed;
+    endPart();
+    isRetry |= mayRetry;
+  }
+
+  /** For the end of a transaction. A part that has not taken its key does not count. */
   void endPart() {
-    current.ifPresent(
-        part -> {
-          if (!settings.key().equals(Optional.of(part.key()))) {
-            previous = Optional.of(part);
-          } else if (part.number() > 1) {
-            var _ = settings.takeKey();
-          }
-        });
+    if (current.isPresent()) {
+      Part part = current.get();
+      if (!settings.key().equals(Optional.of(part.key()))) {
+        next = Optional.of(isUnspent ? part : new Part(part.batch(), part.number() + 1));
+        isRetry = false;
+        followsList = listedWrites > 1 && !isBlock;
+        if (isBlock) {
+          shapes.clear();
+        }
+      } else if (isLent) {
+        var _ = settings.takeKey();
+      }
+    }
     current = Optional.empty();
+    isLent = false;
+    isUnspent = false;
+    isBlock = false;
+    precedesBlock = false;
+    listedWrites = 0;
   }
 
-  /** For DEALLOCATE, by which psqlODBC closes a statement. */
-  void endRowByRow() {
-    previous = previous.filter(part -> part.statements() > 1 || part.last().text().isEmpty());
+  /** For a SET of the key. Within its own transaction that changes nothing. */
+  void noteKey(String key, boolean isInTransaction) {
+    if (!isInTransaction || !current.equals(Optional.of(new Part(key, 1)))) {
+      end();
+    } else {
+      isLent = false;
+    }
   }
 
   void end() {
-    endPart();
-    previous = Optional.empty();
+    if (isLent) {
+      var _ = settings.takeKey();
+    }
+    current = Optional.empty();
+    next = Optional.empty();
+    isLent = false;
+    isRetry = false;
+    precedesBlock = false;
   }
 
-  /** Earlier releases ran all parts but the first without a key. */
-  private void requireKeyedParts(String batch) {
+  private void start(String key) {
+    if (current.filter(part -> part.key().equals(key)).isEmpty()) {
+      current = Optional.of(new Part(key, 1));
+      next = Optional.empty();
+      isLent = false;
+      isRetry = false;
+      shapes.clear();
+    }
+  }
+
+  private void lend(Part part) {
+    requireKeyedParts(part);
+    settings.set(SettingDefinition.JOB_KEY.name(), part.key(), false);
+    current = Optional.of(part);
+    isLent = true;
+  }
+
+  private void noteOtherWork() {
+    if (!isRetry && !isDeclared()) {
+      next = Optional.empty();
+    }
+  }
+
+  private boolean isDeclared() {
+    return settings.get(SettingDefinition.JOB_KEY_SCOPE).equals("batch");
+  }
+
+  private boolean mayContinue(SqlStatement write) {
+    return shapes.size() == MOST_SHAPES
+        || shapes.contains(shapeOf(write))
+        || (followsList && !hasParameters(write));
+  }
+
+  private void requireKeyedParts(Part part) {
     Optional<RepeatCheck> old =
-        outcomes
-            .holderOf(batch)
-            .map(holder -> new RepeatCheck(batch, holder))
+        Optional.of(part.batch())
+            .filter(_ -> part.number() == 2)
+            .flatMap(outcomes::holderOf)
+            .map(holder -> new RepeatCheck(part.batch(), holder))
             .filter(RepeatCheck::isOld);
     if (old.isPresent()) {
+      // Its release ran all parts but the first without a key.
       throw old.get().inDoubt();
     }
   }
 
-  /** Empty unless the statement is an INSERT of VALUES whose number of rows passes the test. */
-  private static Optional<String> insertStart(SqlStatement statement, IntPredicate rowCount) {
-    if (!(plain(statement) instanceof SqlStatement.Insert
-        || (statement instanceof SqlStatement.ChangeRows change
-            && change.body().tokens().getFirst().is("insert")))) {
-      return Optional.empty();
+  private void requireNoJob(Part part) {
+    Optional<KeyHolder> holder = outcomes.holderOf(part.key());
+    if (holder.isPresent()) {
+      throw new StowageException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "this write has not run, since it may or may not repeat job %d, which followed an earlier sending of the key \"%s\"; if they are one batch, SET job_key_scope = batch and send it again, and otherwise RESET job_key before this write"
+              .formatted(holder.get().job().id(), part.batch()));
     }
-    TokenCursor tokens = TokenCursor.of(statement.text());
-    List<SqlToken> start = tokens.takeUntil(token -> token.is("values") || token.is("select"));
-    int rows = 0;
-    for (boolean more = tokens.accept("values"); more && rows <= PAGE_ROWS; rows++) {
-      var _ = tokens.takeBalancedUntil(Set.of(",", "on"));
-      more = tokens.accept(",");
+  }
+
+  private void noteShape(SqlStatement write) {
+    if (shapes.size() < MOST_SHAPES) {
+      shapes.add(shapeOf(write));
     }
-    return rows > 0 && rowCount.test(rows)
-        ? Optional.of(
-            JobSubmissionCodec.digestOf(start.stream().map(SqlToken::value).toList().toString()))
-        : Optional.empty();
+  }
+
+  private static String shapeOf(SqlStatement write) {
+    SqlStatement plain = plain(write);
+    String kind =
+        switch (plain) {
+          case SqlStatement.ChangeRows change -> change.syntax().verb().name();
+          case SqlStatement.OnConnection(String _, ConnectionCommand.Execute execute) ->
+              "EXECUTE " + execute.name();
+          default -> plain.getClass().getName();
+        };
+    return JobSubmissionCodec.digestOf(kind + plain.changes());
+  }
+
+  private static boolean hasParameters(SqlStatement write) {
+    return plain(write) instanceof SqlStatement.Planned planned && planned.parameters() > 0;
   }
 
   private static SqlStatement plain(SqlStatement statement) {
     return statement instanceof SqlStatement.WriteToIceberg iceberg ? iceberg.write() : statement;
-  }
-
-  private static Optional<String> textOf(SqlStatement statement) {
-    return plain(statement) instanceof SqlStatement.Planned planned && planned.parameters() > 0
-        ? Optional.of(JobSubmissionCodec.digestOf(statement.text()))
-        : Optional.empty();
   }
 }

@@ -40,13 +40,26 @@ record MessageRunner<E extends Exception>(
           && own.stream().allMatch(MessageRunner::isOnlyAcknowledged)) {
         runUntilPublished(own);
       } else {
-        for (SqlStatement statement : own) {
-          responder.runAndReply(statement);
-        }
+        runOneByOne(own);
       }
       rest = rest.subList(own.size(), rest.size());
     }
     session.endMessage();
+  }
+
+  /** A key that {@code set_config} sets cannot be seen ahead, and names the rest all the same. */
+  private void runOneByOne(List<SqlStatement> statements) throws E {
+    Optional<String> known = settings.key();
+    for (int next = 0; next < statements.size(); next++) {
+      if (!transaction.isOpen()
+          && settings.hasKey()
+          && !settings.key().equals(known)
+          && ImplicitTransactionRule.appliesTo(statements.subList(next, statements.size()), true)) {
+        transaction.beginImplicitly();
+      }
+      known = settings.key();
+      responder.runAndReply(statements.get(next));
+    }
   }
 
   private void runUntilPublished(List<SqlStatement> statements) throws E {
@@ -85,6 +98,14 @@ record MessageRunner<E extends Exception>(
 
   private void begin(List<SqlStatement> statements) {
     session.beginMessage();
+    statements.stream()
+        .takeWhile(
+            statement ->
+                !(statement instanceof SqlStatement.Begin || KeyedBatch.isEndedBy(statement)))
+        .filter(ImplicitTransactionRule::mayWrite)
+        .findFirst()
+        .filter(_ -> ImplicitTransactionRule.firstKeyOf(statements).isEmpty())
+        .ifPresent(session::expect);
     if (ImplicitTransactionRule.appliesTo(statements, settings.hasKey())) {
       transaction.beginImplicitly();
     }

@@ -1,5 +1,7 @@
 package io.stowage.coordinator.session;
 
+import io.stowage.coordinator.reply.CommandTag;
+import io.stowage.coordinator.reply.ResultRowStream;
 import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.coordinator.statement.MissedWritePlaceholder;
@@ -12,17 +14,46 @@ import io.stowage.sql.statement.SqlStatement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
- * Runs a replayed transaction's writes to temporary tables, on the tables as they are now. One that
- * can no longer run, because the first sending dropped its source, leaves a {@link
- * MissedWritePlaceholder}.
+ * Runs a replayed transaction's writes to temporary tables. One that can no longer run, or would
+ * not give the rows that it gave the first sending, leaves a {@link MissedWritePlaceholder}.
  */
-record ReplayedTemporaryWrites(TransactionWorkspace workspace) {
-  /** Empty if the write could not run. */
-  Optional<StatementReply> write(StatementRequest request) {
+record ReplayedTemporaryWrites(TransactionWorkspace workspace, KeyOutcomes outcomes) {
+  /**
+   * Empty if it has left a placeholder. The first sending noted its {@code sources} before it read
+   * them, and these are compared afterwards, so no change between the two reads is missed.
+   */
+  Optional<StatementReply> write(StatementRequest request, String sources, OptionalLong firstRows) {
+    Optional<StatementReply> reply = write(request);
+    if (reply.isPresent() && !isAsFirst(request, reply.get(), sources, firstRows)) {
+      if (reply.get() instanceof StatementReply.Rows(ResultRowStream plan)) {
+        plan.close();
+      }
+      leavePlaceholder(request);
+      return Optional.empty();
+    }
+    return reply;
+  }
+
+  private boolean isAsFirst(
+      StatementRequest request, StatementReply reply, String sources, OptionalLong firstRows) {
+    boolean onlyAdds =
+        request.statement() instanceof SqlStatement.CreateTableAs
+            || request.statement() instanceof SqlStatement.Insert;
+    if (onlyAdds && firstRows.isPresent() && reply instanceof StatementReply.Done(CommandTag tag)) {
+      long rows = tag.rows().orElse(0);
+      if (rows == 0 || rows != firstRows.getAsLong()) {
+        return rows == firstRows.getAsLong();
+      }
+    }
+    return outcomes.publishedSourcesOf(request).equals(sources);
+  }
+
+  private Optional<StatementReply> write(StatementRequest request) {
     try {
-      return Optional.of(workspace.write(request));
+      return Optional.of(outcomes.onceAdmitted(() -> workspace.write(request)));
     } catch (StowageException e) {
       if (e.state().leavesOutcomeUnknown()) {
         throw e;

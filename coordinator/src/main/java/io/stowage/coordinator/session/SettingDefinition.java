@@ -47,6 +47,7 @@ record SettingDefinition(
   // tables. It gains no speed, so turn it on only there. See journal/patched-outputs.md.
   static final SettingDefinition INCREMENTAL = oneOf("incremental", "on", "off", "always");
   static final SettingDefinition JOB_KEY = free("job_key", "");
+  static final SettingDefinition JOB_KEY_SCOPE = oneOf("job_key_scope", "transaction", "batch");
   static final SettingDefinition PRIORITY = oneOf("priority", "normal", "low", "high");
   static final SettingDefinition DEADLINE =
       new SettingDefinition(
@@ -98,6 +99,7 @@ record SettingDefinition(
           TRANSFORMATIONS,
           INCREMENTAL,
           JOB_KEY,
+          JOB_KEY_SCOPE,
           PRIORITY,
           DEADLINE,
           ENGINE,

@@ -92,6 +92,11 @@ final class TransactionBlock {
     return state == State.FAILED;
   }
 
+  /** Whether an error would be the outcome of its key if it were rolled back now. */
+  boolean hasHadError() {
+    return hasFailed() || writes.hasRecoverableError();
+  }
+
   boolean hasKey() {
     return upcomingKey().isPresent();
   }
@@ -265,6 +270,9 @@ final class TransactionBlock {
   /** Runs a statement, and keeps what it writes private if it can. */
   StatementReply run(StatementRequest request) {
     hasRun |= state == State.OPEN;
+    if (hasKey() && !ClientSession.isJob(request.statement())) {
+      writes.noteQueryOfCatalogs();
+    }
     if (userChanges.take(
         request, dropped -> mayDropLater(request, dropped), this::runForOtherUsers)) {
       return writes

@@ -21,18 +21,21 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * A sending whose key has been committed. It publishes nothing: each statement gets the reply that
- * the first sending got, and COMMIT checks that they were the same statements. A query whose rows
- * were not kept reads the tables as they are now.
+ * the first sending got, and COMMIT checks that they were the same statements. A query without a
+ * recorded reply gets the error which says that the work has been committed.
  */
 final class TransactionReplay implements TransactionSending {
   private final RepeatCheck check;
   private final KeyHolder first;
   private final TransactionWorkspace workspace;
-  private final Predicate<String> isPublished;
+  private final KeyOutcomes outcomes;
+  private final QueryOccurrences queries = new QueryOccurrences();
   private final ReplayedTemporaryWrites temporaryWrites;
   private final List<KeptResult> unread;
 
@@ -42,9 +45,10 @@ final class TransactionReplay implements TransactionSending {
   /** Whether an error of its own may have made its client leave statements out. */
   private boolean hasOwnError;
 
+  private boolean hasReadAnew;
   private boolean writesOtherTable;
 
-  private record DiscardingSink(CommandTag tag) implements CopyInSink {
+  private record DiscardingSink(Supplier<CommandTag> outcome) implements CopyInSink {
     @Override
     public void write(ByteBuffer bytes) {
       bytes.position(bytes.limit());
@@ -52,20 +56,19 @@ final class TransactionReplay implements TransactionSending {
 
     @Override
     public CommandTag finish() {
-      return tag;
+      return outcome.get();
     }
 
     @Override
     public void close() {}
   }
 
-  TransactionReplay(
-      RepeatCheck check, TransactionWorkspace workspace, Predicate<String> isPublished) {
+  TransactionReplay(RepeatCheck check, TransactionWorkspace workspace, KeyOutcomes outcomes) {
     this.check = check;
     this.first = check.holder();
     this.workspace = workspace;
-    this.isPublished = isPublished;
-    this.temporaryWrites = new ReplayedTemporaryWrites(workspace);
+    this.outcomes = outcomes;
+    this.temporaryWrites = new ReplayedTemporaryWrites(workspace, outcomes);
     this.unread = new ArrayList<>(first.replies().results());
   }
 
@@ -75,21 +78,35 @@ final class TransactionReplay implements TransactionSending {
 
   @Override
   public StatementReply query(StatementRequest request) {
+    String query = queries.next(request);
+    Optional<StowageException> error = firstError(kept -> kept.queries().contains(query));
+    if (error.isPresent()) {
+      throw error.get();
+    }
     String digest = KeptRowStream.digestOf(request);
     int next = Iterables.indexOf(unread, result -> result.request().equals(digest));
-    return next < 0
-        ? workspace.read(request)
-        : KeptRowStream.replyTo(request.statement(), unread.remove(next));
+    if (next < 0) {
+      throw check.committed("has a query whose rows were not kept");
+    }
+    return KeptRowStream.replyTo(request.statement(), unread.remove(next));
   }
 
   @Override
   public StatementReply write(StatementRequest request, int number) {
-    for (KeptReplies.RecoveredError error : first.replies().errors()) {
-      if (error.writes().contains(number)) {
-        throw error.failure().toException();
+    Optional<StowageException> error = firstError(kept -> kept.writes().contains(number));
+    if (error.isPresent()) {
+      if (!first.replies().failedInputs().contains(number)) {
+        throw error.get();
       }
+      return new StatementReply.CopyIn(
+          0,
+          new DiscardingSink(
+              () -> {
+                throw error.get();
+              }));
     }
     SqlStatement statement = request.statement();
+    check.requireSameTargets(statement, outcomes::isPublished);
     long rows = RepeatedReply.rowCountOf(first, number);
     CommandTag tag = CommandTag.of(statement, rows);
     return writeTemporaryTables(request, number)
@@ -97,8 +114,16 @@ final class TransactionReplay implements TransactionSending {
         .orElseGet(
             () ->
                 request.input().isPresent()
-                    ? new StatementReply.CopyIn(0, new DiscardingSink(tag))
+                    ? new StatementReply.CopyIn(0, new DiscardingSink(() -> tag))
                     : RepeatedReply.of(statement, first.job().id(), rows));
+  }
+
+  private Optional<StowageException> firstError(
+      Predicate<KeptReplies.RecoveredError> isOfStatement) {
+    return first.replies().errors().stream()
+        .filter(isOfStatement)
+        .findFirst()
+        .map(error -> error.failure().toException());
   }
 
   /** Another session lacks the temporary tables of the first sending, and so writes its own. */
@@ -112,16 +137,25 @@ final class TransactionReplay implements TransactionSending {
       return Optional.empty();
     }
     if (!isTemporary) {
-      writesOtherTable |= wasTemporary && statement.changes().stream().anyMatch(isPublished);
+      writesOtherTable |=
+          wasTemporary && statement.changes().stream().anyMatch(outcomes::isPublished);
       return temporaryWrites.dropAmong(request);
     }
-    return wasTemporary ? temporaryWrites.write(request) : Optional.empty();
+    return wasTemporary
+        ? temporaryWrites.write(
+            request,
+            first.replies().temporarySources().getOrDefault(number, ""),
+            check.isOld()
+                ? OptionalLong.empty()
+                : OptionalLong.of(RepeatedReply.rowCountOf(first, number)))
+        : Optional.empty();
   }
 
   /** Whether the first sending had this error too, and recovered from it. */
   boolean hadError(StowageException error) {
-    JobFailure kept = TransactionRun.keptFormOf(error);
-    return first.replies().errors().stream().anyMatch(own -> own.failure().equals(kept));
+    List<JobFailure> forms =
+        List.of(TransactionRun.keptFormOf(error), TransactionRun.generalFormOf(error));
+    return first.replies().errors().stream().anyMatch(own -> forms.contains(own.failure()));
   }
 
   /** What the client is told of an error. One that the first sending did not have is no outcome. */
@@ -139,13 +173,36 @@ final class TransactionReplay implements TransactionSending {
     return lastError.filter(_ -> !hasOwnError);
   }
 
+  /** Notes that its client has had an answer from the catalogs as they are now. */
+  void noteReadAnew() {
+    hasReadAnew = true;
+  }
+
+  /**
+   * Whether the same program may have sent other writes this time. An error in describing a
+   * statement belongs to no write or query, and so may have stayed away.
+   */
+  private boolean mayHaveTakenAnotherCourse() {
+    return hasReadAnew
+        || first.replies().errors().stream()
+            .anyMatch(error -> error.writes().isEmpty() && error.queries().isEmpty());
+  }
+
   @Override
   public void commit(JobSettings settings, SubmissionFingerprint fingerprint) {
     try {
       check.require(fingerprint);
     } catch (KeyMismatchException e) {
       // The rest of a message is skipped after an error, so a true repeat may lack some writes.
-      throw lastError.filter(_ -> hasOwnError).orElse(e);
+      throw lastError
+          .filter(_ -> hasOwnError)
+          .orElse(
+              mayHaveTakenAnotherCourse()
+                      && !(fingerprint.statement().equals(first.sent().statement())
+                          && fingerprint.data().equals(first.sent().data()))
+                  ? check.committed(
+                      "has other writes, perhaps because it has looked at what that job did")
+                  : e);
     }
     if (writesOtherTable) {
       throw check.mismatch(KeyMismatchException.OTHER_CONTEXT);

@@ -3,6 +3,7 @@ package io.stowage.coordinator.session;
 import io.stowage.catalog.job.JobFailure;
 import io.stowage.catalog.job.KeptReplies;
 import io.stowage.catalog.job.KeptResult;
+import io.stowage.catalog.job.SourceObject;
 import io.stowage.catalog.job.SubmissionFingerprint;
 import io.stowage.coordinator.reply.ResultRowStream;
 import io.stowage.coordinator.reply.StatementReply;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** A sending that does its work, and notes what its client is told for a repeat to be told too. */
@@ -27,9 +29,18 @@ final class TransactionRun implements TransactionSending {
   private static final int ERROR_CHARS = 200;
 
   private final TransactionWorkspace workspace;
+  private final KeyOutcomes outcomes;
   private final List<Long> rowCounts = new ArrayList<>();
   private final Set<Integer> temporaryWrites = new TreeSet<>();
-  private final Map<JobFailure, Set<Integer>> errors = new LinkedHashMap<>();
+  private final Map<Integer, String> temporarySources = new TreeMap<>();
+  private final Set<String> targets = new TreeSet<>();
+  private boolean hasSearched;
+
+  /** The writes that have asked for their rows, and have had no tag. */
+  private final Set<Integer> failedInputs = new TreeSet<>();
+
+  private final QueryOccurrences queries = new QueryOccurrences();
+  private final Map<JobFailure, KeptReplies.RecoveredError> errors = new LinkedHashMap<>();
   private final List<KeptResult> results = new ArrayList<>();
   private long room = KeptResult.MOST_BYTES_PER_KEY;
 
@@ -39,10 +50,14 @@ final class TransactionRun implements TransactionSending {
   /** The write that has begun, and has had neither its tag nor its error. */
   private OptionalInt openWrite = OptionalInt.empty();
 
+  /** Likewise for a query. */
+  private Optional<String> openQuery = Optional.empty();
+
   /** The first write's text, while there is no other. */
   private Optional<String> onlyWrite = Optional.empty();
 
-  TransactionRun(TransactionWorkspace workspace) {
+  TransactionRun(TransactionWorkspace workspace, KeyOutcomes outcomes) {
+    this.outcomes = outcomes;
     this.workspace = workspace;
   }
 
@@ -51,23 +66,38 @@ final class TransactionRun implements TransactionSending {
     return JobFailure.of(error).abridgedTo(ERROR_CHARS);
   }
 
+  /** The form in which it is kept once there is no room for more messages. */
+  static JobFailure generalFormOf(StowageException error) {
+    return new JobFailure(
+        error.state(),
+        "this statement failed when its transaction was first sent; the message was not kept");
+  }
+
   @Override
   public StatementReply query(StatementRequest request) {
     openWrite = OptionalInt.empty();
-    StatementReply reply = workspace.read(request);
-    if (request.jobSettings().key().isEmpty()
-        || unkeptQueries.contains(KeptRowStream.digestOf(request))) {
-      return reply;
+    if (request.jobSettings().key().isEmpty()) {
+      return workspace.read(request);
     }
-    return switch (reply) {
-      case StatementReply.Rows(ResultRowStream rows) -> keep(request, rows);
-      case StatementReply.CopyOut(ResultRowStream rows) -> keep(request, rows);
-      case StatementReply.CopyIn _, StatementReply.Done _ -> reply;
-    };
+    openQuery = Optional.of(queries.next(request));
+    List<SourceObject> sources = outcomes.sourcesOf(request);
+    StatementReply reply = workspace.read(request);
+    StatementReply kept =
+        switch (reply) {
+          case StatementReply.Rows(ResultRowStream rows) -> keep(request, rows, sources);
+          case StatementReply.CopyOut(ResultRowStream rows) -> keep(request, rows, sources);
+          case StatementReply.CopyIn _, StatementReply.Done _ -> reply;
+        };
+    openQuery = Optional.empty();
+    return kept;
   }
 
-  private StatementReply keep(StatementRequest query, ResultRowStream rows) {
-    var kept = KeptRowStream.inTransaction(rows.fields());
+  private StatementReply keep(
+      StatementRequest query, ResultRowStream rows, List<SourceObject> sources) {
+    if (unkeptQueries.contains(KeptRowStream.digestOf(query))) {
+      return KeptRowStream.replyTo(query.statement(), rows);
+    }
+    var kept = KeptRowStream.inTransaction(rows.fields(), sources);
     kept.readAhead(rows, room);
     kept.resultOf(query)
         .ifPresentOrElse(
@@ -83,11 +113,22 @@ final class TransactionRun implements TransactionSending {
   public StatementReply write(StatementRequest request, int number) {
     onlyWrite = Optional.of(request.statement().text()).filter(_ -> number == 0);
     rowCounts.add(0L);
+    openWrite = OptionalInt.of(number);
+    boolean isKeyed = request.jobSettings().key().isPresent();
     if (TransactionWorkspace.isTemporary(request.statement())) {
       temporaryWrites.add(number);
+      String sources = isKeyed ? outcomes.publishedSourcesOf(request) : "";
+      if (!sources.isEmpty()) {
+        temporarySources.put(number, sources);
+      }
+    } else if (isKeyed) {
+      hasSearched |= request.jobSettings().resolution().search().path().size() > 1;
+      targets.addAll(request.statement().changes());
     }
-    openWrite = OptionalInt.of(number);
     StatementReply reply = workspace.write(request);
+    if (reply instanceof StatementReply.CopyIn) {
+      failedInputs.add(number);
+    }
     if (reply instanceof StatementReply.Rows) {
       openWrite = OptionalInt.empty();
     }
@@ -95,6 +136,7 @@ final class TransactionRun implements TransactionSending {
         reply,
         tag -> {
           rowCounts.set(number, tag.rows().orElse(0));
+          failedInputs.remove(number);
           openWrite = OptionalInt.empty();
           return tag;
         });
@@ -102,11 +144,15 @@ final class TransactionRun implements TransactionSending {
 
   /** For an error from which the transaction may recover. */
   void noteError(StowageException error) {
-    JobFailure kept = keptFormOf(error);
-    if (errors.size() < MOST_ERRORS || errors.containsKey(kept)) {
-      openWrite.ifPresent(errors.computeIfAbsent(kept, _ -> new TreeSet<>())::add);
-    }
+    JobFailure whole = keptFormOf(error);
+    KeptReplies.RecoveredError kept =
+        errors.computeIfAbsent(
+            errors.size() < MOST_ERRORS || errors.containsKey(whole) ? whole : generalFormOf(error),
+            failure -> new KeptReplies.RecoveredError(failure, new TreeSet<>(), new TreeSet<>()));
+    openWrite.ifPresent(kept.writes()::add);
+    openQuery.ifPresent(kept.queries()::add);
     openWrite = OptionalInt.empty();
+    openQuery = Optional.empty();
   }
 
   /** What an error is recorded under. A transaction with one write counts as that write. */
@@ -123,9 +169,10 @@ final class TransactionRun implements TransactionSending {
     return new KeptReplies(
         rowCounts,
         temporaryWrites,
-        errors.entrySet().stream()
-            .map(error -> new KeptReplies.RecoveredError(error.getKey(), error.getValue()))
-            .toList(),
-        results);
+        List.copyOf(errors.values()),
+        results,
+        failedInputs,
+        temporarySources,
+        hasSearched ? targets : Set.of());
   }
 }

@@ -41,6 +41,7 @@ final class TransactionWrites {
 
   private Optional<TransactionSending> sending = Optional.empty();
   private long startedAtNanos;
+  private boolean hasReadCatalogs;
 
   /** The latest error of a run that a savepoint could undo. It is the outcome after a ROLLBACK. */
   private Optional<StowageException> recoverableError = Optional.empty();
@@ -93,9 +94,13 @@ final class TransactionWrites {
   void abandonReplay() {
     if (isReplay()) {
       key = Optional.empty();
-      sending = Optional.of(new TransactionRun(workspace));
+      sending = Optional.of(new TransactionRun(workspace, outcomes));
       changes().releaseAll();
     }
+  }
+
+  boolean hasRecoverableError() {
+    return recoverableError.isPresent();
   }
 
   boolean isReplay() {
@@ -114,6 +119,11 @@ final class TransactionWrites {
     return key.isPresent()
         && start(write) instanceof TransactionReplay replay
         && !replay.hadError(error);
+  }
+
+  /** Drivers need such queries, so they always run. A repeat may then take another course. */
+  void noteQueryOfCatalogs() {
+    hasReadCatalogs = true;
   }
 
   StatementReply run(StatementRequest sent) {
@@ -138,6 +148,9 @@ final class TransactionWrites {
 
   /** {@code settings} are those of the session. */
   void commit(JobSettings settings) {
+    if (hasReadCatalogs) {
+      replay().ifPresent(TransactionReplay::noteReadAnew);
+    }
     if (!fingerprint.isEmpty() || isReplay()) {
       long transaction = workspace.slot().number();
       try {
@@ -240,9 +253,8 @@ final class TransactionWrites {
     sending =
         Optional.of(
             committed
-                .<TransactionSending>map(
-                    check -> new TransactionReplay(check, workspace, outcomes::isPublished))
-                .orElseGet(() -> new TransactionRun(workspace)));
+                .<TransactionSending>map(check -> new TransactionReplay(check, workspace, outcomes))
+                .orElseGet(() -> new TransactionRun(workspace, outcomes)));
   }
 
   private StatementReply publishAsPart(StatementRequest request) {

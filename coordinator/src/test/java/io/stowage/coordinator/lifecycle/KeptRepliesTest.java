@@ -1,6 +1,7 @@
 package io.stowage.coordinator.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.coordinator.reply.StatementReply;
@@ -9,6 +10,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.sql.bind.ParameterValue;
 import io.stowage.sql.bind.StatementDescription;
 import io.stowage.sql.statement.SqlStatement;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -190,6 +192,97 @@ class KeptRepliesTest extends InMemoryClusterTestBase {
     StatementDescription first = send.get();
     other.run("CREATE OR REPLACE TABLE t (k TEXT)");
     assertThat(send.get()).isEqualTo(first);
+  }
+
+  @Test
+  void aKeyNamesAllTheQueriesOfItsMessage() {
+    String message = KEY + "SELECT count(*) FROM t; SELECT max(k) FROM t";
+    client.message(message);
+    client.run("TRUNCATE t");
+    assertThat(other.message(message)).isEqualTo("1000");
+  }
+
+  @Test
+  void aQueryWhoseRowsWereNotKeptDoesNotReadThePresentTables() {
+    client.run(KEY + "BEGIN; " + LARGE_QUERY + "; DELETE FROM t; COMMIT");
+    assertThat(other.error(KEY + "BEGIN; " + LARGE_QUERY))
+        .startsWith("40003")
+        .contains("has been committed");
+    assertThat(other.run("DELETE FROM t; COMMIT")).isEqualTo("COMMIT");
+  }
+
+  @Test
+  void everyRejectedWriteIsRejectedAgain() {
+    for (SessionTestClient sender : List.of(client, other)) {
+      sender.run(KEY + "BEGIN; SAVEPOINT p");
+      for (int row = 0; row < 30; row++) {
+        assertThat(sender.error("INSERT INTO t VALUES ('bad%d')".formatted(row)))
+            .startsWith("22P02");
+        sender.run("ROLLBACK TO p");
+      }
+      assertThat(sender.run("DELETE FROM t; COMMIT")).isEqualTo("COMMIT");
+    }
+  }
+
+  @Test
+  void aCopyThatFailedOnItsRowsAsksForThemAgain() {
+    for (SessionTestClient sender : List.of(client, other)) {
+      sender.run(KEY + "BEGIN; SAVEPOINT p");
+      try (var sink = ((StatementReply.CopyIn) sender.reply("COPY t FROM STDIN")).sink()) {
+        StowageException error =
+            catchThrowableOfType(
+                StowageException.class,
+                () -> {
+                  sink.write(StandardCharsets.UTF_8.encode("x\t1\n"));
+                  var _ = sink.finish();
+                });
+        assertThat(sender.session().settle(error).state().code()).isEqualTo("22P02");
+      }
+      assertThat(sender.error("ROLLBACK TO p; COPY missing FROM STDIN")).startsWith("42P01");
+      assertThat(sender.run("ROLLBACK TO p; DELETE FROM t; COMMIT")).isEqualTo("COMMIT");
+    }
+  }
+
+  @Test
+  void aQueryThatFailedFailsAgainThoughItsTableExistsNow() {
+    for (SessionTestClient sender : List.of(client, other)) {
+      assertThat(sender.error(KEY + "BEGIN; SAVEPOINT p; TABLE u")).startsWith("42P01");
+      assertThat(sender.run("ROLLBACK TO p; CREATE TABLE u AS SELECT 1; TABLE u")).isEqualTo("1");
+      assertThat(sender.run("COMMIT")).isEqualTo("COMMIT");
+    }
+  }
+
+  @Test
+  void aRepeatThatHasLookedAtTheCatalogsIsNotTakenForOtherWork() {
+    String look = KEY + "BEGIN; SELECT count(*) FROM pg_class WHERE relname = 'u'; ";
+    client.run(look + "CREATE TABLE u (k int); INSERT INTO u VALUES (1); COMMIT");
+    assertThat(other.error(look + "INSERT INTO u VALUES (1); COMMIT"))
+        .startsWith("40003")
+        .contains("has been committed");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "t | REVOKE SELECT ON t FROM eve",
+        "t | REVOKE SELECT ON t FROM eve; ALTER TABLE t RENAME TO u",
+        "t | REVOKE SELECT ON t FROM eve; DROP TABLE t CASCADE",
+        "w | REVOKE SELECT ON w FROM eve",
+        "t | DELETE FROM t; ALTER TABLE t COMPACT",
+        "w | DELETE FROM t WHERE k > 9; ALTER TABLE t COMPACT"
+      })
+  void keptRowsAreWithheldOnceTheyAreRevokedOrErased(String relation, String change) {
+    cluster.first().connect("bob").run("CREATE USER eve");
+    client.run("CREATE VIEW w AS TABLE t; GRANT SELECT ON t, w TO eve");
+    SessionTestClient eve = cluster.first().connect("eve");
+    String query = "SELECT max(k) FROM " + relation;
+    eve.run(KEY + query);
+    client.run("INSERT INTO t VALUES (2000)");
+    assertThat(eve.run(KEY + query)).isEqualTo("1000");
+    client.run(change);
+    assertThat(eve.error(KEY + query)).startsWith("0A000");
+    assertThat(eve.error(KEY + "BEGIN; " + query)).startsWith("40003");
   }
 
   private StatementReply keyedReply(String query) {

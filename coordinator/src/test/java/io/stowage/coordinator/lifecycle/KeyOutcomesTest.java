@@ -9,6 +9,7 @@ import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.coordinator.session.ClientSession;
 import io.stowage.coordinator.session.ParameterOrigin;
 import io.stowage.model.access.BuiltInUsers;
+import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.type.DataType;
@@ -282,6 +283,7 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
         "CREATE TABLE u AS SELECT 1; INSERT INTO t VALUES (1); SET job_key = 'k'",
         "BEGIN; CREATE TABLE u AS SELECT 1; SET job_key = 'k'; INSERT INTO t VALUES (1); COMMIT",
         "SET job_key = 'k'; TABLE source; INSERT INTO t VALUES (1)",
+        "SELECT set_config('job_key', 'k', false); TABLE source; INSERT INTO t VALUES (1)",
         "SET job_key = 'k'; CREATE USER eve; INSERT INTO t VALUES (1); CREATE USER tom"
       })
   void aKeyNamesItsWholeMessage(String message) {
@@ -465,21 +467,22 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
       delimiter = '|',
       textBlock =
           """
-          mine, public | INSERT INTO t VALUES (1)                     | CREATE TABLE mine.t (k INTEGER)
-          public, mine | INSERT INTO own VALUES (1)                   | CREATE TABLE public.own (k INTEGER)
-          mine, public | INSERT INTO t TABLE source                   | CREATE VIEW mine.source AS SELECT 2
-          mine, public | INSERT INTO t VALUES (1); DELETE FROM source | CREATE TABLE mine.source (k INTEGER)
-          public       | INSERT INTO t VALUES (1); DELETE FROM source | CREATE TEMP TABLE source (k INTEGER)
-          new, public  | CREATE OR REPLACE TABLE u AS SELECT 1        | CREATE SCHEMA new
+          mine, public | INSERT INTO t VALUES (1)                     | CREATE TABLE mine.t (k INTEGER)      | has been committed
+          public, mine | INSERT INTO own VALUES (1)                   | CREATE TABLE public.own (k INTEGER)  | has been committed
+          mine, public | INSERT INTO t TABLE source                   | CREATE VIEW mine.source AS SELECT 2  | success
+          mine, public | INSERT INTO t VALUES (1); DELETE FROM source | CREATE TABLE mine.source (k INTEGER) | has been committed
+          public       | INSERT INTO t VALUES (1); DELETE FROM source | CREATE TEMP TABLE source (k INTEGER) | success
+          new, public  | CREATE OR REPLACE TABLE u AS SELECT 1        | CREATE SCHEMA new                    | success
           """)
   void aRepeatWritesNothingThoughItsNamesHaveComeToMeanOtherTables(
-      String path, String writes, String hide) {
+      String path, String writes, String hide, String told) {
     client.run("CREATE SCHEMA mine; CREATE TABLE mine.own (k INTEGER); SET search_path = " + path);
     client.message(KEY + writes);
     client.run(hide);
     for (String again : List.of(writes, "BEGIN; " + writes + "; COMMIT")) {
       String before = client.run("SELECT max(id) FROM system.jobs");
-      client.message(KEY + again);
+      assertThat(stateOf(() -> client.message(KEY + again))).contains(told);
+      client.run("ROLLBACK");
       assertThat(client.run("SELECT max(id) FROM system.jobs")).isEqualTo(before);
     }
   }
@@ -816,5 +819,45 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
     client.message(KEY + work + "COMMIT");
     client.message(KEY + work + "COMMIT");
     assertThat(client.run("TABLE t")).isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"BEGIN; INSERT INTO t VALUES (1); COMMIT", "INSERT INTO t VALUES (1)"})
+  void aKeyFromBeforeBeginOutlastsARollback(String retry) {
+    for (SessionTestClient sender : List.of(client, other, client)) {
+      List.of(KEY, "BEGIN", "INSERT INTO t VALUES (1)", "ROLLBACK", "TABLE source", retry)
+          .forEach(sender::message);
+    }
+    assertThat(client.run("TABLE t")).isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DELETE FROM source", "UPDATE source SET k = 2"})
+  void aRepeatFillsNoTemporaryTableFromRowsThatHaveChanged(String change) {
+    client.run("CREATE VIEW v AS TABLE source");
+    String work =
+        KEY
+            + "BEGIN; CREATE TEMP TABLE stage AS TABLE v; CREATE TEMP TABLE none AS TABLE v LIMIT 0; "
+            + change
+            + "; COMMIT";
+    assertThat(client.run(work + "; TABLE stage")).isEqualTo("1");
+    assertThat(other.run(work + "; TABLE none")).isEmpty();
+    assertThat(other.error("TABLE stage")).startsWith("42P01").contains("sent again");
+  }
+
+  @Test
+  void aRepeatWaitsIfItsWriteToATemporaryTableIsRefused() {
+    String start = KEY + "BEGIN; INSERT INTO t VALUES (1); ";
+    String rest = "CREATE TEMP TABLE stage AS TABLE source; COMMIT; TABLE stage";
+    other.run(start + rest);
+    client.run(start);
+    cluster
+        .first()
+        .before(
+            CatalogQuery.ReadTables.class,
+            () -> {
+              throw new StowageException(SqlState.INSUFFICIENT_RESOURCES, "the queue is full");
+            });
+    assertThat(client.run(rest)).isEqualTo("1");
   }
 }

@@ -1,5 +1,6 @@
 package io.stowage.gateway.wire;
 
+import io.stowage.coordinator.request.AlreadyCommittedException;
 import io.stowage.coordinator.request.KeyMismatchException;
 import io.stowage.coordinator.request.RowsNotKeptException;
 import io.stowage.model.error.StowageException;
@@ -183,6 +184,8 @@ public final class BackendMessageWriter {
       body.string("P" + positioned.position());
     } else if (error instanceof ResultChangedException) {
       body.string("R" + ResultChangedException.ROUTINE);
+    } else if (error instanceof AlreadyCommittedException) {
+      body.string("R" + AlreadyCommittedException.ROUTINE);
     } else if (error instanceof RowsNotKeptException) {
       body.string("R" + RowsNotKeptException.ROUTINE);
     } else if (error instanceof KeyMismatchException mismatch && mismatch.hasSameContext()) {

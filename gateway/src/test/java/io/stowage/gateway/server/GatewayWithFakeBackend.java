@@ -6,6 +6,7 @@ import io.stowage.catalog.client.InMemoryCatalog;
 import io.stowage.catalog.job.JobFailure;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.KeyHolder;
+import io.stowage.catalog.job.SourceObject;
 import io.stowage.coordinator.reply.CommandTag;
 import io.stowage.coordinator.reply.CopyInSink;
 import io.stowage.coordinator.reply.ResultFormat;
@@ -263,6 +264,11 @@ final class GatewayWithFakeBackend implements StatementExecutor, AutoCloseable {
     @Override
     public JobRecord awaitEnd(JobRecord job, StatementCancellation cancellation) {
       throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public List<SourceObject> sourcesOf(StatementRequest request) {
+      return List.of();
     }
 
     @Override

@@ -29,6 +29,13 @@
       <artifactId>iceberg-core</artifactId>
     </dependency>
 
+    <dependency>
+      <!-- The version that Iceberg's library brings. -->
+      <groupId>org.apache.httpcomponents.client5</groupId>
+      <artifactId>httpclient5</artifactId>
+      <version>5.6.4</version>
+    </dependency>
+
     <!-- The databases that a JDBC catalog can be kept in. -->
     <dependency>
       <groupId>org.postgresql</groupId>

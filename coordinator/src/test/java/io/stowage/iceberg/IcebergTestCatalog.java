@@ -64,6 +64,9 @@ public final class IcebergTestCatalog implements AutoCloseable {
   /** Unless it is zero, no table can be registered. */
   public volatile int statusOfRegistration;
 
+  /** If it is not empty, the JSON of the configuration that clients get. */
+  public volatile String configuration = "";
+
   private final String jdbcUri;
   private final CatalogConnection connection;
   private final Server server =
@@ -181,6 +184,8 @@ public final class IcebergTestCatalog implements AutoCloseable {
         throws ServletException, IOException {
       if (down || !("Bearer " + TOKEN).equals(request.getHeader("Authorization"))) {
         response.setStatus(down ? 403 : 401);
+      } else if (!configuration.isEmpty() && request.getRequestURI().endsWith("/config")) {
+        response.getWriter().write(configuration);
       } else {
         if (request.getMethod().equals("GET") && request.getRequestURI().contains("/tables/")) {
           beforeLoad.run();
@@ -212,6 +217,7 @@ public final class IcebergTestCatalog implements AutoCloseable {
       } catch (IllegalStateException _) {
         response.reset();
         response.setStatus(statusOfFailedCommit);
+        response.setHeader("Retry-After", "1");
       }
     }
 

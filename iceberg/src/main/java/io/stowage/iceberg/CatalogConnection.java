@@ -1,15 +1,21 @@
 package io.stowage.iceberg;
 
+import com.google.common.base.Throwables;
 import io.stowage.model.external.Location;
 import java.io.Closeable;
 import java.io.IOException;
+import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.hc.core5.http.HttpStatus;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.StaticTableOperations;
@@ -21,15 +27,23 @@ import org.apache.iceberg.catalog.SessionCatalog;
 import org.apache.iceberg.catalog.SupportsNamespaces;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.AlreadyExistsException;
+import org.apache.iceberg.exceptions.CommitStateUnknownException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
 import org.apache.iceberg.jdbc.JdbcCatalog;
-import org.apache.iceberg.rest.HTTPClient;
 import org.apache.iceberg.rest.RESTSessionCatalog;
-import org.apache.iceberg.rest.RESTUtil;
 
 /** A connection to the REST or JDBC catalog that a location's options name. */
 final class CatalogConnection implements AutoCloseable {
-  private static final String TIMEOUT_MILLIS = "60000";
+  /** A database has answered with these classes of SQLSTATE, and so has changed nothing. */
+  private static final Pattern REFUSING_STATES = Pattern.compile("(0A|2[2358]|42|53|55|P0)...");
+
+  /**
+   * SQLite gives no SQLSTATE. These are its PERM, READONLY, FULL, CANTOPEN, CONSTRAINT and AUTH.
+   */
+  private static final Set<Integer> REFUSING_SQLITE_CODES = Set.of(3, 8, 13, 14, 19, 23);
+
+  /** A timeout, too many requests, and a request that a proxy has passed on and then given up. */
+  private static final Set<Integer> PASSING_STATUSES = Set.of(408, 429, 499);
 
   /** Iceberg's names for the options that are passed on to it. */
   private static final Map<String, String> PROPERTIES =
@@ -75,26 +89,17 @@ final class CatalogConnection implements AutoCloseable {
             location.option(option).ifPresent(value -> properties.put(property, value)));
     if (location.option(Location.CATALOG).orElseThrow().equals("jdbc")) {
       properties.putIfAbsent(CatalogProperties.WAREHOUSE_LOCATION, location.url());
-      JdbcCatalog jdbc = new JdbcCatalog(_ -> files, null, true);
+      JdbcCatalog jdbc = new JdbcCatalog(_ -> files, SingleSendingClients::jdbc, true);
       jdbc.initialize(name, properties);
       return new CatalogConnection(files, jdbc, jdbc, status);
     }
-    properties.put("rest.client.connection-timeout-ms", TIMEOUT_MILLIS);
-    properties.put("rest.client.socket-timeout-ms", TIMEOUT_MILLIS);
-    properties.put("rest.client.max-retries", "2");
     // On, the REST catalog would get a report of each scan and commit, which gains Stowage nothing
     // and was not measured. It is off because each report is one more request. Turn it on only if a
     // catalog's operator needs them. journal/iceberg-catalogs.md describes these catalogs.
     properties.put("rest-metrics-reporting-enabled", "false");
     RESTSessionCatalog rest =
         new RESTSessionCatalog(
-            config ->
-                StatusRecordingClient.around(
-                    HTTPClient.builder(config)
-                        .uri(config.get(CatalogProperties.URI))
-                        .withHeaders(RESTUtil.configHeaders(config))
-                        .build(),
-                    status::set),
+            config -> StatusRecordingClient.around(SingleSendingClients.rest(config), status::set),
             (_, _) -> files);
     rest.initialize(name, properties);
     return new CatalogConnection(
@@ -104,6 +109,36 @@ final class CatalogConnection implements AutoCloseable {
   /** The HTTP status of the last error since this was called, or zero. */
   int takeErrorStatus() {
     return status.getAndSet(0);
+  }
+
+  /** Whether the change that has just failed was not carried out, and will not be. */
+  boolean hasRefused(RuntimeException failure) {
+    int last = takeErrorStatus();
+    if (failure instanceof CommitStateUnknownException) {
+      return false;
+    }
+    // The library sends nothing to a catalog that has said that it lacks an endpoint.
+    return failure instanceof UnsupportedOperationException
+        || (last / 100 == 4 && !PASSING_STATUSES.contains(last))
+        || last == HttpStatus.SC_NOT_IMPLEMENTED
+        || Throwables.getCausalChain(failure).stream()
+            .anyMatch(cause -> cause instanceof SQLException sql && isRefusal(sql));
+  }
+
+  private static boolean isRefusal(SQLException error) {
+    return error.getSQLState() == null
+        ? REFUSING_SQLITE_CODES.contains(error.getErrorCode())
+        : REFUSING_STATES.matcher(error.getSQLState()).matches();
+  }
+
+  /** The tables of a namespace and of all below it. */
+  Stream<TableIdentifier> tablesUnder(Namespace namespace) {
+    return Stream.concat(
+        namespace.isEmpty() ? Stream.empty() : catalog.listTables(namespace).stream(),
+        ((SupportsNamespaces) catalog)
+            .listNamespaces(namespace).stream()
+                .filter(child -> child.length() > namespace.length())
+                .flatMap(this::tablesUnder));
   }
 
   Catalog catalog() {
@@ -129,6 +164,8 @@ final class CatalogConnection implements AutoCloseable {
         return Optional.empty();
       }
       TableMetadata current = table.operations().current();
+      // A REST catalog may have them loaded only when they are asked for.
+      var _ = current.snapshots();
       return Optional.of(new BaseTable(new StaticTableOperations(current, files), table.name()));
     } catch (NoSuchTableException _) {
       return Optional.empty();

@@ -14,15 +14,15 @@ import java.util.stream.Stream;
 import org.apache.iceberg.types.Types;
 
 /**
- * Iceberg has no CHAR(n), json, jsonb, TIMESTAMP(p) or NUMERIC without a scale, so such a column
- * says what it is in its comment. That is part of the schema, and so follows the column through
- * renames and snapshots.
+ * Iceberg has no CHAR(n), VARCHAR(n), json, jsonb, TIMESTAMP(p) or NUMERIC without a scale, so such
+ * a column says what it is in its comment. That is part of the schema, and so follows the column
+ * through renames and snapshots.
  */
 final class ColumnTypeComment {
   private static final Pattern NUMERIC =
       Pattern.compile(
           "Stowage: NUMERIC, shown with (\\d\\d?) or more places(, exact|, rounded|, never rounded)?");
-  private static final Pattern CHAR = Pattern.compile("Stowage: CHAR\\(([1-9]\\d{0,8})\\)");
+  private static final Pattern CHAR = Pattern.compile("Stowage: (?:VAR)?CHAR\\(([1-9]\\d{0,8})\\)");
   private static final String NEVER_ROUNDED = ", never rounded";
   private static final String PREFIX = "Stowage: ";
 
@@ -30,7 +30,7 @@ final class ColumnTypeComment {
 
   static Optional<String> of(Field field) {
     DataType type = field.type();
-    if (!type.equals(type.heldAs()) && !type.unmodified().equals(CharacterType.VARCHAR)) {
+    if (!type.equals(type.heldAs()) && !type.equals(CharacterType.VARCHAR)) {
       return Optional.of(PREFIX + type);
     }
     FieldConstraints rules = field.rules();
@@ -60,7 +60,9 @@ final class ColumnTypeComment {
     if (held.equals(DataType.TEXT)) {
       return Stream.concat(
           Stream.of(CharacterType.BPCHAR, DataType.JSON, DataType.JSONB),
-          number(CHAR, comment).stream().mapToObj(CharacterType::character));
+          number(CHAR, comment).stream()
+              .boxed()
+              .flatMap(n -> Stream.of(CharacterType.character(n), CharacterType.varchar(n))));
     }
     return IntStream.rangeClosed(0, RoundedTimeType.MOST_PLACES)
         .filter(_ -> RoundedTimeType.hasSeconds(held.kind()))

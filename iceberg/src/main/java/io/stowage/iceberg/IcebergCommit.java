@@ -6,6 +6,7 @@ import io.stowage.model.external.ExternalUrls;
 import io.stowage.storage.objectstore.ObjectStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.StreamSupport;
 import org.apache.iceberg.AppendFiles;
@@ -15,9 +16,10 @@ import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.Transaction;
 import org.apache.iceberg.UpdateProperties;
-import org.apache.iceberg.exceptions.BadRequestException;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.exceptions.AlreadyExistsException;
 import org.apache.iceberg.exceptions.CommitFailedException;
-import org.apache.iceberg.exceptions.ForbiddenException;
 import org.apache.iceberg.exceptions.NotAuthorizedException;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.util.SnapshotUtil;
@@ -51,6 +53,8 @@ public record IcebergCommit(
 
   /** With the attempt, names the property whose value is the URL of the description. */
   private static final String COMMITTED = "stowage.committed.";
+
+  private static final int MOST_SEARCHED_TABLES = 500;
 
   /** How one try at a commit ended. */
   public sealed interface Outcome {
@@ -117,7 +121,7 @@ public record IcebergCommit(
     } catch (RuntimeException e) {
       return recorded().orElseThrow(() -> e);
     }
-    return send(transaction);
+    return send(transaction, connection);
   }
 
   private Optional<TableRegistration> registration() {
@@ -147,7 +151,8 @@ public record IcebergCommit(
     } catch (RuntimeException e) {
       failure = e;
     }
-    Outcome outcome = outcomeAfter(failure);
+    boolean isRefusal = connection.hasRefused(failure);
+    Outcome outcome = outcomeAfter(failure, isRefusal);
     try {
       if (!(outcome instanceof Outcome.Unknown || outcome instanceof Outcome.Refused)) {
         return outcome;
@@ -155,11 +160,43 @@ public record IcebergCommit(
       if (!registration.isWritten()) {
         return recorded().orElseGet(() -> new Outcome.Forgotten(replaced()));
       }
-      return TableRegistration.isRefusal(failure, connection)
+      return (isRefusal
+              && !(failure instanceof NotAuthorizedException
+                  || failure instanceof AlreadyExistsException))
           ? recorded().orElseGet(() -> new Outcome.NotRegistered(registration.refusal(failure)))
           : outcome;
     } catch (StowageException e) {
       return new Outcome.Unknown(e);
+    }
+  }
+
+  /** Whether a table that an earlier try has registered has another name by now. */
+  public enum Renaming {
+    NONE,
+    FOUND,
+    UNKNOWN
+  }
+
+  /** Looks through the catalog's other tables, if the commit registers one. */
+  public Renaming findRenaming() {
+    if (registration().isEmpty()) {
+      return Renaming.NONE;
+    }
+    try (CatalogConnection connection = CatalogConnection.open(name.location())) {
+      List<TableIdentifier> others =
+          connection
+              .tablesUnder(Namespace.empty())
+              .filter(other -> !other.equals(name.identifier()))
+              .limit(MOST_SEARCHED_TABLES)
+              .toList();
+      if (others.stream()
+          .flatMap(other -> connection.pin(other).stream())
+          .anyMatch(table -> table.properties().containsKey(COMMITTED + attempt()))) {
+        return Renaming.FOUND;
+      }
+      return others.size() < MOST_SEARCHED_TABLES ? Renaming.NONE : Renaming.UNKNOWN;
+    } catch (RuntimeException _) {
+      return Renaming.UNKNOWN;
     }
   }
 
@@ -169,12 +206,13 @@ public record IcebergCommit(
         .ifPresent(it -> it.retire(table -> snapshotOf(job, table.snapshots()).isPresent()));
   }
 
-  private Outcome send(Transaction transaction) {
+  private Outcome send(Transaction transaction, CatalogConnection connection) {
     try {
+      var _ = connection.takeErrorStatus();
       transaction.commitTransaction();
       return new Outcome.Committed();
     } catch (RuntimeException e) {
-      return outcomeAfter(e);
+      return outcomeAfter(e, connection.hasRefused(e));
     }
   }
 
@@ -188,6 +226,7 @@ public record IcebergCommit(
       if (!idOf(current).equals(tableId)) {
         throw replaced();
       }
+      ManifestListCheck.requireWhole(current.currentSnapshot(), current.io());
       transaction = current.newTransaction();
     }
     boolean merges = mayMergeManifests(transaction.table());
@@ -235,11 +274,8 @@ public record IcebergCommit(
     return table.map(Table::currentSnapshot).map(Snapshot::snapshotId).orElse(0L);
   }
 
-  /**
-   * The library repeats requests by itself, so its failure may be that of the repetition of a
-   * commit that succeeded. Only the table can tell.
-   */
-  private Outcome outcomeAfter(RuntimeException failure) {
+  /** The answer may have been lost, or an earlier try have succeeded. Only the table can tell. */
+  private Outcome outcomeAfter(RuntimeException failure, boolean isRefusal) {
     StowageException error = name.translate(failure);
     Optional<Outcome> recorded;
     try {
@@ -252,12 +288,10 @@ public record IcebergCommit(
           ? new Outcome.Unknown(error)
           : recorded.get();
     }
-    return switch (failure) {
-      case CommitFailedException _ -> new Outcome.LostRace(error);
-      case ForbiddenException _, NotAuthorizedException _, BadRequestException _ ->
-          new Outcome.Refused(error);
-      default -> new Outcome.Unknown(error);
-    };
+    if (failure instanceof CommitFailedException) {
+      return new Outcome.LostRace(error);
+    }
+    return isRefusal ? new Outcome.Refused(error) : new Outcome.Unknown(error);
   }
 
   /** The outcome that the table shows, unless the commit is still to be made. */

@@ -7,6 +7,7 @@ import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.FieldConstraints;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.NumericType;
 import io.stowage.model.type.ScaleRange;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,6 +67,12 @@ record IcebergTableCreator(
       IcebergTableName name, LogicalWrite write, Map<Integer, ScaleRange> scales) {
     List<Types.NestedField> columns = new ArrayList<>();
     for (Field written : write.fields()) {
+      if (ScaleRange.isMeasuredFor(written.type()) && !written.type().equals(NumericType.PLAIN)) {
+        throw name.error(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "would have the column \"%s\" of type %s, which Iceberg lacks; cast it to NUMERIC, or to at most 38 digits with a scale from 0 to that number"
+                .formatted(written.name(), written.type()));
+      }
       Field field = asDecimal(written, scales.getOrDefault(columns.size(), ScaleRange.EMPTY));
       Type type = IcebergTypes.toIceberg(field.type());
       if (!IcebergTypes.isExact(type)) {

@@ -107,7 +107,7 @@ public final class IcebergWrite {
   private String folder(String property, String usual) {
     Table table = target.table();
     String folder =
-        ExternalUrls.canonical(
+        ExternalUrls.literal(
             table.properties().getOrDefault(property, table.location() + "/" + usual));
     if (!name.location().contains(folder)) {
       throw name.error(

@@ -1,6 +1,7 @@
 package io.stowage.iceberg;
 
 import com.google.common.base.Suppliers;
+import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.external.ExternalUrls;
 import io.stowage.model.external.Location;
@@ -12,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
@@ -37,6 +39,22 @@ final class LocationFileIo implements FileIO {
     return new Input(path);
   }
 
+  /** Avro would take an early end of the file for its end. */
+  @Override
+  public InputFile newInputFile(ManifestFile manifest) {
+    InputFile file = FileIO.super.newInputFile(manifest);
+    if (file.getLength() < manifest.length()) {
+      throw cutOff(manifest.path());
+    }
+    return file;
+  }
+
+  static RuntimeException cutOff(String url) {
+    return notRetried(
+        new StowageException(
+            SqlState.BAD_COPY_FILE_FORMAT, url + " is damaged: it has been cut off"));
+  }
+
   @Override
   public OutputFile newOutputFile(String path) {
     return new Output(path);
@@ -59,8 +77,12 @@ final class LocationFileIo implements FileIO {
     try {
       return read.get();
     } catch (StowageException e) {
-      throw new NotFoundException(e, "%s", e.getMessage());
+      throw notRetried(e);
     }
+  }
+
+  private static RuntimeException notRetried(StowageException error) {
+    return new NotFoundException(error, "%s", error.getMessage());
   }
 
   private final class Input implements InputFile {
@@ -157,7 +179,7 @@ final class LocationFileIo implements FileIO {
 
     @Override
     public PositionOutputStream create() {
-      return new PublishedOnClose(ExternalUrls.canonical(path));
+      return new PublishedOnClose(ExternalUrls.literal(path));
     }
 
     @Override

@@ -8,7 +8,6 @@ import io.stowage.model.external.ExternalUrls;
 import io.stowage.model.external.Location;
 import io.stowage.storage.objectstore.ObjectStore;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.apache.iceberg.BaseTransaction;
 import org.apache.iceberg.HasTableOperations;
@@ -28,8 +27,6 @@ public final class TableRegistration {
   static final String ENDING = ".create";
 
   private static final String STEP = "stowage.step";
-
-  private static final Set<Integer> REFUSALS = Set.of(400, 403, 404, 405, 406, 422, 501);
 
   private final IcebergTableName name;
   private final String url;
@@ -64,15 +61,6 @@ public final class TableRegistration {
   void send(CatalogConnection connection) {
     var _ = connection.takeErrorStatus();
     connection.catalog().registerTable(name.identifier(), url);
-  }
-
-  /**
-   * Whether a failure to {@link #send} it will not pass. The library sends nothing to a catalog
-   * that has said that it registers no tables.
-   */
-  static boolean isRefusal(RuntimeException failure, CatalogConnection connection) {
-    return REFUSALS.contains(connection.takeErrorStatus())
-        || failure instanceof UnsupportedOperationException;
   }
 
   StowageException refusal(RuntimeException failure) {

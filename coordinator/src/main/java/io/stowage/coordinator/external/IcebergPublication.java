@@ -49,7 +49,7 @@ final class IcebergPublication implements StartedPublication {
     for (int tries = 1; ; tries++) {
       IcebergCommit.Outcome outcome = commit.tryCommit();
       if (!(outcome instanceof IcebergCommit.Outcome.Failure failure)) {
-        return published(outcome);
+        return published(outcome, true);
       }
       if (failure instanceof IcebergCommit.Outcome.Unknown) {
         throw failure.error();
@@ -64,10 +64,17 @@ final class IcebergPublication implements StartedPublication {
 
   @Override
   public Outcome settle() {
+    IcebergCommit.Renaming renaming = commit.findRenaming();
+    if (renaming == IcebergCommit.Renaming.FOUND) {
+      return Outcome.PUBLISHED;
+    }
     IcebergCommit.Outcome outcome = commit.tryCommit();
     return switch (outcome) {
       case IcebergCommit.Outcome.Committed _, IcebergCommit.Outcome.CommittedByAnother _ ->
-          published(outcome);
+          published(
+              outcome,
+              renaming == IcebergCommit.Renaming.NONE
+                  && commit.findRenaming() == IcebergCommit.Renaming.NONE);
       case IcebergCommit.Outcome.Impossible(StowageException error) -> withdraw(error);
       case IcebergCommit.Outcome.Forgotten(StowageException error) -> new Outcome.Unknowable(error);
       case IcebergCommit.Outcome.NotRegistered(StowageException error) ->
@@ -76,11 +83,14 @@ final class IcebergPublication implements StartedPublication {
     };
   }
 
-  private Outcome published(IcebergCommit.Outcome outcome) {
+  /** A table that was registered twice, and renamed in between, still needs the registered file. */
+  private Outcome published(IcebergCommit.Outcome outcome, boolean isOnlyTable) {
     if (outcome instanceof IcebergCommit.Outcome.CommittedByAnother) {
       deleteFiles(store, commit.filePrefix());
     }
-    ConcurrentFileActions.cleanUp(commit::refuseLateRequests);
+    if (isOnlyTable) {
+      ConcurrentFileActions.cleanUp(commit::refuseLateRequests);
+    }
     return Outcome.PUBLISHED;
   }
 

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.iceberg.IcebergTestCatalog;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -593,5 +595,95 @@ class IcebergWriteTest extends IcebergClusterTestBase {
         });
     client.run(CREATE);
     assertThat(client.run("SELECT count(*) FROM lake.db.u")).isEqualTo("100");
+  }
+
+  @Test
+  void aCommitThatMayStillLandIsNotRepeatedIntoARefusal() throws IOException {
+    client.run(CREATE);
+    onNextCommit(
+        _ -> {
+          lake.statusOfFailedCommit = 503;
+          onNextCommit(
+              _ -> {
+                lake.statusOfFailedCommit = 401;
+                throw new IllegalStateException("refused");
+              });
+          throw new IllegalStateException("unavailable");
+        });
+    assertThat(client.run(APPEND)).isEqualTo("INSERT 0 50");
+    assertTableHas(150, 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {403, 405, 406, 419, 422, 501})
+  void aRefusedCommitEndsItsJob(int status) throws IOException {
+    client.run(CREATE);
+    lake.statusOfFailedCommit = status;
+    lake.interceptor =
+        _ -> {
+          throw new IllegalStateException("refused");
+        };
+    assertThat(client.error(APPEND)).startsWith("58030");
+    assertTableHas(100, 1);
+  }
+
+  @Test
+  void soDoesACatalogThatIsReadOnly() throws IOException {
+    client.run(CREATE);
+    lake.configuration =
+        "{\"endpoints\": [\"GET /v1/{prefix}/namespaces/{namespace}/tables/{table}\"]}";
+    assertThat(client.error(APPEND)).startsWith("58030");
+    admin.run(
+        "CREATE OR REPLACE LOCATION lake '%s' WITH (catalog 'jdbc', catalog_uri 'jdbc:sqlite:file:%1$s.db?mode=ro')"
+            .formatted(warehouse));
+    assertThat(client.error(APPEND)).startsWith("58030");
+    assertTableHas(100, 1);
+  }
+
+  @Test
+  void aCatalogMayHaveSnapshotsLoadedLazily() throws IOException {
+    client.run(CREATE);
+    client.run(APPEND);
+    lake.configuration = "{\"defaults\": {\"snapshot-loading-mode\": \"refs\"}}";
+    client.run(APPEND);
+    assertTableHas(200, 3);
+  }
+
+  @Test
+  void aTableThatIsRenamedWhileItsAnswerIsLostIsCreatedOnce() {
+    onNextCommit(
+        commit -> {
+          commit.run();
+          lake.rename("db.t", "db.u");
+          throw new IllegalStateException("the answer is lost");
+        });
+    client.run(CREATE);
+    assertThat(client.run("SELECT count(*) FROM lake.db.u")).isEqualTo("100");
+    assertThat(lake.tablesIn("db")).containsExactly("u");
+  }
+
+  @Test
+  void aDeclaredLimitIsKeptOrRefused() {
+    client.run("CREATE TABLE lake.db.t AS SELECT 'abc'::varchar(3) AS code");
+    assertThat(client.error("INSERT INTO lake.db.t VALUES ('abcdef')")).startsWith("22001");
+    assertThat(client.error("CREATE TABLE lake.db.u AS SELECT 100::numeric(5, -2) AS n"))
+        .startsWith("0A000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aManifestOrItsListThatIsCutOffIsAnError(boolean isList) throws IOException {
+    client.run(CREATE);
+    var snapshot = lake.table("db.t").currentSnapshot();
+    String url =
+        isList
+            ? snapshot.manifestListLocation()
+            : snapshot.allManifests(lake.table("db.t").io()).getFirst().path();
+    Path file = Path.of(URI.create(url));
+    byte[] whole = Files.readAllBytes(file);
+    for (int lost : List.of(1, 20, 60)) {
+      Files.write(file, Arrays.copyOf(whole, whole.length - lost));
+      assertThat(client.error(COUNT)).startsWith("22").contains(url);
+    }
   }
 }

@@ -41,6 +41,19 @@ public final class ExternalUrls {
         "a URL must be of the form s3://bucket/path, file:///path or /path");
   }
 
+  /** As {@link #canonical}, but refuses a URL that would then name another object of a bucket. */
+  public static String literal(String url) {
+    String canonical = canonical(url);
+    if (isS3(canonical)
+        && !url.substring(url.indexOf("//") + 2).startsWith(withoutScheme(canonical))) {
+      throw new StowageException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "%s has two slashes in a row or a folder \".\", which are not supported in S3; did you mean %s?"
+              .formatted(url, canonical));
+    }
+    return canonical;
+  }
+
   private static String canonicalPath(String path) {
     StringBuilder canonical = new StringBuilder();
     for (String segment : path.split("/", -1)) {

@@ -26,6 +26,7 @@ import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.mapping.MappedField;
+import org.apache.iceberg.mapping.MappedFields;
 import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
@@ -33,27 +34,46 @@ import org.jspecify.annotations.Nullable;
 
 /** Some top-level columns of an Iceberg table, whose positions are those of our table's fields. */
 final class IcebergColumns {
+  private static final int ROOT = -1;
   private static final Pattern BUCKET = Pattern.compile("bucket\\[(\\d+)]");
   private static final Pattern TRUNCATE = Pattern.compile("truncate\\[(\\d+)]");
 
   private final List<Types.NestedField> columns;
   private final Map<Integer, Integer> positionsById = new HashMap<>();
 
-  /** The field that each name stands for in a file without field ids. */
-  private final Map<String, Integer> idsByName = new TreeMap<>();
+  /** By the id of their parent, the field that each name stands for in a file without field ids. */
+  private final Map<Integer, Map<String, Integer>> idsByName = new HashMap<>();
 
   IcebergColumns(Table table, List<Types.NestedField> columns) {
     this.columns = columns;
     columns.forEach(column -> positionsById.put(column.fieldId(), positionsById.size()));
     String mapping = table.properties().getOrDefault(TableProperties.DEFAULT_NAME_MAPPING, "[]");
-    for (MappedField field : NameMappingParser.fromJson(mapping).asMappedFields().fields()) {
-      field.names().forEach(name -> idsByName.put(name, Objects.requireNonNullElse(field.id(), 0)));
+    addNames(ROOT, NameMappingParser.fromJson(mapping).asMappedFields());
+    new TreeMap<>(table.schemas()).values().forEach(schema -> addNames(ROOT, schema.columns()));
+  }
+
+  private void addNames(int parent, MappedFields mapping) {
+    for (MappedField field : mapping.fields()) {
+      int id = Objects.requireNonNullElse(field.id(), 0);
+      field.names().forEach(name -> idsIn(parent).put(name, id));
+      if (field.nestedMapping() != null) {
+        addNames(id, field.nestedMapping());
+      }
     }
-    // A name that the mapping lacks belongs to the first column that had it.
-    new TreeMap<>(table.schemas())
-        .values().stream()
-            .flatMap(schema -> schema.columns().stream())
-            .forEach(column -> idsByName.putIfAbsent(column.name(), column.fieldId()));
+  }
+
+  /** A name that the mapping lacks belongs to the first field that had it. */
+  private void addNames(int parent, List<Types.NestedField> fields) {
+    for (Types.NestedField field : fields) {
+      idsIn(parent).putIfAbsent(field.name(), field.fieldId());
+      if (field.type().isNestedType()) {
+        addNames(field.fieldId(), field.type().asNestedType().fields());
+      }
+    }
+  }
+
+  private Map<String, Integer> idsIn(int parent) {
+    return idsByName.computeIfAbsent(parent, _ -> new TreeMap<>());
   }
 
   List<Types.NestedField> all() {
@@ -81,13 +101,13 @@ final class IcebergColumns {
         false,
         false,
         new ExternalColumn.IcebergDetails(
-            namesOf(column),
+            namesOf(ROOT, column),
             type.isPresent() ? IcebergTypes.toSql(column.type(), whereMissing) : Value.NULL,
             column.type().equals(Types.TimestampType.withZone()),
             partsOf(column).toList()));
   }
 
-  private static Stream<ExternalColumn.StructField> partsOf(Types.NestedField parent) {
+  private Stream<ExternalColumn.StructField> partsOf(Types.NestedField parent) {
     return parent.type().isNestedType()
         ? parent.type().asNestedType().fields().stream()
             .flatMap(
@@ -95,14 +115,20 @@ final class IcebergColumns {
                     Stream.concat(
                         Stream.of(
                             new ExternalColumn.StructField(
-                                part.fieldId(), parent.fieldId(), part.name())),
+                                part.fieldId(),
+                                parent.fieldId(),
+                                part.name(),
+                                namesOf(parent.fieldId(), part))),
                         partsOf(part)))
         : Stream.empty();
   }
 
-  private List<String> namesOf(Types.NestedField column) {
+  private List<String> namesOf(int parent, Types.NestedField column) {
     List<String> names =
-        List.copyOf(Maps.filterValues(idsByName, id -> id == column.fieldId()).keySet());
+        List.copyOf(
+            Maps.filterValues(
+                    idsByName.getOrDefault(parent, Map.of()), id -> id == column.fieldId())
+                .keySet());
     return names.isEmpty() ? ExternalColumn.IcebergDetails.NO_NAME : names;
   }
 

@@ -17,7 +17,7 @@ public final class ClusterLocations {
 
   /** The canonical URL of a URL, or of a path on this machine. */
   public static String urlOf(String pathOrUrl) {
-    return ExternalUrls.canonical(
+    return ExternalUrls.literal(
         pathOrUrl.contains("://")
             ? pathOrUrl
             : resolved(Path.of(pathOrUrl).toAbsolutePath()).toString());

@@ -64,6 +64,7 @@ public final class ExternalFilesImport {
         ClusterLocations.areForWorkers(connection, urls, Privilege.SELECT)
             ? Optional.empty()
             : Optional.of(listHere(files, urls));
+    local.ifPresent(listed -> listed.notes().forEach(progress));
   }
 
   private static LocalFileSet listHere(List<String> files, List<String> urls) {
@@ -89,7 +90,7 @@ public final class ExternalFilesImport {
         badLines);
   }
 
-  /** The bad lines are read last, so that none is missed of a file that arrives meanwhile. */
+  /** The bad lines are read by a second statement, which must see the same files. */
   private long loadSettingAside(
       ExternalTableName call, String write, LocalLoad here, String badLines) throws SQLException {
     int most = new CsvReadOptions(call.options()).maxBadLines();
@@ -97,6 +98,7 @@ public final class ExternalFilesImport {
       return load(call, write, here);
     }
     try (java.sql.Statement statement = connection.createStatement()) {
+      List<String> versions = fingerprintOf(call);
       statement.execute("BEGIN");
       statement.execute(
           "CREATE TABLE IF NOT EXISTS %s (%s)"
@@ -110,6 +112,12 @@ public final class ExternalFilesImport {
               new ExternalTableName(call.function(), urls, options),
               "INSERT INTO " + into,
               importer -> importer.append(connection, into));
+      if (!fingerprintOf(call).equals(versions)) {
+        statement.execute("ROLLBACK");
+        throw new StowageException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "the files changed while they were imported; run the import again once they are complete");
+      }
       if (bad > most) {
         statement.execute("ROLLBACK");
         throw new StowageException(
@@ -133,16 +141,30 @@ public final class ExternalFilesImport {
         .collect(Collectors.joining(", ", table + " (", ")"));
   }
 
+  /** Files that are read here were pinned when they were listed. */
+  private List<String> fingerprintOf(ExternalTableName call) throws SQLException {
+    return local.isPresent()
+        ? List.of()
+        : explain(call).stream()
+            .filter(line -> line.startsWith(ExternalTable.FINGERPRINT))
+            .toList();
+  }
+
+  private List<String> explain(ExternalTableName call) throws SQLException {
+    List<String> lines = new ArrayList<>();
+    try (java.sql.Statement statement = connection.createStatement();
+        ResultSet plan = statement.executeQuery("EXPLAIN SELECT 1 FROM " + call)) {
+      while (plan.next()) {
+        lines.add(plan.getString(1));
+      }
+    }
+    return lines;
+  }
+
   private long loadOnWorkers(ExternalTableName call, String write) throws SQLException {
     try (java.sql.Statement statement = connection.createStatement()) {
-      List<String> notes = new ArrayList<>();
-      if (call.function().equals(ExternalTableName.READ_CSV)) {
-        try (ResultSet plan = statement.executeQuery("EXPLAIN SELECT 1 FROM " + call)) {
-          while (plan.next()) {
-            ExternalTable.noteIn(plan.getString(1)).ifPresent(notes::add);
-          }
-        }
-      }
+      List<String> notes =
+          explain(call).stream().flatMap(line -> ExternalTable.noteIn(line).stream()).toList();
       long rows = statement.executeLargeUpdate(write + " SELECT * FROM " + call);
       notes.forEach(progress);
       return rows;
@@ -224,7 +246,8 @@ public final class ExternalFilesImport {
                 .toList()));
     Set<String> withoutScale = columnsWithoutScale(table);
     IntStream.range(0, found.size())
-        .filter(c -> withoutScale.contains(filled.get(c).name()))
+        .filter(
+            c -> withoutScale.contains(filled.get(c).name()) || filled.get(c).type().isInteger())
         .forEach(
             c -> options.merge("unrounded", SqlQuoting.name(found.get(c)), (a, b) -> a + ", " + b));
     ExternalTableName typed = new ExternalTableName(call.function(), urls, options);

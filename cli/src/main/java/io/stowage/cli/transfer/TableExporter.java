@@ -40,7 +40,9 @@ public final class TableExporter {
         connection
             .unwrap(PGConnection.class)
             .getCopyAPI()
-            .copyOut("COPY (" + query + ") TO STDOUT (FORMAT blocks)");
+            .copyOut(
+                "COPY (SELECT %s FROM %s) TO STDOUT (FORMAT blocks)"
+                    .formatted(unpaddedColumns(connection, query), table));
     try (ParquetExportWriter parquet = new ParquetExportWriter(file, written)) {
       BlockCodec codec = new BlockCodec(fields.stream().map(Field::type).toList());
       for (byte[] block = copy.readFromCopy(); block != null; block = copy.readFromCopy()) {
@@ -54,6 +56,24 @@ public final class TableExporter {
       parquet.finish();
     }
     return copy.getHandledRowCount();
+  }
+
+  /** A client gets a CHAR(n) padded with spaces, which are no part of its value. */
+  private static String unpaddedColumns(Connection connection, String query) throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(query)) {
+      ResultSetMetaData columns = statement.getMetaData();
+      List<String> values = new ArrayList<>();
+      for (int column = 1; column <= columns.getColumnCount(); column++) {
+        values.add(
+            SqlQuoting.name(columns.getColumnLabel(column))
+                + switch (columns.getColumnTypeName(column)) {
+                  case "bpchar" -> "::text";
+                  case "_bpchar" -> "::text[]";
+                  default -> "";
+                });
+      }
+      return String.join(", ", values);
+    }
   }
 
   /** A NUMERIC that is no DECIMAL of Parquet gets the most places that any of its values has. */

@@ -58,6 +58,9 @@ public final class CopyToSink implements ExternalSink {
     if (copy.isSingleFile()) {
       // Once the file has appeared, a folder that cannot be synced would keep the job from ending.
       store.sync(copy.url());
+      if (!copy.overwrite()) {
+        var _ = FilePublication.requireAbsent(store, copy.url());
+      }
     } else {
       // Another COPY may be changing the markers, which OVERWRITE need not read yet.
       folder.requireReplaceable(
@@ -111,7 +114,10 @@ public final class CopyToSink implements ExternalSink {
     if (!copy.isSingleFile()) {
       return Optional.of(ofFolder());
     }
-    replacedVersion = FilePublication.versionAt(store, copy.url());
+    replacedVersion =
+        copy.overwrite()
+            ? FilePublication.versionAt(store, copy.url())
+            : FilePublication.requireAbsent(store, copy.url());
     if (ownVersion.isEmpty()) {
       ownVersion = FilePublication.versionOf(store, Iterables.getOnlyElement(files));
     }

@@ -41,6 +41,10 @@ final class ExternalFileLister {
   private static final Pattern GLOB_TOKEN =
       Pattern.compile("\\*\\*/|\\*+|\\?|\\[!?[\\w-]+]|\\{[^{}/*?]*,[^{}/*?]*}");
 
+  private static final Pattern SPELLS_UNDERSCORE = Pattern.compile("_|\\{(?:[^}]*,)?_|\\[[\\w-]*_");
+  private static final Pattern UNDERSCORED_DATA =
+      Pattern.compile("(?is)_.*\\.(?:parquet|[ct]sv|txt|(?:nd)?jsonl?)(?:\\.gz|\\.zst)?");
+
   /** A file, and the listing that found it. */
   private record Listed(ExternalFileLister by, StoredObject file) {}
 
@@ -52,6 +56,7 @@ final class ExternalFileLister {
   private final NavigableSet<String> within;
 
   private final ListingLimit limit;
+  private final List<String> passedOver = new ArrayList<>();
   private long seen;
 
   /** Empty if the URL is that of one file. */
@@ -86,7 +91,11 @@ final class ExternalFileLister {
     listed.stream()
         .map(Listed::by)
         .distinct()
-        .forEach(each -> pinned.add(each.url, each.scope, each.found.values()));
+        .forEach(
+            each -> {
+              pinned.add(each.url, each.scope, each.found.values());
+              pinned.notePassedOver(each.passedOver);
+            });
     List<StoredObject> files = new ArrayList<>();
     for (String url : urls) {
       files.addAll(pinned.get(url));
@@ -118,7 +127,7 @@ final class ExternalFileLister {
 
   private static void requireNoLogAbove(ObjectStore store, List<String> urls, int globFrom) {
     ConcurrentFileActions.forEach(
-        urls.stream().flatMap(url -> logsAbove(url, globFrom)).distinct().toList(),
+        urls.stream().flatMap(url -> logsAbove(store, url, globFrom)).distinct().toList(),
         log -> {
           if (store.isFolder(log)) {
             throw refusalFor(log);
@@ -139,9 +148,12 @@ final class ExternalFileLister {
   /**
    * Where the log of a table would be, within the location, that a listing of a URL does not see.
    */
-  private static Stream<String> logsAbove(String url, int globFrom) {
+  private static Stream<String> logsAbove(ObjectStore store, String url, int globFrom) {
     Matcher wildcard = GLOB_TOKEN.matcher(url);
-    String fixed = wildcard.find(globFrom) ? url.substring(0, wildcard.start()) : url;
+    String fixed =
+        wildcard.find(endOfLiteralFolders(store, url, globFrom))
+            ? url.substring(0, wildcard.start())
+            : url;
     return IntStream.range(globFrom, fixed.length())
         .filter(at -> fixed.charAt(at) == '/')
         .mapToObj(at -> fixed.substring(0, at + 1))
@@ -170,7 +182,7 @@ final class ExternalFileLister {
   /** No character before {@code globFrom} is a wildcard, so a glob stays within its location. */
   private void list(int globFrom) {
     Matcher wildcard = GLOB_TOKEN.matcher(url);
-    boolean isGlob = wildcard.find(globFrom);
+    boolean isGlob = wildcard.find(endOfLiteralFolders(store, url, globFrom));
     store.findFile(url).ifPresent(file -> found.put(url, file));
     if (!found.isEmpty()) {
       return;
@@ -188,7 +200,14 @@ final class ExternalFileLister {
         file -> {
           limit.check(url, ++seen, found.size());
           String path = file.url().substring(folder.length());
-          if (isHidden(path)) {
+          if (isPassedOver(path, isGlob)) {
+            if (isGlob) {
+              requireNotNamed(path, url.substring(folder.length()));
+            }
+            if (UNDERSCORED_DATA.matcher(ExternalUrls.nameOf(path)).matches()
+                && matches(names, path, file)) {
+              passedOver.add(file.url());
+            }
             markerIn(path)
                 .ifPresent(marker -> hidden.add(new StoredObject(folder + marker, 0, "")));
           } else if (matches(names, path, file)) {
@@ -203,13 +222,51 @@ final class ExternalFileLister {
                 file -> {
                   String path = file.url().substring(folder.length());
                   return matches(names, path, file)
-                      && !isHidden(path)
+                      && !isPassedOver(path, isGlob)
                       && unfollowed.stream().noneMatch(link -> file.url().startsWith(link + "/"));
                 }));
     if (!prefix.equals(folder)) {
       store.find(folder + FolderMarkers.INCOMPLETE).ifPresent(hidden::add);
     }
     hidden.stream().map(StoredObject::url).distinct().forEach(this::requireNoFilesBeside);
+  }
+
+  /** A folder that is really called {@code run[1]} is meant by that name. */
+  private static int endOfLiteralFolders(ObjectStore store, String url, int globFrom) {
+    int end = globFrom;
+    for (Matcher wildcard = GLOB_TOKEN.matcher(url); wildcard.find(end); ) {
+      int next = (url + "/").indexOf('/', wildcard.start());
+      if (url.substring(end, next).contains("*") || !store.isFolder(url.substring(0, next))) {
+        break;
+      }
+      end = next;
+    }
+    return end;
+  }
+
+  /** A glob such as {@code _*.csv} or {@code {early,_late}.csv} asks for the underscore. */
+  private boolean isPassedOver(String path, boolean isGlob) {
+    String name = ExternalUrls.nameOf(path);
+    boolean isAskedFor =
+        isGlob
+            && name.startsWith("_")
+            && name.contains(".")
+            && markerIn(path).isEmpty()
+            && SPELLS_UNDERSCORE.matcher(ExternalUrls.nameOf(url)).lookingAt();
+    return isHidden(isAskedFor ? path.substring(0, path.length() - name.length()) : path);
+  }
+
+  /** A listing does not enter hidden folders, so a glob that names one would silently miss it. */
+  private static void requireNotNamed(String path, String glob) {
+    List<String> named = List.of(glob.split("[/{,}]", -1));
+    for (String name : path.split("/", -1)) {
+      if (ExternalUrls.isHidden(name) && named.contains(name)) {
+        throw new StowageException(
+            SqlState.INVALID_PARAMETER_VALUE,
+            "the glob %s names %s, which is hidden; give that a URL of its own"
+                .formatted(glob, name));
+      }
+    }
   }
 
   static boolean isHidden(String path) {

@@ -47,8 +47,12 @@ record ExternalReadOptions(
     Set<String> unrounded = new HashSet<>(namesIn(call, "unrounded", new HashMap<>()));
     if (!unrounded.stream()
         .allMatch(
-            name -> types.containsKey(name) && types.get(name).kind() == DataType.Kind.DECIMAL)) {
-      throw CsvReadOptions.invalid("unrounded", "columns that are given a DECIMAL type");
+            name ->
+                types.containsKey(name)
+                    && (types.get(name).kind() == DataType.Kind.DECIMAL
+                        || types.get(name).isInteger()))) {
+      throw CsvReadOptions.invalid(
+          "unrounded", "columns that are given a DECIMAL type or one of integers");
     }
     return new ExternalReadOptions(
         switch (call.function()) {

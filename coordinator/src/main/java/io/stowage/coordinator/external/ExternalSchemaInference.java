@@ -1,5 +1,7 @@
 package io.stowage.coordinator.external;
 
+import static io.stowage.storage.external.ExternalFileSummary.SAMPLE_BYTES;
+
 import com.google.common.base.Suppliers;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -70,9 +72,6 @@ final class ExternalSchemaInference {
    * sampled, and never a coordinator that is busy or was paused.
    */
   private static final int FILES_OF_AN_IDLE_MACHINE = 20_000;
-
-  /** The text of all CSV files together from which types are inferred, besides a batch of each. */
-  private static final long SAMPLE_BYTES = 16 << 20;
 
   private static final int MOST_NOTES = 20;
   private static final int MOST_CACHED_COLUMNS = 200_000;
@@ -249,7 +248,10 @@ final class ExternalSchemaInference {
   }
 
   private ExternalFileSummary summary(ObjectStore store, CacheKey key) {
-    ExternalFileSummary summary = SUMMARIES.getIfPresent(key);
+    // Once a job has needed all lines, a statement must be described with the types that it gets.
+    CacheKey ofAllLines = new CacheKey(key.location(), key.file(), key.format(), Long.MAX_VALUE);
+    boolean knowsAllLines = options.isJson() && SUMMARIES.asMap().containsKey(ofAllLines);
+    ExternalFileSummary summary = SUMMARIES.getIfPresent(knowsAllLines ? ofAllLines : key);
     if (summary != null) {
       cachedFiles.incrementAndGet();
     } else {

@@ -38,6 +38,7 @@ import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Opens the external tables that one attempt names, with the rights of its user, and keeps them so
@@ -162,11 +163,11 @@ public final class ExternalTableResolver {
 
   /** The lines of EXPLAIN that say what was decided about the files. */
   public String notes() {
-    return new TreeMap<>(opened)
-            .values().stream()
-                .flatMap(table -> table.notes().stream())
-                .map(note -> ExternalTable.NOTE + note.replaceAll("\\R", " ") + "\n")
-                .collect(Collectors.joining())
+    return Stream.concat(
+                listings.values().stream().flatMap(PinnedFiles::notes),
+                new TreeMap<>(opened).values().stream().flatMap(table -> table.notes().stream()))
+            .map(note -> ExternalTable.NOTE + note.replaceAll("\\R", " ") + "\n")
+            .collect(Collectors.joining())
         + fingerprint();
   }
 
@@ -206,7 +207,7 @@ public final class ExternalTableResolver {
       return CancellableIo.call(
           () -> new IcebergExternalTable(call, name, pinned, trustsClaims, nanos));
     }
-    List<String> urls = call.urls().stream().map(ExternalUrls::canonical).toList();
+    List<String> urls = call.urls().stream().map(ExternalUrls::literal).toList();
     Location location = location(urls.getFirst(), Privilege.SELECT);
     for (String url : urls) {
       if (!location(url, Privilege.SELECT).equals(location)) {

@@ -7,6 +7,7 @@ import io.stowage.model.external.StoredObject;
 import io.stowage.model.external.WrittenObject;
 import io.stowage.storage.objectstore.ConcurrentFileActions;
 import io.stowage.storage.objectstore.ObjectStore;
+import io.stowage.storage.objectstore.PublishingRefusedException;
 import java.util.Optional;
 
 /**
@@ -22,6 +23,9 @@ record FilePublication(Publication.SingleFile file, ObjectStore store)
     implements StartedPublication {
   /** For a link that leads outside the location, or credentials that may only write. */
   private static final String UNREADABLE = "unreadable";
+
+  /** For a COPY that may replace no file. */
+  private static final String NONE_ALLOWED = "none allowed";
 
   private static final String DELETED = "somebody has deleted it or its pending file";
 
@@ -50,6 +54,24 @@ record FilePublication(Publication.SingleFile file, ObjectStore store)
     }
   }
 
+  /** As {@link #versionAt}, for a COPY that may replace no file. */
+  static String requireAbsent(ObjectStore store, String url) {
+    if (store.find(url).isPresent()) {
+      throw taken(url);
+    }
+    return NONE_ALLOWED;
+  }
+
+  private static StowageException taken(String url) {
+    return new StowageException(
+        SqlState.DUPLICATE_OBJECT,
+        url + " exists, and OVERWRITE is false; name another file, or leave that option out");
+  }
+
+  private boolean mayReplace() {
+    return !file.replacedVersion().equals(NONE_ALLOWED);
+  }
+
   /** What {@link Publication.SingleFile#ownVersion} is for a pending file. */
   static String versionOf(ObjectStore store, WrittenObject file) {
     return asVersion(store.findPending(file.url(), file.token()));
@@ -66,9 +88,16 @@ record FilePublication(Publication.SingleFile file, ObjectStore store)
   /** The first try, before which no other owner can have published the file. */
   Outcome publish(Runnable requireOwner) {
     try {
+      if (!mayReplace()) {
+        return publishIfAbsent() ? Outcome.PUBLISHED : outcomeOnceTaken(requireOwner);
+      }
       if (store.publishUnlessGone(file.url(), file.token(), file.witness())) {
         return Outcome.PUBLISHED;
       }
+    } catch (PublishingRefusedException e) {
+      requireOwner.run();
+      ConcurrentFileActions.cleanUp(this::discard);
+      return new Outcome.NotPublished(e.reason());
     } catch (StowageException e) {
       if (e.state() != SqlState.UNDEFINED_FILE) {
         throw e;
@@ -89,10 +118,39 @@ record FilePublication(Publication.SingleFile file, ObjectStore store)
         : Outcome.PUBLISHED;
   }
 
+  private boolean publishIfAbsent() {
+    boolean isPublished = store.publishIfAbsent(file.url(), file.token());
+    if (isPublished) {
+      store.mark(file.url(), file.witness());
+      store.sync(file.url());
+    }
+    return isPublished;
+  }
+
+  /** The file that has the name may be this one, whose first request went unanswered. */
+  private Outcome outcomeOnceTaken(Runnable requireOwner) {
+    requireOwner.run();
+    if (!store.isPending(file.url(), file.token())) {
+      return outcomeOnceGone(NONE_ALLOWED, DELETED);
+    }
+    boolean isOwn =
+        !file.ownVersion().isEmpty() && file.ownVersion().equals(readVersion(store, file.url()));
+    store.discard(file.url(), file.token());
+    if (isOwn || (!file.witness().isEmpty() && store.isMarked(file.url(), file.witness()))) {
+      store.sync(file.url());
+      return Outcome.PUBLISHED;
+    }
+    forget();
+    return new Outcome.NotPublished(taken(file.url()));
+  }
+
   @Override
   public Outcome settle() {
     StowageException failure;
     try {
+      if (!mayReplace()) {
+        return publishIfAbsent() ? Outcome.PUBLISHED : outcomeOnceTaken(() -> {});
+      }
       store.publish(file.url(), file.token(), file.witness());
       return Outcome.PUBLISHED;
     } catch (StowageException e) {

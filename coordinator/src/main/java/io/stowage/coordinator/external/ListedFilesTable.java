@@ -22,6 +22,7 @@ import io.stowage.model.table.Table;
 import io.stowage.model.table.TableStatistics;
 import io.stowage.model.type.CharacterType;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.SqlTimeZone;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
 import io.stowage.storage.external.HivePartitionColumns;
@@ -66,6 +67,7 @@ final class ListedFilesTable implements ExternalTable {
   private final List<String> paths;
   private final boolean sawAllFiles;
   private final boolean maySplit;
+  private final SqlTimeZone zone = SqlTimeZone.current();
 
   private ListedFilesTable(
       ExternalTableName call,
@@ -406,7 +408,7 @@ final class ListedFilesTable implements ExternalTable {
         options.format(),
         columns,
         List.copyOf(schema.columns().keySet()),
-        new TextConventions(conventions, schema.delimiters()),
+        new TextConventions(conventions, schema.delimiters(), zone.name()),
         isSampled() && options.columns().isEmpty());
   }
 

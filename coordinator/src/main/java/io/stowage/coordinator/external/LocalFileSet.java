@@ -11,11 +11,14 @@ import java.util.List;
  * Files of a client's own machine, which it needs no location to read.
  *
  * @param starts only folders below one of these add columns
+ * @param notes on the files that were left out
  */
-public record LocalFileSet(List<StoredObject> files, List<String> starts) {
+public record LocalFileSet(List<StoredObject> files, List<String> starts, List<String> notes) {
   public static LocalFileSet list(List<String> urls, List<String> starts) {
-    return new LocalFileSet(
-        ExternalFileLister.list(LocalFiles.LOCATION, urls, ListingLimit.UNTIMED), starts);
+    PinnedFiles pinned = new PinnedFiles();
+    List<StoredObject> files =
+        ExternalFileLister.list(LocalFiles.LOCATION, urls, pinned, ListingLimit.UNTIMED);
+    return new LocalFileSet(files, starts, pinned.notes().toList());
   }
 
   public boolean isParquet() {

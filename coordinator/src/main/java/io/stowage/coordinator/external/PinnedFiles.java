@@ -12,8 +12,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -29,12 +31,26 @@ final class PinnedFiles {
     }
   }
 
+  private static final int MOST_NOTES = 20;
+
+  private final Set<String> passedOver = new TreeSet<>();
   private final Map<String, List<StoredObject>> listings = new HashMap<>();
   private final SortedMap<String, StoredObject> files = new TreeMap<>();
   private final List<Scope> scopes = new ArrayList<>();
 
   static StowageException noFiles(String url) {
     return new StowageException(SqlState.UNDEFINED_FILE, url + " does not exist, or has no files");
+  }
+
+  /** For files that look like data, but were left out for their names. */
+  void notePassedOver(List<String> urls) {
+    passedOver.addAll(urls);
+  }
+
+  Stream<String> notes() {
+    return passedOver.stream()
+        .limit(MOST_NOTES)
+        .map("%s is passed over, since its name begins with _; name it to read it."::formatted);
   }
 
   boolean has(String url) {

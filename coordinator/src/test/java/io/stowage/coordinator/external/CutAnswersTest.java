@@ -3,6 +3,7 @@ package io.stowage.coordinator.external;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stowage.catalog.job.Publication;
 import io.stowage.coordinator.external.CuttingProxy.Cut;
 import io.stowage.model.external.Location;
 import io.stowage.model.external.StoredObject;
@@ -43,9 +44,7 @@ class CutAnswersTest {
     try (MinioTestServer minio = new MinioTestServer(folder)) {
       Location direct = minio.location("lake");
       try (var proxy = new CuttingProxy(direct.option(Location.ENDPOINT).orElseThrow())) {
-        Map<String, String> options = new HashMap<>(direct.options());
-        options.put(Location.ENDPOINT, proxy.endpoint());
-        ObjectStore store = ObjectStore.of(new Location("lake", direct.url(), options));
+        ObjectStore store = behind(proxy, direct);
         Random random = new Random(1);
         for (String request : REQUESTS) {
           for (Cut cut : cutsOf(request, random)) {
@@ -93,5 +92,32 @@ class CutAnswersTest {
     assertThat(direct.isPending(url, witness)).as(request).isFalse();
     store.delete(url);
     assertThat(direct.find(url)).as(request).isEmpty();
+  }
+
+  @Test
+  void aWholeRefusalOfTheOnlyRequestIsDefinite() throws Exception {
+    try (S3TestServer server = new S3TestServer(folder)) {
+      Location direct = server.location("lake");
+      try (var proxy = new CuttingProxy(direct.option(Location.ENDPOINT).orElseThrow())) {
+        ObjectStore store = behind(proxy, direct);
+        String url = "s3://lake/one.csv";
+        var file =
+            new Publication.SingleFile("lake", url, 1, store.prepare(url, CONTENTS), "", "", "");
+        proxy.arm(
+            new Cut(
+                "POST .*uploadId.*",
+                false,
+                _ -> "HTTP/1.1 403 Forbidden\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"));
+        assertThat(new FilePublication(file, store).publish(() -> {}))
+            .isInstanceOf(StartedPublication.Outcome.NotPublished.class);
+        assertThat(store.isPending(url, file.token())).isFalse();
+      }
+    }
+  }
+
+  private static ObjectStore behind(CuttingProxy proxy, Location direct) {
+    Map<String, String> changed = new HashMap<>(direct.options());
+    changed.put(Location.ENDPOINT, proxy.endpoint());
+    return ObjectStore.of(new Location(direct.name(), direct.url(), changed));
   }
 }

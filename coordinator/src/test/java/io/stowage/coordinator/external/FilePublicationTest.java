@@ -288,4 +288,22 @@ class FilePublicationTest {
               }
             });
   }
+
+  @Test
+  void aFileThatMayReplaceNoneSparesOneThatArrivesAtTheLastMoment() {
+    for (boolean isFirstOwner : List.of(true, false)) {
+      String allowed = FilePublication.requireAbsent(store, url);
+      Publication.SingleFile file = prepare(store);
+      var careful =
+          new FilePublication(
+              new Publication.SingleFile(
+                  "lake", url, 1, file.token(), allowed, file.witness(), file.ownVersion()),
+              store);
+      write("another's");
+      assertThat(isFirstOwner ? careful.publish(() -> {}) : careful.settle())
+          .isInstanceOf(Outcome.NotPublished.class);
+      assertThat(read()).isEqualTo("another's");
+      store.delete(url);
+    }
+  }
 }

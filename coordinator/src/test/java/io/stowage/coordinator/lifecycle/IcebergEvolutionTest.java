@@ -2,6 +2,9 @@ package io.stowage.coordinator.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.DriverManager;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,6 +18,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
@@ -24,11 +28,14 @@ import org.apache.iceberg.Table;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.mapping.MappingUtil;
+import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.transforms.Transform;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -261,5 +268,49 @@ class IcebergEvolutionTest extends IcebergClusterTestBase {
 
   private <T> T anyOf(List<T> choices) {
     return choices.get(random.nextInt(choices.size()));
+  }
+
+  @Test
+  void aConditionSeesNoDeletedRow() {
+    client.run(
+        "CREATE TABLE lake.db.t AS SELECT * FROM (VALUES (1, 10), (2, 0), (3, 500)) v (id, n)");
+    client.run("CREATE TABLE lake.db.keys AS SELECT 2 AS id");
+    lake.deleteByKeysOf("db.t", "db.keys", 1);
+    assertThat(client.run("SELECT n FROM lake.db.t WHERE 100 / n > 1")).isEqualTo("10");
+  }
+
+  @Test
+  void aRenamedFieldOfAStructIsFoundInFilesWithoutIds() throws Exception {
+    client.run("CREATE TABLE lake.db.t AS SELECT 1 AS id WITH NO DATA");
+    Path file = warehouse.resolve("old.parquet");
+    try (var duckDb = DriverManager.getConnection("jdbc:duckdb:");
+        var statement = duckDb.createStatement()) {
+      statement.execute(
+          "COPY (SELECT 1 AS id, {'city': 'Leeds'} AS address) TO '%s'".formatted(file));
+    }
+    var table = lake.table("db.t");
+    table
+        .updateSchema()
+        .addColumn(
+            "address",
+            Types.StructType.of(Types.NestedField.optional(3, "city", Types.StringType.get())))
+        .commit();
+    table
+        .updateProperties()
+        .set(
+            TableProperties.DEFAULT_NAME_MAPPING,
+            NameMappingParser.toJson(MappingUtil.create(table.schema())))
+        .commit();
+    table
+        .newAppend()
+        .appendFile(
+            DataFiles.builder(table.spec())
+                .withPath(file.toString())
+                .withFileSizeInBytes(Files.size(file))
+                .withRecordCount(1)
+                .build())
+        .commit();
+    table.updateSchema().renameColumn("address.city", "town").commit();
+    assertThat(client.run("SELECT address ->> 'town' FROM lake.db.t")).isEqualTo("Leeds");
   }
 }

@@ -1,5 +1,6 @@
 package io.stowage.execution.task;
 
+import io.stowage.columns.vector.Batch;
 import io.stowage.execution.join.HashJoinOperator;
 import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.operator.TaskContext;
@@ -31,6 +32,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Removes the rows of an Iceberg data file that its equality delete files list. That is an anti
@@ -86,7 +88,7 @@ final class EqualityDeleteFilter {
     filesByKeys
         .keySet()
         .forEach(keys -> dataKeys.put(keys, keys.stream().map(this::alsoRead).toList()));
-    BatchOperator rows = read(stored, columns, fields, split, opener, predicates);
+    BatchOperator rows = read(stored, columns, fields, split, opener, predicates.onlySkipping());
     for (var group : filesByKeys.entrySet()) {
       BatchOperator deleted = keysIn(group.getValue(), group.getKey());
       List<Column> own = Objects.requireNonNull(dataKeys.get(group.getKey()));
@@ -98,7 +100,33 @@ final class EqualityDeleteFilter {
           new HashJoin(new Join(JoinKind.ANTI, keys, Literal.TRUE, columns), JoinSide.RIGHT);
       rows = new HashJoinOperator(context, join, rows, deleted, true);
     }
-    return rows;
+    return filtered(rows, predicates);
+  }
+
+  /** A condition must not see a deleted row, for which it may fail. */
+  private static BatchOperator filtered(BatchOperator rows, PreparedPredicates predicates) {
+    return new BatchOperator() {
+      @Override
+      public List<Column> columns() {
+        return rows.columns();
+      }
+
+      @Override
+      public @Nullable Batch next() {
+        for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
+          Batch kept = predicates.apply(batch);
+          if (kept.rows() > 0) {
+            return kept;
+          }
+        }
+        return null;
+      }
+
+      @Override
+      public void close() {
+        rows.close();
+      }
+    };
   }
 
   /** The column of the data file for a key, which the scan may not read, or the table not have. */
@@ -118,7 +146,7 @@ final class EqualityDeleteFilter {
   private BatchOperator keysIn(List<StoredObject> files, List<ExternalColumn> keys) {
     List<Column> output = keys.stream().map(this::newColumn).toList();
     List<Integer> all = IntStream.range(0, keys.size()).boxed().toList();
-    PreparedPredicates none = new PreparedPredicates(output, List.of(), List.of());
+    PreparedPredicates none = new PreparedPredicates(output, List.of(), List.of(), false);
     return new ConcatOperator(
         output,
         files.stream()

@@ -38,11 +38,19 @@ final class ExternalScanOperator implements BatchOperator {
    * splits in a task share them.
    */
   record PreparedPredicates(
-      List<Column> columns, List<PushdownPredicate> predicates, List<FieldSelection> selections) {
+      List<Column> columns,
+      List<PushdownPredicate> predicates,
+      List<FieldSelection> selections,
+      boolean filtersRows) {
+    /** The same, but they only skip row groups, and so cannot fail for any row. */
+    PreparedPredicates onlySkipping() {
+      return new PreparedPredicates(columns, predicates, selections, false);
+    }
+
     static PreparedPredicates of(
         Scan scan, List<PushdownPredicate> runtimeFilters, List<FieldSelection> selections) {
       return new PreparedPredicates(
-          scan.columns(), PushdownPredicate.allOf(scan.filter(), runtimeFilters), selections);
+          scan.columns(), PushdownPredicate.allOf(scan.filter(), runtimeFilters), selections, true);
     }
 
     /** Columns that are read only to find deleted rows come after the scan's own. */
@@ -57,7 +65,7 @@ final class ExternalScanOperator implements BatchOperator {
     }
 
     Batch apply(Batch batch) {
-      if (predicates.isEmpty()) {
+      if (predicates.isEmpty() || !filtersRows) {
         return batch;
       }
       int[] rows = IntStream.range(0, batch.rows()).toArray();

@@ -14,7 +14,7 @@ import java.util.OptionalInt;
  * @param fieldId if present, it is matched in place of the name in every file that has field ids
  * @param guessed whether the type was inferred from only some rows of text. The other rows are then
  *     held to the rules of the inference, so that {@code 007} is not silently read as 7.
- * @param unrounded whether a number that its DECIMAL type would have to round is an error
+ * @param unrounded whether a number that its type would have to round is an error
  */
 public record ExternalColumn(
     String name,
@@ -45,8 +45,12 @@ public record ExternalColumn(
     }
   }
 
-  /** A field of a struct in Iceberg, the element of a list, or the key or the value of a map. */
-  public record StructField(int id, int parentId, String name) {}
+  /**
+   * A field of a struct in Iceberg, the element of a list, or the key or the value of a map.
+   *
+   * @param mappedNames all the names that it has in files without field ids
+   */
+  public record StructField(int id, int parentId, String name, List<String> mappedNames) {}
 
   public ExternalColumn(String name, DataType type, OptionalInt fieldId) {
     this(name, type, fieldId, false, false, IcebergDetails.NONE);
@@ -63,7 +67,7 @@ public record ExternalColumn(
   }
 
   public Field field() {
-    return unrounded
+    return (unrounded && !type.isInteger())
         ? new Field(name, type, new FieldConstraints(false, Value.NULL, OptionalInt.of(0)))
         : new Field(name, type);
   }

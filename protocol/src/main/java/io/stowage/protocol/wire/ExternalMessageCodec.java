@@ -20,6 +20,7 @@ import io.stowage.model.external.WrittenObject;
 import io.stowage.model.stage.TaskInput;
 import io.stowage.model.type.Value;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -88,7 +89,9 @@ final class ExternalMessageCodec {
             .addAllColumns(each(source.columns(), ExternalMessageCodec::encode))
             .setSampled(source.sampled())
             .addAllStoredNames(source.storedNames());
-    message.setDelimiters(source.conventions().delimiters());
+    message
+        .setDelimiters(source.conventions().delimiters())
+        .setTimeZone(source.conventions().timeZone());
     source.conventions().byColumn().forEach((name, it) -> message.putConventions(name, it.name()));
     message
         .getLocationBuilder()
@@ -135,7 +138,7 @@ final class ExternalMessageCodec {
         },
         each(message.getColumnsList(), ExternalMessageCodec::decode),
         message.getStoredNamesList(),
-        new TextConventions(conventions, message.getDelimiters()),
+        new TextConventions(conventions, message.getDelimiters(), message.getTimeZone()),
         message.getSampled());
   }
 
@@ -159,7 +162,8 @@ final class ExternalMessageCodec {
                     .addPartsBuilder()
                     .setId(part.id())
                     .setParentId(part.parentId())
-                    .setName(part.name()));
+                    .setName(part.name())
+                    .addAllMappedNames(part.mappedNames()));
 
     return message.build();
   }
@@ -179,7 +183,10 @@ final class ExternalMessageCodec {
                 message.getPartsList(),
                 part ->
                     new ExternalColumn.StructField(
-                        part.getId(), part.getParentId(), part.getName()))));
+                        part.getId(),
+                        part.getParentId(),
+                        part.getName(),
+                        List.copyOf(part.getMappedNamesList())))));
   }
 
   private static ExternalProto.ExternalSplit encode(ExternalSplit split) {

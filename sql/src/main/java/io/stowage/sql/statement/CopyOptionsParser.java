@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** Reads COPY's options, in parentheses or in the syntax from before PostgreSQL 9. */
@@ -27,7 +28,7 @@ final class CopyOptionsParser {
   // On, OVERWRITE lets a COPY be repeated into one place; there is no gain to measure. It is off
   // because it deletes the earlier output. Turn it on when nobody needs that any more. See
   // journal/external-output.md and journal/bugs/external-concurrent-overwrites.md.
-  private boolean overwrite;
+  private Optional<Boolean> overwrite = Optional.empty();
   private String compression = "";
 
   private CopyOptionsParser(TokenCursor tokens) {
@@ -41,7 +42,7 @@ final class CopyOptionsParser {
   /** Reads a URL and the options after it. Without FORMAT, the URL's ending decides. */
   static SqlStatement parseToLocation(TokenCursor tokens, String text, LazilyParsedQuery query) {
     SqlToken written = tokens.take();
-    String url = written.locateErrors(() -> ExternalUrls.canonical(written.value()));
+    String url = written.locateErrors(() -> ExternalUrls.literal(written.value()));
     CopyOptionsParser parser = new CopyOptionsParser(tokens);
     parser.toLocation = true;
     parser.format = url.matches("(?s).*\\.csv(\\.gz|\\.zst)?") ? Format.CSV : Format.PARQUET;
@@ -59,7 +60,9 @@ final class CopyOptionsParser {
           "a choice of compression for Parquet", "its pages are always in LZ4");
     }
     String suffix = csv ? ".csv" + parser.compression : ".parquet";
-    return new SqlStatement.CopyToLocation(text, query, url, options, suffix, parser.overwrite);
+    // As in PostgreSQL, a single file is replaced unless that is forbidden.
+    boolean overwrite = parser.overwrite.orElse(url.endsWith(suffix));
+    return new SqlStatement.CopyToLocation(text, query, url, options, suffix, overwrite);
   }
 
   private CopyOptions readAll() {
@@ -91,7 +94,7 @@ final class CopyOptionsParser {
           columns(
               tokens.accept("not", "null") ? "force_not_null" : "force_" + tokens.name().value());
       case String other when toLocation && other.equals("overwrite") ->
-          overwrite = !inParentheses || truth();
+          overwrite = Optional.of(!inParentheses || truth());
       case String other when toLocation && other.equals("compression") ->
           compression = suffixOf(tokens.take());
       default -> throw name.error(SqlState.SYNTAX_ERROR, "COPY has no option " + name);

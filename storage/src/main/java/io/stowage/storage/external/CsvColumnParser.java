@@ -310,7 +310,7 @@ final class CsvColumnParser {
           case NUMBER_OR_LIST -> "if these are thousands, use decimal => '.'";
           case DATE, TIMESTAMP, ABBREVIATED_ZONE ->
               type.equals(DataType.TIMESTAMPTZ) || kind == Kind.ABBREVIATED_ZONE
-                  ? "its time zone is missing or in doubt, so say that PostgreSQL's reading in UTC will do with "
+                  ? "its time zone is missing or in doubt, so say that PostgreSQL's reading in the session's zone will do with "
                       + types(DataType.TIMESTAMPTZ)
                   : "give a type that suits all, as in " + types(DataType.TIMESTAMP);
           case INSTANT -> "it has a time zone, so use " + types(DataType.TIMESTAMPTZ);

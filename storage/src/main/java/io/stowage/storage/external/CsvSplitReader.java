@@ -10,6 +10,7 @@ import io.stowage.model.external.ExternalSource;
 import io.stowage.model.external.ExternalSplit;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.SqlTimeZone;
 import io.stowage.storage.objectstore.ObjectReader;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +39,7 @@ final class CsvSplitReader implements FileColumnReader {
 
   private final boolean whole;
   private final int width;
+  private final SqlTimeZone zone;
   private final List<Optional<DataType>> types = new ArrayList<>();
   private final List<CsvColumnParser> parsers = new ArrayList<>();
   private final CsvRowReader lines;
@@ -50,6 +52,7 @@ final class CsvSplitReader implements FileColumnReader {
       List<ExternalColumn> wanted) {
     CsvObjectText text = new CsvObjectText(object, options);
     this.whole = split.isWhole();
+    this.zone = source.conventions().zone();
     if (!whole && !text.isSplittable()) {
       throw new StowageException(
           SqlState.FALSE_FILE_CLAIM, text.url() + " is compressed, and was split");
@@ -113,7 +116,7 @@ final class CsvSplitReader implements FileColumnReader {
   @Nullable Batch nextGoodRows() {
     try {
       UnparsedCells cells = lines.next();
-      return cells == null ? null : parse(cells);
+      return cells == null ? null : zone.apply(() -> parse(cells));
     } catch (StowageException e) {
       boolean isAboutText = e.state().code().matches("22...|54000");
       throw whole || !isAboutText

@@ -37,6 +37,9 @@ public record ExternalFileSummary(
     boolean splittable,
     boolean named,
     List<String> notes) {
+  /** The text of all files together from which types are inferred, besides a batch of each. */
+  public static final long SAMPLE_BYTES = 16 << 20;
+
   /** Text is taken to be compressed to this fraction, where only its start has been seen. */
   private static final int COMPRESSION_RATIO = 4;
 
@@ -163,6 +166,11 @@ public record ExternalFileSummary(
           layout.hasHeader(),
           layout.notes());
     }
+  }
+
+  /** At least those that planning has seen, unless it has read all lines. */
+  static List<String> sampledKeys(CsvObjectText text) {
+    return ofJsonLines(text, SAMPLE_BYTES).columns().stream().map(FoundColumn::name).toList();
   }
 
   /** Each key of the sampled lines is a column. */

@@ -39,12 +39,14 @@ import org.jspecify.annotations.Nullable;
  * file. For one thread.
  */
 public final class ExternalSplitReader implements AutoCloseable {
+  private record Cast(ScalarFunction function, DataType from, DataType to) {}
+
   private final ObjectReader object;
   private final FileColumnReader file;
   private final List<ExternalColumn> columns;
   private final List<Optional<Value>> constants;
   private final Optional<DeletedPositions> deleted;
-  private final Map<Integer, CompiledProjection> casts = new HashMap<>();
+  private final Map<Cast, CompiledProjection> casts = new HashMap<>();
 
   private ExternalSplitReader(
       ObjectReader object,
@@ -203,16 +205,27 @@ public final class ExternalSplitReader implements AutoCloseable {
       // Some writers do not mark their strings as such.
       return Utf8Validator.checked((TextVector) stored.column(0));
     }
-    Column input = new Column(0, columns.get(c).name(), from);
-    ScalarFunction function =
-        columns.get(c).unrounded() ? ScalarFunction.EXACT_CAST : ScalarFunction.CAST;
+    DataType to = columns.get(c).type().heldAs();
+    boolean isExact = columns.get(c).unrounded();
+    if (isExact && to.isInteger() && CsvColumnTally.isNumber(from) && !from.isInteger()) {
+      var _ = cast(new Cast(ScalarFunction.EXACT_CAST, from, CsvColumnTally.WIDE), stored);
+    }
+    return cast(
+        new Cast(
+            (isExact && !to.isInteger()) ? ScalarFunction.EXACT_CAST : ScalarFunction.CAST,
+            from,
+            to),
+        stored);
+  }
+
+  private Vector cast(Cast wanted, Batch stored) {
+    Column input = new Column(0, "stored", wanted.from());
     CompiledProjection cast =
         casts.computeIfAbsent(
-            c,
+            wanted,
             _ ->
                 CompiledProjection.compile(
-                    List.of(conversion(function, input, columns.get(c).type().heldAs())),
-                    List.of(input)));
+                    List.of(conversion(wanted.function(), input, wanted.to())), List.of(input)));
     List<Vector> parts = new ArrayList<>();
     for (int done = 0; done < stored.rows(); done += parts.getLast().size()) {
       parts.add(cast.apply(stored, done).column(0));

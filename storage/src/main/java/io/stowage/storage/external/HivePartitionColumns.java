@@ -6,6 +6,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -101,12 +102,21 @@ public final class HivePartitionColumns {
   }
 
   /**
-   * Whether parsing keeps all information. The versions 1.1 and 1.10 are not numbers, and the
-   * status F is not a BOOLEAN.
+   * Whether parsing keeps all information. The version 1.10 and the prefix +49 are not numbers, and
+   * the status f is not a BOOLEAN.
    */
   private static boolean losesNothing(DataType type, Set<String> texts) {
     return texts.stream().map(text -> ValueTextFormat.parse(type, text)).distinct().count()
             == texts.size()
+        && (!CsvColumnTally.isNumber(type)
+            || texts.stream().allMatch(text -> isWrittenBack(type, text)))
         && !(type.equals(DataType.BOOLEAN) && texts.stream().anyMatch(text -> text.length() == 1));
+  }
+
+  /** Spark writes a DOUBLE as Java does. */
+  private static boolean isWrittenBack(DataType type, String text) {
+    Value number = ValueTextFormat.parse(type, text);
+    return text.equals(ValueTextFormat.format(type, number))
+        || (number instanceof Value.Real(double real) && text.equals(Double.toString(real)));
   }
 }

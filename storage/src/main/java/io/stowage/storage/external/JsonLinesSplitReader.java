@@ -14,6 +14,9 @@ import io.stowage.model.json.JsonSpan;
 import io.stowage.model.type.ArrayType;
 import io.stowage.model.type.ArrayWriter;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.SqlTimeZone;
+import io.stowage.model.type.Value;
+import io.stowage.model.type.ValueTextFormat;
 import io.stowage.storage.objectstore.ObjectReader;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,13 +37,22 @@ final class JsonLinesSplitReader implements FileColumnReader {
   private static final int UNWANTED = -1;
 
   /** A key, and the position of its column among those that are wanted. */
-  private record KnownKey(JsonSpan name, int column) {}
+  private record KnownKey(JsonSpan name, int column, boolean isExact) {}
 
   private final String url;
   private final ExternalSource source;
   private final List<ExternalColumn> wanted;
   private final boolean[] isOfFolder;
+  private final List<String> ofFolders;
   private final JsonLineReader lines;
+  private final SqlTimeZone zone;
+  private final CsvObjectText file;
+
+  /**
+   * The keys at the start of the file. They are needed only if one is spelled unlike its column.
+   */
+  private @Nullable List<String> sampledKeys;
+
   private final Map<String, KnownKey> keys = new HashMap<>();
 
   /** Most lines have the keys of the line before them, in the same order. */
@@ -55,7 +68,11 @@ final class JsonLinesSplitReader implements FileColumnReader {
     CsvObjectText text = JsonLineReader.textOf(object);
     this.url = text.url();
     this.source = source;
+    this.zone = source.conventions().zone();
+    this.file = text;
     this.wanted = wanted;
+    this.ofFolders =
+        namesOf(split.file().constants().keySet().stream().map(source.columns()::get).toList());
     this.isOfFolder = new boolean[wanted.size()];
     for (int c = 0; c < wanted.size(); c++) {
       isOfFolder[c] =
@@ -91,9 +108,9 @@ final class JsonLinesSplitReader implements FileColumnReader {
       Arrays.fill(values, null);
       int position = 0;
       for (JsonMembers fields = object.members(); fields.next(); position++) {
-        int column = columnOf(fields.key(), position);
-        if (column != UNWANTED) {
-          values[column] = fields.value();
+        KnownKey key = knownKeyOf(fields.key(), position);
+        if (key.column() != UNWANTED && (key.isExact() || values[key.column()] == null)) {
+          values[key.column()] = fields.value();
         }
       }
       for (int c = 0; c < values.length; c++) {
@@ -112,11 +129,11 @@ final class JsonLinesSplitReader implements FileColumnReader {
             .toList());
   }
 
-  private int columnOf(JsonSpan key, int position) {
+  private KnownKey knownKeyOf(JsonSpan key, int position) {
     if (position < lastKeys.size()) {
       JsonSpan last = lastKeys.get(position).name();
       if (key.spells(last.bytes(), last.from(), last.to())) {
-        return lastKeys.get(position).column();
+        return lastKeys.get(position);
       }
     }
     if (keys.size() == MOST_REMEMBERED_KEYS) {
@@ -128,22 +145,41 @@ final class JsonLinesSplitReader implements FileColumnReader {
     } else if (position < MOST_REMEMBERED_KEYS) {
       lastKeys.add(known);
     }
-    return known.column();
+    return known;
   }
 
   /** Fails for a key that planning has not seen, unless the query has listed its columns. */
   private KnownKey lookUp(String key) {
-    List<String> declared =
-        source.columns().stream()
-            .map(ExternalColumn::name)
-            .filter(name -> !source.storedNames().contains(name))
-            .toList();
-    String asDeclared = new FileColumnNames(declared).respell(List.of(key)).getFirst();
-    String name =
-        declared.contains(asDeclared) ? asDeclared : source.respell(url, List.of(key)).getFirst();
+    String name = columnNameOf(key);
+    if (source.sampled()
+        && !source.storedNames().contains(name)
+        && !namesOf(source.columns()).contains(name)) {
+      throw new StowageException(
+          SqlState.FALSE_FILE_CLAIM, url + " has a key that the sampled lines lack");
+    }
     return new KnownKey(
-        JsonSpan.ofCharacters(key),
-        wanted.stream().map(ExternalColumn::name).toList().indexOf(name));
+        JsonSpan.ofCharacters(key), namesOf(wanted).indexOf(name), name.equals(key));
+  }
+
+  /** Another file may spell a column otherwise, but two keys of one file are two columns. */
+  private String columnNameOf(String key) {
+    FileColumnNames known =
+        new FileColumnNames(
+            Stream.concat(
+                    source.storedNames().stream(),
+                    namesOf(source.columns()).stream().filter(name -> !ofFolders.contains(name)))
+                .distinct()
+                .toList());
+    if (known.respell(List.of(key)).getFirst().equals(key)) {
+      return key;
+    }
+    sampledKeys = sampledKeys == null ? ExternalFileSummary.sampledKeys(file) : sampledKeys;
+    List<String> own = Stream.concat(sampledKeys.stream(), Stream.of(key)).distinct().toList();
+    return known.respell(own).get(own.indexOf(key));
+  }
+
+  private static List<String> namesOf(List<ExternalColumn> columns) {
+    return columns.stream().map(ExternalColumn::name).toList();
   }
 
   private void append(JsonSpan value, ExternalColumn column, TextVectorBuilder out) {
@@ -176,7 +212,18 @@ final class JsonLinesSplitReader implements FileColumnReader {
     ArrayVectors.finishRow(array.buffer(), out);
   }
 
-  private static JsonSpan textOf(JsonSpan value, DataType type) {
+  /** The cast reads times in UTC, so one without an offset gets that of the session's zone. */
+  private JsonSpan textOf(JsonSpan value, DataType type) {
+    if (type.kind() == DataType.Kind.TIMESTAMPTZ && !zone.isUtc() && !value.isNull()) {
+      try {
+        Value instant =
+            zone.apply(
+                () -> ValueTextFormat.parse(DataType.TIMESTAMPTZ, value.unquoted().toString()));
+        return JsonSpan.ofCharacters(ValueTextFormat.format(DataType.TIMESTAMPTZ, instant));
+      } catch (StowageException e) {
+        throw new StowageException(e.state(), url + ": " + e.getMessage(), e);
+      }
+    }
     return type.isJson() ? value : value.unquoted();
   }
 

@@ -161,7 +161,9 @@ final class NestedColumnAssembler {
     SortedMap<String, Optional<NestedValueReader>> fields = new TreeMap<>(JsonbWriter.KEY_ORDER);
     List<StructField> all =
         declared.isEmpty()
-            ? node.children().stream().map(child -> new StructField(id, id, child.name())).toList()
+            ? node.children().stream()
+                .map(child -> new StructField(id, id, child.name(), List.of(child.name())))
+                .toList()
             : partsOf(id);
     for (StructField field : all) {
       selection
@@ -184,7 +186,7 @@ final class NestedColumnAssembler {
         .filter(
             child ->
                 (declared.isEmpty() || child.fieldId().isEmpty())
-                    ? child.name().equals(field.name())
+                    ? field.mappedNames().contains(child.name())
                     : child.fieldId().getAsInt() == field.id())
         .findFirst();
   }

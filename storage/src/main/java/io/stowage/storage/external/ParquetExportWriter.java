@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.UUID;
 
 /** Writes batches, in their order, as a Parquet file that appears only when it is finished. */
 public final class ParquetExportWriter implements AutoCloseable {
@@ -25,14 +26,13 @@ public final class ParquetExportWriter implements AutoCloseable {
   /** Starts a file that will replace whatever is at {@code path}. */
   public ParquetExportWriter(Path path, List<Field> fields) {
     this.path = path;
-    this.unfinished = path.resolveSibling("." + path.getFileName() + ".unfinished");
+    // Another export of the same table may be running.
+    this.unfinished = path.resolveSibling("." + UUID.randomUUID() + ".unfinished");
     this.writer =
         new PortableParquetWriter(
             fields.stream().map(field -> new ExternalColumn(field.name(), field.type())).toList(),
             this::append);
     try {
-      // In a shared folder, somebody else may have put a link or a file of her own under this name.
-      Files.deleteIfExists(unfinished);
       this.channel =
           FileChannel.open(unfinished, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
     } catch (IOException e) {

@@ -119,7 +119,13 @@ final class FileSystemObjectStore implements ObjectStore {
       Consumer<StoredObject> found,
       Consumer<String> unfollowed)
       throws IOException {
-    if (ExternalUrls.isHidden(ExternalUrls.nameOf(url))) {
+    String name = ExternalUrls.nameOf(url);
+    // A glob may ask for such a file. Markers come and go, and are never opened.
+    boolean mayBeData =
+        name.startsWith("_")
+            && name.contains(".")
+            && Files.isRegularFile(entry, LinkOption.NOFOLLOW_LINKS);
+    if (ExternalUrls.isHidden(name) && !mayBeData) {
       found.accept(new StoredObject(url, 0, ""));
       return;
     }
@@ -206,6 +212,19 @@ final class FileSystemObjectStore implements ObjectStore {
         });
   }
 
+  @Override
+  public void mark(String url, String witness) {
+    if (!witness.isEmpty()) {
+      inFolderOf(
+          "write",
+          url,
+          folder -> {
+            mark(folder, witness);
+            return folder;
+          });
+    }
+  }
+
   private static void mark(Path folder, String witness) {
     try {
       Files.move(
@@ -239,7 +258,7 @@ final class FileSystemObjectStore implements ObjectStore {
       return true;
     } catch (StowageException e) {
       if (e.state() != SqlState.UNDEFINED_FILE) {
-        throw e;
+        throw isPending(url, token) ? new PublishingRefusedException(e) : e;
       }
       return false;
     }

@@ -81,6 +81,9 @@ public interface ObjectStore {
    */
   void publish(String url, String token, String witness);
 
+  /** Marks a witness, if there is one and the store lets it. */
+  void mark(String url, String witness);
+
   /** Makes whatever has happened to a URL's name survive a power cut. */
   default void sync(String url) {}
 
@@ -101,7 +104,11 @@ public interface ObjectStore {
     }
   }
 
-  /** As {@link #publish}, but returns false if the pending file was gone before this call. */
+  /**
+   * As {@link #publish}, but returns false if the pending file was gone before this call.
+   *
+   * @throws PublishingRefusedException if it has certainly failed
+   */
   boolean publishUnlessGone(String url, String token, String witness);
 
   /** As {@link #publish}, unless there is a file. Of several that try at once, one gets true. */

@@ -165,7 +165,8 @@ final class S3ObjectStore implements ObjectStore {
     mark(url, witness);
   }
 
-  private void mark(String url, String witness) {
+  @Override
+  public void mark(String url, String witness) {
     try {
       var _ = !witness.isEmpty() && addEmptyPart(url, witness, MARK);
     } catch (StowageException _) {
@@ -216,8 +217,11 @@ final class S3ObjectStore implements ObjectStore {
             mark(url, witness);
             return true;
           } catch (S3Exception e) {
-            if (e.statusCode() != NOT_FOUND || wasRepeated(e)) {
+            if (e.statusCode() / 100 != 4 || wasRepeated(e)) {
               throw e;
+            }
+            if (e.statusCode() != NOT_FOUND) {
+              throw new PublishingRefusedException(bucket.refusal("write", url, e));
             }
             return false;
           }

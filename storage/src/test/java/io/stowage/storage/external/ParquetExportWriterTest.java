@@ -23,4 +23,17 @@ class ParquetExportWriterTest {
     assertThat(secrets).hasBinaryContent(new byte[] {'k', 'e', 'p', 't'});
     assertThat(Files.isSymbolicLink(file)).isFalse();
   }
+
+  @Test
+  void anExportDoesNotPublishTheUnfinishedFileOfAnother(@TempDir Path folder) throws IOException {
+    Path file = folder.resolve("t.parquet");
+    List<Field> fields = List.of(new Field("k", DataType.BIGINT));
+    try (var first = new ParquetExportWriter(file, fields);
+        var second = new ParquetExportWriter(file, fields)) {
+      first.finish();
+      byte[] whole = Files.readAllBytes(file);
+      second.finish();
+      assertThat(file).hasBinaryContent(whole);
+    }
+  }
 }

@@ -1,0 +1,35 @@
+package io.stowage.acceptance.commands;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Neither command changes a value on its way. */
+final class ImportAndExportValuesTest {
+  @AutoClose private final CommandTestbed cluster = new CommandTestbed();
+  @TempDir Path folder;
+
+  @Test
+  void aCharIsExportedWithoutPadding() throws SQLException {
+    cluster.execute("CREATE TABLE codes AS SELECT 'ab'::char(4) AS code");
+    cluster.stowage("export", "codes", "--to", folder).succeeded();
+    cluster.stowage("import", "back", folder).succeeded();
+    assertThat(cluster.column("SELECT code FROM back")).containsExactly("ab");
+  }
+
+  @Test
+  void aFractionIsNotRoundedForAnInteger() throws SQLException {
+    cluster.execute("CREATE TABLE whole (kg int); CREATE TABLE weights AS SELECT 2::float8 AS kg");
+    cluster.stowage("export", "weights", "--to", folder).succeeded();
+    cluster.stowage("import", "whole", folder, "--append").succeeded();
+    cluster.execute("UPDATE weights SET kg = 1.5");
+    cluster.stowage("export", "weights", "--to", folder).succeeded();
+    assertThat(cluster.stowage("import", "whole", folder, "--append").toString())
+        .contains("kg", "1.5");
+    assertThat(cluster.column("SELECT kg FROM whole")).containsExactly("2");
+  }
+}

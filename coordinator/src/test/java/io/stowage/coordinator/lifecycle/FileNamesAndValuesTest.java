@@ -1,0 +1,107 @@
+package io.stowage.coordinator.lifecycle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A URL means the files that it names, and each value arrives in its own column, unchanged. */
+class FileNamesAndValuesTest extends ExternalFilesTestBase {
+  private static final String JSON_SAMPLE =
+      ("{\"t\": 100, \"text\": \"" + "x".repeat(2000) + "\"}\n").repeat(11_000);
+
+  @Test
+  void aLateKeyIsAColumnOfItsOwn() throws IOException {
+    write("a.jsonl", JSON_SAMPLE + "{\"t\": 7, \"T\": -5}\n{\"T\": -9, \"trace\": 1}\n");
+    for (String options : List.of(", columns => 't BIGINT'", ", types => 't BIGINT'", "")) {
+      assertThat(run("SELECT min(t), count(*) FROM read_json('@/a.jsonl'" + options + ")"))
+          .isEqualTo("7|11002");
+    }
+  }
+
+  @Test
+  void typesThatTookAllLinesToFindAreKnownToTheNextStatement() throws IOException {
+    write("a.jsonl", JSON_SAMPLE + "{\"t\": 1.5}\n");
+    assertThat(run("SELECT min(t) FROM read_json('@/a.jsonl')")).isEqualTo("1.5");
+    run("CREATE TABLE shape AS SELECT t FROM read_json('@/a.jsonl') WITH NO DATA");
+    run("INSERT INTO shape VALUES (1.5)");
+    assertThat(run("SELECT t FROM shape")).isEqualTo("1.5");
+  }
+
+  @Test
+  void aKeyThatResemblesAFoldersColumnKeepsItsValues() throws IOException {
+    write("in/region=EU/a.jsonl", "{\"Region\": \"Bavaria\"}\n");
+    assertThat(run("SELECT * FROM read_json('@/in')")).isEqualTo("Bavaria|EU");
+  }
+
+  @Test
+  void aFoldersValueKeepsItsText() throws IOException {
+    write("in/prefix=+49/release=1.10/bay=1e3/kg=2.0/a.csv", "k\n1\n");
+    assertThat(run("SELECT * FROM read_csv('@/in')")).isEqualTo("1|+49|1.10|1e3|2");
+  }
+
+  @Test
+  void aTimeWithoutAnOffsetIsInTheSessionsZone() throws IOException {
+    write("a.csv", "k,t\n1,2027-01-08 12:00:00\n");
+    write("a.json", "{\"t\": \"2027-01-08 12:00:00\"}\n");
+    run("SET TIME ZONE 'Europe/Berlin'");
+    for (String format : List.of("csv", "json")) {
+      assertThat(
+              run(
+                  "SELECT t::text FROM read_%1$s('@/a.%1$s', types => 't TIMESTAMPTZ')"
+                      .formatted(format)))
+          .isEqualTo("2027-01-08 12:00:00+01");
+    }
+  }
+
+  @Test
+  void overwriteFalseSparesAFile() throws IOException {
+    var theirs = write("a.csv", "k\n7\n");
+    assertThat(error("COPY (SELECT 1) TO '@/a.csv' (OVERWRITE false)")).startsWith("42710");
+    assertThat(theirs).hasContent("k\n7\n");
+    run("COPY (SELECT 1) TO '@/b.csv' (OVERWRITE false)");
+    run("COPY (SELECT 1) TO '@/a.csv'");
+    assertThat(theirs).hasContent("1\n").hasSameTextualContentAs(lake.resolve("b.csv"));
+  }
+
+  @Test
+  void aFileThatHasTheNameOfAFolderIsADefiniteError() throws IOException {
+    write("sales.parquet/part-0.parquet", "x");
+    assertThat(error("COPY (SELECT 1) TO '@/sales.parquet'")).startsWith("58030");
+  }
+
+  @Test
+  void aFolderReadsBackWithItsDelimiter() {
+    run(
+        "COPY (SELECT 1 AS id, 'a,b' AS name, 1.125 AS kg) TO '@/out' (FORMAT csv, HEADER, DELIMITER ';')");
+    assertThat(run("SELECT * FROM read_csv('@/out')")).isEqualTo("1|a,b|1.125");
+  }
+
+  @Test
+  void aFolderWithBracketsIsNoGlob() throws IOException {
+    write("run1/a.csv", "k\n2\n");
+    assertThat(run("SELECT k FROM read_csv('@/run[1]')")).isEqualTo("2");
+    write("run[1]/a.csv", "k\n1\n");
+    assertThat(run("SELECT k FROM read_csv('@/run[1]')")).isEqualTo("1");
+    assertThat(run("SELECT k FROM read_csv('@/run[1]/*.csv')")).isEqualTo("1");
+  }
+
+  @Test
+  void anUnderscoreHidesAFileOnlyIfItIsNotSpelledOut() throws IOException {
+    write("in/early.csv", "k\n1\n");
+    write("in/_late.csv", "k\n2\n");
+    assertThat(run("SELECT sum(k) FROM read_csv('@/in/{early,_late}.csv')")).isEqualTo("3");
+    assertThat(run("SELECT sum(k) FROM read_csv('@/in/*.csv')")).isEqualTo("1");
+    assertThat(run("EXPLAIN SELECT k FROM read_csv('@/in')")).contains("_late.csv is passed over");
+    write("in/_old/a.csv", "k\n4\n");
+    assertThat(error("SELECT k FROM read_csv('@/in/{_old,new}/a.csv')"))
+        .contains("_old, which is hidden");
+  }
+
+  @Test
+  void twoSlashesInAKeyAreRefused() {
+    assertThat(error("SELECT * FROM read_csv('s3://b/in//day.csv')")).startsWith("22023");
+    assertThat(error("COPY (SELECT 1) TO 's3://b/./day.csv'")).startsWith("22023");
+  }
+}

@@ -5,6 +5,8 @@ import io.stowage.columns.vector.TextEntryBuffer;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.VectorArena;
+import io.stowage.model.type.DataType;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,9 @@ final class DictionaryAwareEvaluator implements ExpressionEvaluator {
 
   private final int position;
 
+  /** An empty entry stands in for NULLs, and for most types no kernel could read it. */
+  private final boolean hasEmptyValue;
+
   /** The expression, compiled with the text column as its only input. */
   private final ExpressionEvaluator evaluator;
 
@@ -36,7 +41,10 @@ final class DictionaryAwareEvaluator implements ExpressionEvaluator {
   private int truthBits = -1;
 
   DictionaryAwareEvaluator(
-      int position, ExpressionEvaluator evaluator, ExpressionEvaluator direct) {
+      int position, DataType type, ExpressionEvaluator evaluator, ExpressionEvaluator direct) {
+    this.hasEmptyValue =
+        Set.of(DataType.Kind.TEXT, DataType.Kind.BYTEA, DataType.Kind.BYTES, DataType.Kind.ARRAY)
+            .contains(type.kind());
     this.direct = direct;
     this.position = position;
     this.evaluator = evaluator;
@@ -111,8 +119,12 @@ final class DictionaryAwareEvaluator implements ExpressionEvaluator {
   private @Nullable Vector tryEvery(TextEntryBuffer entries, EvaluationContext context) {
     int[] rows = SelectionVectors.copyOfAll(entries.count() + 1, VectorArena.HEAP);
     rows[entries.count()] = -1;
-    Vector every =
-        new TextVector(entries, null, null, entries.count()).gatherOrNull(rows, rows.length);
-    return context.tryBuildLookupTable(evaluator, every);
+    TextVector every = new TextVector(entries, null, null, entries.count());
+    for (int entry = 0; !hasEmptyValue && entry < entries.count(); entry++) {
+      if (every.length(entry) == 0) {
+        rows[entry] = -1;
+      }
+    }
+    return context.tryBuildLookupTable(evaluator, every.gatherOrNull(rows, rows.length));
   }
 }

@@ -246,6 +246,7 @@ final class ExpressionCompiler {
     }
     return new DictionaryAwareEvaluator(
         position(text),
+        text.type(),
         new ExpressionCompiler(List.of(call), List.of(text), budget, false).compile(call),
         withoutTables.compile(call));
   }

@@ -6,6 +6,7 @@ import io.stowage.columns.vector.Batch;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
+import io.stowage.model.type.ArrayType;
 import io.stowage.model.type.DataType;
 import io.stowage.sql.pgtype.PgBaseType;
 import io.stowage.sql.pgtype.PgType;
@@ -13,6 +14,7 @@ import io.stowage.sql.pgtype.PgValues;
 import io.stowage.sql.typing.BoundExpression;
 import io.stowage.sql.typing.PaddedText;
 import io.stowage.sql.typing.ScalarFunctionResolver;
+import io.stowage.sql.typing.TypeCoercion;
 import io.stowage.sql.typing.TypeDetail;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +33,11 @@ final class KernelCall {
     return of(arguments, bound -> ScalarFunctionResolver.apply(function, bound));
   }
 
+  /** Here an array is held as its text, and kernels have its bytes. */
   private static BoundExpression standIn(Expr value, PgType type) {
+    if (type.isArray()) {
+      return BoundExpression.of(TypeCoercion.to(value, new ArrayType(type.element().dataType())));
+    }
     return BoundExpression.of(value)
         .with(type.is(PgBaseType.CHAR) ? TypeDetail.SINGLE_BYTE : TypeDetail.NONE);
   }
@@ -59,8 +65,9 @@ final class KernelCall {
     }
     BoundExpression result = binder.apply(bound);
     // Here every CHAR is held with its spaces.
-    Expr call = PaddedText.sent(result);
-    PgType resultType = PgType.of(call.type());
+    Expr sent = PaddedText.sent(result);
+    PgType resultType = PgType.of(sent.type());
+    Expr call = resultType.isArray() ? TypeCoercion.to(sent, DataType.TEXT) : sent;
     if (call instanceof Literal literal) {
       return InterpretedExpression.constant(resultType, literal.value());
     }

@@ -87,14 +87,6 @@ final class PgCatalogFunctions {
                 + " pg_tablespace_location shobj_description")) {
       anyArguments(name, TEXT, _ -> Value.NULL);
     }
-    // SQLAlchemy calls this for each identity column, of which there are none either.
-    anyArguments(
-        "json_build_object",
-        TEXT,
-        _ -> {
-          throw new StowageException(
-              SqlState.FEATURE_NOT_SUPPORTED, "json_build_object is not supported");
-        });
   }
 
   private PgCatalogFunctions() {}

@@ -10,11 +10,14 @@ import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.coordinator.layouts.LayoutDemandMerger;
 import io.stowage.coordinator.request.JobSubmissionCodec;
+import io.stowage.coordinator.request.StatementRequest;
+import io.stowage.coordinator.statement.RequiredPrivileges;
 import io.stowage.coordinator.workload.LayoutDemand;
 import io.stowage.coordinator.workload.RecurrenceStatistics;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.ClusterShape;
+import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.plan.Exchange;
@@ -30,6 +33,7 @@ import io.stowage.model.table.SqlIdentifiers;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
 import io.stowage.model.table.TablePart;
+import io.stowage.model.table.View;
 import io.stowage.optimizer.Optimizer;
 import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.optimizer.advice.LayoutProposal;
@@ -37,7 +41,6 @@ import io.stowage.optimizer.advice.SecondLayoutCandidate;
 import io.stowage.optimizer.advice.SecondLayoutCandidateFinder;
 import io.stowage.sql.bind.StatementBinder;
 import io.stowage.sql.statement.SqlStatement;
-import io.stowage.sql.statement.StatementParser;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -72,6 +75,7 @@ public final class LayoutAdvisor {
   /** A plan may shift this little between two searches without the change being the cause. */
   private static final double NEGLIGIBLE_SHARE = 0.01;
 
+  private final Catalog catalog;
   private final ClusterShape cluster;
   private final Map<String, Table> tables = new HashMap<>();
   private final Multiset<String> readers = HashMultiset.create();
@@ -94,7 +98,9 @@ public final class LayoutAdvisor {
   private record Trial(CandidateLayoutChange change, LayoutAdvice advice, List<PlannedJob> jobs) {}
 
   /** The tables must include the jobs' inputs, unless those have been dropped. */
-  LayoutAdvisor(List<JobRecord> recorded, List<Table> existing, ClusterShape cluster) {
+  LayoutAdvisor(
+      Catalog catalog, List<JobRecord> recorded, List<Table> existing, ClusterShape cluster) {
+    this.catalog = catalog;
     this.cluster = cluster;
     existing.forEach(table -> tables.put(table.name(), table));
     recorded.forEach(job -> readers.addAll(RecurringJob.inputsOf(job)));
@@ -130,7 +136,7 @@ public final class LayoutAdvisor {
             .filter(visibility::seesBoundsOf)
             .toList();
     List<Table> existing = catalog.eachTable(names).toList();
-    return new LayoutAdvisor(recorded, existing, cluster).rank();
+    return new LayoutAdvisor(catalog, recorded, existing, cluster).rank();
   }
 
   private static boolean reusesLayouts(JobRecord job) {
@@ -179,8 +185,17 @@ public final class LayoutAdvisor {
                         >= (1 - NEGLIGIBLE_SHARE) * trial.advice().savedBytes());
   }
 
-  private static Optional<CandidateLayoutChange> asOwnLayout(LayoutProposal layout) {
-    return layout.join().isEmpty()
+  /**
+   * Any table but one of several hash partitions may have been made with an ORDER BY, which a
+   * rewrite would lose.
+   */
+  private Optional<CandidateLayoutChange> asOwnLayout(LayoutProposal layout) {
+    boolean hasNoOrder =
+        table(layout.table()).layout().partitioning()
+                instanceof TablePartitioning.Partitioned spread
+            && spread.scheme().routing() instanceof Routing.Hash
+            && spread.partitions() > 1;
+    return layout.join().isEmpty() && hasNoOrder
         ? Optional.of(new CandidateLayoutChange.SetOwnLayout(layout))
         : Optional.empty();
   }
@@ -314,19 +329,22 @@ public final class LayoutAdvisor {
   /** Empty if the run is not a query, or no longer fits its tables. */
   private Optional<PlannedJob> plan(RecurringJob job, JobRecord run) {
     try {
-      if (!(StatementParser.parseOne(run.submission().text())
-              instanceof SqlStatement.Planned statement)
+      if (run.submission().abridged()) {
+        return Optional.empty();
+      }
+      StatementRequest request = JobSubmissionCodec.requestOf(run.submission());
+      if (!(request.statement() instanceof SqlStatement.Planned statement)
           || statement instanceof SqlStatement.SetLayout
           || statement instanceof SqlStatement.ChangeRows) {
         return Optional.empty();
       }
-      LogicalQuery query =
+      var binder =
           new StatementBinder(
-                  lookup(tables),
-                  cluster,
-                  Instant.ofEpochMilli(run.submittedAt()),
-                  run.submission().user())
-              .bind(statement);
+              lookup(tables).withViews(viewsOf(request)),
+              cluster,
+              Instant.ofEpochMilli(run.submittedAt()),
+              run.submission().user());
+      LogicalQuery query = request.jobSettings().timeZone().apply(() -> binder.bind(statement));
       JobPlan plan = optimize(query, lookup(tables));
       double estimated = estimatedBytes(plan);
       double measured =
@@ -338,6 +356,15 @@ public final class LayoutAdvisor {
       RowSizeAndCancellationGuard.checkCancelled();
       return Optional.empty();
     }
+  }
+
+  /** The views and functions that a job reads, as its own user may see them now. */
+  private List<View> viewsOf(StatementRequest request) {
+    return catalog
+        .call(
+            new CatalogQuery.ReadTables(
+                request.jobSettings().user(), RequiredPrivileges.of(request.statement())))
+        .views();
   }
 
   private JobPlan optimize(LogicalQuery query, TableLookup lookup) {

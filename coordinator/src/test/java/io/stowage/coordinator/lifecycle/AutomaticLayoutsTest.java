@@ -127,6 +127,28 @@ class AutomaticLayoutsTest extends InMemoryClusterTestBase {
   }
 
   @Test
+  void theAdvisorLetsATableKeepItsOrder() {
+    client.run(
+        "DROP TABLE t; CREATE TABLE t AS SELECT k, code, v FROM ("
+            + ROWS.formatted(1, 200_000)
+            + ") r ORDER BY k DESC");
+    client.run((BY_CODE + ";").repeat(8));
+
+    assertThat(client.run("SELECT statement FROM system.advice"))
+        .contains("ADD LAYOUT")
+        .doesNotContain("SET");
+  }
+
+  @Test
+  void theAdvisorFollowsTheSearchPathAndViews() {
+    client.run(
+        "CREATE SCHEMA sales; ALTER TABLE t RENAME TO stored; SET search_path = sales; CREATE VIEW t AS TABLE public.stored");
+    client.run((BY_CODE + ";").repeat(12));
+
+    assertThat(client.run("SELECT statement FROM system.advice")).contains("\"stored\"");
+  }
+
+  @Test
   void theAdvisorLeavesAloneATableThatIsReplacedBeforeEachRead() {
     client.run(
         ("CREATE OR REPLACE TABLE t PARTITIONED BY HASH (k) AS SELECT k, code, v FROM t;"

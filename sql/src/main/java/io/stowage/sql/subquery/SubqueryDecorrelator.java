@@ -129,8 +129,9 @@ public final class SubqueryDecorrelator {
    * Conjuncts that read only the left side of a lateral join are tested below that join, so that
    * the right side is computed for fewer outer values.
    */
-  private DecorrelatedPlan filter(Expr condition, LogicalPlan input, OuterQueryRows outer) {
+  private DecorrelatedPlan filter(Expr condition, LogicalPlan unguarded, OuterQueryRows outer) {
     List<Expr> conjuncts = new ArrayList<>(condition.conjuncts());
+    LogicalPlan input = new RowFunctionGuards(calls).place(conjuncts, unguarded);
     LogicalPlan below = input;
     if (joins.endsInLateral(input)) {
       Set<Column> right = Set.copyOf(input.inputs().getLast().columns());

@@ -100,6 +100,9 @@ class ScriptsAgreeWithPostgresTest {
     "subquery-order.sql, false",
     "row-order.sql, false",
     "upserts.sql, false",
+    "stored-sql.sql, false",
+    "guards.sql, false",
+    "catalog-queries.sql, false",
     "whole-rows.sql, false",
     "column-types.sql, false",
     "columns.sql, false"

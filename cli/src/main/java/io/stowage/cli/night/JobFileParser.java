@@ -84,24 +84,14 @@ public final class JobFileParser {
       int start = own.getFirst().start();
       line += (int) text.substring(counted, start).chars().filter(c -> c == '\n').count();
       counted = start;
-      SqlStatement sent = asQueryIfIndex(statement);
-      requireSupport(sent, own);
-      add(sent);
+      requireSupport(statement, own);
+      add(statement);
     }
     if (inTransaction()) {
       line = firstLineOfJob;
       throw refusal("this BEGIN has no COMMIT");
     }
     return jobs;
-  }
-
-  /** CREATE INDEX only checks its table. As a query it has a key, and so is not repeated. */
-  private static SqlStatement asQueryIfIndex(SqlStatement statement) {
-    return statement instanceof SqlStatement.OnConnection on
-            && on.command() instanceof ConnectionCommand.OnlyChecked index
-            && index.tag().equals(ConnectionCommand.OnlyChecked.CREATE_INDEX)
-        ? StatementParser.parseOne(index.queries().getFirst().text() + " LIMIT 0")
-        : statement;
   }
 
   private void add(SqlStatement statement) {

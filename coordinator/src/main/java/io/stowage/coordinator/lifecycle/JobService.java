@@ -360,7 +360,8 @@ public final class JobService implements StatementExecutor, AutoCloseable {
     return ReplyBuilder.of(request.statement(), new AttemptOutcome.Recorded(job));
   }
 
-  private static JobRecord sendAccessCommand(StatementRequest request, JobCatalogClient jobClient) {
+  private JobRecord sendAccessCommand(StatementRequest request, JobCatalogClient jobClient) {
+    new FunctionSignatureCheck(context, request).requireMatches();
     var statement = (SqlStatement.Administer) request.statement();
     return jobClient.runAccessCommand(
         statement.decree(), request.jobSettings().resolutionOf(statement));

@@ -77,7 +77,8 @@ record SchemaStatementRunner(
     }
     return request.statement() instanceof SqlStatement.CreateView create
         ? new SchemaCommand.CreateView(bind(create, snapshot), create.orReplace())
-        : ((SqlStatement.ChangeSchema) request.statement()).command();
+        : new FunctionSignatureCheck(context, request)
+            .checked(((SqlStatement.ChangeSchema) request.statement()).command());
   }
 
   private View bind(SqlStatement.CreateView create, PlanningSnapshot snapshot) {

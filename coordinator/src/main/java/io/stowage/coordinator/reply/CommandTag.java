@@ -2,6 +2,7 @@ package io.stowage.coordinator.reply;
 
 import io.stowage.model.access.AccessCommand;
 import io.stowage.model.schema.SchemaCommand;
+import io.stowage.model.table.TableConstraint;
 import io.stowage.sql.statement.ConnectionCommand;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.Locale;
@@ -27,6 +28,12 @@ public record CommandTag(String command, OptionalLong rows, Optional<String> not
       case SqlStatement.Several several -> of(several.parts().getFirst(), rows);
       case SqlStatement.ChangeIndex index ->
           plain(index.newName().isEmpty() ? "DROP INDEX" : "ALTER INDEX");
+      case SqlStatement.AlterColumns alter when alter.adds(TableConstraint.Kind.INDEX) ->
+          new CommandTag(
+              "CREATE INDEX",
+              OptionalLong.empty(),
+              Optional.of(
+                  "there are no indexes, so none was made; to find rows faster, partition or sort the table"));
       case SqlStatement.AlterColumns alter when alter.createsIndex() -> plain("CREATE INDEX");
       case SqlStatement.ChangeRows change when change.syntax().upsert().isPresent() ->
           counting("INSERT 0", rows);

@@ -17,12 +17,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Plans DROP INDEX and ALTER INDEX as changes to the table that has the index. Only unique indexes
- * are recorded, so a name that is not found may well be that of another, and is no error.
+ * Plans DROP INDEX and ALTER INDEX as changes to the table that has the index. A name that is not
+ * found is no error, since it may be that of an index from before cluster version 7, when only
+ * unique ones were recorded.
  */
 record ChangeIndexPlanner(
     Catalog catalog,
@@ -63,7 +65,8 @@ record ChangeIndexPlanner(
     }
     Table table = found.getFirst();
     if (statement.newName().isEmpty()
-        && indexOf(table).orElseThrow().kind() != TableConstraint.Kind.UNIQUE_INDEX) {
+        && !Set.of(TableConstraint.Kind.UNIQUE_INDEX, TableConstraint.Kind.INDEX)
+            .contains(indexOf(table).orElseThrow().kind())) {
       throw name.error(
           SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
           "\"%s\" is a constraint of table \"%s\"; use ALTER TABLE ... DROP CONSTRAINT"
@@ -83,7 +86,8 @@ record ChangeIndexPlanner(
   }
 
   private Optional<TableConstraint> indexOf(Table table) {
-    return table.declaredKeys().stream()
+    return table.constraints().stream()
+        .filter(each -> each.kind().isKey() || each.kind() == TableConstraint.Kind.INDEX)
         .filter(key -> key.name().equals(statement.written().getLast().value()))
         .findAny();
   }

@@ -19,6 +19,7 @@ import io.stowage.model.schema.ObjectIds;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
+import io.stowage.model.table.TableConstraint;
 import io.stowage.model.table.View;
 import io.stowage.sql.pgcatalog.DatabaseListing;
 import io.stowage.sql.pgcatalog.ListedFunction;
@@ -178,7 +179,9 @@ public final class CatalogDatabaseListing implements DatabaseListing {
             table.statistics().rows(),
             summary.bytes(),
             row::layout,
-            table.constraints(),
+            table.constraints().stream()
+                .filter(each -> each.kind() != TableConstraint.Kind.INDEX)
+                .toList(),
             query.map(CatalogDatabaseListing::definitionOf),
             query
                 .flatMap(View::materialization)

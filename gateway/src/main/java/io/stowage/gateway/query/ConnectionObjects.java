@@ -137,13 +137,7 @@ final class ConnectionObjects {
           statements.removeNamed();
           closePortalsBut(running);
         }
-        case ConnectionCommand.OnlyChecked index
-            when index.tag().equals(ConnectionCommand.OnlyChecked.CREATE_INDEX) -> {
-          client
-              .out()
-              .notice(
-                  "there are no indexes, so none was made; to find rows faster, partition or sort the table");
-        }
+
         case ConnectionCommand.Ignored _,
             ConnectionCommand.OnlyChecked _,
             ConnectionCommand.DiscardTemporary _ -> {}

@@ -20,7 +20,8 @@ import java.util.function.IntUnaryOperator;
  * @param fields the positions of the fields that it reads
  * @param condition what a CHECK requires, or the rows that an index covers
  * @param nullsEqual whether a key has NULLS NOT DISTINCT
- * @param timeZone the zone of the session that declared it, in which its expressions are computed
+ * @param timeZone the zone of the session that declared it, in which its literals are read and a
+ *     key is computed
  * @param references what follows REFERENCES in a foreign key, as it was written, or else empty
  */
 public record TableConstraint(
@@ -33,13 +34,17 @@ public record TableConstraint(
     String timeZone,
     String references) {
 
-  /** A foreign key is only recorded. Nothing enforces it or relies on it. */
+  /**
+   * A foreign key and an index that is not unique are only recorded. Nothing enforces them or
+   * relies on them.
+   */
   public enum Kind {
     PRIMARY_KEY,
     UNIQUE,
     UNIQUE_INDEX,
     CHECK,
-    FOREIGN_KEY;
+    FOREIGN_KEY,
+    INDEX;
 
     public boolean isKey() {
       return this == PRIMARY_KEY || this == UNIQUE || this == UNIQUE_INDEX;
@@ -77,6 +82,11 @@ public record TableConstraint(
   public TableConstraint named(String other) {
     return new TableConstraint(
         other, kind, fields, keys, condition, nullsEqual, timeZone, references);
+  }
+
+  public TableConstraint withCondition(String other) {
+    return new TableConstraint(
+        name, kind, fields, keys, Optional.of(other), nullsEqual, timeZone, references);
   }
 
   public TableConstraint as(Kind other) {

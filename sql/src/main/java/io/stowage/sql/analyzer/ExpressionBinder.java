@@ -116,7 +116,7 @@ record ExpressionBinder(StatementBindingContext context, NameScope scope) {
   private BoundExpression constant(SqlToken token) {
     return switch (token.kind()) {
       case NUMBER -> BoundExpression.of(LiteralTyping.number(token.value()));
-      case STRING -> context.environment.readings().string(token, context.zoneOfView());
+      case STRING -> context.environment.readings().string(token, context.zoneOfLiterals());
       case PARAMETER ->
           context.isInFunction()
               ? SqlFunctionBinder.parameter(token, scope)

@@ -14,6 +14,7 @@ import io.stowage.model.table.Table;
 import io.stowage.model.table.TableConstraint;
 import io.stowage.model.table.TableLookup;
 import io.stowage.model.table.View;
+import io.stowage.model.type.SqlTimeZone;
 import io.stowage.sql.lexer.CanonicalTableName;
 import io.stowage.sql.lexer.SqlTextException;
 import io.stowage.sql.lexer.SqlToken;
@@ -130,7 +131,10 @@ record RelationBinder(StatementBindingContext context) {
       context.ids.budget().spendOnView(view.query().length(), tokens.size());
       ParsedQuery parsed = ParsedQuery.parseStored(tokens);
       return forReader
-          .apply(new QueryBinder(context).bind(parsed.tree(), NameScope.outermost()))
+          .apply(
+              context.withLiteralsIn(
+                  SqlTimeZone.ofSetting(view.timeZone()),
+                  () -> new QueryBinder(context).bind(parsed.tree(), NameScope.outermost())))
           .withNames(view.fields().stream().map(Field::name).toList());
     } catch (SqlTextException e) {
       if (context.expanding.size() > 1) {

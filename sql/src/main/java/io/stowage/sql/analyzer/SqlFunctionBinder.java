@@ -13,6 +13,7 @@ import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.View;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.SqlTimeZone;
 import io.stowage.sql.lexer.CanonicalTableName;
 import io.stowage.sql.lexer.SqlTextException;
 import io.stowage.sql.lexer.SqlToken;
@@ -397,7 +398,8 @@ public final class SqlFunctionBinder {
 
   private BoundExpression bindDefault(ExpressionSyntax value) {
     try {
-      return new ExpressionBinder(context, NameScope.outermost()).bind(value);
+      return context.withLiteralsIn(
+          creatorsZone(), () -> new ExpressionBinder(context, NameScope.outermost()).bind(value));
     } catch (SqlTextException e) {
       throw e.state() == SqlState.UNDEFINED_FUNCTION
           ? declared
@@ -430,10 +432,16 @@ public final class SqlFunctionBinder {
     return ParsedQuery.parseStored(declared.body()).tree();
   }
 
+  private SqlTimeZone creatorsZone() {
+    return SqlTimeZone.ofSetting(function.timeZone());
+  }
+
+  /** As in PostgreSQL, a body that is a string is read anew by each caller. */
   private <T> T within(Supplier<T> work) {
+    SqlTimeZone zone = declared.isQuoted() ? SqlTimeZone.current() : creatorsZone();
     context.expanding.push(function);
     try {
-      return declared.locateErrors(work);
+      return context.withLiteralsIn(zone, () -> declared.locateErrors(work));
     } finally {
       context.expanding.pop();
     }

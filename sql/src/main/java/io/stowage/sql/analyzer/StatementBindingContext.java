@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** What all the queries of one statement share while they are bound. */
 final class StatementBindingContext {
@@ -55,6 +56,7 @@ final class StatementBindingContext {
   final WholeRowReferences wholeRows = new WholeRowReferences();
 
   private final NameResolution resolution;
+  private final Deque<SqlTimeZone> zonesOfLiterals = new ArrayDeque<>();
 
   StatementBindingContext(BindingEnvironment environment, NameResolution resolution) {
     this.environment = environment;
@@ -88,9 +90,21 @@ final class StatementBindingContext {
     return !expanding.isEmpty() && expanding.getFirst().isFunction();
   }
 
-  /** The zone in which the view that is being bound was created; empty outside views. */
-  Optional<SqlTimeZone> zoneOfView() {
-    return Optional.ofNullable(expanding.peek())
-        .map(view -> SqlTimeZone.ofSetting(view.timeZone()));
+  /**
+   * Binds stored SQL, whose literals are read in this zone. Its casts and functions use the
+   * session's.
+   */
+  <T> T withLiteralsIn(SqlTimeZone zone, Supplier<T> work) {
+    zonesOfLiterals.push(zone);
+    try {
+      return work.get();
+    } finally {
+      zonesOfLiterals.pop();
+    }
+  }
+
+  /** Empty in the statement's own text. */
+  Optional<SqlTimeZone> zoneOfLiterals() {
+    return Optional.ofNullable(zonesOfLiterals.peek());
   }
 }

@@ -4,6 +4,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.table.Field;
+import io.stowage.model.table.SqlIdentifiers;
 import io.stowage.model.table.TableConstraint;
 import io.stowage.model.type.SqlTimeZone;
 import io.stowage.sql.lexer.SqlTextException;
@@ -14,6 +15,7 @@ import io.stowage.sql.typing.FixedScaleColumns;
 import io.stowage.sql.typing.TypeCoercion;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** Binds the SQL that a table stores: its defaults, and the expressions of its constraints. */
 record StoredExpressionBinder(StatementBindingContext context) {
@@ -35,6 +37,21 @@ record StoredExpressionBinder(StatementBindingContext context) {
     if (plain.isPresent()) {
       return BoundExpression.of(row.get(plain.get()));
     }
+    SqlTimeZone declared = SqlTimeZone.ofSetting(constraint.timeZone());
+    Supplier<BoundExpression> value =
+        () -> bind(textOf(constraint, sql, fields), scopeOf(constraint, fields, row));
+    // A key must be the same for all sessions. Of a CHECK, PostgreSQL fixes only the literals.
+    return constraint.kind().isKey()
+        ? declared.apply(value)
+        : context.withLiteralsIn(declared, value);
+  }
+
+  static String textOf(TableConstraint constraint, String sql, List<Field> fields) {
+    return constraint.sql(sql, field -> SqlIdentifiers.quote(fields.get(field).name()));
+  }
+
+  static NameScope scopeOf(
+      TableConstraint constraint, List<Field> fields, List<? extends Expr> row) {
     FromClauseNamespace names =
         FromClauseNamespace.of(
             Optional.empty(),
@@ -46,14 +63,7 @@ record StoredExpressionBinder(StatementBindingContext context) {
                             FixedScaleColumns.read(row.get(field), fields.get(field)),
                             fields.get(field)))
                 .toList());
-    NameScope scope = NameScope.outermost().nested(names, ClauseContext.plain("a constraint"));
-    return SqlTimeZone.ofSetting(constraint.timeZone())
-        .apply(
-            () ->
-                bind(
-                    constraint.sql(
-                        sql, field -> '"' + fields.get(field).name().replace("\"", "\"\"") + '"'),
-                    scope));
+    return NameScope.outermost().nested(names, ClauseContext.plain("a constraint"));
   }
 
   private BoundExpression bind(String sql, NameScope scope) {

@@ -13,10 +13,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedSet;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -49,8 +49,9 @@ public final class UntypedReadings {
   private boolean isWriting;
   private int row;
 
-  private final SortedSet<SqlToken> instants =
-      new TreeSet<>(Comparator.comparingInt(SqlToken::start));
+  /** The type of each string that was read as a date or a time. */
+  private final Map<SqlToken, PgType> times =
+      new TreeMap<>(Comparator.comparingInt(SqlToken::start));
 
   public UntypedReadings(boolean notesInstants) {
     this.notesInstants = notesInstants;
@@ -168,14 +169,25 @@ public final class UntypedReadings {
    * of its text.
    */
   public List<SqlToken> instants() {
-    return List.copyOf(instants);
+    return times.keySet().stream()
+        .filter(string -> isInstant(Objects.requireNonNull(times.get(string))))
+        .toList();
   }
 
-  BoundExpression.Untyped string(SqlToken token, Optional<SqlTimeZone> zoneOfView) {
+  /** The DATE, TIMESTAMP or TIMESTAMPTZ, or the array of those, that a string was read as. */
+  Optional<PgType> timeTypeOf(SqlToken string) {
+    return Optional.ofNullable(times.get(string));
+  }
+
+  static boolean isInstant(PgType type) {
+    return type.base() == PgBaseType.TIMESTAMPTZ;
+  }
+
+  BoundExpression.Untyped string(SqlToken token, Optional<SqlTimeZone> zoneOfStoredSql) {
     return new BoundExpression.Untyped(
         Optional.of(token.value()),
-        listenerFor(token).filter(_ -> zoneOfView.isEmpty()),
-        zoneOfView);
+        listenerFor(token).filter(_ -> zoneOfStoredSql.isEmpty()),
+        zoneOfStoredSql);
   }
 
   /** What is to be told the type that one of the statement's strings is read as. */
@@ -210,8 +222,8 @@ public final class UntypedReadings {
 
     @Override
     public void accept(PgType type) {
-      if (type.base() == PgBaseType.TIMESTAMPTZ) {
-        instants.add(token);
+      if (type.base().dataType().isDateOrTime()) {
+        times.merge(token, type, (earlier, later) -> isInstant(later) ? later : earlier);
       }
     }
 

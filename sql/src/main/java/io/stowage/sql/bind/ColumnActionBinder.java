@@ -10,6 +10,7 @@ import io.stowage.model.table.TableConstraint;
 import io.stowage.model.type.Value;
 import io.stowage.sql.analyzer.AnalyzedQuery;
 import io.stowage.sql.analyzer.BindingEnvironment;
+import io.stowage.sql.analyzer.StoredTimeLiterals;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.rewrite.scalar.ConstantFolder;
 import io.stowage.sql.statement.ColumnAction;
@@ -37,6 +38,7 @@ public final class ColumnActionBinder {
 
   private final Set<String> retyped = new HashSet<>();
 
+  private final Set<String> newDefaults = new HashSet<>();
   private final BindingEnvironment environment;
   private final ConstraintEditor constraints;
 
@@ -83,6 +85,7 @@ public final class ColumnActionBinder {
       List<ColumnAction> written) {
     ColumnActionBinder binder = new ColumnActionBinder(statements, empty);
     binder.fields.replaceAll(field -> field.withIdentity(Optional.empty()));
+    binder.fields.forEach(field -> binder.newDefaults.add(field.name()));
     written.forEach(binder::apply);
     copied.forEach(binder.constraints::add);
     return binder.checkedResult();
@@ -92,10 +95,15 @@ public final class ColumnActionBinder {
    * Binds all that a write will bind, so that no definition is stored which would fail every write.
    */
   private TableDefinition checkedResult() {
-    TableDefinition result = constraints.result();
     fields.stream()
         .filter(field -> field.rules().computedDefault().isPresent())
         .forEach(field -> AnalyzedQuery.defaultOf(field, environment));
+    fields.replaceAll(
+        field ->
+            newDefaults.contains(field.name())
+                ? new StoredTimeLiterals(environment).settledDefault(field)
+                : field);
+    TableDefinition result = constraints.result();
     Table defined = TableDefinition.standIn(table.name(), fields, result.constraints());
     AnalyzedQuery rows = AnalyzedQuery.of(defined, environment);
     rows.requireConstraints(defined, rows.plan().build().columns(), List.of());
@@ -129,8 +137,10 @@ public final class ColumnActionBinder {
       }
       case ColumnAction.RenameColumn rename ->
           change(rename.column(), field -> field.withName(unusedName(rename.newName())));
-      case ColumnAction.SetDefault set ->
-          change(set.column(), field -> withDefault(field, set.value()));
+      case ColumnAction.SetDefault set -> {
+        newDefaults.add(set.column().value());
+        change(set.column(), field -> withDefault(field, set.value()));
+      }
       case ColumnAction.SetType set -> change(set.column(), field -> withType(field, set));
       case ColumnAction.AddConstraint add -> constraints.add(add);
       case ColumnAction.AdoptIndex adopt -> constraints.adopt(adopt);
@@ -153,6 +163,7 @@ public final class ColumnActionBinder {
 
   private void add(ColumnAction.AddColumn add) {
     Field field = add.definition().field().withName(unusedName(add.column()));
+    newDefaults.add(field.name());
     Value initial =
         field.rules().computedDefault().isEmpty()
             ? field.rules().fallback()
@@ -166,6 +177,9 @@ public final class ColumnActionBinder {
 
   /** As in PostgreSQL, the DEFAULT is converted as in an assignment, and never by the USING. */
   private Field withType(Field old, ColumnAction.SetType set) {
+    if (retyped.isEmpty()) {
+      constraints.settle(new StoredTimeLiterals(environment));
+    }
     if (!retyped.add(old.name())) {
       throw set.column().unsupported("changing the type of one column twice");
     }

@@ -9,6 +9,7 @@ import io.stowage.model.table.TableConstraint;
 import io.stowage.model.table.TableConstraint.Kind;
 import io.stowage.model.type.SqlTimeZone;
 import io.stowage.sql.analyzer.RandomValuePlanner;
+import io.stowage.sql.analyzer.StoredTimeLiterals;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.parser.ParsedExpression;
 import io.stowage.sql.statement.ColumnAction;
@@ -82,6 +83,16 @@ final class ConstraintEditor {
 
   /** One with an empty name gets the name that PostgreSQL would choose. */
   void add(TableConstraint constraint) {
+    // A load that indexes its table in every run must not use up the table's constraints.
+    if (constraint.kind() == Kind.INDEX
+        && constraints.stream()
+            .anyMatch(
+                other ->
+                    other.kind() == Kind.INDEX
+                        && (other.name().equals(constraint.name())
+                            || other.named("").equals(constraint)))) {
+      return;
+    }
     TableConstraint named =
         constraint.name().isEmpty() ? constraint.named(freeName(constraint)) : constraint;
     put(named);
@@ -115,6 +126,12 @@ final class ConstraintEditor {
     constraints.removeIf(constraint -> constraint.fields().contains(position));
     constraints.replaceAll(
         constraint -> constraint.renumbered(field -> field > position ? field - 1 : field));
+  }
+
+  /** To be called before any field changes its type. */
+  void settle(StoredTimeLiterals literals) {
+    constraints.replaceAll(
+        each -> each.kind().isEnforced() ? literals.settledCondition(each, fields) : each);
   }
 
   boolean isInPrimaryKey(int position) {
@@ -179,7 +196,7 @@ final class ConstraintEditor {
               constraint.fields().stream()
                   .filter(_ -> constraint.fields().size() == 1)
                   .map(field -> fields.get(field).name());
-          case UNIQUE, UNIQUE_INDEX, FOREIGN_KEY ->
+          case UNIQUE, UNIQUE_INDEX, INDEX, FOREIGN_KEY ->
               constraint.keys().stream()
                   .map(
                       key ->
@@ -199,7 +216,7 @@ final class ConstraintEditor {
             + switch (constraint.kind()) {
               case PRIMARY_KEY -> "_pkey";
               case UNIQUE -> "_key";
-              case UNIQUE_INDEX -> "_idx";
+              case UNIQUE_INDEX, INDEX -> "_idx";
               case CHECK -> "_check";
               case FOREIGN_KEY -> "_fkey";
             };

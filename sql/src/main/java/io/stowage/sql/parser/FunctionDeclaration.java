@@ -24,6 +24,7 @@ import java.util.stream.Stream;
  * @param rowsOf the name of the table whose columns it returns, if any
  * @param words the options that are single words, such as {@code stable} and {@code strict}
  * @param source the text of its body
+ * @param isQuoted whether that is a string after AS, and not a RETURN or a BEGIN ATOMIC
  * @param body the tokens of its query, of which the last only marks the end
  */
 public record FunctionDeclaration(
@@ -34,6 +35,7 @@ public record FunctionDeclaration(
     boolean returnsSet,
     Set<String> words,
     String source,
+    boolean isQuoted,
     List<SqlToken> body) {
   /** A parameter without a name has an empty one. */
   public record Parameter(String name, DataType type, Optional<ParsedExpression> byDefault) {}

@@ -34,6 +34,7 @@ final class FunctionDeclarationParser {
   private List<SqlToken> rowsOf = List.of();
   private boolean returnsSet;
   private String source = "";
+  private boolean isQuoted;
 
   /** The language may follow the body, which must not be read before. */
   private Supplier<List<SqlToken>> body;
@@ -48,13 +49,7 @@ final class FunctionDeclarationParser {
 
   FunctionDeclaration declaration() {
     List<SqlToken> name = name();
-    tokens.expect("(");
-    if (!tokens.accept(")")) {
-      do {
-        parameter();
-      } while (tokens.accept(","));
-      tokens.expect(")");
-    }
+    var _ = parameters();
     if (!tokens.peek(1).is("null") && tokens.accept("returns")) {
       result();
     }
@@ -73,10 +68,22 @@ final class FunctionDeclarationParser {
         returnsSet,
         Set.copyOf(words),
         source,
+        isQuoted,
         body.get());
   }
 
-  private List<SqlToken> name() {
+  List<FunctionDeclaration.Parameter> parameters() {
+    tokens.expect("(");
+    if (!tokens.accept(")")) {
+      do {
+        parameter();
+      } while (tokens.accept(","));
+      tokens.expect(")");
+    }
+    return parameters;
+  }
+
+  List<SqlToken> name() {
     List<SqlToken> parts = new ArrayList<>();
     do {
       parts.add(tokens.name());
@@ -185,6 +192,7 @@ final class FunctionDeclarationParser {
 
   private void body(SqlToken first) {
     if (tokens.accept("as")) {
+      isQuoted = true;
       source = tokens.take(SqlToken.Kind.STRING, "a string").value();
       body = () -> query(first, TokenCursor.of(source));
       return;

@@ -78,6 +78,7 @@ record ListedConstraint(long id, ListedRelation table, TableConstraint declared)
   String definition(boolean pretty) {
     return switch (declared.kind()) {
       case PRIMARY_KEY -> "PRIMARY KEY " + keyList();
+      case INDEX -> throw new IllegalStateException("an index that is not unique is not listed");
       case UNIQUE, UNIQUE_INDEX -> "UNIQUE" + nulls() + " " + keyList();
       case CHECK -> (pretty ? "CHECK %s" : "CHECK (%s)").formatted(condition().orElseThrow());
       case FOREIGN_KEY ->

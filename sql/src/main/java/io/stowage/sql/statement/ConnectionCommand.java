@@ -90,12 +90,10 @@ public sealed interface ConnectionCommand {
   }
 
   /**
-   * ANALYZE, VACUUM, or CREATE INDEX without UNIQUE. They change no answer, so only their names are
-   * checked, by binding these queries.
+   * ANALYZE, VACUUM or REINDEX. They change no answer, so only their names are checked, by binding
+   * these queries.
    */
-  record OnlyChecked(String tag, List<SqlStatement.Select> queries) implements ConnectionCommand {
-    public static final String CREATE_INDEX = "CREATE INDEX";
-  }
+  record OnlyChecked(String tag, List<SqlStatement.Select> queries) implements ConnectionCommand {}
 
   /** A statement that undoes what cannot be done here, such as the UNLISTEN that pools send. */
   record Ignored(String tag) implements ConnectionCommand {}

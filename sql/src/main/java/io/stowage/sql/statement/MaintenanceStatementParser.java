@@ -1,6 +1,5 @@
 package io.stowage.sql.statement;
 
-import io.stowage.model.table.SqlIdentifiers;
 import io.stowage.model.table.TableConstraint;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
@@ -11,8 +10,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Reads the statements about indexes, ANALYZE and VACUUM. Every write keeps statistics, compaction
@@ -82,31 +79,20 @@ record MaintenanceStatementParser(TokenCursor tokens, String text) {
         tokens.accept("where")
             ? Optional.of(ParsedExpression.parse(tokens.takeUntil(_ -> false)))
             : Optional.empty();
-    if (isUnique) {
-      return new SqlStatement.AlterColumns(
-          text,
-          TargetNameParser.existing(table),
-          false,
-          List.of(
-              new ColumnAction.AddConstraint(
-                  start,
-                  name,
-                  TableConstraint.Kind.UNIQUE_INDEX,
-                  keys,
-                  condition,
-                  nullsEqual,
-                  "",
-                  ifNotExists)));
-    }
-    String columns =
-        Stream.concat(keys.stream(), condition.stream())
-            .flatMap(ParsedExpression::columnNames)
-            .map(column -> ", " + SqlIdentifiers.quote(column.value()))
-            .distinct()
-            .collect(Collectors.joining());
-    return onlyChecked(
-        ConnectionCommand.OnlyChecked.CREATE_INDEX,
-        List.of("SELECT 1%s FROM %s".formatted(columns, TargetNameParser.spelling(table))));
+    return new SqlStatement.AlterColumns(
+        text,
+        TargetNameParser.existing(table),
+        false,
+        List.of(
+            new ColumnAction.AddConstraint(
+                start,
+                name,
+                isUnique ? TableConstraint.Kind.UNIQUE_INDEX : TableConstraint.Kind.INDEX,
+                keys,
+                condition,
+                nullsEqual,
+                "",
+                ifNotExists)));
   }
 
   /**

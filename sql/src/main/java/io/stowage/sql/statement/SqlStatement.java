@@ -237,7 +237,7 @@ public sealed interface SqlStatement {
   /** ALTER TABLE ... SET, which binds to a Write of all the table's rows that replaces them. */
   record SetLayout(String text, String table, LayoutClauses layout) implements Planned {}
 
-  /** ALTER TABLE [IF EXISTS] with actions on columns and constraints, or CREATE UNIQUE INDEX. */
+  /** ALTER TABLE [IF EXISTS] with actions on columns and constraints, or CREATE INDEX. */
   record AlterColumns(String text, String table, boolean ifExists, List<ColumnAction> actions)
       implements SqlStatement {
     public boolean changesTypes() {
@@ -245,11 +245,13 @@ public sealed interface SqlStatement {
     }
 
     public boolean createsIndex() {
+      return adds(TableConstraint.Kind.UNIQUE_INDEX) || adds(TableConstraint.Kind.INDEX);
+    }
+
+    public boolean adds(TableConstraint.Kind kind) {
       return actions.stream()
           .anyMatch(
-              action ->
-                  action instanceof ColumnAction.AddConstraint add
-                      && add.kind() == TableConstraint.Kind.UNIQUE_INDEX);
+              action -> action instanceof ColumnAction.AddConstraint add && add.kind() == kind);
     }
   }
 

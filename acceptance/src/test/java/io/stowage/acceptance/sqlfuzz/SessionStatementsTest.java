@@ -207,7 +207,7 @@ class SessionStatementsTest {
         .isEqualTo("a");
     assertThat(outcome("SELECT 0.1::real = 0.1, 0.1::real IN (0.1, 0.2) FROM pg_class LIMIT 1"))
         .isEqualTo("f|t");
-    assertThat(outcome("SELECT json_build_object('a', NULL)")).isEqualTo("0A000");
+    assertThat(outcome("SELECT json_build_object('a', NULL)")).isEqualTo("{\"a\" : null}");
   }
 
   private void run(String sql) {

@@ -2,6 +2,7 @@ package io.stowage.coordinator.advice;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.access.SystemTableVisibility;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.JobFilter;
@@ -11,7 +12,6 @@ import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.coordinator.layouts.LayoutDemandMerger;
 import io.stowage.coordinator.request.JobSubmissionCodec;
 import io.stowage.coordinator.request.StatementRequest;
-import io.stowage.coordinator.statement.RequiredPrivileges;
 import io.stowage.coordinator.workload.LayoutDemand;
 import io.stowage.coordinator.workload.RecurrenceStatistics;
 import io.stowage.model.access.UserIdentity;
@@ -363,7 +363,10 @@ public final class LayoutAdvisor {
     return catalog
         .call(
             new CatalogQuery.ReadTables(
-                request.jobSettings().user(), RequiredPrivileges.of(request.statement())))
+                request.jobSettings().user(),
+                request.statement().reads().stream()
+                    .map(name -> new RequiredPrivilege(name, RequiredPrivilege.Right.SELECT))
+                    .toList()))
         .views();
   }
 

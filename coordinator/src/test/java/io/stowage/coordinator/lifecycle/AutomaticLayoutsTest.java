@@ -129,10 +129,10 @@ class AutomaticLayoutsTest extends InMemoryClusterTestBase {
   @Test
   void theAdvisorLetsATableKeepItsOrder() {
     client.run(
-        "DROP TABLE t; CREATE TABLE t AS SELECT k, code, v FROM ("
-            + ROWS.formatted(1, 200_000)
-            + ") r ORDER BY k DESC");
-    client.run((BY_CODE + ";").repeat(8));
+        "CREATE TABLE ranking AS SELECT i AS id, md5(i::text) AS code FROM generate_series(1, 200000) i ORDER BY id DESC");
+    client.run(
+        "SELECT count(*) FROM (SELECT row_number() OVER (PARTITION BY code ORDER BY id) AS n FROM ranking) r WHERE n > 1;"
+            .repeat(12));
 
     assertThat(client.run("SELECT statement FROM system.advice"))
         .contains("ADD LAYOUT")

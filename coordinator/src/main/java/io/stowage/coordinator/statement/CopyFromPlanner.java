@@ -37,7 +37,7 @@ record CopyFromPlanner(
     targets.check(write);
     List<Field> fields = fieldsOf(spool);
     snapshot.requireTwoMachines(write.writes().orElseThrow());
-    List<TableVersionAssumption> pinned = snapshot.pinningKeys(write, List.of());
+    List<TableVersionAssumption> pinned = snapshot.pinningIfNeeded(write, List.of());
     // The write is planned after Begin, which then can verify nothing more of the target.
     OptimizerSettings safe =
         pinned.isEmpty() ? settings : settings.distrustingContents().withSecondLayouts(false);

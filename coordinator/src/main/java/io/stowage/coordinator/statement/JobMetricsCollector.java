@@ -7,6 +7,8 @@ import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.LayoutUsage;
 import io.stowage.catalog.request.CatalogRequest;
 import io.stowage.coordinator.progress.PlanProgress;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import io.stowage.model.plan.JobPlan;
 import io.stowage.model.stage.TaskCounters;
 import io.stowage.model.table.TableLookup;
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Adds up a job's metrics over all its attempts. Other threads may read them as they grow. */
 public final class JobMetricsCollector {
+  private static final System.Logger LOGGER = System.getLogger(JobMetricsCollector.class.getName());
+
   /** The catalog keeps the reason for a fallback, and the coordinator's log has all of it. */
   private static final int LONGEST_REASON = 500;
 
@@ -207,8 +211,22 @@ public final class JobMetricsCollector {
     reusedRows = rows;
   }
 
-  void recordLayoutUsage(Optional<LayoutUsage> usage) {
-    layoutUsage = usage;
+  /** It only feeds advice, so a fault in finding it is reported and does not fail the job. */
+  void recordLayoutUsage(Supplier<Optional<LayoutUsage>> usage) {
+    try {
+      layoutUsage = usage.get();
+    } catch (RuntimeException e) {
+      if (e instanceof StowageException known && known.state() != SqlState.INTERNAL_ERROR) {
+        throw e;
+      }
+      LOGGER.log(System.Logger.Level.ERROR, "BUG in recording a job's use of layouts", e);
+      fallback =
+          Optional.of(
+              Ascii.truncate(
+                  "its use of layouts was not recorded after an internal error: " + e,
+                  LONGEST_REASON,
+                  "..."));
+    }
   }
 
   /** Records the bytes that a run had moved when a fault stopped it. */

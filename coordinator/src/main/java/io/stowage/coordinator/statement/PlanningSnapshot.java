@@ -317,9 +317,16 @@ public record PlanningSnapshot(
     return assumptions;
   }
 
-  /** Likewise, but only if the statement adds rows to a table that has a key. */
-  List<TableVersionAssumption> pinningKeys(
+  /**
+   * Likewise, but only if the statement must run again after another has changed its target's rows.
+   * One that adds rows has checked their keys against the old ones, and a REFRESH would undo a
+   * newer one.
+   */
+  List<TableVersionAssumption> pinningIfNeeded(
       SqlStatement statement, List<TableVersionAssumption> ofPlan) {
+    if (statement instanceof SqlStatement.CreateTableAs create && create.isRefresh()) {
+      return pinning(create.table(), ofPlan);
+    }
     return statement
         .fills()
         .filter(target -> !tables.get(target).declaredKeys().isEmpty())

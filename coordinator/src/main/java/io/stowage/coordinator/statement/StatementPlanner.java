@@ -407,7 +407,7 @@ public final class StatementPlanner {
             && !snapshot.withRanges(inputs.stream().map(TableVersionAssumption::table)).isEmpty();
     return new PlannedStatement(
         new JobReadWriteSet(
-            snapshot.pinningKeys(statement, inputs),
+            snapshot.pinningIfNeeded(statement, inputs),
             statement.writes(),
             snapshot.purpose(mayInheritBounds)),
         JobDemand.of(plan.checked().plan(), snapshot.cluster().workers()),
@@ -418,11 +418,12 @@ public final class StatementPlanner {
             attemptContext
                 .metrics()
                 .recordLayoutUsage(
-                    LayoutUsageRecorder.of(
-                        executed,
-                        Optional.of(query),
-                        snapshot.tables(),
-                        snapshot.cluster().slices()));
+                    () ->
+                        LayoutUsageRecorder.of(
+                            executed,
+                            Optional.of(query),
+                            snapshot.tables(),
+                            snapshot.cluster().slices()));
           }
           return new AttemptResult(
               targets.change(

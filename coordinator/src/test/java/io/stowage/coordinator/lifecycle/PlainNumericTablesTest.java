@@ -3,6 +3,7 @@ package io.stowage.coordinator.lifecycle;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -77,5 +78,19 @@ class PlainNumericTablesTest extends ExternalFilesTestBase {
         .contains("double precision");
     assertThat(namesIn("out")).isEmpty();
     assertThat(run(copy.formatted("CAST(1e12 + 1e-30 AS numeric(38,19))"))).isEqualTo("COPY 1000");
+  }
+
+  @Test
+  void aJoinOnKeysOfTwoScalesIsExplainedAndCanBeStored() {
+    run(
+        "CREATE TABLE orders PARTITIONED BY HASH (id) AS SELECT i::numeric(12, 0) AS id, i % 5000 AS customer FROM generate_series(1, 20000) g(i)");
+    run(
+        "CREATE TABLE refunds PARTITIONED BY HASH (order_id) AS SELECT i * 1.0 AS order_id, i % 97 AS amount FROM generate_series(1, 20000) g(i)");
+    String query =
+        "SELECT customer, max(amount), max(id), max(order_id) FROM orders JOIN refunds ON order_id = id GROUP BY customer";
+    List<String> joined = run(query).lines().sorted().toList();
+    assertThat(cluster.fallbacks()).isEmpty();
+    assertThat(run("EXPLAIN " + query)).contains("Join");
+    assertThat(joined).hasSize(5000);
   }
 }

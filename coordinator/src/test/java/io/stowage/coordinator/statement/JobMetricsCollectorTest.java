@@ -44,4 +44,15 @@ final class JobMetricsCollectorTest {
     assertThat(metrics.total().planningMs()).isEqualTo(7);
     assertThat(metrics.total().runningMs()).isEqualTo(10_000);
   }
+
+  @Test
+  void aFaultInAdviceIsReportedAndFailsNoJob() {
+    JobMetricsCollector metrics = new JobMetricsCollector(nanos::get, Duration.ZERO);
+    metrics.recordLayoutUsage(
+        () -> {
+          throw new IllegalStateException("planted");
+        });
+    assertThat(metrics.total().fallback().orElseThrow()).contains("planted");
+    assertThat(metrics.total().retries()).isZero();
+  }
 }

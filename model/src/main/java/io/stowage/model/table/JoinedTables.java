@@ -2,7 +2,6 @@ package io.stowage.model.table;
 
 import io.stowage.model.layout.KeyHash;
 import io.stowage.model.layout.Layout;
-import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.type.DataType;
 import java.util.List;
@@ -181,8 +180,12 @@ public record JoinedTables(Table table, Table partner, TableJoin join) {
     int other = indexOf(partner, key.partner());
     return own >= 0
         && other >= 0
-        && Routing.keyTypeWithScale(table.fields().get(own).type())
-            .equals(Routing.keyTypeWithScale(partner.fields().get(other).type()));
+        && table
+            .fields()
+            .get(own)
+            .type()
+            .keyType()
+            .equals(partner.fields().get(other).type().keyType());
   }
 
   private static int indexOf(Table side, String name) {

@@ -41,9 +41,8 @@ public record JoinOfTables(FilteredTable own, FilteredTable partner, JoinedTable
               table.fields().get(own.fieldOf(ownIsLeft ? key.left() : key.right())).name(),
               other.fields().get(partner.fieldOf(ownIsLeft ? key.right() : key.left())).name()));
     }
-    return Optional.of(
-        new JoinOfTables(
-            own, partner, new JoinedTables(table, other, new TableJoin(other.name(), pairs))));
+    return JoinedTables.find(table, new TableJoin(other.name(), pairs), tables)
+        .map(joined -> new JoinOfTables(own, partner, joined));
   }
 
   public boolean hasColumn(Column column) {

@@ -2,7 +2,6 @@ package io.stowage.sql.bind;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.model.layout.Routing;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.JoinedTables;
 import io.stowage.model.table.Table;
@@ -52,8 +51,7 @@ public final class LayoutJoinBinder {
                   .formatted(
                       key.left().value(), key.right().value(), table.name(), partner.name()));
     }
-    if (!Routing.keyTypeWithScale(own.get().type())
-        .equals(Routing.keyTypeWithScale(other.get().type()))) {
+    if (!own.get().type().keyType().equals(other.get().type().keyType())) {
       throw key.left()
           .error(
               SqlState.DATATYPE_MISMATCH,

@@ -1,6 +1,5 @@
 package io.stowage.acceptance.fuzz.generate;
 
-import io.stowage.model.layout.Routing;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.JoinedTables;
 import io.stowage.model.table.NamedStoredJoin;
@@ -23,10 +22,7 @@ public final class RandomStoredJoins {
     List<TableJoin.FieldPair> possible = new ArrayList<>();
     for (Field own : table.fields()) {
       partner.fields().stream()
-          .filter(
-              other ->
-                  Routing.keyTypeWithScale(other.type())
-                      .equals(Routing.keyTypeWithScale(own.type())))
+          .filter(other -> other.type().keyType().equals(own.type().keyType()))
           .forEach(other -> possible.add(new TableJoin.FieldPair(own.name(), other.name())));
     }
     List<TableJoin.FieldPair> keys = random.some(possible, random.oneOf(1, 1, 1, 2));

@@ -23,6 +23,9 @@ final class CallRisks {
   /** A DOUBLE reaches about so many digits on either side of the point. */
   private static final int DIGITS_OF_DOUBLE = 300;
 
+  /** Enough for the next two million years. */
+  private static final int DIGITS_OF_JULIAN_DAY = 9;
+
   private static final Set<ScalarFunction> ARITHMETIC =
       EnumSet.range(ScalarFunction.ADD, ScalarFunction.MULTIPLY);
   private static final Set<ScalarFunction> KEEP_DIGITS =
@@ -65,20 +68,29 @@ final class CallRisks {
   static RuntimeErrorRisk ofCast(FunctionCall call) {
     DataType from = call.argument(0).type().heldAs();
     DataType to = call.type().heldAs();
-    if (castCannotFail(from, to)) {
+    if (castCannotFail(from, to) || NumberMagnitude.fits(call.argument(0), to)) {
       return NONE;
     }
     if (to.equals(DataType.TEXT) || LosslessCasts.isLossless(from, to)) {
       return NEGLIGIBLE;
     }
     boolean roomy =
-        to.equals(DataType.DOUBLE)
+        (isJulianDay(call.argument(0))
+                && LosslessCasts.isExact(to)
+                && LosslessCasts.wholeDigits(to) >= DIGITS_OF_JULIAN_DAY)
+            || to.equals(DataType.DOUBLE)
             || to.isDateOrTime()
             || to.equals(DataType.TIME)
             || to.equals(DataType.INTERVAL)
             || to.equals(NumericType.PLAIN)
             || (to.precision() >= DataType.MAX_PRECISION && !from.isFloatingPoint());
     return roomy && !from.equals(DataType.TEXT) ? OVERFLOW : ERROR;
+  }
+
+  private static boolean isJulianDay(Expr number) {
+    return number instanceof FunctionCall call
+        && call.function() == ScalarFunction.EXTRACT
+        && call.argument(0).equals(Literal.text("julian"));
   }
 
   /** Whether the last argument is a literal above zero. */

@@ -11,6 +11,7 @@ import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.PlanWalk;
 import io.stowage.model.stage.NaiveShuffleMeteringPoints;
 import io.stowage.model.stage.TaskReport;
 import io.stowage.model.type.DataSize;
@@ -142,12 +143,20 @@ final class ShuffleBudget {
 
   /** The bytes that the naive plan is proven to move where this input enters its operator. */
   long provenBytes(PhysicalPlan input) {
+    return provenBytes(input, PlanWalk.byNode());
+  }
+
+  private long provenBytes(PhysicalPlan input, PlanWalk<PhysicalPlan, Long> walk) {
+    return walk.visit(input, () -> prove(input, walk));
+  }
+
+  private long prove(PhysicalPlan input, PlanWalk<PhysicalPlan, Long> walk) {
     long derived;
     if (NaiveExchangePointFinder.onlyPrepares(input.operator())
         || input.operator() instanceof Exchange) {
-      derived = input.inputs().stream().mapToLong(this::provenBytes).sum();
+      derived = input.inputs().stream().mapToLong(below -> provenBytes(below, walk)).sum();
     } else if (input.operator() instanceof MaterializedScan scan && isWhole(scan)) {
-      derived = provenBytes(data.stage(scan.outputId()).plan());
+      derived = provenBytes(data.stage(scan.outputId()).plan(), walk);
     } else {
       derived = OutputSizeLowerBound.of(input, data).bytes();
     }

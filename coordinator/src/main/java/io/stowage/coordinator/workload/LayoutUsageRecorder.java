@@ -8,8 +8,8 @@ import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.HashAggregate;
 import io.stowage.model.plan.LogicalQuery;
-import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.PlanWalk;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.StreamAggregate;
 import io.stowage.model.plan.TableScan;
@@ -26,12 +26,10 @@ import io.stowage.optimizer.advice.LayoutProposal;
 import io.stowage.optimizer.advice.SecondLayoutCandidate;
 import io.stowage.optimizer.advice.SecondLayoutCandidateFinder;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -49,6 +47,8 @@ public final class LayoutUsageRecorder {
 
   /** For each node, the nodes that read its output. A shared subplan has several. */
   private final IdentityHashMap<PhysicalPlan, List<PhysicalPlan>> readers = new IdentityHashMap<>();
+
+  private final PlanWalk<PhysicalPlan, Double> savings = PlanWalk.byNode();
 
   private LayoutUsageRecorder(ExecutedPlan executed, TableLookup tables, int slices) {
     this.executed = executed;
@@ -149,15 +149,16 @@ public final class LayoutUsageRecorder {
                     sizeOf(node).bytes()));
   }
 
+  @SuppressWarnings("ReferenceEquality")
   private Stream<PhysicalPlan> inPlaceBelow(PhysicalPlan node) {
-    Set<PhysicalPlan> seen = Collections.newSetFromMap(new IdentityHashMap<>());
-    List<PhysicalPlan> below = new ArrayList<>(inputsOf(node));
-    for (int next = 0; next < below.size(); next++) {
-      inputsOf(below.get(next)).stream()
-          .filter(input -> !(input.operator() instanceof Exchange) && seen.add(input))
-          .forEach(below::add);
-    }
-    return below.stream();
+    return PlanWalk.reachable(
+            node,
+            it ->
+                inputsOf(it).stream()
+                    .filter(input -> it == node || !(input.operator() instanceof Exchange))
+                    .toList())
+        .stream()
+        .skip(1);
   }
 
   private Optional<Table> firstScanned(Stream<PhysicalPlan> nodes, Predicate<Scheme> withSlices) {
@@ -190,33 +191,38 @@ public final class LayoutUsageRecorder {
     if (scan.part() instanceof TablePart.InLayout(String layout)) {
       return Optional.of(
           new LayoutUsage.LayoutRead(
-              scan.table(), layout, savedAbove(node, 1), remainderBeside(node)));
+              scan.table(), layout, Math.round(savedAbove(node)), remainderBeside(node)));
     }
     return NamedStoredJoin.find(scan.table(), tables)
         .map(
             stored ->
                 new LayoutUsage.LayoutRead(
-                    stored.table().name(), stored.layout().name(), savedAbove(node, 1), 0));
+                    stored.table().name(),
+                    stored.layout().name(),
+                    Math.round(savedAbove(node)),
+                    0));
   }
 
   /**
    * The bytes of this node's output that stayed in place at the first operator which needs equal
    * keys together. It is 0 if they met an exchange first, as when a layout was read only for its
    * order.
-   *
-   * @param share the part of the node's rows that comes from the layout
    */
-  private long savedAbove(PhysicalPlan node, double share) {
-    long saved = 0;
+  private double savedAbove(PhysicalPlan node) {
+    return savings.visit(node, () -> savedByReaders(node));
+  }
+
+  private double savedByReaders(PhysicalPlan node) {
+    double saved = 0;
     for (PhysicalPlan reader : readers.getOrDefault(node, List.of())) {
       if (needsKeysTogether(reader)) {
-        saved += Math.round(share * wouldHaveMoved(node, reader));
+        saved += wouldHaveMoved(node, reader);
       } else if (reader.operator() instanceof UnionAll) {
         double rows = reader.inputs().stream().mapToDouble(input -> sizeOf(input).rows()).sum();
-        saved += savedAbove(reader, share * sizeOf(node).rows() / Math.max(1, rows));
+        saved += savedAbove(reader) * sizeOf(node).rows() / Math.max(1, rows);
       } else if (!(reader.operator() instanceof Exchange(ExchangeKind kind))
           || kind instanceof ExchangeKind.Align) {
-        saved += savedAbove(reader, share);
+        saved += savedAbove(reader);
       }
     }
     return saved;
@@ -248,17 +254,18 @@ public final class LayoutUsageRecorder {
         : remainderBeside(reader);
   }
 
-  private long remainderBelow(PhysicalPlan node) {
-    if (node.operator() instanceof TableScan table) {
-      return table.scan().part() instanceof TablePart.Remainder ? sizeOf(node).bytes() : 0;
-    }
-    return inputsOf(node).stream().mapToLong(this::remainderBelow).sum();
+  private long remainderBelow(PhysicalPlan top) {
+    return PlanWalk.reachable(top, this::inputsOf).stream()
+        .filter(
+            node ->
+                node.operator() instanceof TableScan table
+                    && table.scan().part() instanceof TablePart.Remainder)
+        .mapToLong(node -> sizeOf(node).bytes())
+        .sum();
   }
 
   private List<PhysicalPlan> inputsOf(PhysicalPlan node) {
-    return node.operator() instanceof MaterializedScan scan
-        ? List.of(executed.plan().materialized(scan.outputId()))
-        : node.inputs();
+    return executed.plan().sourcesOf(node);
   }
 
   /** Tasks count rows everywhere, but bytes only where the byte bound needs them. */

@@ -2,6 +2,7 @@ package io.stowage.model.plan;
 
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.stream.Stream;
@@ -22,6 +23,16 @@ public record JobPlan(SequencedMap<Integer, PhysicalPlan> materialized, Physical
   public PhysicalPlan materialized(int id) {
     return Objects.requireNonNull(
         materialized.get(id), () -> "the plan has no materialized output " + id);
+  }
+
+  /**
+   * The nodes whose rows a node reads, also in a materialized subplan. Follow them with a {@link
+   * PlanWalk}.
+   */
+  public List<PhysicalPlan> sourcesOf(PhysicalPlan node) {
+    return node.operator() instanceof MaterializedScan scan
+        ? List.of(materialized(scan.outputId()))
+        : node.inputs();
   }
 
   /** Every node of the materialized subplans and of the root. */

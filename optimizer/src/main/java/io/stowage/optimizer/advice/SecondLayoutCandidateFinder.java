@@ -27,6 +27,7 @@ import io.stowage.model.plan.PartialLimit;
 import io.stowage.model.plan.PhysicalJoin;
 import io.stowage.model.plan.PhysicalOperator;
 import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.PlanWalk;
 import io.stowage.model.plan.Project;
 import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.ResultSink;
@@ -53,7 +54,9 @@ import io.stowage.model.type.SortDirection;
 import io.stowage.model.type.Value;
 import io.stowage.optimizer.memo.JoinOfTables;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -84,7 +87,12 @@ public final class SecondLayoutCandidateFinder {
   private final TableLookup tables;
   private final StorableJoins storableJoins;
   private final Set<Column> columnsOfQuery;
+  private final PlanWalk<SubplanTarget, Map<LayoutProposal, Double>> sharesInSubplans =
+      PlanWalk.byKey();
   private final List<SecondLayoutCandidate> found = new ArrayList<>();
+
+  private record SubplanTarget(
+      int outputId, List<Column> keys, List<SortKey> order, Need need, PhysicalOperator exchange) {}
 
   /** What the operator above an exchange needs of its rows. */
   private enum Need {
@@ -210,7 +218,9 @@ public final class SecondLayoutCandidateFinder {
       case MaterializedScan scan -> {
         PhysicalPlan output = plan.materialized(scan.outputId());
         List<Column> sources = scan.positions().stream().map(output.columns()::get).toList();
-        descend(output, target, column -> sourceOf(column, scan.columns(), sources), 1);
+        target
+            .through(column -> sourceOf(column, scan.columns(), sources), 1)
+            .ifPresent(below -> descendIntoSubplan(scan.outputId(), below));
       }
       case Project project -> {
         List<Expr> values = project.assignments().stream().map(Project.Assignment::value).toList();
@@ -248,6 +258,31 @@ public final class SecondLayoutCandidateFinder {
           TableWrite _,
           DeletionVectorWrite _ -> {}
     }
+  }
+
+  private void descendIntoSubplan(int id, Target target) {
+    var whole = new Target(target.exchange(), target.keys(), target.order(), target.need(), 1);
+    sharesInSubplans
+        .visit(
+            new SubplanTarget(
+                id, target.keys(), target.order(), target.need(), target.exchange().operator()),
+            () -> sharesBelow(plan.materialized(id), whole))
+        .forEach(
+            (proposal, share) ->
+                found.add(
+                    new SecondLayoutCandidate(
+                        target.exchange(), proposal, target.share() * share)));
+  }
+
+  /** Each proposal once, with the shares of all the paths that lead to it. */
+  private Map<LayoutProposal, Double> sharesBelow(PhysicalPlan node, Target target) {
+    int before = found.size();
+    descend(node, target);
+    List<SecondLayoutCandidate> added = found.subList(before, found.size());
+    Map<LayoutProposal, Double> shares = new LinkedHashMap<>();
+    added.forEach(each -> shares.merge(each.proposal(), each.share(), Double::sum));
+    added.clear();
+    return shares;
   }
 
   private static List<PhysicalPlan> spreadInputsOf(PhysicalPlan join) {

@@ -12,6 +12,7 @@ import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.JobPlan;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.PlanWalk;
 import io.stowage.model.plan.Project;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.Sort;
@@ -19,12 +20,10 @@ import io.stowage.model.plan.TableScan;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * Finds the casts and other expressions that hide a table's layout from an exchange or a sort. If
@@ -38,7 +37,6 @@ final class HiddenKeyFinder {
   private final PlanPrinter printer;
   private final Map<Column, Expr> definitions = new HashMap<>();
   private final Map<Column, Scan> scans = new HashMap<>();
-  private final Set<Integer> visitedOutputs = new HashSet<>();
 
   private HiddenKeyFinder(JobPlan plan, TableLookup tables, PlanPrinter printer) {
     this.plan = plan;
@@ -61,30 +59,25 @@ final class HiddenKeyFinder {
       return List.of();
     }
     HiddenKeyFinder finder = new HiddenKeyFinder(plan, tables, printer);
-    finder.collect(node.input());
+    // A table's layout is of no use above an exchange.
+    PlanWalk.reachable(
+            node.input(), it -> it.operator() instanceof Exchange ? List.of() : plan.sourcesOf(it))
+        .forEach(finder::collect);
     return keys.stream()
         .flatMap(key -> finder.hint(key, node.operator() instanceof Sort).stream())
         .toList();
   }
 
-  /** Stops at an exchange, since a table's layout is of no use above one. */
   private void collect(PhysicalPlan node) {
     if (node.operator() instanceof Project project) {
       project.assignments().forEach(each -> define(each.column(), each.value()));
     } else if (node.operator() instanceof TableScan(Scan scan, var _)) {
       scan.columns().forEach(column -> scans.put(column, scan));
     } else if (node.operator() instanceof MaterializedScan scan) {
-      PhysicalPlan source = plan.materialized(scan.outputId());
-      List<Column> stored = source.columns();
+      List<Column> stored = plan.materialized(scan.outputId()).columns();
       for (int i = 0; i < scan.columns().size(); i++) {
         define(scan.columns().get(i), stored.get(scan.positions().get(i)));
       }
-      if (visitedOutputs.add(scan.outputId())) {
-        collect(source);
-      }
-    }
-    if (!(node.operator() instanceof Exchange)) {
-      node.inputs().forEach(this::collect);
     }
   }
 

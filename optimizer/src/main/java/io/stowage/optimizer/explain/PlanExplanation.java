@@ -7,9 +7,9 @@ import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.JobPlan;
 import io.stowage.model.plan.JoinSide;
 import io.stowage.model.plan.LogicalQuery;
-import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.PhysicalOperator;
 import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.PlanWalk;
 import io.stowage.model.plan.Sort;
 import io.stowage.model.plan.TopN;
 import io.stowage.model.plan.UnionAll;
@@ -246,20 +246,25 @@ public final class PlanExplanation {
   /**
    * A sort may be cheaper below the operator that needs it, if what lies between keeps the order.
    */
-  private void explainSortsFurtherDown(PhysicalPlan node, String need) {
-    if (node.delivered().order().isEmpty()) {
-      return;
+  private void explainSortsFurtherDown(PhysicalPlan top, String need) {
+    for (PhysicalPlan node :
+        PlanWalk.reachable(
+            top, it -> isOrdered(it) && !sorts(it) ? plan.sourcesOf(it) : List.of())) {
+      if (isOrdered(node) && sorts(node)) {
+        notes.putIfAbsent(
+            node,
+            new ArrayList<>(
+                List.of(new ExplainNote(ExplainNote.Subject.SORT, true, need + ", further up"))));
+      }
     }
-    if (node.operator() instanceof Sort || node.operator() instanceof TopN) {
-      notes.putIfAbsent(
-          node,
-          new ArrayList<>(
-              List.of(new ExplainNote(ExplainNote.Subject.SORT, true, need + ", further up"))));
-    } else if (node.operator() instanceof MaterializedScan scan) {
-      explainSortsFurtherDown(plan.materialized(scan.outputId()), need);
-    } else {
-      node.inputs().forEach(input -> explainSortsFurtherDown(input, need));
-    }
+  }
+
+  private static boolean isOrdered(PhysicalPlan node) {
+    return !node.delivered().order().isEmpty();
+  }
+
+  private static boolean sorts(PhysicalPlan node) {
+    return node.operator() instanceof Sort || node.operator() instanceof TopN;
   }
 
   private String whyUnsorted(PhysicalPlan rows) {

@@ -17,6 +17,7 @@ import io.stowage.model.plan.MergeJoin;
 import io.stowage.model.plan.PartialAggregate;
 import io.stowage.model.plan.PartialLimit;
 import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.PlanWalk;
 import io.stowage.model.plan.Project;
 import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.ResultSink;
@@ -35,9 +36,7 @@ import io.stowage.model.table.NamedStoredJoin;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
 import io.stowage.model.table.TablePart;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -48,13 +47,8 @@ final class PropertyOriginTracer {
   private final TableLookup tables;
   private final PlanPrinter notation;
 
-  /**
-   * Each shared subplan is traced once: a chain of them that each read the last twice has very many
-   * paths.
-   */
-  private final Map<Integer, List<String>> sharedDistributions = new HashMap<>();
-
-  private final Map<Integer, List<String>> sharedOrders = new HashMap<>();
+  private final PlanWalk<Integer, List<String>> sharedDistributions = PlanWalk.byKey();
+  private final PlanWalk<Integer, List<String>> sharedOrders = PlanWalk.byKey();
 
   PropertyOriginTracer(JobPlan plan, TableLookup tables, PlanPrinter notation) {
     this.plan = plan;
@@ -139,14 +133,13 @@ final class PropertyOriginTracer {
 
   private Stream<String> ofShared(
       MaterializedScan scan,
-      Map<Integer, List<String>> known,
+      PlanWalk<Integer, List<String>> walk,
       Function<PhysicalPlan, Stream<String>> trace) {
-    List<String> origins = known.get(scan.outputId());
-    if (origins == null) {
-      origins = trace.apply(plan.materialized(scan.outputId())).distinct().toList();
-      known.put(scan.outputId(), origins);
-    }
-    return origins.stream();
+    return walk
+        .visit(
+            scan.outputId(),
+            () -> trace.apply(plan.materialized(scan.outputId())).distinct().toList())
+        .stream();
   }
 
   private String stored(TableScan scan) {

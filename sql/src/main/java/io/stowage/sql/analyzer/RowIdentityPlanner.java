@@ -6,6 +6,7 @@ import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.expr.SortKey;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Filter;
 import io.stowage.model.plan.GenerateSeries;
@@ -15,6 +16,7 @@ import io.stowage.model.plan.Limit;
 import io.stowage.model.plan.LogicalOperator;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.MaterializedScan;
+import io.stowage.model.plan.PlanWalk;
 import io.stowage.model.plan.Project;
 import io.stowage.model.plan.Project.Assignment;
 import io.stowage.model.plan.Scan;
@@ -44,6 +46,8 @@ record RowIdentityPlanner(StatementBindingContext context) {
   private static final Literal DIGEST_KEY =
       new Literal(Value.Binary.of(new byte[16]), DataType.BYTEA);
 
+  private static final int MOST_SHARED_COLUMNS = 8;
+
   /** Stands for the NULL of a padded row among whole numbers. */
   private static final Literal ABSENT = Literal.bigint(0x9E37_79B9_7F4A_7C15L);
 
@@ -53,6 +57,7 @@ record RowIdentityPlanner(StatementBindingContext context) {
   record Identified(LogicalPlan plan, List<Column> identity) {}
 
   Identified identify(LogicalPlan plan) {
+    RowSizeAndCancellationGuard.checkCancelled();
     return switch (plan.operator()) {
       case Scan scan when hasRowIds(scan) -> {
         Column id =
@@ -76,12 +81,23 @@ record RowIdentityPlanner(StatementBindingContext context) {
 
   /** Whether {@link #identify} adds no exchange. */
   boolean isCheap(LogicalPlan plan) {
+    return PlanWalk.reachable(plan, this::identifiedInputs).stream().allMatch(this::addsNoExchange);
+  }
+
+  private List<LogicalPlan> identifiedInputs(LogicalPlan plan) {
+    return switch (plan.operator()) {
+      case Aggregate _ -> List.of();
+      case MaterializedScan scan -> context.shared.find(scan).stream().toList();
+      default -> plan.inputs();
+    };
+  }
+
+  private boolean addsNoExchange(LogicalPlan plan) {
     return switch (plan.operator()) {
       case Scan scan -> hasRowIds(scan);
       case GenerateSeries _, Values _, Aggregate _ -> true;
-      case Filter _, Window _, Limit _, Project _, Join _, UnionAll _, Unnest _ ->
-          plan.inputs().stream().allMatch(this::isCheap);
-      case MaterializedScan scan -> context.shared.find(scan).filter(this::isCheap).isPresent();
+      case Filter _, Window _, Limit _, Project _, Join _, UnionAll _, Unnest _ -> true;
+      case MaterializedScan scan -> context.shared.find(scan).isPresent();
       default -> false;
     };
   }
@@ -205,16 +221,36 @@ record RowIdentityPlanner(StatementBindingContext context) {
         LogicalPlan.of(new Values(union(values.columns(), number), rows)), number);
   }
 
-  private Identified shared(MaterializedScan scan) {
+  /** Gives a shared subplan its identity, once for all its readers. */
+  private List<Column> identifySubplan(MaterializedScan scan) {
     LogicalPlan before = context.shared.find(scan).orElseThrow();
-    Identified rows = identify(before);
+    Identified rows = shortened(identify(before));
     List<Column> outputs = union(before.columns(), rows.identity());
     context.shared.widen(scan, LogicalPlan.of(Project.keeping(outputs), rows.plan()));
+    return rows.identity();
+  }
+
+  /** A join of a subplan with itself doubles the identity, so a long one ends in a digest. */
+  private Identified shortened(Identified rows) {
+    List<Column> all = rows.identity();
+    if (all.size() <= MOST_SHARED_COLUMNS) {
+      return rows;
+    }
+    var builder = new LogicalPlanBuilder(context.ids, rows.plan());
+    Column rest =
+        builder.column(digest(all.subList(MOST_SHARED_COLUMNS, all.size())), "row_digest");
+    return new Identified(
+        builder.build(), union(all.subList(0, MOST_SHARED_COLUMNS), List.of(rest)));
+  }
+
+  private Identified shared(MaterializedScan scan) {
+    List<Column> stored = context.shared.identityOf(scan, () -> identifySubplan(scan));
+    List<Column> outputs = context.shared.find(scan).orElseThrow().columns();
     context.ids.budget().spendOnOperator(outputs.size());
     List<Column> columns = new ArrayList<>(scan.columns());
     List<Integer> positions = new ArrayList<>(scan.positions());
     List<Column> identity = new ArrayList<>();
-    for (Column column : rows.identity()) {
+    for (Column column : stored) {
       int position = outputs.indexOf(column);
       if (!positions.contains(position)) {
         positions.add(position);

@@ -3,6 +3,8 @@ package io.stowage.sql.planbuilder;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.plan.Filter;
 import io.stowage.model.plan.Join;
 import io.stowage.model.plan.JoinKind;
@@ -66,12 +68,25 @@ public final class LogicalPlanBuilder {
         && (columns.contains(column) || pendingColumns.contains(column))) {
       return column;
     }
-    if (!pending.isEmpty() && expr.columns().anyMatch(c -> !columns.contains(c))) {
+    if (!pending.isEmpty() && mayReadPending(expr)) {
       build();
     }
     Column column = pending.computeIfAbsent(expr, _ -> ids.fresh(name, expr.type()));
     pendingColumns.add(column);
     return column;
+  }
+
+  /** The placeholder of a subquery may read them too. The one for a random value's row does not. */
+  private boolean mayReadPending(Expr expr) {
+    return switch (expr) {
+      case Column column -> !columns.contains(column);
+      case FunctionCall call
+          when call.function() == ScalarFunction.RANDOM
+              || call.function() == ScalarFunction.RANDOM_UUID ->
+          call.columns().anyMatch(pendingColumns::contains);
+      case FunctionCall call -> call.arguments().stream().anyMatch(this::mayReadPending);
+      case Literal _ -> false;
+    };
   }
 
   /**

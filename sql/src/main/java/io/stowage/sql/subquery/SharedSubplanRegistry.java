@@ -1,5 +1,6 @@
 package io.stowage.sql.subquery;
 
+import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Expand;
@@ -12,6 +13,7 @@ import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.plan.MaterializedScan;
+import io.stowage.model.plan.PlanWalk;
 import io.stowage.model.plan.Project;
 import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.ResultSink;
@@ -21,11 +23,13 @@ import io.stowage.model.plan.Unnest;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** The subplans of one statement that are computed once and read several times. */
 public final class SharedSubplanRegistry {
@@ -33,6 +37,7 @@ public final class SharedSubplanRegistry {
   private final SortedMap<Integer, LogicalPlan> plans = new TreeMap<>();
   private final Set<Integer> sealed = new HashSet<>();
   private final Set<Integer> ofRecursions = new HashSet<>();
+  private final PlanWalk<Integer, List<Column>> identities = PlanWalk.byKey();
 
   public SharedSubplanRegistry(SubqueryPlaceholders calls) {
     this.calls = calls;
@@ -100,6 +105,11 @@ public final class SharedSubplanRegistry {
   /** Replaces that subplan by one with the same rows, which has more columns after its own. */
   public void widen(MaterializedScan scan, LogicalPlan wider) {
     plans.put(scan.outputId(), wider);
+  }
+
+  /** The columns that identify the rows of that subplan, which are added when first asked for. */
+  public List<Column> identityOf(MaterializedScan scan, Supplier<List<Column>> add) {
+    return identities.visit(scan.outputId(), add);
   }
 
   private boolean hidesNoRows(LogicalPlan plan) {

@@ -10,9 +10,11 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 
 /** {@code stowage sql}, which runs statements or opens a shell. */
@@ -31,7 +33,7 @@ public final class SqlShellCommand extends CliSubcommand {
   @Option(
       names = {"-f", "--file"},
       paramLabel = "FILE",
-      description = "A file of them, run after any -c.")
+      description = "A file of them, run in its place among the other -c and -f.")
   List<Path> files = new ArrayList<>();
 
   @Option(
@@ -56,10 +58,7 @@ public final class SqlShellCommand extends CliSubcommand {
 
   @Override
   public Integer call() throws IOException, SQLException {
-    List<String> scripts = new ArrayList<>(commands);
-    for (Path file : files) {
-      scripts.add(scriptText.read(file));
-    }
+    List<String> scripts = scriptsInOrder();
     CoordinatorConnector coordinators = target.coordinators();
     JobProgressBar progress = new JobProgressBar(coordinators, progressOption.line(spec));
     try (Connection connection = coordinators.connect()) {
@@ -67,15 +66,30 @@ public final class SqlShellCommand extends CliSubcommand {
         InteractiveSqlShell.run(connection, format, progress);
         return OK;
       }
+      SqlScriptRunner runner = new SqlScriptRunner(connection, out(), format, progress);
       if (scripts.isEmpty()) {
         scripts.add(scriptText.readStandardInput());
+        runner.noteInputRead();
       }
-      SqlScriptRunner runner = new SqlScriptRunner(connection, out(), format, progress);
       for (String script : scripts) {
         runner.run(script);
       }
       runner.requireCommitted();
     }
     return OK;
+  }
+
+  private List<String> scriptsInOrder() throws IOException {
+    Iterator<String> nextCommand = commands.iterator();
+    Iterator<Path> nextFile = files.iterator();
+    List<String> scripts = new ArrayList<>();
+    for (OptionSpec option : spec.commandLine().getParseResult().matchedOptions()) {
+      switch (option.longestName()) {
+        case "--command" -> scripts.add(nextCommand.next());
+        case "--file" -> scripts.add(scriptText.read(nextFile.next()));
+        default -> {}
+      }
+    }
+    return scripts;
   }
 }

@@ -6,6 +6,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.statement.ConnectionCommand;
+import io.stowage.sql.statement.CopyOptions;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
 import java.io.Console;
@@ -65,6 +66,10 @@ public final class SqlScriptRunner {
   private void runStatement(String sql) throws SQLException, IOException {
     SqlStatement statement = parse(sql);
     switch (statement) {
+      case SqlStatement.CopyOut copy
+          when copy.options().format() == CopyOptions.Format.BINARY
+              || copy.options().format() == CopyOptions.Format.BLOCKS ->
+          copyBytesOut(sql);
       case SqlStatement.CopyOut _ -> connection.getCopyAPI().copyOut(sql, out);
       case SqlStatement.CopyIn _, SqlStatement.CreateTableFrom _ ->
           report("COPY " + connection.getCopyAPI().copyIn(sql, takeInput()));
@@ -78,6 +83,19 @@ public final class SqlScriptRunner {
     if (statement instanceof SqlStatement.OnConnection(_, ConnectionCommand.Prepare prepare)) {
       prepared.put(prepare.name(), prepare.statement());
     }
+  }
+
+  private void copyBytesOut(String sql) throws SQLException, IOException {
+    out.flush();
+    connection.getCopyAPI().copyOut(sql, System.out);
+    if (System.out.checkError()) {
+      throw new IOException("the output could not be written");
+    }
+  }
+
+  /** Says that the script itself has come from standard input. */
+  public void noteInputRead() {
+    hasReadInput = true;
   }
 
   private boolean writes(SqlStatement statement) {
@@ -94,7 +112,7 @@ public final class SqlScriptRunner {
         && Optional.ofNullable(System.console()).filter(Console::isTerminal).isEmpty()) {
       throw new StowageException(
           SqlState.FEATURE_NOT_SUPPORTED,
-          "an earlier COPY has read all of standard input; give each COPY a command of its own");
+          "the script or an earlier COPY has read all of standard input; give each COPY a command of its own, with -c");
     }
     hasReadInput = true;
     return System.in;

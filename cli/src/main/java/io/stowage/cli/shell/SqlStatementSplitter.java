@@ -4,6 +4,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.sql.lexer.SqlTextException;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
+import io.stowage.sql.statement.StatementParser;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -17,7 +18,7 @@ final class SqlStatementSplitter {
     TokenCursor tokens = TokenCursor.of(text);
     List<List<SqlToken>> statements = new ArrayList<>();
     do {
-      List<SqlToken> statement = tokens.takeUntil(token -> token.is(";"));
+      List<SqlToken> statement = StatementParser.takeStatement(tokens);
       if (statement.size() > 1) {
         statements.add(statement.subList(0, statement.size() - 1));
       }
@@ -31,7 +32,10 @@ final class SqlStatementSplitter {
       TokenCursor tokens = TokenCursor.of(text);
       boolean complete = true;
       while (!tokens.atEnd()) {
-        complete = tokens.take().is(";");
+        boolean isAtomic = StatementParser.startsAtomicFunction(tokens);
+        List<SqlToken> statement = StatementParser.takeStatement(tokens);
+        complete =
+            tokens.accept(";") && (!isAtomic || statement.get(statement.size() - 2).is("end"));
       }
       return complete;
     } catch (StowageException e) {

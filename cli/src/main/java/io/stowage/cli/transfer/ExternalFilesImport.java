@@ -82,6 +82,7 @@ public final class ExternalFilesImport {
 
   /** Makes a table, and returns its number of rows. */
   public long create(String table, String layout, String badLines) throws SQLException {
+    requireHidesNothing(table);
     ExternalTableName call = callHoweverSlow();
     return loadSettingAside(
         call,
@@ -327,5 +328,22 @@ public final class ExternalFilesImport {
     return local.isEmpty()
         ? TableExporter.fieldsOf(connection, "SELECT * FROM " + call)
         : local.get().openQuickly(call).table().fields();
+  }
+
+  /** A new table in the user's own schema would hide a shared one of its name. */
+  private void requireHidesNothing(String table) throws SQLException {
+    if (table.contains(".")) {
+      return;
+    }
+    try (java.sql.Statement statement = connection.createStatement();
+        ResultSet found =
+            statement.executeQuery("SELECT to_regclass(%s)".formatted(SqlQuoting.literal(table)))) {
+      if (found.next() && found.getString(1) != null) {
+        throw new StowageException(
+            SqlState.DUPLICATE_TABLE,
+            "table %s already exists; use --append, or write the schema of the new one"
+                .formatted(table));
+      }
+    }
   }
 }

@@ -14,4 +14,12 @@ final class SqlStatementSplitterTest {
         .noneMatch(SqlStatementSplitter::isComplete);
     assertThat(SqlStatementSplitter.statements("SELECT ';';; SELECT 2")).hasSize(2);
   }
+
+  @Test
+  void theBodyOfAnAtomicFunctionIsNotCut() {
+    String start = "CREATE FUNCTION f() RETURNS int BEGIN ATOMIC SELECT 1;";
+    assertThat(SqlStatementSplitter.statements(start + " END; SELECT f()")).hasSize(2);
+    assertThat(SqlStatementSplitter.isComplete(start)).isFalse();
+    assertThat(SqlStatementSplitter.isComplete(start + " END;")).isTrue();
+  }
 }

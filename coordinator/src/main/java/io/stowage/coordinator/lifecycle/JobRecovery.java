@@ -16,6 +16,7 @@ import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.ObjectNames;
 import io.stowage.sql.statement.SqlStatement;
 import java.time.Duration;
 import java.time.Instant;
@@ -268,7 +269,13 @@ final class JobRecovery implements AutoCloseable {
         .filter(
             request ->
                 request.input().isEmpty()
+                    && !usesTemporaryTables(request)
                     && !(request.statement() instanceof SqlStatement.CopyOut));
+  }
+
+  private static boolean usesTemporaryTables(StatementRequest request) {
+    return request.jobSettings().scope().temporary() != 0
+        && request.statement().names().anyMatch(ObjectNames::isTemporary);
   }
 
   /** Retries for as long as the catalog is unreachable, because nobody else will end the job. */

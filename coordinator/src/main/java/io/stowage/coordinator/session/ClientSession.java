@@ -88,6 +88,11 @@ public final class ClientSession implements AutoCloseable {
     return user.name();
   }
 
+  /** Throws if the user has been dropped. Call it before an open result is read on. */
+  public void requireUser() {
+    executor.requireUser(user);
+  }
+
   public SqlTimeZone timeZone() {
     return settings.timeZone();
   }
@@ -443,8 +448,7 @@ public final class ClientSession implements AutoCloseable {
         names.dropTemporaryTables();
       }
 
-      case SqlStatement.OnConnection(String _, ConnectionCommand.Fetch _) ->
-          executor.requireUser(user);
+      case SqlStatement.OnConnection(String _, ConnectionCommand.Fetch _) -> requireUser();
       case SqlStatement.OnConnection(String _, ConnectionCommand.OnlyChecked command) ->
           command.queries().forEach(this::requireNamesOf);
       case SqlStatement.Several several -> {

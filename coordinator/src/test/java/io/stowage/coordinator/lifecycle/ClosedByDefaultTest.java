@@ -161,4 +161,11 @@ class ClosedByDefaultTest {
     assertThat(admin.run("SELECT name FROM system.schemas WHERE owner <> 'admin' ORDER BY 1"))
         .isEqualTo("ann\nmal");
   }
+
+  @Test
+  void ifNotExistsFindsTheSharedTable() {
+    ann.run("CREATE TABLE IF NOT EXISTS salaries (amount int)");
+
+    assertThat(ann.run("TABLE salaries")).isEqualTo("777123");
+  }
 }

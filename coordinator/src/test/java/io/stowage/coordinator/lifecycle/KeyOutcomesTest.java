@@ -860,4 +860,23 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
             });
     assertThat(client.run(rest)).isEqualTo("1");
   }
+
+  @Test
+  void aWriteWhoseTemporaryInputIsLostWithItsCoordinatorLeavesItsKeyFree() {
+    InMemoryTestCluster.TestCoordinator successor = cluster.addCoordinator(1);
+    String stage = "CREATE TEMP TABLE stage AS SELECT 1 AS k; ";
+    String write = KEY + "INSERT INTO t TABLE stage";
+    client.run(stage);
+    cluster
+        .first()
+        .before(
+            JobCatalogCommand.Commit.class,
+            () -> {
+              cluster.declareDead(cluster.first());
+              successor.tick();
+            });
+
+    assertThat(client.error(write)).startsWith("53000");
+    assertThat(successor.connect("ann").run(stage + write + "; TABLE t")).isEqualTo("1");
+  }
 }

@@ -34,11 +34,16 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A parsed statement. It is bound anew at every execution, to the tables as they are then. */
 final class PreparedSqlStatement {
+
+  /** If a column has another type by now, a cast of these gives another value than their text. */
+  private static final Set<PgBaseType> CAST_UNLIKE_TEXT =
+      Set.of(PgBaseType.BOOL, PgBaseType.FLOAT4, PgBaseType.FLOAT8);
 
   private final SqlStatement statement;
   private final List<Optional<PgType>> declared;
@@ -231,7 +236,7 @@ final class PreparedSqlStatement {
                     .mapToObj(
                         i ->
                             parameter(
-                                declared.get(i),
+                                typeOf(i),
                                 values
                                     .get(i)
                                     .map(
@@ -261,8 +266,21 @@ final class PreparedSqlStatement {
         .apply(
             () ->
                 IntStream.range(0, arguments.size())
-                    .mapToObj(i -> parameter(declared.get(i), arguments.get(i)))
+                    .mapToObj(i -> parameter(typeOf(i), arguments.get(i)))
                     .toList());
+  }
+
+  /**
+   * The type to read a parameter as, unless its text can be read as whatever its place requires.
+   */
+  private Optional<PgType> typeOf(int parameter) {
+    return declared
+        .get(parameter)
+        .or(
+            () ->
+                parameterTypes
+                    .map(types -> types.get(parameter))
+                    .filter(told -> !told.isArray() && CAST_UNLIKE_TEXT.contains(told.base())));
   }
 
   /** The parameters of a DECLARE are those of its query. */

@@ -115,6 +115,9 @@ final class StatementPortal implements AutoCloseable {
       throw new StowageException(
           SqlState.INVALID_CURSOR_NAME, "the portal has run already; bind the statement again");
     }
+    if (cursor != null) {
+      client.session().requireUser();
+    }
     StatementReply started = start();
     // Only a SELECT can be executed again, for more rows, and only if this fetch succeeds.
     executed = true;

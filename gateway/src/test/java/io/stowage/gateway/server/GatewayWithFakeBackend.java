@@ -82,6 +82,7 @@ final class GatewayWithFakeBackend implements StatementExecutor, AutoCloseable {
   final Semaphore cancelled = new Semaphore(0);
   final Semaphore released = new Semaphore(0);
   final AtomicLong pagesFetched = new AtomicLong();
+  volatile boolean isUserDropped;
   final List<String> published = new CopyOnWriteArrayList<>();
 
   /** Those of the latest write, as texts in UTC. */
@@ -438,5 +439,9 @@ final class GatewayWithFakeBackend implements StatementExecutor, AutoCloseable {
   }
 
   @Override
-  public void requireUser(UserIdentity user) {}
+  public void requireUser(UserIdentity user) {
+    if (isUserDropped) {
+      throw new StowageException(SqlState.INVALID_AUTHORIZATION, "the user has been dropped");
+    }
+  }
 }

@@ -184,6 +184,17 @@ final class JdbcDriverTest {
   }
 
   @Test
+  void aDroppedUserFetchesNoMoreRows() throws SQLException {
+    connection.setAutoCommit(false);
+    statement.setFetchSize(1);
+    try (ResultSet rows = statement.executeQuery("SELECT n FROM endless")) {
+      assertThat(rows.next()).isTrue();
+      server.isUserDropped = true;
+      assertThatThrownBy(rows::next).hasMessageContaining("has been dropped");
+    }
+  }
+
+  @Test
   void aResultThatBreaksOffIsAnErrorAndTheConnectionGoesOn() throws SQLException {
     assertFails("58030", () -> statement.executeQuery("SELECT n FROM broken"));
     assertFails("58030", () -> copy().copyOut("COPY broken TO STDOUT", new StringWriter()));

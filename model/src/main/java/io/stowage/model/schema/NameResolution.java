@@ -95,9 +95,10 @@ public record NameResolution(
   }
 
   /**
-   * As in PostgreSQL a view goes into the current schema, unless that is the user's private one.
+   * For OR REPLACE of a view or function, and for IF NOT EXISTS. As in PostgreSQL the object is in
+   * the current schema, unless that is the user's private one.
    */
-  public String replacedView(String localName) {
+  public String foundOrCreated(String localName) {
     return search.path().indexOf(ObjectNames.OWN_SCHEMA) == 0
         ? replaced(localName)
         : created(localName);

@@ -48,7 +48,7 @@ record SchemaStatementParser(TokenCursor tokens, String text) {
         TargetNameParser.writable(
             CanonicalTableName.of(
                 CanonicalTableName.asFunction(function.name()),
-                orReplace ? NameResolution::replacedView : NameResolution::created),
+                orReplace ? NameResolution::foundOrCreated : NameResolution::created),
             own);
     return new SqlStatement.CreateView(
         text,

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -70,12 +71,7 @@ public final class StatementParser {
   public static List<SqlStatement> parseLazily(TokenCursor script) {
     List<SqlStatement> statements = new ArrayList<>();
     do {
-      boolean isAtomic = startsAtomicFunction(script);
-      List<SqlToken> tokens =
-          script.takeUntil(
-              token ->
-                  token.is(";")
-                      && !(isAtomic && script.peek(1).is("end") && !script.peek(-2).is(";")));
+      List<SqlToken> tokens = takeStatement(script);
       if (tokens.size() > 1) {
         statements.add(new StatementParser(tokens).statement());
       }
@@ -83,8 +79,18 @@ public final class StatementParser {
     return statements.isEmpty() ? List.of(new SqlStatement.Empty("")) : List.copyOf(statements);
   }
 
+  /**
+   * The tokens before the semicolon that ends the next statement. The last one only marks the end.
+   */
+  public static List<SqlToken> takeStatement(TokenCursor script) {
+    boolean isAtomic = startsAtomicFunction(script);
+    return script.takeUntil(
+        token ->
+            token.is(";") && !(isAtomic && script.peek(1).is("end") && !script.peek(-2).is(";")));
+  }
+
   /** Whether the next statement has BEGIN ATOMIC, and so goes on to an END after a semicolon. */
-  private static boolean startsAtomicFunction(TokenCursor script) {
+  public static boolean startsAtomicFunction(TokenCursor script) {
     return script.peek().is("create")
         && IntStream.iterate(
                 0,
@@ -212,7 +218,7 @@ public final class StatementParser {
           TargetNameParser.created(
               tokens,
               temporary,
-              orReplace ? NameResolution::replacedView : NameResolution::created);
+              orReplace ? NameResolution::foundOrCreated : NameResolution::created);
       List<SqlToken> columns = columns();
       tokens.expect("as");
       return new SqlStatement.CreateView(text, view, orReplace, columns, query(), Optional.empty());
@@ -231,14 +237,15 @@ public final class StatementParser {
     if (ifExists == IfExists.FAIL && tokens.accept("if", "not", "exists")) {
       ifExists = IfExists.SKIP;
     }
+    BiFunction<NameResolution, String, String> meaning =
+        switch (ifExists) {
+          case FAIL -> NameResolution::created;
+          case REPLACE -> NameResolution::replaced;
+          case SKIP -> NameResolution::foundOrCreated;
+        };
     String table =
         ((temporary || materialized) ? Optional.<String>empty() : icebergNames.target())
-            .orElseGet(
-                () ->
-                    TargetNameParser.created(
-                        tokens,
-                        temporary,
-                        orReplace ? NameResolution::replaced : NameResolution::created));
+            .orElseGet(() -> TargetNameParser.created(tokens, temporary, meaning));
     if (materialized) {
       return materializedView(table, ifExists);
     }

@@ -147,9 +147,7 @@ final class TextFunctionSignatures {
   private static Expr substring(FunctionArguments a) {
     boolean isPattern =
         a.function().equals("substring")
-            && a.terms().stream()
-                .skip(1)
-                .allMatch(t -> t instanceof BoundExpression.Untyped u && u.text().isPresent());
+            && a.terms().stream().skip(1).allMatch(BoundExpression.Untyped.class::isInstance);
     if (a.size() == 3) {
       if (isPattern) {
         return groupOrMatch(

@@ -1,0 +1,43 @@
+package io.stowage.acceptance.commands;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.URI;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A prepared statement runs with the types that its parameters were described with. */
+final class ParameterTypesTest {
+  @AutoClose private final CommandTestbed cluster = new CommandTestbed();
+
+  @ParameterizedTest
+  @CsvSource({"boolean, text, true", "real, float8, 0.1", "float8, int, 1.75"})
+  void aValueIsCastToTheNewTypeOfItsColumn(String first, String later, String value)
+      throws SQLException {
+    cluster.execute(
+        "CREATE TABLE t (v %1$s); PREPARE p AS INSERT INTO t VALUES ($1); EXECUTE p (%3$s); ALTER TABLE t ALTER v TYPE %2$s; EXECUTE p (%3$s)"
+            .formatted(first, later, value));
+
+    assertThat(cluster.column("SELECT count(*) FROM t GROUP BY v")).containsExactly("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"code FROM ?", "code, ?, ?"})
+  void theParametersOfSubstringAreDescribedAsThePatternThatTheyAre(String arguments)
+      throws SQLException {
+    cluster.execute("CREATE TABLE t (code text)");
+    String url =
+        "jdbc:postgresql://127.0.0.1:%d/stowage".formatted(URI.create(cluster.url()).getPort());
+    try (Connection connection =
+            DriverManager.getConnection(url, "admin", CommandTestbed.PASSWORD);
+        var query =
+            connection.prepareStatement("SELECT substring(%s) FROM t".formatted(arguments))) {
+      assertThat(query.getParameterMetaData().getParameterTypeName(1)).isEqualTo("text");
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package io.stowage.acceptance.commands;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.cli.StowageMain;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.InputStream;
+import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.HexFormat;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What {@code stowage sql} makes of its options, its standard input and its standard output. */
+final class SqlCommandInputTest {
+  @AutoClose private final CommandTestbed cluster = new CommandTestbed();
+
+  @BeforeEach
+  void createTable() throws SQLException {
+    cluster.execute("CREATE TABLE t AS SELECT 200::int AS k");
+  }
+
+  @Test
+  void commandsAndFilesRunInTheirOrder(@TempDir Path folder) throws Exception {
+    String append = "UPDATE t SET k = k * 10 + ";
+    Path file = Files.writeString(folder.resolve("one.sql"), append + 1);
+
+    cluster.stowage("sql", "-f", file, "-c", append + 2, "-f", file, "-c", append + 3).succeeded();
+
+    assertThat(cluster.column("TABLE t")).containsExactly("2001213");
+  }
+
+  @Test
+  void theRowsAfterAPipedCopyAreNotRun() throws SQLException {
+    InputStream real = System.in;
+    System.setIn(new ByteArrayInputStream("COPY t FROM STDIN;\nTRUNCATE t\n".getBytes(UTF_8)));
+    try {
+      assertThat(cluster.stowage("sql").err()).contains("standard input");
+    } finally {
+      System.setIn(real);
+    }
+    assertThat(cluster.column("TABLE t")).containsExactly("200");
+  }
+
+  @Test
+  void aBinaryCopyKeepsItsBytes() {
+    PrintStream real = System.out;
+    var bytes = new ByteArrayOutputStream();
+    System.setOut(new PrintStream(bytes, true, UTF_8));
+    try {
+      assertThat(
+              StowageMain.execute(
+                  new String[] {
+                    "sql", "--url", cluster.url(), "-c", "COPY t TO STDOUT (FORMAT binary)"
+                  }))
+          .isZero();
+    } finally {
+      System.setOut(real);
+    }
+    assertThat(HexFormat.of().formatHex(bytes.toByteArray())).endsWith("000000c8ffff");
+  }
+}

@@ -9,6 +9,7 @@ import io.stowage.gateway.wire.ClientMemoryPool.SessionMemory;
 import io.stowage.model.access.LoginAccount;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -57,6 +58,10 @@ public final class JobApiEndpoints {
     if (isPostTo("/api/tokens", request)) {
       return WebResponse.json(
           200, JobApiJson.token(authenticator.issueToken(authorization, request.client())));
+    }
+    if (request.method().equals("DELETE") && request.path().equals("/api/tokens")) {
+      authenticator.revokeToken(authorization);
+      return WebResponse.json(200, "{}".getBytes(StandardCharsets.UTF_8));
     }
     LoginAccount account = authenticator.authenticate(authorization, request.client());
     if (isPostTo("/api/jobs", request)) {

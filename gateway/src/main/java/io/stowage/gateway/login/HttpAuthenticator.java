@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Base64;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -22,8 +23,9 @@ import java.util.regex.Pattern;
  * Authenticates an HTTP request by a password, which is checked against the same verifier as a SQL
  * login, or by a token that this process has issued.
  *
- * <p>A token names its user, its expiry and a digest of the user's verifier, and is signed. So
- * nothing is stored for it, and it stops working when the password changes or the user is dropped.
+ * <p>A token names its user, its expiry, its number and a digest of the user's verifier, and is
+ * signed. So nothing is stored for it until it is revoked, and it stops working when the password
+ * changes or the user is dropped.
  */
 public final class HttpAuthenticator {
   private static final Duration TOKEN_LIFETIME = Duration.ofHours(12);
@@ -38,10 +40,12 @@ public final class HttpAuthenticator {
   private static final Pattern BASIC = Pattern.compile("(?i:Basic) +(\\S+)");
   private static final Pattern BEARER =
       Pattern.compile(
-          "(?i:Bearer) +(?<signed>(?<user>[\\w-]+)\\.(?<expiry>\\d{1,18})\\.(?<verifier>[\\w-]+))\\.(?<signature>[\\w-]+)");
+          "(?i:Bearer) +(?<signed>(?<user>[\\w-]+)\\.(?<expiry>\\d{1,18})\\.(?<number>\\d{1,18})\\.(?<verifier>[\\w-]+))\\.(?<signature>[\\w-]+)");
 
   private final LoginAccounts accounts;
   private final InstantSource clock;
+  private final AtomicLong issued = new AtomicLong();
+  private final RevokedTokens revoked = new RevokedTokens();
   private final byte[] secret = ScramFunctions.salt(32, new SecureRandom());
 
   private final Semaphore hashing = new Semaphore(MOST_HASHED_AT_ONCE, true);
@@ -61,12 +65,23 @@ public final class HttpAuthenticator {
   public String issueToken(String authorization, InetAddress client) {
     LoginAccount account = checkPassword(authorization, client);
     String signed =
-        "%s.%s.%s"
+        "%s.%s.%s.%s"
             .formatted(
                 encode(account.user().name().getBytes(UTF_8)),
                 clock.instant().plus(TOKEN_LIFETIME).getEpochSecond(),
+                issued.incrementAndGet(),
                 verifierDigest(account));
     return signed + "." + sign(signed);
+  }
+
+  /** Ends the token in an Authorization header. No other process ever accepted it. */
+  public void revokeToken(String authorization) {
+    Matcher token = BEARER.matcher(authorization);
+    if (!token.matches()) {
+      throw new StowageException(
+          SqlState.INVALID_AUTHORIZATION, "send the token to end, with Bearer authentication");
+    }
+    revoked.add(checkToken(token).user().name(), Long.parseLong(token.group("number")));
   }
 
   private LoginAccount checkToken(Matcher token) {
@@ -74,13 +89,14 @@ public final class HttpAuthenticator {
         && clock.instant().getEpochSecond() < Long.parseLong(token.group("expiry"))) {
       LoginAccount account =
           accounts.of(new String(Base64.getUrlDecoder().decode(token.group("user")), UTF_8));
-      if (equal(token.group("verifier"), verifierDigest(account))) {
+      if (equal(token.group("verifier"), verifierDigest(account))
+          && !revoked.contains(account.user().name(), Long.parseLong(token.group("number")))) {
         return account;
       }
     }
     throw new StowageException(
         SqlState.INVALID_AUTHORIZATION,
-        "the token has expired, or is not this coordinator's; log in again");
+        "the token has expired or been revoked, or is not this coordinator's; log in again");
   }
 
   private LoginAccount checkPassword(String authorization, InetAddress client) {

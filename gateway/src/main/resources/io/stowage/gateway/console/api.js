@@ -2,7 +2,7 @@
 
 export const currentUser = () => sessionStorage.getItem('user');
 
-export const logOut = () => sessionStorage.clear();
+export const logOut = () => call('DELETE', 'api/tokens').finally(() => sessionStorage.clear());
 
 export async function logIn(user, password) {
   const credentials = btoa(String.fromCharCode(...new TextEncoder().encode(`${user}:${password}`)));
@@ -41,7 +41,7 @@ async function call(method, path, body, authorization = `Bearer ${sessionStorage
   const response = await fetch(path, { method, headers, body: JSON.stringify(body) }).catch(() => {
     throw new Error('The coordinator does not answer. What you see may be out of date.');
   });
-  if (response.status === 401) logOut();
+  if (response.status === 401) sessionStorage.clear();
   const answer = await response.json();
   if (!response.ok) throw new Error(answer.error.message);
   return answer;

@@ -197,7 +197,10 @@ final class HttpJobApiTest {
                               call(
                                   method.name(),
                                   path.replace("/api/jobs/{handle}", job) + "?wait=30",
-                                  ADMIN,
+                                  operation.getOperationId().equals("createToken")
+                                      ? ADMIN
+                                      : "Bearer "
+                                          + call("POST", "/api/tokens", ADMIN, "").at("/token"),
                                   "{\"sql\": \"DROP TABLE t\"}");
                           assertThat(operation.getResponses())
                               .as(operation.getOperationId())
@@ -488,5 +491,16 @@ final class HttpJobApiTest {
 
   private static String basic(String user, String password) {
     return "Basic " + Base64.getEncoder().encodeToString((user + ":" + password).getBytes(UTF_8));
+  }
+
+  @Test
+  void loggingOutEndsThatTokenAndNoOther() {
+    String ended = "Bearer " + call("POST", "/api/tokens", ADMIN, "").at("/token");
+    String other = "Bearer " + call("POST", "/api/tokens", ADMIN, "").at("/token");
+
+    assertThat(call("DELETE", "/api/tokens", ended, "").status()).isEqualTo(200);
+
+    assertThat(call("GET", "/api/jobs/none", ended, "").status()).isEqualTo(401);
+    assertThat(call("GET", "/api/jobs/none", other, "").status()).isEqualTo(404);
   }
 }

@@ -1,6 +1,7 @@
 package io.stowage.catalog.reply;
 
 import io.stowage.catalog.job.TableGoals;
+import io.stowage.catalog.time.CatalogTime;
 import io.stowage.model.access.UserIdentity;
 import java.util.Optional;
 
@@ -13,6 +14,7 @@ import java.util.Optional;
  * @param bytes of one replica of its data files and deletion vectors
  * @param rowsFrom present if it differs from the version before only in its layout
  * @param ending empty while it is current
+ * @param doubt the bounds of {@code publishedAt}, if the members' clocks disagreed
  */
 public record HistoryEntry(
     long serial,
@@ -24,9 +26,18 @@ public record HistoryEntry(
     long rows,
     long bytes,
     Optional<RowChange> rowsFrom,
-    Optional<Ending> ending) {
+    Optional<Ending> ending,
+    Optional<CatalogTime> doubt) {
   /** A change that was more than a new layout. It is known even when its own entry has ended. */
   public record RowChange(long at, long jobId) {}
+
+  /**
+   * What a kept version takes in the catalog, and on whose account.
+   *
+   * @param owner the {@link UserIdentity#since} of its table's owner
+   * @param recordBytes an estimate before compression, which is the same on all members
+   */
+  public record Charge(long owner, long recordBytes) {}
 
   /**
    * How a version was replaced, renamed or dropped, and what is kept of it.
@@ -38,6 +49,9 @@ public record HistoryEntry(
    *     show
    * @param columnsDroppedAt as in {@link TableGoals}
    * @param keeperOfBounds who may know its range bounds, if they were taken from other tables
+   * @param charge empty only in what cluster version 6 has stored
+   * @param erasingThrough the mark of an erasure that has not reached all its files, or else 0
+   * @param doubt the bounds of {@code at}, if the members' clocks disagreed
    */
   public record Ending(
       long at,
@@ -47,7 +61,10 @@ public record HistoryEntry(
       long heldBytes,
       boolean hasRemovedData,
       long columnsDroppedAt,
-      Optional<UserIdentity> keeperOfBounds) {
+      Optional<UserIdentity> keeperOfBounds,
+      Optional<Charge> charge,
+      long erasingThrough,
+      Optional<CatalogTime> doubt) {
     public long keptUntil() {
       return latest + retentionMillis;
     }
@@ -61,7 +78,10 @@ public record HistoryEntry(
           heldBytes,
           hasRemovedData,
           columnsDroppedAt,
-          keeperOfBounds);
+          keeperOfBounds,
+          charge,
+          erasingThrough,
+          doubt);
     }
 
     public Ending holdingMore(long moreBytes) {
@@ -73,7 +93,10 @@ public record HistoryEntry(
           heldBytes + moreBytes,
           hasRemovedData,
           columnsDroppedAt,
-          keeperOfBounds);
+          keeperOfBounds,
+          charge,
+          erasingThrough,
+          doubt);
     }
   }
 
@@ -88,7 +111,8 @@ public record HistoryEntry(
         rows,
         bytes,
         rowsFrom,
-        Optional.of(other));
+        Optional.of(other),
+        doubt);
   }
 
   public RowChange lastRowChange() {
@@ -97,6 +121,23 @@ public record HistoryEntry(
 
   public HistoryEntry withBytes(long other) {
     return new HistoryEntry(
-        serial, tableId, name, version, publishedAt, jobId, rows, other, rowsFrom, ending);
+        serial, tableId, name, version, publishedAt, jobId, rows, other, rowsFrom, ending, doubt);
+  }
+
+  public boolean mayHaveBegunBy(long millis) {
+    return doubt.map(CatalogTime::earliest).orElse(publishedAt) <= millis;
+  }
+
+  public boolean hadEndedBy(long millis) {
+    return ending
+        .filter(end -> end.doubt.map(CatalogTime::latest).orElse(end.at) <= millis)
+        .isPresent();
+  }
+
+  /** Whether it was current then, whichever of the members' clocks was right. */
+  public boolean wasSurelyCurrentAt(long millis) {
+    return doubt.map(CatalogTime::latest).orElse(publishedAt) <= millis
+        && ending.stream()
+            .allMatch(end -> millis < end.doubt.map(CatalogTime::earliest).orElse(end.at));
   }
 }

@@ -228,7 +228,10 @@ public final class TableHistory {
                 0,
                 hasRemovedData(id, former, after),
                 former.goals.columnsDroppedAt(),
-                former.keeperOfBounds));
+                former.keeperOfBounds,
+                Optional.empty(),
+                0,
+                Optional.empty()));
       }
       after
           .current()
@@ -274,6 +277,7 @@ public final class TableHistory {
             previousEntry.map(HistoryEntry::bytes).orElse(0L)
                 + tables.keptVersions().growth(previous, version),
             previousEntry.filter(_ -> rewritten.containsKey(id)).map(HistoryEntry::lastRowChange),
+            Optional.empty(),
             Optional.empty());
     index.put(entry);
     return entry;

@@ -4,6 +4,7 @@ import io.stowage.catalog.raft.CatalogRaftGroup;
 import io.stowage.catalog.raft.RaftPeerRpcMethods;
 import io.stowage.catalog.time.CatalogTime;
 import io.stowage.catalog.time.JumpDetectingClock;
+import io.stowage.catalog.time.RemoteClockReading;
 import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.rpc.RpcStub;
 import io.stowage.protocol.rpc.RpcTransport;
@@ -29,7 +30,8 @@ final class QuorumClock {
   /** This member's own monotonic clock is trusted to carry another's reading this far forward. */
   private static final long SAMPLE_LIFE_MS = 60_000;
 
-  private record Sample(CatalogTime reading, long receivedAt) {}
+  /** The best recent reading of a member, and when that member last answered. */
+  private record Sample(RemoteClockReading reading, long receivedAt) {}
 
   private final JumpDetectingClock local =
       new JumpDetectingClock(InstantSource.system(), QuorumClock::monotonic);
@@ -85,7 +87,7 @@ final class QuorumClock {
     for (Sample sample : samples.values()) {
       long age = monotonic() - sample.receivedAt();
       if (Math.abs(age) < SAMPLE_LIFE_MS) {
-        readings.add(sample.reading().plus(age));
+        readings.add(sample.reading().at(monotonic()));
       }
     }
     return readings.size() < majority
@@ -94,6 +96,7 @@ final class QuorumClock {
   }
 
   private void ask(int other) {
+    long start = monotonic();
     var _ =
         others
             .get(other)
@@ -102,7 +105,16 @@ final class QuorumClock {
                 new byte[0],
                 Optional.of(DEADLINE),
                 reading -> reading)
-            .thenAccept(reading -> samples.put(other, new Sample(reading, monotonic())));
+            .thenAccept(
+                reading -> note(other, new RemoteClockReading(reading, start, monotonic())));
+  }
+
+  private void note(int other, RemoteClockReading reading) {
+    samples.compute(
+        other,
+        (_, old) ->
+            new Sample(
+                old == null ? reading : old.reading().orBetter(reading), reading.receivedAt()));
   }
 
   private static long monotonic() {

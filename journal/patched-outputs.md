@@ -56,5 +56,19 @@ Aimed cases gave no wrong row: 22 shapes of query under moving bounds across a c
   Asking the table's recipe would have needed no new state, but a later statement of the same transaction can end that.
 - **Promise 4.** A patch counts its row ids in its own `naive_bytes`, which hides any excess. Against real naive runs, a UNION ALL with one grouped branch shuffled 55,116 bytes for 0, so now every branch must pass a join, a grouping or a window.
   A patch that was given up had already exchanged its ids, and shuffled 1,116,900 bytes for 600,000. It is now given up when they have been counted. The price is that the compaction which it would cause is estimated.
-- **Still open.** A join can return more rows than it reads, and changed days are collected before a scan's other filters. A proof needs a lower bound on the naive bytes of the keys that the patch does not read. Refusing all joins would
+- **Open at that time.** A join can return more rows than it reads, and changed days are collected before a scan's other filters. A proof needs a lower bound on the naive bytes of the keys that the patch does not read. Refusing all joins would
   keep only the first from happening, and would lose the gain of every patched join. The way out is probably to write deletion vectors in the tasks that scan the files, and to send each task's days straight to the coordinator, so that neither is exchanged.
+
+## Keeping promise 4
+Ids and days were only two of five leaks. The patch also chose its own join order, its semi joins earned credit for scans that the naive plan does not move there, and it wrote in the output's layout
+although the naive plan has no exchange for an undeclared one.
+- **Vectors are written where the ids are found.** Tasks that scanned the same file feed one task, and such scans are not split.
+- **Each task returns its own distinct days,** and the coordinator merges them. Those bytes do move, and count in `result_bytes`.
+- **The new rows come from the full run's logical plan,** planned as written. The key is traced and verified twice: in the bound query for what has changed, and in that plan for how to compute it.
+  Every operator then gets a subset of its twin's rows, so the ordinary budget is a lower bound on the real naive run.
+- **`ExtraOperators` earn nothing.** The rows that a semi join drops do count, at the operator above, since the naive plan moves them there. Without that a patch could hardly ever broadcast a dimension.
+- **A patch moves its first byte only when it is sure to finish.** A full run may have no slack, so it cannot take over a debt. This is why patches are not planned again between stages.
+- A wrong guess: that the search would keep the output's layout by itself. With few rows it preferred to broadcast them and repartition the result, which no twin pays for. The write now has a flag against that.
+- Materializing the restricted scans first would have made the rule simpler, at the price of one more wave. It was not built.
+
+The fuzzer now runs the naive plan after each patch, and requires shuffled and repeated bytes <= the patch's `naive_bytes` <= the naive run's shuffled bytes.

@@ -7,13 +7,17 @@ import io.stowage.model.plan.JobPlan;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.LogicalWrite;
+import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.optimizer.property.RequiredProperties;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -53,6 +57,22 @@ record DraftJobPlan(
             && write.partitioning().orElse(null) instanceof TablePartitioning.Partitioned declared
         ? Optional.of(declared.slices())
         : Optional.empty();
+  }
+
+  /** Its subplans are numbered from 0, in their order. */
+  LogicalQuery asQuery() {
+    List<Integer> ids = List.copyOf(materialized.keySet());
+    SortedMap<Integer, LogicalPlan> shared = new TreeMap<>();
+    materialized.values().forEach(plan -> shared.put(shared.size(), renumbered(plan, ids)));
+    return new LogicalQuery(shared, renumbered(root, ids));
+  }
+
+  private static LogicalPlan renumbered(LogicalPlan plan, List<Integer> ids) {
+    return new LogicalPlan(
+        plan.operator() instanceof MaterializedScan scan
+            ? new MaterializedScan(ids.indexOf(scan.outputId()), scan.columns(), scan.positions())
+            : plan.operator(),
+        plan.inputs().stream().map(input -> renumbered(input, ids)).toList());
   }
 
   boolean hasUndecidedLayouts() {

@@ -91,6 +91,24 @@ public final class Optimizer {
         budget);
   }
 
+  /** Chooses only the logical plan: the one that the naive plan runs. */
+  public LogicalQuery logicalPlanOf(LogicalQuery query) {
+    OptimizerSearchPass first =
+        planning(DraftJobPlan.of(query), settingsForJoinOrder(), RuntimeFeedback.NONE, budget());
+    DraftJobPlan chosen = first.chooseSharedLayouts(true);
+    return first.withRereadSubplansShared(chosen.replacing(first.storedJoinsIn(chosen))).asQuery();
+  }
+
+  /** Chooses only the physical plan. */
+  public CheckedPlan planAsWritten(LogicalQuery query) {
+    SearchBudget budget = budget();
+    return checked(
+        query,
+        withJoinsAsWritten(DraftJobPlan.of(query), settings, RuntimeFeedback.NONE, budget),
+        List.of(),
+        budget);
+  }
+
   /**
    * Keeps the reads of stored joins once the checker has accepted them, or else puts the joins
    * back. The naive plan always runs the joins, so reading a stored one only takes exchanges away.

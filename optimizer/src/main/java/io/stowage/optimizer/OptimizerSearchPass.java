@@ -99,7 +99,8 @@ final class OptimizerSearchPass {
                     .filter(table -> !settings.closedTables().contains(table))
                     .collect(Collectors.toSet()),
                 draft.declaredSlices(),
-                draft.root().operator() instanceof LogicalWrite));
+                draft.root().operator() instanceof LogicalWrite,
+                draft.root().operator() instanceof LogicalWrite write && write.avoidsExchange()));
   }
 
   /**

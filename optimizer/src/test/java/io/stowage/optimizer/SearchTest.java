@@ -177,7 +177,15 @@ final class SearchTest {
           new ImplementationRules(
               memo,
               new ImplementationRulePolicy(
-                  true, true, Set.of(), Optional.empty(), true, Set.of(), Optional.empty(), false));
+                  true,
+                  true,
+                  Set.of(),
+                  Optional.empty(),
+                  true,
+                  Set.of(),
+                  Optional.empty(),
+                  false,
+                  false));
     }
 
     double cost() {

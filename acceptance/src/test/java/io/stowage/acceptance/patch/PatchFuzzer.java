@@ -34,6 +34,8 @@ public final class PatchFuzzer {
   /** The cases that kept some rows and computed others. */
   final AtomicLong patches = new AtomicLong();
 
+  final AtomicLong naiveRuns = new AtomicLong();
+
   final Queue<String> failures = new ConcurrentLinkedQueue<>();
 
   /** The arguments are the first seed, and the numbers of seeds and of threads. */
@@ -45,8 +47,8 @@ public final class PatchFuzzer {
         Integer.parseInt(arguments[2]));
     fuzzer.failures.stream().limit(5).forEach(System.out::println);
     System.out.printf(
-        "%s cases, %s patches, %d failures%n",
-        fuzzer.cases, fuzzer.patches, fuzzer.failures.size());
+        "%s cases, %s patches, %s compared with a naive run, %d failures%n",
+        fuzzer.cases, fuzzer.patches, fuzzer.naiveRuns, fuzzer.failures.size());
     System.exit(fuzzer.failures.isEmpty() ? 0 : 1);
   }
 
@@ -197,6 +199,10 @@ public final class PatchFuzzer {
           execute("CREATE OR REPLACE TABLE %s %s AS %s".formatted(table, layout, query));
       JobMetrics job = cluster.lastJob();
       patches.addAndGet(job.reusedRows() > 0 && job.counters().scannedRows() > 0 ? 1 : 0);
+      if (job.counters().scannedRows() > 0
+          && (job.replans() > 0 || cluster.table(table).wasPatched())) {
+        requireWithinNaivePlan(job, layout, query);
+      }
       QueryAnswer.Rows wanted = answer(query);
       QueryAnswer.Rows stored = answer("SELECT * FROM " + table);
       Verify.verify(
@@ -214,6 +220,22 @@ public final class PatchFuzzer {
                 .count();
         Verify.verify(distinct == stored.rows().size(), "%s is not unique", key);
       }
+    }
+
+    /** For a patch, or a job that may have given one up. No fault excuses its repeated bytes. */
+    private void requireWithinNaivePlan(JobMetrics job, String layout, String query) {
+      cluster.set("planner", "naive");
+      execute("CREATE OR REPLACE TABLE twin %s AS %s".formatted(layout, query));
+      cluster.set("planner", "aware");
+      long naive = cluster.lastJob().counters().shuffledBytes();
+      long moved = job.counters().shuffledBytes() + job.retryBytes();
+      Verify.verify(
+          moved <= job.naiveBytes() && job.naiveBytes() <= naive,
+          "it shuffled %s bytes and was allowed %s, but the naive plan shuffled %s",
+          moved,
+          job.naiveBytes(),
+          naive);
+      naiveRuns.incrementAndGet();
     }
 
     private QueryAnswer.Rows execute(String sql) {

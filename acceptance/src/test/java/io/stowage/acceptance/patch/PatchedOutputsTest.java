@@ -254,9 +254,57 @@ class PatchedOutputsTest {
         "INSERT INTO facts SELECT i, DATE '2024-01-01' + i % 300, 0 FROM generate_series(1, 120000) g(i)");
     create(query);
     run("DELETE FROM facts WHERE k > 120000 - " + changedDays);
-    long shuffled = create(query).counters().shuffledBytes();
+    assertWithinNaivePlan(query);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT a.k FROM facts a JOIN facts b USING (k) WHERE a.v < 10000 AND b.v < 10000",
+        "SELECT at::date AS day, count(*) FROM facts WHERE v = 299 GROUP BY 1"
+      })
+  void neitherRowIdsNorDaysAreExchanged(String query) {
+    run(
+        "SET incremental = on",
+        "INSERT INTO facts SELECT i % 100, DATE '2024-01-01' + i % 300, i FROM generate_series(1, 120000) g(i)");
+    create(query);
+    run("DELETE FROM facts WHERE v < 5");
+    assertThat(assertWithinNaivePlan(query).reusedRows()).isPositive();
+  }
+
+  @Test
+  void theRowsThatAPatchLeavesUnreadPayForABroadcast() {
+    String query =
+        "SELECT f.k, o.k AS other FROM facts f JOIN others o ON o.k = f.v WHERE at > DATE '2024-01-01'";
+    run("INSERT INTO facts SELECT i, '2024-02-01', i % 10 FROM generate_series(1, 20000) g(i)");
+    create(query);
+    run("UPDATE facts SET v = 1 WHERE k = 100");
+    JobMetrics patch = assertWithinNaivePlan(query);
+    assertThat(patch.reusedRows()).isPositive();
+    assertThat(patch.counters().shuffledBytes()).isPositive();
+  }
+
+  @Test
+  void aDayThatTheQueryNeverComputesFailsNoJob() {
+    String query =
+        "SELECT date_trunc('month', d) AS m, count(*) FROM others WHERE valid GROUP BY 1";
+    run(
+        "CREATE OR REPLACE TABLE others AS SELECT true AS valid, DATE '2020-01-01' + i AS d FROM generate_series(1, 500) g(i)");
+    create(query);
+    run("INSERT INTO others VALUES (true, '2024-02-01'), (false, '5000000-01-01')");
+    JobMetrics job = create(query);
+    assertThat(job.reusedRows()).isZero();
+    assertThat(job.outputRows()).isEqualTo(18);
+  }
+
+  private static JobMetrics assertWithinNaivePlan(String query) {
+    JobMetrics job = create(query);
     run("SET planner = naive");
-    assertThat(shuffled).isLessThanOrEqualTo(create(query).counters().shuffledBytes());
+    assertThat(job.naiveBytes())
+        .isBetween(
+            job.counters().shuffledBytes() + job.retryBytes(),
+            create(query).counters().shuffledBytes());
+    return job;
   }
 
   @Test
@@ -272,9 +320,8 @@ class PatchedOutputsTest {
         .contains(PATCHED);
     long shuffled = create(query).counters().shuffledBytes();
     run("SET incremental = off");
-    long changedDaysBytes = 400 * 5;
-    assertThat(shuffled)
-        .isLessThanOrEqualTo(create(query).counters().shuffledBytes() + changedDaysBytes);
+
+    assertThat(shuffled).isLessThanOrEqualTo(create(query).counters().shuffledBytes());
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.stowage.coordinator.adaptive;
 import io.stowage.coordinator.dispatch.AttemptDataTracker;
 import io.stowage.coordinator.dispatch.StageExecution;
 import io.stowage.coordinator.external.ExternalSink;
+import io.stowage.coordinator.patch.FullRunNeeded;
 import io.stowage.coordinator.taskplanning.NaiveExchangePointFinder;
 import io.stowage.coordinator.taskplanning.TaskAssignment;
 import io.stowage.coordinator.taskplanning.TaskPlacement;
@@ -19,7 +20,6 @@ import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.Sort;
 import io.stowage.model.plan.TableWrite;
-import io.stowage.model.stage.NaiveShuffleMeteringPoints;
 import io.stowage.model.stage.PlannedExchange;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.type.ScaleRange;
@@ -187,11 +187,29 @@ record AdaptiveFragmentDecider(
    */
   private FragmentDecision coverShortfall(
       long shortfall, PhysicalPlan subtree, PhysicalPlan stage, List<TaskAssignment> assignments) {
-    List<PhysicalPlan> unproven =
+    List<PhysicalPlan> inputs =
         stage
             .nodes()
-            .filter(node -> NaiveShuffleMeteringPoints.hasNaiveTwin(node.operator()))
+            .filter(budget.extras()::hasNaiveTwin)
             .flatMap(NaiveExchangePointFinder::of)
+            .toList();
+    for (PhysicalPlan input : inputs) {
+      Optional<PhysicalPlan> whole =
+          budget
+              .extras()
+              .unrestricted(input)
+              .filter(
+                  it ->
+                      streams(it)
+                          && !budget.measured().containsKey(it)
+                          && expectedExtraProof(it) >= shortfall);
+      if (whole.isPresent()) {
+        return new FragmentDecision.CountRows(
+            whole.get(), budget.provenBytes(whole.get()) + shortfall);
+      }
+    }
+    List<PhysicalPlan> unproven =
+        inputs.stream()
             .filter(
                 input ->
                     !(input.operator() instanceof Exchange)
@@ -242,7 +260,11 @@ record AdaptiveFragmentDecider(
                 number -> budget.moved(nodes.get(number), number, assignments)))
         .map(number -> senders(nodes.get(number)).id())
         .orElseThrow(
-            () -> new IllegalStateException("only a broadcast can move more than the naive plan"));
+            () ->
+                budget.extras().isPatch()
+                    ? FullRunNeeded.overByteBound()
+                    : new IllegalStateException(
+                        "only a broadcast can move more than the naive plan"));
   }
 
   /** How many more bytes measuring this input is expected to prove. */

@@ -97,7 +97,8 @@ public final class AdaptivePlanRunner {
       AdaptiveThresholds thresholds,
       ExchangeRequestBudget requests,
       DispatchClock clock,
-      int firstTask) {}
+      int firstTask,
+      ExtraOperators extras) {}
 
   private AdaptivePlanRunner(
       JobPlan plan, Context context, FinishedStageListener listener, PlanProgress progress) {
@@ -116,7 +117,7 @@ public final class AdaptivePlanRunner {
             context.clock(),
             context.firstTask(),
             progress);
-    budget = new ShuffleBudget(data);
+    budget = new ShuffleBudget(data, context.extras());
     ClusterShape group = data.topology().cluster(1, data.group());
     cluster =
         new ClusterShape(
@@ -174,7 +175,15 @@ public final class AdaptivePlanRunner {
       }
       running.addAll(next);
       progress.waveStarted(ofJob.plan(), running.size());
-      next.forEach(stage -> stage.payFrom(bytes -> budget.tryGrant(stage.plan(), bytes)));
+      if (!budget.extras().isPatch()) {
+        next.forEach(stage -> stage.payFrom(bytes -> budget.tryGrant(stage.plan(), bytes)));
+      } else if (next.stream()
+          .anyMatch(stage -> budget.moved(stage.plan(), stage.assignments()) > 0)) {
+        budget
+            .extras()
+            .requireSureToFinish(
+                ReadyFragmentFinder.notStarted(replanner.plan(), replanner.finished(), running));
+      }
       dispatcher.start(next, thresholds.relayLimits());
       List<StageExecution> wave = dispatcher.awaitStages();
       running.removeAll(wave);
@@ -306,7 +315,10 @@ public final class AdaptivePlanRunner {
   }
 
   private AdaptiveFragmentDecider newAdapter() {
-    boolean mayBroadcast = settings.broadcast() && settings.planner() != PlannerMode.NAIVE;
+    boolean mayBroadcast =
+        settings.broadcast()
+            && settings.planner() != PlannerMode.NAIVE
+            && !budget.extras().isPatch();
     return new AdaptiveFragmentDecider(
         data, budget, dispatcher.taskPlacement(), thresholds, mayBroadcast);
   }

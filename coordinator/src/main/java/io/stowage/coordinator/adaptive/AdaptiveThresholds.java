@@ -29,6 +29,17 @@ public record AdaptiveThresholds(
     return new AdaptiveThresholds(1 << 19, REPLICATED_BYTES, workerMemory, 64, replanning);
   }
 
+  /** The plan then changes only where it cannot run as it is. */
+  public AdaptiveThresholds withoutReplanning() {
+    return new AdaptiveThresholds(
+        hotKeyRows, replicatedBytes, workerMemory, maxExchangePeers, Duration.ZERO);
+  }
+
+  public AdaptiveThresholds withoutSplits() {
+    return new AdaptiveThresholds(
+        Long.MAX_VALUE, replicatedBytes, workerMemory, maxExchangePeers, replanning);
+  }
+
   public ExchangeRelayPlan.Limits relayLimits() {
     return ExchangeRelayPlan.Limits.of(maxExchangePeers, workerMemory);
   }

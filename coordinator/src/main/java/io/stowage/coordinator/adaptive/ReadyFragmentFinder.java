@@ -1,6 +1,7 @@
 package io.stowage.coordinator.adaptive;
 
 import com.google.common.collect.Sets;
+import io.stowage.coordinator.dispatch.StageExecution;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.Filter;
@@ -60,6 +61,17 @@ final class ReadyFragmentFinder {
         .flatMap(node -> RecursiveRows.scansOf(node.operator()))
         .map(MaterializedScan::outputId)
         .collect(Collectors.toSet());
+  }
+
+  /** The nodes that are in no finished or running stage. */
+  static List<PhysicalPlan> notStarted(
+      JobPlan plan, Set<Integer> finished, List<StageExecution> running) {
+    Set<PhysicalPlan> started = Sets.newIdentityHashSet();
+    running.forEach(stage -> stage.plan().nodes().forEach(started::add));
+    return unfinished(plan, finished)
+        .flatMap(PhysicalPlan::nodes)
+        .filter(node -> !started.contains(node))
+        .toList();
   }
 
   private static Stream<PhysicalPlan> unfinished(JobPlan plan, Set<Integer> finished) {

@@ -12,7 +12,6 @@ import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.PlanWalk;
-import io.stowage.model.stage.NaiveShuffleMeteringPoints;
 import io.stowage.model.stage.TaskReport;
 import io.stowage.model.type.DataSize;
 import java.util.Collections;
@@ -46,6 +45,7 @@ import java.util.stream.Stream;
  */
 final class ShuffleBudget {
   private final AttemptDataTracker data;
+  private final ExtraOperators extras;
 
   /**
    * The measured output of each node that has run, or a lower bound if only its first rows were
@@ -62,8 +62,13 @@ final class ShuffleBudget {
   /** What each running stage has been granted beyond that, to move tasks to idle workers. */
   private final IdentityHashMap<PhysicalPlan, Long> granted = new IdentityHashMap<>();
 
-  ShuffleBudget(AttemptDataTracker data) {
+  ShuffleBudget(AttemptDataTracker data, ExtraOperators extras) {
     this.data = data;
+    this.extras = extras;
+  }
+
+  ExtraOperators extras() {
+    return extras;
   }
 
   /**
@@ -158,7 +163,11 @@ final class ShuffleBudget {
     } else if (input.operator() instanceof MaterializedScan scan && isWhole(scan)) {
       derived = provenBytes(data.stage(scan.outputId()).plan(), walk);
     } else {
-      derived = OutputSizeLowerBound.of(input, data).bytes();
+      derived =
+          extras
+              .unrestricted(input)
+              .map(whole -> provenBytes(whole, walk))
+              .orElseGet(() -> OutputSizeLowerBound.of(input, data).bytes());
     }
     // What an exchange returns may have been read by many tasks; what went into it is exact.
     return input.operator() instanceof Exchange
@@ -180,13 +189,13 @@ final class ShuffleBudget {
   private long naivePlanWouldMove(PhysicalPlan stage) {
     return stage
         .nodes()
-        .filter(node -> NaiveShuffleMeteringPoints.hasNaiveTwin(node.operator()))
+        .filter(extras::hasNaiveTwin)
         .flatMap(twin -> twin.inputs().stream())
         .mapToLong(this::provenBytes)
         .sum();
   }
 
-  private long moved(PhysicalPlan stage, List<TaskAssignment> assignments) {
+  long moved(PhysicalPlan stage, List<TaskAssignment> assignments) {
     List<PhysicalPlan> nodes = stage.nodes().toList();
     return IntStream.range(0, nodes.size())
         .mapToLong(number -> moved(nodes.get(number), number, assignments))

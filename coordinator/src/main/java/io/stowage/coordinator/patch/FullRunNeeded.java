@@ -6,6 +6,10 @@ public final class FullRunNeeded extends RuntimeException {
     super(reason, null, false, false);
   }
 
+  public static FullRunNeeded overByteBound() {
+    return new FullRunNeeded("a patch might shuffle more than the naive plan");
+  }
+
   public static void unless(boolean condition, String reason) {
     if (!condition) {
       throw new FullRunNeeded(reason);

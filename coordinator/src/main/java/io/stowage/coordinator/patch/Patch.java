@@ -8,7 +8,6 @@ import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Join;
 import io.stowage.model.plan.JoinKind;
-import io.stowage.model.plan.Limit;
 import io.stowage.model.plan.LogicalOperator;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.LogicalQuery;
@@ -26,7 +25,10 @@ import io.stowage.optimizer.check.PatchVerifier;
 import io.stowage.sql.rewrite.draft.ColumnRenaming;
 import io.stowage.sql.rewrite.draft.FreshColumnIdAllocator;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
@@ -42,24 +44,46 @@ import java.util.stream.Stream;
  *   INSERT INTO output (the job's query, with "k IN changed" at each scan that k reaches)
  * </pre>
  *
- * NULL is a key like any other.
+ * NULL is a key like any other. The query as it was bound says which keys have changed. The rows
+ * are computed by the logical plan of a full run, since that is what the byte bound rests on.
  */
 public final class Patch {
-  private final LogicalQuery full;
+  private final KeyedQuery bound;
+  private final KeyedQuery optimized;
   private final Table output;
   private final PatchKey key;
   private final List<ScanChange> changes;
   private final FreshColumnIdAllocator ids;
+  private final Set<Column> ownColumns = new HashSet<>();
 
   /** A query for the ids of the output's outdated rows, and the write of those in their place. */
   public record Queries(LogicalQuery outdatedRows, LogicalQuery newRows) {}
 
-  Patch(LogicalQuery full, Table output, PatchKey key, List<ScanChange> changes) {
-    this.full = full;
+  record KeyedQuery(LogicalQuery query, PatchKey key) {}
+
+  Patch(KeyedQuery bound, KeyedQuery optimized, Table output, List<ScanChange> changes) {
+    this.bound = bound;
+    this.optimized = optimized;
     this.output = output;
-    this.key = key;
+    this.key = bound.key();
     this.changes = changes;
-    this.ids = new FreshColumnIdAllocator(full);
+    this.ids = new FreshColumnIdAllocator(optimized.query());
+  }
+
+  /** The columns of its queries that a full run does not have. */
+  public Set<Column> ownColumns() {
+    return Set.copyOf(ownColumns);
+  }
+
+  /** If not, the naive plan has no exchange for its write. */
+  public boolean declaresLayout() {
+    return ((LogicalWrite) bound.query().root().operator()).partitioning().isPresent();
+  }
+
+  private Column newColumn(String name, DataType type) {
+    Column column = ids.next(name, type);
+    ownColumns.add(column);
+    return column;
   }
 
   public int keyField() {
@@ -70,14 +94,13 @@ public final class Patch {
     return key.isDay();
   }
 
-  /** A query for up to so many of the changed keys. */
-  public LogicalQuery changedKeys(int most) {
-    LogicalPlan keys = distinctKeys();
+  /** A query for the day of each changed row. */
+  public LogicalQuery changedKeys() {
+    LogicalPlan keys = distinctKeys().input();
     var result =
         new ResultSink(
             List.of(new Field("key", keys.columns().getFirst().type())), keys.columns(), List.of());
-    return LogicalQuery.of(
-        LogicalPlan.of(result, LogicalPlan.of(new Limit(List.of(), 0, most), keys)));
+    return LogicalQuery.of(LogicalPlan.of(result, keys));
   }
 
   /** The queries that find the changed keys themselves, on the workers that store them. */
@@ -88,7 +111,7 @@ public final class Patch {
         keys,
         true,
         (scan, value) -> {
-          Column changed = ids.next("changed", type);
+          Column changed = newColumn("changed", type);
           return LogicalPlan.of(
               new Join(
                   JoinKind.SEMI,
@@ -134,29 +157,41 @@ public final class Patch {
       shared.put(PatchVerifier.CHANGED_KEYS, keys);
     }
     var outdated = new LogicalQuery(shared, outdatedRows(restriction));
-    full.shared().forEach((id, plan) -> shared.put(id + 1, restricted(plan, restriction)));
-    var write =
-        new LogicalWrite(output.name(), output.fields(), full.root().columns(), output.layout());
-    var fresh =
-        new LogicalQuery(
-            shared, LogicalPlan.of(write, restricted(full.root().input(), restriction)));
     PatchVerifier.check(
-        full,
+        bound.query(),
         keys,
         outdated,
-        fresh,
+        newRows(bound, shared, restriction),
         changes.stream()
             .collect(
                 Collectors.groupingBy(
                     ScanChange::scan,
                     Collectors.mapping(change -> change.source().name(), Collectors.toList()))));
+    LogicalQuery fresh = newRows(optimized, shared, restriction);
+    PatchVerifier.check(optimized.query(), keys, outdated, fresh, Map.of());
     return new Queries(outdated, fresh);
+  }
+
+  private LogicalQuery newRows(
+      KeyedQuery full,
+      SortedMap<Integer, LogicalPlan> keys,
+      BiFunction<Scan, Expr, LogicalPlan> restriction) {
+    SortedMap<Integer, LogicalPlan> shared = new TreeMap<>(keys);
+    full.query()
+        .shared()
+        .forEach((id, plan) -> shared.put(id + 1, restricted(plan, full.key(), restriction)));
+    LogicalPlan root = full.query().root();
+    var write =
+        new LogicalWrite(output.name(), output.fields(), root.columns(), output.layout())
+            .avoidingExchange(!declaresLayout());
+    return new LogicalQuery(
+        shared, LogicalPlan.of(write, restricted(root.input(), full.key(), restriction)));
   }
 
   private LogicalPlan outdatedRows(BiFunction<Scan, Expr, LogicalPlan> restriction) {
     Field field = output.fields().get(key.field());
-    Column stored = ids.next(field.name(), field.type());
-    Column rowId = ids.next("row_id", DataType.BIGINT);
+    Column stored = newColumn(field.name(), field.type());
+    Column rowId = newColumn("row_id", DataType.BIGINT);
     Scan scan =
         new Scan(output.name(), List.of(stored), List.of(key.field()), Literal.TRUE)
             .withRowIds(rowId);
@@ -165,8 +200,8 @@ public final class Patch {
         LogicalPlan.of(Project.keeping(List.of(rowId)), restriction.apply(scan, stored)));
   }
 
-  private LogicalPlan restricted(
-      LogicalPlan plan, BiFunction<Scan, Expr, LogicalPlan> restriction) {
+  private static LogicalPlan restricted(
+      LogicalPlan plan, PatchKey key, BiFunction<Scan, Expr, LogicalPlan> restriction) {
     return switch (plan.operator()) {
       case Scan scan when key.inScans().containsKey(scan) -> restriction.apply(scan, key.in(scan));
       case MaterializedScan reader ->
@@ -174,7 +209,8 @@ public final class Patch {
               new MaterializedScan(reader.outputId() + 1, reader.columns(), reader.positions()));
       case LogicalOperator other ->
           new LogicalPlan(
-              other, plan.inputs().stream().map(input -> restricted(input, restriction)).toList());
+              other,
+              plan.inputs().stream().map(input -> restricted(input, key, restriction)).toList());
     };
   }
 
@@ -188,7 +224,7 @@ public final class Patch {
             ? parts.getFirst()
             : new LogicalPlan(
                 new UnionAll(
-                    List.of(ids.next("changed", type)),
+                    List.of(newColumn("changed", type)),
                     parts.stream().map(LogicalPlan::columns).toList()),
                 parts);
     return LogicalPlan.of(Aggregate.of(all.columns(), List.of()), all);
@@ -198,12 +234,12 @@ public final class Patch {
     Expr own = key.in(change.scan());
     List<Column> read = Stream.concat(own.columns(), change.filter().columns()).distinct().toList();
     List<Column> copies =
-        read.stream().map(column -> ids.next(column.name(), column.type())).toList();
+        read.stream().map(column -> newColumn(column.name(), column.type())).toList();
     ColumnRenaming renaming = ColumnRenaming.between(read, copies);
     Expr value =
         renaming.expr(
             own.type().equals(type) ? own : FunctionCall.of(ScalarFunction.CAST, type, own));
-    Column result = value instanceof Column column ? column : ids.next("changed", type);
+    Column result = value instanceof Column column ? column : newColumn("changed", type);
     return LogicalPlan.of(
         new Project(List.of(new Project.Assignment(result, value))),
         LogicalPlan.of(

@@ -1,24 +1,16 @@
 package io.stowage.coordinator.patch;
 
 import io.stowage.model.expr.Column;
-import io.stowage.model.plan.Aggregate;
-import io.stowage.model.plan.Filter;
-import io.stowage.model.plan.Join;
-import io.stowage.model.plan.LogicalOperator;
-import io.stowage.model.plan.LogicalPlan;
+import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.LogicalWrite;
-import io.stowage.model.plan.MaterializedScan;
-import io.stowage.model.plan.Project;
 import io.stowage.model.plan.Scan;
-import io.stowage.model.plan.UnionAll;
-import io.stowage.model.plan.Window;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Decides whether an output is patched, and by which key. */
@@ -39,7 +31,6 @@ public final class PatchChooser {
   private final TableLookup tables;
   private final boolean ignoresCost;
   private final double inputRows;
-  private final Set<Integer> shuffledShared = new HashSet<>();
 
   /**
    * The output must have a recipe of this query. Throws {@link FullRunNeeded} if the job is small.
@@ -57,17 +48,15 @@ public final class PatchChooser {
             .sum();
     FullRunNeeded.unless(
         ignoresCost || inputRows >= FEWEST_INPUT_ROWS, "it is too small to gain from a patch");
-    for (var shared : query.query().shared().entrySet()) {
-      if (isShuffledNaively(shared.getValue())) {
-        shuffledShared.add(shared.getKey());
-      }
-    }
   }
 
   /**
    * Empty if the output is right as it is. Throws {@link FullRunNeeded} if there is no good patch.
+   *
+   * @param optimized gives the logical plan that a full run would have
    */
-  public Optional<Patch> choose(Map<String, ChangedRows> changed) {
+  public Optional<Patch> choose(
+      Map<String, ChangedRows> changed, Supplier<LogicalQuery> optimized) {
     List<ScanChange> changes =
         ScanChange.since(output.recipe().orElseThrow(), query, tables, changed);
     if (changes.isEmpty()) {
@@ -84,10 +73,7 @@ public final class PatchChooser {
     FullRunNeeded.unless(
         !keys.isEmpty(),
         "neither its partition key nor a day leads to all the inputs that have changed");
-    // The ids of the replaced rows are exchanged, and no job may move more than its naive plan.
-    FullRunNeeded.unless(
-        ignoresCost || isShuffledNaively(query.query().root().input()),
-        "a patch would shuffle more than the naive plan");
+
     FullRunNeeded.unless(
         ignoresCost
             || changes.stream().mapToDouble(ScanChange::estimatedRows).sum()
@@ -100,18 +86,16 @@ public final class PatchChooser {
                     ignoresCost || each.isDay() || changedShare(each, changes) < MOST_CHANGED_KEYS)
             .findFirst()
             .orElseThrow(() -> new FullRunNeeded("most of its keys are likely to have changed"));
-    return Optional.of(new Patch(query.query(), output, key, changes));
-  }
-
-  /** Whether each of its rows stands for rows that the naive plan moves. */
-  private boolean isShuffledNaively(LogicalPlan plan) {
-    return switch (plan.operator()) {
-      case Join _, Aggregate _, Window _ -> true;
-      case Filter _, Project _, UnionAll _ ->
-          plan.inputs().stream().allMatch(this::isShuffledNaively);
-      case MaterializedScan reader -> shuffledShared.contains(reader.outputId());
-      case LogicalOperator _ -> false;
-    };
+    LogicalQuery plan = optimized.get();
+    // Here it need only limit the rows to some keys, whichever inputs have changed.
+    PatchKey inPlan =
+        key.tracedIn(plan, output, tables, Set.of()).orElseThrow(FullRunNeeded::overByteBound);
+    return Optional.of(
+        new Patch(
+            new Patch.KeyedQuery(query.query(), key),
+            new Patch.KeyedQuery(plan, inPlan),
+            output,
+            changes));
   }
 
   /** An ORDER BY that agrees with a declared layout is bound as its SORTED BY. */

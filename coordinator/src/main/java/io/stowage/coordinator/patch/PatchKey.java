@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -35,27 +36,40 @@ record PatchKey(int field, boolean isDay, Map<LogicalOperator, Expr> inScans) {
       int field = own.keys().getFirst();
       DataType type = output.fields().get(field).type();
       if (!type.equalValuesMayDiffer() && !type.equals(DataType.DATE)) {
-        new KeyTracer(
-                query,
-                changed,
-                (scan, key) ->
-                    key instanceof Column column
-                        && tables.get(scan.table()).layout().partitioning()
-                            instanceof TablePartitioning.Partitioned input
-                        && input.keys().equals(List.of(ScanChange.fieldOf(scan, column)))
-                        && input.slices().equals(own.slices()))
-            .fromOutput(field)
-            .ifPresent(inScans -> found.add(new PatchKey(field, false, inScans)));
+        new PatchKey(field, false, Map.of())
+            .tracedIn(query, output, tables, changed)
+            .ifPresent(found::add);
       }
     }
-    var days = new KeyTracer(query, changed, (_, key) -> isPeriod(key));
     IntStream.range(0, output.fields().size())
         .filter(field -> output.fields().get(field).type().isDateOrTime())
         .forEach(
             field ->
-                days.fromOutput(field)
-                    .ifPresent(inScans -> found.add(new PatchKey(field, true, inScans))));
+                new PatchKey(field, true, Map.of())
+                    .tracedIn(query, output, tables, changed)
+                    .ifPresent(found::add));
     return found;
+  }
+
+  /** This field as a key of a plan for the output's rows, if it reaches all the changed scans. */
+  Optional<PatchKey> tracedIn(
+      LogicalQuery query, Table output, TableLookup tables, Set<Scan> changed) {
+    return new KeyTracer(
+            query,
+            changed,
+            (scan, key) ->
+                isDay
+                    ? isPeriod(key)
+                    : isPartitionedLike(output, tables.get(scan.table()), scan, key))
+        .fromOutput(field)
+        .map(found -> new PatchKey(field, isDay, found));
+  }
+
+  private static boolean isPartitionedLike(Table output, Table input, Scan scan, Expr key) {
+    return key instanceof Column column
+        && input.layout().partitioning() instanceof TablePartitioning.Partitioned stored
+        && stored.keys().equals(List.of(ScanChange.fieldOf(scan, column)))
+        && input.layout().slices().equals(output.layout().slices());
   }
 
   Expr in(Scan scan) {

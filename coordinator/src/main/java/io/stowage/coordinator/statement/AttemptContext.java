@@ -19,6 +19,7 @@ import io.stowage.coordinator.dispatch.InheritedTasks;
 import io.stowage.coordinator.dispatch.StageExecution;
 import io.stowage.coordinator.dispatch.TaskDispatcher;
 import io.stowage.coordinator.external.ExternalSink;
+import io.stowage.coordinator.patch.FullRunNeeded;
 import io.stowage.coordinator.progress.PlanReport;
 import io.stowage.coordinator.reply.RowPageCodec;
 import io.stowage.coordinator.taskplanning.ExchangeRelayPlan;
@@ -40,6 +41,7 @@ import io.stowage.model.table.WorkerId;
 import io.stowage.model.type.Value;
 import io.stowage.optimizer.CheckedPlan;
 import io.stowage.protocol.engine.AttemptExecution;
+import io.stowage.protocol.engine.EncodedResultRows;
 import io.stowage.protocol.engine.ExecutionEngine;
 import io.stowage.protocol.engine.ResultRowFormat;
 import java.util.HashMap;
@@ -51,6 +53,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -216,20 +220,36 @@ public final class AttemptContext implements AutoCloseable {
    */
   List<List<Value>> runSideQuery(PlanWithReplanSettings plan, TableManifest input)
       throws InterruptedException {
-    return runSideQuery(plan, List.of(input));
+    return runSideQuery(plan, List.of(input), _ -> {}, Stream::toList);
   }
 
-  List<List<Value>> runSideQuery(PlanWithReplanSettings plan, List<TableManifest> others)
+  /** Likewise, but returns up to so many different rows. Their bytes count as a result's. */
+  List<List<Value>> fetchDistinctRows(
+      PlanWithReplanSettings plan, List<TableManifest> others, int most)
+      throws InterruptedException {
+    return runSideQuery(
+        plan.distinctInEachTask(most),
+        others,
+        page -> metrics.fetched(page.values().size()),
+        rows -> rows.distinct().limit(most).toList());
+  }
+
+  private List<List<Value>> runSideQuery(
+      PlanWithReplanSettings plan,
+      List<TableManifest> others,
+      Consumer<EncodedResultRows> fetched,
+      Function<Stream<List<Value>>, List<List<Value>>> collector)
       throws InterruptedException {
     long aside = unlistedAttempt();
     try (AttemptExecution own = engine.open(aside)) {
       var result =
           (ExecutedPlanOutput.Rows)
               run(plan, inputsWith(others), aside, own, 0, FinishedStageListener.NONE).output();
-      return ResultPartReader.partsOf(result, own, ResultRowFormat.VALUES).stream()
-          .flatMap(Supplier::get)
-          .flatMap(page -> RowPageCodec.decode(result.fields(), page).stream())
-          .toList();
+      return collector.apply(
+          ResultPartReader.partsOf(result, own, ResultRowFormat.VALUES).stream()
+              .flatMap(Supplier::get)
+              .peek(fetched)
+              .flatMap(page -> RowPageCodec.decode(result.fields(), page).stream()));
     }
   }
 
@@ -293,7 +313,8 @@ public final class AttemptContext implements AutoCloseable {
                   plan.thresholds(),
                   requests,
                   DispatchClock.REAL,
-                  firstId),
+                  firstId,
+                  plan.extras()),
               listener,
               metrics.startRun(plan.checked().plan(), data.tables()));
       metrics.ran(executed.metrics());
@@ -302,7 +323,7 @@ public final class AttemptContext implements AutoCloseable {
         writtenOutside = objects;
       }
       return executed;
-    } catch (WorkersUnavailableException e) {
+    } catch (WorkersUnavailableException | FullRunNeeded e) {
       metrics.wasted(data.shuffledBytes());
       throw e;
     } catch (StowageException e) {

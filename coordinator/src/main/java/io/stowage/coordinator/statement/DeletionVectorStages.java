@@ -17,23 +17,18 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.ScalarFunction;
-import io.stowage.model.layout.Scheme;
 import io.stowage.model.plan.DeletionVectorWrite;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.Filter;
 import io.stowage.model.plan.MaterializedScan;
-import io.stowage.model.plan.PhysicalOperator;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.ResultSink;
-import io.stowage.model.property.DeliveredProperties;
-import io.stowage.model.property.Distribution;
 import io.stowage.model.stage.TaskCounters;
 import io.stowage.model.stage.TaskReport;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.TableManifest;
-import io.stowage.model.type.DataSize;
 import io.stowage.model.type.DataType;
 import io.stowage.sql.bind.RowChangeQuery;
 import io.stowage.sql.syntax.RowChangeSyntax;
@@ -44,7 +39,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Deletes the rows that a DELETE, UPDATE or MERGE has found. As soon as the changes are computed,
@@ -137,17 +131,30 @@ final class DeletionVectorStages implements FinishedStageListener {
     if (rowIds.output().rows() > 0) {
       List<TaskAssignment> tasks =
           DeletionTaskPlanner.plan(target, scannedFiles(data), rowIds.id(), data);
-      StageExecution write =
-          new StageExecution(
-              WRITE_STAGE,
-              writePlan(rowIds, tasks.getFirst().cuts().orElseThrow()),
-              Optional.empty(),
-              tasks);
-      run(write, dispatcher, thresholds);
       long before = deletedRows;
-      collect(write);
+      var exchange =
+          new Exchange(
+              new ExchangeKind.Repartition(tasks.getFirst().cuts().orElseThrow(), List.of(ROW_ID)));
+      write(PhysicalPlan.scattered(exchange, scanOf(rowIds)), tasks, dispatcher, thresholds);
       requireEachRowOnce(rowIds.output().rows(), deletedRows - before);
     }
+  }
+
+  /**
+   * In place of {@link #finished}, for a query that has moved no row: the workers that have found
+   * the ids write the vectors. Returns false, and does nothing, if a file's ids are on two workers.
+   */
+  boolean writeInPlace(
+      StageExecution rowIds, TaskDispatcher dispatcher, AdaptiveThresholds thresholds)
+      throws InterruptedException {
+    changes = OptionalLong.of(rowIds.output().rows());
+    Optional<List<TaskAssignment>> tasks =
+        DeletionTaskPlanner.planInPlace(
+            target, rowIds.id(), rowIds.assignments(), rowIds.taskOutputs());
+    if (tasks.isPresent() && rowIds.output().rows() > 0) {
+      write(scanOf(rowIds), tasks.get(), dispatcher, thresholds);
+    }
+    return tasks.isPresent();
   }
 
   boolean computesChanges(StageExecution stage) {
@@ -165,9 +172,10 @@ final class DeletionVectorStages implements FinishedStageListener {
       throws InterruptedException {
     dispatcher.recomputeLostOutputs(List.of(all.id()));
     PhysicalPlan plan =
-        node(
+        PhysicalPlan.scattered(
             new Filter(FunctionCall.predicate(ScalarFunction.IS_NOT_NULL, ROW_ID)),
-            node(new MaterializedScan(all.id(), List.of(ROW_ID), List.of(query.rowIdPosition()))));
+            PhysicalPlan.scattered(
+                new MaterializedScan(all.id(), List.of(ROW_ID), List.of(query.rowIdPosition()))));
     var planned =
         (TaskPlanningResult.Planned)
             TaskPlanner.plan(plan, data, dispatcher.taskPlacement(), Long.MAX_VALUE);
@@ -178,33 +186,29 @@ final class DeletionVectorStages implements FinishedStageListener {
   }
 
   /** The files from which tasks have read row ids. The others cannot lose a row. */
-  static Set<FileId> scannedFiles(AttemptDataTracker data) {
+  private static Set<FileId> scannedFiles(AttemptDataTracker data) {
     return data.stages().stream()
         .flatMap(stage -> stage.assignments().stream())
-        .flatMap(task -> task.inputs().values().stream())
-        .flatMap(
-            input ->
-                input instanceof AssignedInput.Files read && !read.firstRowIds().isEmpty()
-                    ? read.files().stream()
-                    : Stream.empty())
+        .flatMap(DeletionTaskPlanner::filesWithRowIds)
         .map(DataFile::id)
         .collect(Collectors.toSet());
   }
 
-  private PhysicalPlan writePlan(StageExecution rowIds, Scheme cuts) {
-    return node(
-        new DeletionVectorWrite(target.table().name()),
-        node(
-            new Exchange(new ExchangeKind.Repartition(cuts, List.of(ROW_ID))),
-            node(MaterializedScan.whole(rowIds.id(), List.of(ROW_ID)))));
+  private static PhysicalPlan scanOf(StageExecution rowIds) {
+    return PhysicalPlan.scattered(MaterializedScan.whole(rowIds.id(), List.of(ROW_ID)));
   }
 
-  private static PhysicalPlan node(PhysicalOperator operator, PhysicalPlan... inputs) {
-    return new PhysicalPlan(
-        operator,
-        List.of(inputs),
-        new DeliveredProperties(Distribution.SCATTERED, List.of()),
-        DataSize.ZERO);
+  private void write(
+      PhysicalPlan rowIds,
+      List<TaskAssignment> tasks,
+      TaskDispatcher dispatcher,
+      AdaptiveThresholds thresholds)
+      throws InterruptedException {
+    PhysicalPlan plan =
+        PhysicalPlan.scattered(new DeletionVectorWrite(target.table().name()), rowIds);
+    var stage = new StageExecution(WRITE_STAGE, plan, Optional.empty(), tasks);
+    run(stage, dispatcher, thresholds);
+    collect(stage);
   }
 
   private void run(StageExecution stage, TaskDispatcher dispatcher, AdaptiveThresholds thresholds)

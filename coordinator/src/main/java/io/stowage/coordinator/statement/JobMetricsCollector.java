@@ -50,6 +50,7 @@ public final class JobMetricsCollector {
   private long catalogNanos;
   private long retryBytes;
   private long reusedRows;
+  private long fetchedBytes;
   private int replans;
   private int retries;
   private Optional<String> fallback = Optional.empty();
@@ -211,6 +212,11 @@ public final class JobMetricsCollector {
     reusedRows = rows;
   }
 
+  /** Records rows that the coordinator has fetched for itself. */
+  synchronized void fetched(long bytes) {
+    fetchedBytes += bytes;
+  }
+
   /** It only feeds advice, so a fault in finding it is reported and does not fail the job. */
   void recordLayoutUsage(Supplier<Optional<LayoutUsage>> usage) {
     try {
@@ -270,7 +276,7 @@ public final class JobMetricsCollector {
         counters(),
         runs.stream().mapToLong(JobMetrics::naiveBytes).sum(),
         retryBytes,
-        resultBytes,
+        fetchedBytes + resultBytes,
         runs.stream().mapToInt(JobMetrics::exchanges).sum(),
         runs.stream().mapToInt(JobMetrics::sorts).sum(),
         outputRows,

@@ -145,7 +145,13 @@ final class PatchPlanner {
       }
     }
     return new PatchRunner(
-        snapshot, settings, query, output, changed, chooser.choose(changed), session.incremental());
+        snapshot,
+        settings,
+        query,
+        output,
+        changed,
+        chooser.choose(changed, () -> snapshot.logicalPlanOf(query.query(), settings)),
+        session.incremental());
   }
 
   private ChangedRows changedRows(Table now, Recipe.Input before) {

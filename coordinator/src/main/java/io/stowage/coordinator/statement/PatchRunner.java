@@ -1,11 +1,13 @@
 package io.stowage.coordinator.statement;
 
+import com.google.common.collect.Maps;
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.table.CompactionPolicy;
 import io.stowage.coordinator.adaptive.ExecutedPlan;
 import io.stowage.coordinator.adaptive.ExecutedPlanOutput;
+import io.stowage.coordinator.adaptive.ExtraOperators;
 import io.stowage.coordinator.adaptive.FinishedStageListener;
 import io.stowage.coordinator.admission.JobDemand;
 import io.stowage.coordinator.patch.ChangedRows;
@@ -13,6 +15,9 @@ import io.stowage.coordinator.patch.FullRunNeeded;
 import io.stowage.coordinator.patch.Patch;
 import io.stowage.coordinator.patch.RecurringQuery;
 import io.stowage.coordinator.request.IncrementalMode;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.plan.Exchange;
+import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.schema.PastTableName;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
@@ -28,19 +33,20 @@ import io.stowage.sql.bind.RowChangeQuery;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * Runs a patch. It first counts the outdated rows, which shows what the patch will cost. Until then
- * it may throw {@link FullRunNeeded}, and the job is planned again. It then marks those rows, and
- * writes the new ones.
+ * Runs a patch. It first counts the outdated rows, which shows what the patch will cost. It then
+ * marks those rows, and writes the new ones. Only that write may exchange rows, as {@link
+ * ExtraOperators} allows. Until it does, {@link FullRunNeeded} has the job planned again.
  */
 final class PatchRunner {
   private static final int MOST_DAYS = 1000;
+  private static final String DATA_EXCEPTION = "22";
 
   /** The write numbers its tasks from 0. */
   private static final int FIRST_DELETION_TASK = 1 << 23;
@@ -70,24 +76,14 @@ final class PatchRunner {
       Map<String, ChangedRows> changed,
       Optional<Patch> patch,
       IncrementalMode mode) {
-    PlanningSnapshot all = stored;
-    for (ChangedRows rows : changed.values()) {
-      all = all.with(rows.removed().table()).with(rows.added().table());
-    }
-    this.snapshot = all;
+    this.snapshot = stored.with(changed.values().stream().flatMap(ChangedRows::both).toList());
     this.settings = settings;
     this.query = query;
     this.output = output;
     this.changed = changed;
     this.patch = patch;
     this.mode = mode;
-    this.findDays =
-        patch
-            .filter(Patch::isByDay)
-            .map(
-                own ->
-                    snapshot.plan(
-                        own.changedKeys(MOST_DAYS + 1), settings.withSecondLayouts(false)));
+    this.findDays = patch.filter(Patch::isByDay).map(own -> planInPlace(own.changedKeys()));
     this.plans =
         patch.filter(own -> !own.isByDay()).map(own -> optimize(own.byPartitionKey(), settings));
   }
@@ -123,10 +119,23 @@ final class PatchRunner {
   }
 
   private Plans optimize(Patch.Queries queries, OptimizerSettings wanted) {
+    Patch own = patch.orElseThrow();
     return new Plans(
         RowChangeQuery.of(queries.outdatedRows(), output),
-        snapshot.plan(queries.outdatedRows(), wanted.withSecondLayouts(false)),
-        snapshot.plan(queries.newRows(), wanted));
+        planInPlace(queries.outdatedRows()).withoutSplits(),
+        snapshot
+            .planAsWritten(queries.newRows(), wanted)
+            .inPatch(ExtraOperators.on(own.ownColumns(), !own.declaresLayout())));
+  }
+
+  /** Plans a query that a full run does not have, and that may therefore move nothing. */
+  private PlanWithReplanSettings planInPlace(LogicalQuery extra) {
+    PlanWithReplanSettings plan =
+        snapshot.planAsWritten(extra, settings.withSecondLayouts(false).withBroadcast(false));
+    if (plan.checked().plan().nodes().anyMatch(node -> node.operator() instanceof Exchange)) {
+      throw FullRunNeeded.overByteBound();
+    }
+    return plan.inPatch(ExtraOperators.all());
   }
 
   /** Every table must be just as it was planned, and the last run's versions must still be kept. */
@@ -152,7 +161,21 @@ final class PatchRunner {
     return new PastTableName(table, true, rows.removed().table().dataVersion()).toString();
   }
 
+  /**
+   * A patch computes its key also for rows that the query drops, so only a full run may fail on a
+   * value.
+   */
   private TableChange run(AttemptContext context) throws InterruptedException {
+    try {
+      return replaceRows(context);
+    } catch (StowageException e) {
+      FullRunNeeded.unless(
+          !e.state().code().startsWith(DATA_EXCEPTION), "its patch failed on a value");
+      throw e;
+    }
+  }
+
+  private TableChange replaceRows(AttemptContext context) throws InterruptedException {
     // A compaction may have replaced the files that the planner saw.
     List<TableManifest> changes =
         changed.entrySet().stream()
@@ -171,8 +194,9 @@ final class PatchRunner {
                 pinned ->
                     pinned.statistics().rows() == tables().get(pinned.name()).statistics().rows()),
         "an input has just been compacted");
+
     if (findDays.isPresent()) {
-      planDays(context.runSideQuery(findDays.get(), changes), context);
+      planDays(context.fetchDistinctRows(findDays.get(), changes, MOST_DAYS + 1), context);
     }
     if (plans.isEmpty()) {
       context.metrics().ran(JobMetrics.NONE);
@@ -180,19 +204,24 @@ final class PatchRunner {
     }
     TableManifest target = context.input(output.name());
     var deleting = DeletionVectorStages.ofDelete(plans.get().rowIds(), target);
-    // Ids that were exchanged in vain would come on top of the full run's bytes.
     FinishedStageListener unlessDear =
-        (stage, dispatcher, data, thresholds) -> {
-          FullRunNeeded.unless(
-              mode == IncrementalMode.ALWAYS
-                  || !deleting.computesChanges(stage)
-                  || isCheaper(
-                      target, DeletionVectorStages.scannedFiles(data), stage.output().rows()),
-              "too many of its rows are outdated");
-          deleting.finished(stage, dispatcher, data, thresholds);
+        (stage, dispatcher, _, thresholds) -> {
+          if (deleting.computesChanges(stage)) {
+            FullRunNeeded.unless(
+                mode == IncrementalMode.ALWAYS
+                    || 2 * stage.output().rows() < output.statistics().rows(),
+                "too many of its rows are outdated");
+            if (!deleting.writeInPlace(stage, dispatcher, thresholds)) {
+              throw FullRunNeeded.overByteBound();
+            }
+          }
         };
     var _ = context.run(plans.get().deletion(), changes, FIRST_DELETION_TASK, unlessDear);
     context.metrics().ran(deleting.metrics());
+    FullRunNeeded.unless(
+        mode == IncrementalMode.ALWAYS
+            || 2 * rewrittenRows(target, deleting) < output.statistics().rows(),
+        "too many of its rows would be due for compaction");
     ExecutedPlan executed =
         context.run(plans.get().write(), changes, 0, FinishedStageListener.NONE);
     return change(
@@ -223,23 +252,18 @@ final class PatchRunner {
     }
   }
 
-  /**
-   * Whether under half of the rows are written again, by the patch or by a compaction that it
-   * causes. The outdated rows are taken to be spread evenly over the files that were scanned for
-   * them.
-   */
-  private static boolean isCheaper(TableManifest target, Set<FileId> scanned, long outdated) {
-    List<DataFile> files =
-        target.files().stream().filter(file -> scanned.contains(file.id())).toList();
-    double share = (double) outdated / Math.max(1, files.stream().mapToLong(DataFile::rows).sum());
-    long rewritten = outdated;
-    for (DataFile file : files) {
-      long lost = Math.round(share * (double) file.rows());
-      if (lost > 0 && CompactionPolicy.MINOR.purges(file.deletedRows() + lost, file.storedRows())) {
-        rewritten += file.rows() - lost;
-      }
-    }
-    return 2 * rewritten < target.table().statistics().rows();
+  /** The rows that are written again, by the patch or by a compaction that it causes. */
+  private static long rewrittenRows(TableManifest target, DeletionVectorStages deleting) {
+    Map<FileId, DataFile> files = Maps.uniqueIndex(target.files(), DataFile::id);
+    return deleting.deletedRows()
+        + deleting.deletions().stream()
+            .map(
+                each ->
+                    Objects.requireNonNull(files.get(each.file()))
+                        .withDeletionVector(Optional.of(each.vector())))
+            .filter(file -> CompactionPolicy.MINOR.purges(file.deletedRows(), file.storedRows()))
+            .mapToLong(DataFile::rows)
+            .sum();
   }
 
   private TableChange change(

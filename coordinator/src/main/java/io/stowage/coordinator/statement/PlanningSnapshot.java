@@ -12,6 +12,7 @@ import io.stowage.catalog.reply.SecondLayoutSummary;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.CatalogQuery.ReadTables;
 import io.stowage.coordinator.adaptive.AdaptiveThresholds;
+import io.stowage.coordinator.adaptive.ExtraOperators;
 import io.stowage.coordinator.external.ExternalData;
 import io.stowage.coordinator.external.ExternalTableResolver;
 import io.stowage.coordinator.systemtables.SystemTableScanInliner;
@@ -30,8 +31,10 @@ import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
+import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.TableVersionAssumption;
 import io.stowage.model.table.View;
+import io.stowage.optimizer.CheckedPlan;
 import io.stowage.optimizer.Optimizer;
 import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.sql.bind.PlanSizeLimit;
@@ -45,6 +48,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -273,6 +277,14 @@ public record PlanningSnapshot(
         cluster);
   }
 
+  PlanningSnapshot with(List<TableManifest> inputs) {
+    PlanningSnapshot all = this;
+    for (TableManifest input : inputs) {
+      all = all.with(input.table());
+    }
+    return all;
+  }
+
   /** A plan holds values and counts of the rows of its tables, whichever a view leaves out. */
   void requireRightToSeePlan() {
     if (!closed.isEmpty()) {
@@ -284,19 +296,40 @@ public record PlanningSnapshot(
   }
 
   PlanWithReplanSettings plan(LogicalQuery query, OptimizerSettings wanted) {
-    OptimizerSettings settings =
-        wanted
-            .withHiddenBounds(withRanges(Stream.concat(closed.stream(), hiddenBounds.stream())))
-            .withClosedTables(Set.copyOf(closed));
+    return plan(query, wanted, Optimizer::plan);
+  }
 
+  PlanWithReplanSettings planAsWritten(LogicalQuery query, OptimizerSettings wanted) {
+    return plan(query, wanted, Optimizer::planAsWritten);
+  }
+
+  /** The query with the join order and the transformations that its naive plan has. */
+  LogicalQuery logicalPlanOf(LogicalQuery query, OptimizerSettings wanted) {
+    PlanSizeLimit.check(query, cluster);
+    return PlanningClock.timed(
+        () -> new Optimizer(tables, cluster, forUser(wanted)).logicalPlanOf(query));
+  }
+
+  private OptimizerSettings forUser(OptimizerSettings wanted) {
+    return wanted
+        .withHiddenBounds(withRanges(Stream.concat(closed.stream(), hiddenBounds.stream())))
+        .withClosedTables(Set.copyOf(closed));
+  }
+
+  private PlanWithReplanSettings plan(
+      LogicalQuery query,
+      OptimizerSettings wanted,
+      BiFunction<Optimizer, LogicalQuery, CheckedPlan> search) {
+    OptimizerSettings settings = forUser(wanted);
     PlanSizeLimit.check(query, cluster);
     external.prepareFor(query);
     return new PlanWithReplanSettings(
-        PlanningClock.timed(() -> new Optimizer(tables, cluster, settings).plan(query)),
+        PlanningClock.timed(() -> search.apply(new Optimizer(tables, cluster, settings), query)),
         settings,
         AdaptiveThresholds.of(cluster.workerMemory()),
         new ExternalData(external.opened(), Optional.empty()),
-        group());
+        group(),
+        ExtraOperators.none());
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.taskplanning;
 
+import io.stowage.model.plan.TableScan;
 import io.stowage.model.property.Distribution;
 import io.stowage.model.stage.TaskInput;
 import io.stowage.model.table.DataFile;
@@ -32,7 +33,11 @@ final class LargeScanSplitter {
       SplitPolicy policy) {
     long rows = leaf.items().stream().mapToLong(StageLeaf.StoredItem::rows).sum();
     long rowsPerTask = Math.max(FEWEST_ROWS, rows / locations.slices());
-    return NaiveExchangePointFinder.isReplicated(leaf.node())
+    boolean needsWholeFiles =
+        policy.isOff()
+            && leaf.node().operator() instanceof TableScan scan
+            && scan.scan().readsRowIds();
+    return needsWholeFiles || NaiveExchangePointFinder.isReplicated(leaf.node())
         ? assignments
         : assignments.stream()
             .flatMap(

@@ -56,6 +56,10 @@ record SplitPolicy(PhysicalPlan stage, long splitRows) {
         : 1;
   }
 
+  boolean isOff() {
+    return splitRows == Long.MAX_VALUE;
+  }
+
   /** For a task that reads so many rows, and is one of so many. */
   int splitsOf(long rows, int tasks) {
     if (rows / splitRows < FEWEST_SPLITS_OF_WORK) {

@@ -163,7 +163,8 @@ final class PlanRunnerFixture implements AutoCloseable {
                   limits,
                   requests,
                   clock,
-                  orphaned.isPresent() ? 1 << 24 : 0));
+                  orphaned.isPresent() ? 1 << 24 : 0,
+                  ExtraOperators.none()));
       return switch (executed.output()) {
         case ExecutedPlanOutput.Rows rows -> new FinishedJob(plan, executed, read(rows, execution));
         case ExecutedPlanOutput.ExternalFiles _ -> throw new AssertionError("no sink was given");

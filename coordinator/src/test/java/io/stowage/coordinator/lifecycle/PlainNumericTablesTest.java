@@ -91,6 +91,13 @@ class PlainNumericTablesTest extends ExternalFilesTestBase {
     List<String> joined = run(query).lines().sorted().toList();
     assertThat(cluster.fallbacks()).isEmpty();
     assertThat(run("EXPLAIN " + query)).contains("Join");
-    assertThat(joined).hasSize(5000);
+    run("SET second_layouts = on");
+    run(
+        "ALTER TABLE orders ADD LAYOUT paid (id, customer, refunds.order_id, refunds.amount) JOIN refunds ON id = refunds.order_id PARTITIONED BY HASH (customer)");
+    assertThat(run("EXPLAIN " + query)).contains("layout paid").doesNotContain("Join [");
+    assertThat(run(query).lines().sorted().toList()).isEqualTo(joined);
+    run("ALTER TABLE refunds ALTER order_id TYPE numeric(14, 2)");
+    run("ALTER TABLE orders REFRESH LAYOUT paid");
+    assertThat(run(query + " HAVING customer = 0")).endsWith("|20000|20000.00");
   }
 }

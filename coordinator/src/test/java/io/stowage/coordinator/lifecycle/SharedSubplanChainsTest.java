@@ -31,6 +31,17 @@ class SharedSubplanChainsTest extends InMemoryClusterTestBase {
   }
 
   @Test
+  void aChainOfUnionsIsExplainedAndRecorded() {
+    String query =
+        chain(
+                "SELECT k, v + 1 AS v FROM # WHERE v % 2 = 0 UNION ALL SELECT k, v + 3 FROM # WHERE v % 2 = 1")
+            + "SELECT k, count(*) FROM w40 GROUP BY k";
+    client.run("ALTER TABLE t SET PARTITIONED BY HASH (v)");
+    assertThat(client.run("EXPLAIN " + query)).contains("UnionAll");
+    assertThat(client.run(query).lines()).hasSize(1000);
+  }
+
+  @Test
   void aChainOfJoinsIsInsertedWithOnConflict() {
     client.run("CREATE TABLE target (k int PRIMARY KEY, v int)");
     assertThat(client.run("INSERT INTO target " + JOINS + "TABLE w40 ON CONFLICT DO NOTHING"))

@@ -23,6 +23,8 @@ import java.util.Optional;
  *     optimizer's choice of an undeclared layout, and is not sent to workers.
  * @param subpartitioning the declared subpartitioning. Writers divide their rows by it, so it asks
  *     nothing of the plan.
+ * @param avoidsExchange whether the operators below should deliver the declared partitioning if
+ *     they can, whatever that costs.
  */
 public record LogicalWrite(
     String table,
@@ -32,7 +34,8 @@ public record LogicalWrite(
     List<SortField> sortedBy,
     List<SortKey> orderBy,
     List<ReaderKeys> readerKeys,
-    Optional<Subpartitioning> subpartitioning)
+    Optional<Subpartitioning> subpartitioning,
+    boolean avoidsExchange)
     implements LogicalOperator {
   public LogicalWrite {
     fields = List.copyOf(fields);
@@ -50,7 +53,16 @@ public record LogicalWrite(
       Optional<TablePartitioning> partitioning,
       List<SortField> sortedBy,
       List<SortKey> orderBy) {
-    this(table, fields, columns, partitioning, sortedBy, orderBy, List.of(), Optional.empty());
+    this(
+        table,
+        fields,
+        columns,
+        partitioning,
+        sortedBy,
+        orderBy,
+        List.of(),
+        Optional.empty(),
+        false);
   }
 
   /** A write in a layout that is declared in full. */
@@ -63,7 +75,8 @@ public record LogicalWrite(
         layout.order(),
         List.of(),
         List.of(),
-        layout.subpartitioning());
+        layout.subpartitioning(),
+        false);
   }
 
   /** The positions of fields on which readers of earlier such tables exchanged so many bytes. */
@@ -88,17 +101,46 @@ public record LogicalWrite(
 
   public LogicalWrite withPartitioning(TablePartitioning other) {
     return new LogicalWrite(
-        table, fields, columns, Optional.of(other), sortedBy, orderBy, readerKeys, subpartitioning);
+        table,
+        fields,
+        columns,
+        Optional.of(other),
+        sortedBy,
+        orderBy,
+        readerKeys,
+        subpartitioning,
+        avoidsExchange);
   }
 
   public LogicalWrite withReaderKeys(List<ReaderKeys> expected) {
     return new LogicalWrite(
-        table, fields, columns, partitioning, sortedBy, orderBy, expected, subpartitioning);
+        table,
+        fields,
+        columns,
+        partitioning,
+        sortedBy,
+        orderBy,
+        expected,
+        subpartitioning,
+        avoidsExchange);
   }
 
   public LogicalWrite withSubpartitioning(Optional<Subpartitioning> other) {
     return new LogicalWrite(
-        table, fields, columns, partitioning, sortedBy, orderBy, readerKeys, other);
+        table, fields, columns, partitioning, sortedBy, orderBy, readerKeys, other, avoidsExchange);
+  }
+
+  public LogicalWrite avoidingExchange(boolean avoids) {
+    return new LogicalWrite(
+        table,
+        fields,
+        columns,
+        partitioning,
+        sortedBy,
+        orderBy,
+        readerKeys,
+        subpartitioning,
+        avoids);
   }
 
   /** The same write, of other columns of its input. */
@@ -111,7 +153,8 @@ public record LogicalWrite(
         sortedBy,
         otherOrderBy,
         readerKeys,
-        subpartitioning);
+        subpartitioning,
+        avoidsExchange);
   }
 
   @Override

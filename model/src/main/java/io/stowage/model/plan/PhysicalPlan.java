@@ -23,6 +23,17 @@ public record PhysicalPlan(
     inputs = List.copyOf(inputs);
   }
 
+  /**
+   * A node that the optimizer has not planned. It claims nothing, and works on each task's rows.
+   */
+  public static PhysicalPlan scattered(PhysicalOperator operator, PhysicalPlan... inputs) {
+    return new PhysicalPlan(
+        operator,
+        List.of(inputs),
+        new DeliveredProperties(Distribution.SCATTERED, List.of()),
+        DataSize.ZERO);
+  }
+
   /** The first input. */
   public PhysicalPlan input() {
     return inputs.getFirst();

@@ -128,8 +128,11 @@ public final class CostModel {
    * Whether a broadcast seems to fit, and to move no more than repartitioning both inputs would.
    */
   public boolean mayBroadcast(OutputEstimate build, OutputEstimate probe) {
-    return build.bytes() <= cluster.workerMemory()
-        && build.bytes() * (cluster.workers() - 1) <= probe.bytes();
+    return fitsOneWorker(build) && build.bytes() * (cluster.workers() - 1) <= probe.bytes();
+  }
+
+  public boolean fitsOneWorker(OutputEstimate rows) {
+    return rows.bytes() <= cluster.workerMemory();
   }
 
   /**

@@ -23,6 +23,7 @@ import java.util.Set;
  *     that hides rows.
  * @param declared the slices that the job's write declares
  * @param writes whether the job writes a table, which keeps the bounds that are sampled for it
+ * @param leavesRowsUnread whether the naive plan moves further rows, which may pay for a broadcast
  */
 public record ImplementationRulePolicy(
     boolean reuse,
@@ -32,7 +33,8 @@ public record ImplementationRulePolicy(
     boolean inheritBounds,
     Set<String> unpruned,
     Optional<Scheme> declared,
-    boolean writes) {
+    boolean writes,
+    boolean leavesRowsUnread) {
 
   /** The scheme itself, unless it is open and has had its bounds chosen. */
   Scheme closed(Scheme scheme) {

@@ -129,7 +129,9 @@ final class JoinImplementationRule {
     boolean broadcast =
         policy.mayBroadcast(build)
             && !isCopiedForEachKey(probe, join.join().keysOn(side.other()))
-            && costs.mayBroadcast(build.estimate(), probe.estimate());
+            && (policy.leavesRowsUnread()
+                ? costs.fitsOneWorker(build.estimate())
+                : costs.mayBroadcast(build.estimate(), probe.estimate()));
     boolean spread =
         goal.distribution() instanceof RequiredDistribution.Any
             || goal.distribution() instanceof RequiredDistribution.Routed;

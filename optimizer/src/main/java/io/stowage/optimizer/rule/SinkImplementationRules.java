@@ -45,6 +45,8 @@ final class SinkImplementationRules {
    */
   private static final double PENALTY_FOR_UNWANTED_ROUTING = 0.8 * PENALTY_WITHOUT_ROUTING;
 
+  private static final double PENALTY_OF_LAST_RESORT = 1e15;
+
   private final CostModel costs;
   private final PlannerTableView tables;
   private final ImplementationRulePolicy policy;
@@ -115,12 +117,17 @@ final class SinkImplementationRules {
     TableWrite table =
         recorder.table(write.withPartitioning(partitioning), partitioning, write.order());
     return distributionsOf(partitioning, write, input).stream()
-        .<PlanAlternative>map(
-            wanted ->
-                step(
-                    OptimizationGoal.moving(input, new RequiredProperties(wanted, write.order())),
-                    table,
-                    0))
+        .map(wanted -> new RequiredProperties(wanted, write.order()))
+        .<PlanAlternative>flatMap(
+            required ->
+                write.avoidsExchange()
+                    ? Stream.of(
+                        step(OptimizationGoal.inPlace(input, required), table, 0),
+                        step(
+                            OptimizationGoal.moving(input, required),
+                            table,
+                            PENALTY_OF_LAST_RESORT))
+                    : Stream.of(step(OptimizationGoal.moving(input, required), table, 0)))
         .toList();
   }
 

@@ -4,6 +4,7 @@ import io.stowage.catalog.job.TableChange;
 import io.stowage.coordinator.adaptive.AdaptivePlanRunner;
 import io.stowage.coordinator.adaptive.ExecutedPlan;
 import io.stowage.coordinator.adaptive.ExecutedPlanOutput;
+import io.stowage.coordinator.adaptive.ExtraOperators;
 import io.stowage.coordinator.dispatch.AttemptDataTracker;
 import io.stowage.coordinator.dispatch.ExchangeRequestBudget;
 import io.stowage.coordinator.reply.RowPageCodec;
@@ -119,7 +120,8 @@ public record TestbedJobRunner(FuzzClusterTestbed testbed) {
             conditions.limits(),
             new ExchangeRequestBudget(),
             new TimeLimitedPacer(),
-            firstTask));
+            firstTask,
+            ExtraOperators.none()));
   }
 
   private static List<List<Value>> rows(ExecutedPlan executed, AttemptExecution execution) {

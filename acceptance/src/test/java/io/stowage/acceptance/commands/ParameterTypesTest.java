@@ -40,4 +40,19 @@ final class ParameterTypesTest {
       assertThat(query.getParameterMetaData().getParameterTypeName(1)).isEqualTo("text");
     }
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "numeric | 0.1::float8 + 0.2",
+        "jsonb | jsonb_build_object('stops', ARRAY['HAM', 'RTM'])"
+      })
+  void anExecuteStoresWhatItsInsertWould(String type, String value) throws SQLException {
+    cluster.execute(
+        "CREATE TABLE t (v %1$s); PREPARE p (%1$s) AS INSERT INTO t VALUES ($1); EXECUTE p (%2$s); INSERT INTO t VALUES (%2$s)"
+            .formatted(type, value));
+
+    assertThat(cluster.column("SELECT count(*) FROM t GROUP BY v")).containsExactly("2");
+  }
 }

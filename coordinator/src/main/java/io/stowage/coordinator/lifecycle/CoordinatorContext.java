@@ -92,10 +92,12 @@ record CoordinatorContext(
       Instant now,
       OptimizerSettings settings,
       JobMetricsCollector metrics,
-      SystemTableReadLimiter.Reader reader) {
+      SystemTableReadLimiter.Reader reader,
+      PositionalColumnsCheck columns) {
     // A statement that was only skimmed is parsed here.
     var _ = metrics.planning(request.statement()::reads);
     PlanningSnapshot snapshot = snapshot(request.statement(), request.jobSettings(), now);
+    columns.check(request.statement(), snapshot);
     if (!snapshot.closed().isEmpty()) {
       metrics.noteClosedTables();
     }

@@ -56,6 +56,7 @@ final class JobLifecycle {
   private final JobMonitor monitor;
   private final JobMetricsCollector metrics;
   private final PoisonJobDetector poisonDetector = new PoisonJobDetector();
+  private final PositionalColumnsCheck columns = new PositionalColumnsCheck();
 
   /** Whether a {@link QueryResultStreamer} has taken the job over, and will end it. */
   private boolean delivering;
@@ -193,7 +194,8 @@ final class JobLifecycle {
                         request,
                         named ->
                             context.prepare(
-                                named, lookups, input, identity, now, settings, metrics, reader)));
+                                named, lookups, input, identity, now, settings, metrics, reader,
+                                columns)));
     PlannedStatement planned;
     LargePlanRecorder recorder =
         new LargePlanRecorder(jobClient, request.jobSettings().key().isPresent());

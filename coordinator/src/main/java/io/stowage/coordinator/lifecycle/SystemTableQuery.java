@@ -85,7 +85,8 @@ record SystemTableQuery(
                         now,
                         settings,
                         monitor.metrics(),
-                        reader)));
+                        reader,
+                        new PositionalColumnsCheck())));
   }
 
   /** Views are read before the snapshot is taken. */

@@ -299,4 +299,14 @@ class PgCatalogTest extends InMemoryClusterTestBase {
                 .parameters())
         .containsExactly(array, new ParameterValue.Padded("a= "));
   }
+
+  @Test
+  void theVectorsOfAnIndexStartAtZeroAndAreWrittenWithSpaces() {
+    client.run("CREATE TABLE keyed (a int, b int, c int, PRIMARY KEY (c, a))");
+
+    assertThat(
+            client.run(
+                "SELECT indkey, indoption::varchar, indkey[0], indkey[1], indkey[2], array_lower(indkey, 1), array_upper(indkey, 1), array_length(indkey, 1), 3 = ANY (indkey), array_to_string(indkey, '+') FROM pg_index"))
+        .isEqualTo("3 1|0 0|3|1|NULL|0|1|2|t|3+1");
+  }
 }

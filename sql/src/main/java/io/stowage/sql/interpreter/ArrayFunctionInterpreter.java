@@ -68,7 +68,7 @@ record ArrayFunctionInterpreter(PgTypeCoercion types) {
             array.type().element(),
             index -> {
               List<Value> all = elements.get();
-              long at = PgValues.whole(index);
+              long at = PgValues.whole(index) + shiftOf(array);
               return 1 <= at && at <= all.size() ? all.get((int) at - 1) : Value.NULL;
             });
   }
@@ -97,7 +97,8 @@ record ArrayFunctionInterpreter(PgTypeCoercion types) {
     return Optional.ofNullable(
         switch (name + "/" + arguments.size()) {
           case "cardinality/1" -> size(first, PgValues::of);
-          case "array_length/2", "array_upper/2" -> bound(first, last, size -> size);
+          case "array_length/2" -> bound(first, last, size -> size + shiftOf(first));
+          case "array_upper/2" -> bound(first, last, size -> size);
           case "array_lower/2" -> bound(first, last, _ -> 1);
           case "array_to_string/2" -> join(first, types.cast(last, TEXT));
           case "array_position/2" -> position(first, last);
@@ -194,7 +195,7 @@ record ArrayFunctionInterpreter(PgTypeCoercion types) {
         array,
         size ->
             size > 0 && number.value().equals(PgValues.of(1))
-                ? PgValues.of(ofSize.applyAsInt(size))
+                ? PgValues.of(ofSize.applyAsInt(size) - shiftOf(array))
                 : Value.NULL);
   }
 
@@ -219,7 +220,7 @@ record ArrayFunctionInterpreter(PgTypeCoercion types) {
             element.set(List.of(all.get(i)));
             List<Value> keys = RowOrder.key(pair);
             if (keys.getFirst().equals(keys.getLast())) {
-              return PgValues.of(i + 1);
+              return PgValues.of(i + 1 - shiftOf(array));
             }
           }
           return Value.NULL;
@@ -258,5 +259,9 @@ record ArrayFunctionInterpreter(PgTypeCoercion types) {
   private Supplier<List<Value>> elements(InterpretedExpression array) {
     PgType type = requireArray(array);
     return () -> PgValues.elements(type, array.value());
+  }
+
+  private static int shiftOf(InterpretedExpression array) {
+    return array.type().isVector() ? 1 : 0;
   }
 }

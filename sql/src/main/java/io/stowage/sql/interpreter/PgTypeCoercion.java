@@ -33,6 +33,14 @@ record PgTypeCoercion(VirtualDatabase database) {
     if (to.isArray()) {
       return toArray(value, to);
     }
+    if (from.isVector() && isText(to)) {
+      return cast(
+          value.map(
+              TEXT,
+              array ->
+                  PgValues.of(PgValues.string(array).replaceAll("[{}]", "").replace(',', ' '))),
+          to);
+    }
     if (to.base().isOidAlias() && isText(from)) {
       return value.map(to, name -> PgValues.of(oidOf(to.base(), PgValues.string(name))));
     }
@@ -108,8 +116,14 @@ record PgTypeCoercion(VirtualDatabase database) {
             .toList());
   }
 
-  /** Text in place of a type such as regclass, whose values are shown by their names. */
+  /**
+   * Text in place of a type such as regclass, whose values are shown by their names, and of a
+   * vector.
+   */
   static PgType named(PgType type) {
+    if (type.isVector()) {
+      return TEXT;
+    }
     return type.base().isOidAlias()
         ? new PgType(PgBaseType.TEXT, type.isArray(), PgType.NO_MODIFIER)
         : type;

@@ -51,7 +51,8 @@ public record QueryInterpreter(VirtualDatabase database, BindingEnvironment sess
       InterpretedExpression argument =
           value instanceof Value.Null
                   || from.is(PgBaseType.TEXT)
-                  || to.base() == PgBaseType.NUMERIC
+                  || (to.base() == PgBaseType.NUMERIC
+                      && !from.element().dataType().isFloatingPoint())
                   || to.base().compareTo(PgBaseType.OID) >= 0
               ? given
               : types.cast(given, to.withModifier(PgType.NO_MODIFIER));

@@ -9,6 +9,7 @@ import io.stowage.model.type.RoundedTimeType;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.lexer.TypeNameParser;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.Stream;
@@ -22,6 +23,9 @@ public record PgType(PgBaseType base, boolean isArray, int modifier) {
   public static final int NO_MODIFIER = -1;
 
   private static final int MODIFIER_OFFSET = 4;
+
+  /** In place of a modifier: see {@link #isVector}. */
+  private static final int VECTOR = -2;
 
   /** What the modifier of an INTERVAL has beside its places, if it may have every field. */
   private static final int ALL_FIELDS = 0x7FFF << 16;
@@ -57,6 +61,11 @@ public record PgType(PgBaseType base, boolean isArray, int modifier) {
 
   /** Reads a type's name, which may be that of an array or of a type that only catalogs have. */
   public static PgType parse(TokenCursor tokens) {
+    for (PgBaseType base : List.of(PgBaseType.INT2, PgBaseType.OID)) {
+      if (tokens.accept(base.internalName() + "vector")) {
+        return new PgType(base, true, VECTOR);
+      }
+    }
     PgType element = acceptCatalogType(tokens).orElseGet(() -> of(TypeNameParser.parse(tokens)));
     return tokens.accept("[", "]") ? element.array() : element;
   }
@@ -109,8 +118,16 @@ public record PgType(PgBaseType base, boolean isArray, int modifier) {
     return new PgType(base, true, modifier);
   }
 
+  /**
+   * Whether it is an int2vector or an oidvector: an array that starts at 0, and is written {@code 1
+   * 2}.
+   */
+  public boolean isVector() {
+    return modifier == VECTOR;
+  }
+
   public PgType element() {
-    return new PgType(base, false, modifier);
+    return new PgType(base, false, isVector() ? NO_MODIFIER : modifier);
   }
 
   public PgType withModifier(int other) {

@@ -1,8 +1,7 @@
 -- The relations of pg_catalog and information_schema that exist here, with PostgreSQL 16's columns.
 -- PgCatalogTables and InformationSchemaTables give them rows. Most describe things that Stowage does
 -- not have, such as indexes and triggers, and are empty; clients join them all the same.
--- Types that no client needs to tell apart are replaced: aclitem and pg_node_tree by text, and
--- int2vector and oidvector by arrays.
+-- Types that no client needs to tell apart are replaced: aclitem and pg_node_tree by text.
 
 CREATE TABLE pg_catalog.pg_am (
   oid oid, amname name, amhandler regproc, amtype "char");
@@ -78,7 +77,7 @@ CREATE TABLE pg_catalog.pg_index (
   indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool,
   indnullsnotdistinct bool, indisprimary bool, indisexclusion bool, indimmediate bool,
   indisclustered bool, indisvalid bool, indcheckxmin bool, indisready bool, indislive bool,
-  indisreplident bool, indkey int2[], indcollation oid[], indclass oid[], indoption int2[],
+  indisreplident bool, indkey int2vector, indcollation oidvector, indclass oidvector, indoption int2vector,
   indexprs text, indpred text);
 
 CREATE TABLE pg_catalog.pg_indexes (
@@ -114,7 +113,7 @@ CREATE TABLE pg_catalog.pg_proc (
   oid oid, proname name, pronamespace oid, proowner oid, prolang oid, procost float8,
   prorows float8, provariadic oid, prosupport regproc, prokind "char", prosecdef bool,
   proleakproof bool, proisstrict bool, proretset bool, provolatile "char", proparallel "char",
-  pronargs int2, pronargdefaults int2, prorettype oid, proargtypes oid[], proallargtypes oid[],
+  pronargs int2, pronargdefaults int2, prorettype oid, proargtypes oidvector, proallargtypes oid[],
   proargmodes "char"[], proargnames text[], proargdefaults text, protrftypes oid[], prosrc text,
   probin text, prosqlbody text, proconfig text[], proacl text[]);
 

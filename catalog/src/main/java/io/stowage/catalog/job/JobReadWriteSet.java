@@ -14,15 +14,25 @@ import java.util.stream.Collectors;
  * @param assumptions one for each table that it reads; those tables are pinned
  * @param target the table that it writes or drops
  * @param views the version of each view that it reads tables through, by name
+ * @param subpartition the value of the only one that it replaces or drops
  */
 public record JobReadWriteSet(
     List<TableVersionAssumption> assumptions,
     Optional<String> target,
     JobPurpose purpose,
-    Map<String, Long> views) {
+    Map<String, Long> views,
+    Optional<String> subpartition) {
   public JobReadWriteSet {
     assumptions = List.copyOf(assumptions);
     views = Map.copyOf(views);
+  }
+
+  public JobReadWriteSet(
+      List<TableVersionAssumption> assumptions,
+      Optional<String> target,
+      JobPurpose purpose,
+      Map<String, Long> views) {
+    this(assumptions, target, purpose, views, Optional.empty());
   }
 
   public JobReadWriteSet(
@@ -45,7 +55,8 @@ public record JobReadWriteSet(
         assumptions,
         target,
         purpose,
-        expanded.stream().collect(Collectors.toMap(View::name, View::version)));
+        expanded.stream().collect(Collectors.toMap(View::name, View::version)),
+        subpartition);
   }
 
   /** Whether the job reads a part of this second layout. */

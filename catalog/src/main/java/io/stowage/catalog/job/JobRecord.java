@@ -13,6 +13,7 @@ import java.util.Optional;
  * @param owner the only coordinator that may run it
  * @param attempt the latest attempt
  * @param publication what the latest attempt has started to publish outside the cluster
+ * @param receipt only if its submission has a {@link ReceiptRequest}
  */
 public record JobRecord(
     long id,
@@ -22,7 +23,8 @@ public record JobRecord(
     Optional<JobAttempt> attempt,
     Optional<JobOutcome> outcome,
     JobCrashHistory crashHistory,
-    Optional<Publication> publication) {
+    Optional<Publication> publication,
+    Optional<JobReceipt> receipt) {
   public static JobRecord queued(long id, JobSubmission submission, long submittedAt) {
     return new JobRecord(
         id,
@@ -32,6 +34,7 @@ public record JobRecord(
         Optional.empty(),
         Optional.empty(),
         JobCrashHistory.NONE,
+        Optional.empty(),
         Optional.empty());
   }
 
@@ -73,22 +76,47 @@ public record JobRecord(
 
   public JobRecord ownedBy(CoordinatorId newOwner) {
     return new JobRecord(
-        id, submission, submittedAt, newOwner, attempt, outcome, crashHistory, publication);
+        id,
+        submission,
+        submittedAt,
+        newOwner,
+        attempt,
+        outcome,
+        crashHistory,
+        publication,
+        receipt);
   }
 
   public JobRecord withCrashHistory(JobCrashHistory latest) {
-    return new JobRecord(id, submission, submittedAt, owner, attempt, outcome, latest, publication);
+    return new JobRecord(
+        id, submission, submittedAt, owner, attempt, outcome, latest, publication, receipt);
   }
 
   public JobRecord publishing(Publication started) {
     return new JobRecord(
-        id, submission, submittedAt, owner, attempt, outcome, crashHistory, Optional.of(started));
+        id,
+        submission,
+        submittedAt,
+        owner,
+        attempt,
+        outcome,
+        crashHistory,
+        Optional.of(started),
+        receipt);
   }
 
   /** The same job, with another description of the same attempt. */
   public JobRecord withAttempt(JobAttempt same) {
     return new JobRecord(
-        id, submission, submittedAt, owner, Optional.of(same), outcome, crashHistory, publication);
+        id,
+        submission,
+        submittedAt,
+        owner,
+        Optional.of(same),
+        outcome,
+        crashHistory,
+        publication,
+        receipt);
   }
 
   public JobRecord running(JobAttempt next) {
@@ -100,7 +128,8 @@ public record JobRecord(
         Optional.of(next),
         outcome,
         crashHistory,
-        Optional.empty());
+        Optional.empty(),
+        receipt);
   }
 
   public JobRecord endedWith(JobOutcome end) {
@@ -112,7 +141,8 @@ public record JobRecord(
         attempt,
         Optional.of(end),
         crashHistory,
-        Optional.empty());
+        Optional.empty(),
+        receipt);
   }
 
   public JobRecord abridgedTo(int chars) {
@@ -139,7 +169,21 @@ public record JobRecord(
                     end.metrics())));
   }
 
+  public JobRecord with(JobReceipt latest) {
+    return new JobRecord(
+        id,
+        submission,
+        submittedAt,
+        owner,
+        attempt,
+        outcome,
+        crashHistory,
+        publication,
+        Optional.of(latest));
+  }
+
   private JobRecord with(JobSubmission shorter, Optional<JobOutcome> end) {
-    return new JobRecord(id, shorter, submittedAt, owner, attempt, end, crashHistory, publication);
+    return new JobRecord(
+        id, shorter, submittedAt, owner, attempt, end, crashHistory, publication, receipt);
   }
 }

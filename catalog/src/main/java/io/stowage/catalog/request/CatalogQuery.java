@@ -264,6 +264,9 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
   /** Whether a table's first rows can take it to another group without failing a transaction. */
   record MayRegroupByAppend(String table) implements CatalogQuery<Boolean> {}
 
+  /** The state of a published table, view or schema, as a job's receipt has it. */
+  record ReadObjectState(String table) implements CatalogQuery<String> {}
+
   /**
    * Which of these files the worker may delete. While collection is suspended, only revoked
    * replicas of live files.

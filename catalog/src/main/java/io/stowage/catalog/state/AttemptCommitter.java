@@ -14,6 +14,7 @@ import io.stowage.catalog.placement.Copyset;
 import io.stowage.catalog.reply.CommitReply;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.schema.NamespaceEditor;
+import io.stowage.catalog.schema.ReceiptWriter;
 import io.stowage.catalog.schema.TableHistory;
 import io.stowage.catalog.schema.TransactionCommitter;
 import io.stowage.catalog.schema.WorkspaceRegistry;
@@ -139,6 +140,8 @@ final class AttemptCommitter {
     next.ifPresent(
         versions ->
             workspaces.memory().requireRoomFor(job.submission().user(), target, change, versions));
+    JobRecord receipted =
+        new ReceiptWriter(editor.names()).committing(job, name, change instanceof TableChange.Drop);
     var _ = sequence.next();
     nodes.fixPlacement();
     String key = editor.names().objects().keyForStoring(scopedName);
@@ -159,7 +162,7 @@ final class AttemptCommitter {
           attempt.purpose() == JobPurpose.BORROWING_BOUNDS);
     }
     return new CommitReply.Published(
-        ender.end(job, JobState.DONE, Optional.empty(), command.metrics(), now));
+        ender.end(receipted, JobState.DONE, Optional.empty(), command.metrics(), now));
   }
 
   /**

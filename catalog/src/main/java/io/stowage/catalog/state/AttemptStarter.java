@@ -14,6 +14,7 @@ import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.schema.Namespace;
 import io.stowage.catalog.schema.NamespaceReader;
 import io.stowage.catalog.schema.PastTableReader;
+import io.stowage.catalog.schema.ReceiptWriter;
 import io.stowage.catalog.schema.WorkspaceRegistry;
 import io.stowage.catalog.table.ManifestPager;
 import io.stowage.catalog.table.TableMetadataStore;
@@ -98,7 +99,7 @@ final class AttemptStarter {
             readWriteSet.purpose());
     attempts.open(attempt);
     live.ifPresent(attempts::close);
-    jobStore.update(job.running(attempt));
+    jobStore.update(new ReceiptWriter(names).begun(job.running(attempt), readWriteSet));
     return begun(job, attempt, readWriteSet);
   }
 

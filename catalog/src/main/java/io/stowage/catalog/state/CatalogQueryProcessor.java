@@ -21,6 +21,7 @@ import io.stowage.catalog.request.SnapshotQuery;
 import io.stowage.catalog.schema.Namespace;
 import io.stowage.catalog.schema.NamespaceReader;
 import io.stowage.catalog.schema.PastTableReader;
+import io.stowage.catalog.schema.ReceiptWriter;
 import io.stowage.catalog.schema.SearchPathResolver;
 import io.stowage.catalog.schema.SourceObjectFinder;
 import io.stowage.catalog.schema.TransactionCommitter;
@@ -162,6 +163,8 @@ final class CatalogQueryProcessor {
             .forEach(each -> backups.put(each.summary(), Set.copyOf(each.versions())));
         yield ready(new UnerasedCopyFinder(names.objects(), user, backups).find(table));
       }
+      case CatalogQuery.ReadObjectState(String name) ->
+          ready(new ReceiptWriter(names).stateOf(name));
       case CatalogQuery.ReadJob(long id) -> jobStore.show(id);
       case CatalogQuery.FindEndedJobs(List<Long> ids) -> jobStore.endedAmong(ids);
       case CatalogQuery.ListJobs page -> jobStore.page(page);

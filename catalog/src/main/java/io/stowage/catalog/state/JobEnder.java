@@ -11,6 +11,7 @@ import io.stowage.catalog.job.KeptResult;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.replay.UnrecordedPublications;
 import io.stowage.catalog.replay.VersionFiveKeys;
+import io.stowage.catalog.schema.ReceiptWriter;
 import io.stowage.catalog.schema.TableHistory;
 import io.stowage.catalog.schema.TransactionCommitter;
 import io.stowage.catalog.schema.WorkspaceRegistry;
@@ -56,8 +57,13 @@ final class JobEnder {
     if (state == JobState.DONE && job.target().isPresent() && !job.submission().writesOutside()) {
       noteIfPrivate(job);
     }
+    JobRecord receipted =
+        state == JobState.DONE && job.receipt().isPresent()
+            ? new ReceiptWriter(workspaces.namespaceOf(job.submission())).published(job)
+            : job;
     JobRecord ended =
-        jobStore.end(job.endedWith(new JobOutcome(state, now.millis(), failure, metrics)), now);
+        jobStore.end(
+            receipted.endedWith(new JobOutcome(state, now.millis(), failure, metrics)), now);
     if (state == JobState.DONE) {
       oldKeys.noteDone(job.submission());
       keepResults(job, job.submission().fingerprint().replies().results(), now);

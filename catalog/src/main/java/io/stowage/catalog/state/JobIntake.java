@@ -18,8 +18,10 @@ import io.stowage.catalog.reply.BeginReply;
 import io.stowage.catalog.reply.ClaimReply;
 import io.stowage.catalog.reply.SubmitReply;
 import io.stowage.catalog.request.JobCatalogCommand;
+import io.stowage.catalog.schema.Namespace;
 import io.stowage.catalog.schema.NamespaceEditor;
 import io.stowage.catalog.schema.NamespaceReader;
+import io.stowage.catalog.schema.ReceiptWriter;
 import io.stowage.catalog.schema.SchemaCommandExecutor;
 import io.stowage.catalog.schema.SearchPathResolver;
 import io.stowage.catalog.schema.TransactionCommitter;
@@ -194,18 +196,10 @@ final class JobIntake {
                       NameResolution _) ->
                   runAtOnce(job, () -> runAccessCommand(job, accessCommand, now), now);
               case JobCatalogCommand.RunSchemaCommand(
-                      JobSubmission submission,
+                      JobSubmission _,
                       SchemaCommand command,
                       NameResolution _) ->
-                  runAtOnce(
-                      job,
-                      () ->
-                          new SchemaCommandExecutor(
-                                  workspaces.namespaceOf(submission),
-                                  submission.principal(),
-                                  quotas::requireRoomToShare)
-                              .execute(command),
-                      now);
+                  runAtOnce(job, () -> runSchemaCommand(job, command), now);
               case JobCatalogCommand.RecordFailure(JobSubmission _, JobFailure failure) ->
                   new SubmitReply.Recorded(
                       ender.end(
@@ -220,6 +214,13 @@ final class JobIntake {
                       ender.end(job, JobState.REFUSED, Optional.of(reason), JobMetrics.NONE, now),
                       Optional.empty());
             });
+  }
+
+  private void runSchemaCommand(JobRecord job, SchemaCommand command) {
+    Namespace names = workspaces.namespaceOf(job.submission());
+    jobStore.update(new ReceiptWriter(names).executing(job, command));
+    new SchemaCommandExecutor(names, job.submission().principal(), quotas::requireRoomToShare)
+        .execute(command);
   }
 
   private void runAccessCommand(JobRecord job, AccessCommand accessCommand, CatalogTime now) {

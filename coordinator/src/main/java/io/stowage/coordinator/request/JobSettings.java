@@ -1,5 +1,6 @@
 package io.stowage.coordinator.request;
 
+import io.stowage.catalog.job.ReceiptRequest;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.scheduling.JobUrgency;
 import io.stowage.model.schema.NameResolution;
@@ -31,7 +32,8 @@ public record JobSettings(
     NameResolution resolution,
     SqlTimeZone timeZone,
     Optional<Duration> timeout,
-    JobUrgency urgency) {
+    JobUrgency urgency,
+    Optional<ReceiptRequest> receipt) {
   public static final String NATIVE = "native";
 
   public static JobSettings defaultsFor(UserIdentity user) {
@@ -48,7 +50,8 @@ public record JobSettings(
         NameResolution.PUBLIC,
         SqlTimeZone.UTC,
         Optional.empty(),
-        JobUrgency.NORMAL);
+        JobUrgency.NORMAL,
+        Optional.empty());
   }
 
   public JobSettings withKey(Optional<String> other) {
@@ -65,7 +68,8 @@ public record JobSettings(
         resolution,
         timeZone,
         timeout,
-        urgency);
+        urgency,
+        receipt);
   }
 
   public JobSettings within(SessionScope otherScope, NameResolution otherResolution) {
@@ -82,7 +86,8 @@ public record JobSettings(
         otherResolution,
         timeZone,
         timeout,
-        urgency);
+        urgency,
+        receipt);
   }
 
   /** The resolution, with only the names to check that this statement uses. */

@@ -8,6 +8,7 @@ import com.google.common.hash.Hashing;
 import com.google.common.io.BaseEncoding;
 import io.stowage.catalog.job.JobSubmission;
 import io.stowage.catalog.job.KeptReplies;
+import io.stowage.catalog.job.ReceiptRequest;
 import io.stowage.catalog.job.SubmissionFingerprint;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.model.expr.Literal;
@@ -27,6 +28,7 @@ import io.stowage.sql.bind.ParameterValue;
 import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.pgtype.PgType;
 import io.stowage.sql.statement.SqlStatement;
+import io.stowage.sql.statement.StatementExtents;
 import io.stowage.sql.statement.StatementParser;
 import java.time.Duration;
 import java.time.Instant;
@@ -180,7 +182,8 @@ public final class JobSubmissionCodec {
             SqlTimeZone.ofSetting(settings.getOrDefault(TIME_ZONE, "")),
             Optional.ofNullable(settings.get(TIMEOUT_MILLIS))
                 .map(millis -> Duration.ofMillis(Long.parseLong(millis))),
-            urgencyOf(submission));
+            urgencyOf(submission),
+            ReceiptRequest.of(submission));
     List<ParameterValue> parameters =
         submission.parameters().stream().map(JobSubmissionCodec::decode).toList();
     // An unsound query must fail in an attempt, where failures are recorded.
@@ -303,6 +306,12 @@ public final class JobSubmissionCodec {
       settings.put(PRIORITY, jobSettings.urgency().priority().setting());
     }
     jobSettings.urgency().deadline().ifPresent(at -> settings.put(DEADLINE, at.toString()));
+    if (jobSettings.receipt().isPresent()) {
+      settings.put(ReceiptRequest.SETTING, jobSettings.receipt().get().toString());
+      statement
+          .map(StatementExtents::of)
+          .ifPresent(extent -> settings.put(ReceiptRequest.EXTENT_SETTING, extent.toString()));
+    }
     NameResolution resolution = jobSettings.resolution();
     NameSearch search = resolution.search();
     if (!search.equals(NameSearch.NONE)) {

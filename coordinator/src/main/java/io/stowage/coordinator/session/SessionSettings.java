@@ -2,6 +2,7 @@ package io.stowage.coordinator.session;
 
 import com.google.common.base.Splitter;
 import com.google.common.base.Suppliers;
+import io.stowage.catalog.job.ReceiptRequest;
 import io.stowage.coordinator.reply.ResultRowStream;
 import io.stowage.coordinator.request.IncrementalMode;
 import io.stowage.coordinator.request.JobSettings;
@@ -297,7 +298,8 @@ final class SessionSettings {
         limit(SettingDefinition.TIMEOUT),
         new JobUrgency(
             JobPriority.ofSetting(get(SettingDefinition.PRIORITY)),
-            SettingDefinition.instantOf(get(SettingDefinition.DEADLINE))));
+            SettingDefinition.instantOf(get(SettingDefinition.DEADLINE))),
+        ReceiptRequest.parse(get(SettingDefinition.JOB_RECEIPT)));
   }
 
   String get(SettingDefinition setting) {

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.session;
 
+import io.stowage.catalog.job.ReceiptRequest;
 import io.stowage.coordinator.request.JobSettings;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -48,6 +49,15 @@ record SettingDefinition(
   static final SettingDefinition INCREMENTAL = oneOf("incremental", "on", "off", "always");
   static final SettingDefinition JOB_KEY = free("job_key", "");
   static final SettingDefinition JOB_KEY_SCOPE = oneOf("job_key_scope", "transaction", "batch");
+  static final SettingDefinition JOB_RECEIPT =
+      new SettingDefinition(
+          ReceiptRequest.SETTING,
+          "",
+          false,
+          text ->
+              Optional.of(text)
+                  .filter(_ -> text.isEmpty() || ReceiptRequest.parse(text).isPresent()),
+          "what stowage run gives it");
   static final SettingDefinition PRIORITY = oneOf("priority", "normal", "low", "high");
   static final SettingDefinition DEADLINE =
       new SettingDefinition(
@@ -99,6 +109,7 @@ record SettingDefinition(
           TRANSFORMATIONS,
           INCREMENTAL,
           JOB_KEY,
+          JOB_RECEIPT,
           JOB_KEY_SCOPE,
           PRIORITY,
           DEADLINE,

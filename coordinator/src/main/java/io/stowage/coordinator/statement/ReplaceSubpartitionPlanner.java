@@ -1,5 +1,6 @@
 package io.stowage.coordinator.statement;
 
+import io.stowage.catalog.job.JobPurpose;
 import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.coordinator.adaptive.ExecutedPlanOutput;
@@ -16,6 +17,7 @@ import io.stowage.model.table.TableVersionAssumption;
 import io.stowage.sql.bind.NamedSubpartition;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -44,7 +46,12 @@ record ReplaceSubpartitionPlanner(
         snapshot.pinning(
             table.name(), insert.map(plan -> plan.checked().assumptions()).orElse(List.of()));
     return new PlannedStatement(
-        new JobReadWriteSet(assumptions, statement.writes()),
+        new JobReadWriteSet(
+            assumptions,
+            statement.writes(),
+            JobPurpose.ORDINARY,
+            Map.of(),
+            Optional.of(PlanPrinter.bare().expr(named.value()))),
         insert
             .map(plan -> JobDemand.of(plan.checked().plan(), snapshot.cluster().workers()))
             .orElse(JobDemand.NONE),

@@ -37,6 +37,7 @@ public final class SystemTableScanInliner {
               SecondLayoutsSystemTable.TABLE,
               AdviceSystemTable.TABLE,
               LocationsSystemTable.TABLE,
+              ReceiptsSystemTable.TABLE,
               HistorySystemTables.TABLE_HISTORY,
               HistorySystemTables.TOTALS,
               HistorySystemTables.BACKUPS,

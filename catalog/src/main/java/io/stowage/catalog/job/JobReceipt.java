@@ -1,0 +1,39 @@
+package io.stowage.catalog.job;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * What a job of a night read and wrote, as the catalog saw it.
+ *
+ * <p>A <em>state</em> is a text that changes whenever a name comes to mean another published
+ * object, or that object gets other rows, columns or another definition. A new layout keeps it.
+ *
+ * @param readAt its place in the catalog's sequence, as is {@code publishedAt}
+ * @param reads the state of each table, view and function, by name
+ * @param extent how much of its targets the job has replaced
+ */
+public record JobReceipt(
+    long readAt, Map<String, String> reads, long publishedAt, String extent, List<Write> writes) {
+  /** The state of a name that no object has. */
+  public static final String ABSENT = "";
+
+  /** The extent of a COMMIT. The jobs of its transaction have the real ones. */
+  public static final String COMMIT = "commit";
+
+  /** Followed by a value, the extent of one subpartition. */
+  public static final String SUBPARTITION = "subpartition ";
+
+  /** What stands before the name of an Iceberg table, whose states the catalog does not know. */
+  public static final String OUTSIDE = "iceberg:";
+
+  /** The states of a name just before and just after the job was published. */
+  public record Write(String name, String before, String after) {}
+
+  public JobReceipt {
+    reads = Collections.unmodifiableMap(new TreeMap<>(reads));
+    writes = List.copyOf(writes);
+  }
+}

@@ -1,0 +1,54 @@
+package io.stowage.catalog.job;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Splitter;
+import com.google.common.hash.Hashing;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Asks the catalog to keep a {@link JobReceipt}. It travels as the text of a setting.
+ *
+ * @param discardable the states whose rows the job may remove. The commit fails over any other.
+ * @param label is kept for the sender, and has no {@code |}
+ */
+public record ReceiptRequest(List<String> discardable, String label, String night) {
+  public static final String SETTING = "job_receipt";
+
+  /** A setting that the coordinator adds, for {@link JobReceipt#extent}. */
+  public static final String EXTENT_SETTING = "extent";
+
+  /** Stands for every state of every name. */
+  public static final String ANY_STATE = "*";
+
+  /** Stands for every state of one name. */
+  public static String anyStateOf(String name) {
+    return ANY_STATE + Hashing.murmur3_32_fixed().hashString(name, UTF_8);
+  }
+
+  public static Optional<ReceiptRequest> parse(String text) {
+    List<String> parts = Splitter.on('|').limit(3).splitToList(text);
+    return parts.size() < 3
+        ? Optional.empty()
+        : Optional.of(
+            new ReceiptRequest(
+                Splitter.on(',').splitToList(parts.get(0)), parts.get(1), parts.get(2)));
+  }
+
+  public static Optional<ReceiptRequest> of(JobSubmission job) {
+    return Optional.ofNullable(job.settings().get(SETTING)).flatMap(ReceiptRequest::parse);
+  }
+
+  public boolean mayDiscard(String name, String state) {
+    return state.equals(JobReceipt.ABSENT)
+        || discardable.contains(ANY_STATE)
+        || discardable.contains(state)
+        || discardable.contains(anyStateOf(name));
+  }
+
+  @Override
+  public String toString() {
+    return String.join("|", String.join(",", discardable), label, night);
+  }
+}

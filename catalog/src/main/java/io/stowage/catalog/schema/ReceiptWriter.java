@@ -1,0 +1,158 @@
+package io.stowage.catalog.schema;
+
+import com.google.common.collect.Maps;
+import io.stowage.catalog.job.JobReadWriteSet;
+import io.stowage.catalog.job.JobReceipt;
+import io.stowage.catalog.job.JobRecord;
+import io.stowage.catalog.job.ReceiptRequest;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.ObjectNames;
+import io.stowage.model.schema.PastTableName;
+import io.stowage.model.schema.SchemaCommand;
+import io.stowage.model.schema.WriteExtent;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Gives a {@link JobReceipt} to a job that has asked for one, and leaves any other as it is.
+ *
+ * @param names those of the job's session
+ */
+public record ReceiptWriter(Namespace names) {
+  /** That of a table is its id and the job that last changed it, as in {@code 57.1200}. */
+  public String stateOf(String name) {
+    CatalogObjects objects = names.objects();
+    String key = objects.keyOf(name);
+    long id = objects.directory().idOf(name);
+    if (objects.kindOf(key).isEmpty()) {
+      return JobReceipt.ABSENT;
+    }
+    return objects
+        .history()
+        .index()
+        .newestFirst(id)
+        .findFirst()
+        .map(entry -> id + "." + entry.lastRowChange().jobId())
+        .orElseGet(() -> id + "v" + objects.definitions().of(key).definedAt());
+  }
+
+  /** Notes what an attempt has pinned. Until it commits, it counts as leaving its target alone. */
+  public JobRecord begun(JobRecord job, JobReadWriteSet plan) {
+    if (ReceiptRequest.of(job.submission()).isEmpty()) {
+      return job;
+    }
+    long at = job.attempt().orElseThrow().number();
+    String prefix = job.submission().writesOutside() ? JobReceipt.OUTSIDE : "";
+    return job.with(
+        new JobReceipt(
+            at,
+            statesOf(
+                Stream.concat(
+                    plan.assumptions().stream().map(read -> read.table()),
+                    plan.views().keySet().stream())),
+            at,
+            plan.subpartition().map(JobReceipt.SUBPARTITION::concat).orElse(extentOf(job)),
+            unchanged(job.target().map(prefix::concat).stream().toList())));
+  }
+
+  /** Call it just before an attempt's change is published. It throws if that must not be. */
+  public JobRecord committing(JobRecord job, String target, boolean drops) {
+    return job.receipt()
+        .map(
+            begun ->
+                publishing(
+                    job, begun, drops ? withDependents(job, List.of(target)) : List.of(target)))
+        .orElse(job);
+  }
+
+  /** Likewise for a command that the catalog executes itself. */
+  public JobRecord executing(JobRecord job, SchemaCommand command) {
+    if (ReceiptRequest.of(job.submission()).isEmpty()) {
+      return job;
+    }
+    Collection<String> changed =
+        switch (command) {
+          case SchemaCommand.CommitTransaction _ ->
+              names.transaction().map(open -> List.copyOf(open.names())).orElse(List.of());
+          case SchemaCommand.DropObjects _, SchemaCommand.PurgeTables _ ->
+              withDependents(job, command.objects());
+          case SchemaCommand.RenameObject rename when ObjectNames.isSchema(rename.name()) ->
+              Stream.concat(Stream.of(rename.name()), names.membersOf(rename.name()).stream())
+                  .flatMap(name -> Stream.of(name, rename.newName() + ObjectNames.localName(name)))
+                  .toList();
+          default -> command.objects();
+        };
+    String extent =
+        command instanceof SchemaCommand.CommitTransaction ? JobReceipt.COMMIT : extentOf(job);
+    long at = names.objects().sequence().getAsLong();
+    return publishing(
+        job,
+        new JobReceipt(at, statesOf(command.reads().stream()), at, extent, List.of()),
+        changed);
+  }
+
+  /** Completes the receipt, once the tables' history has the job's changes. */
+  public JobRecord published(JobRecord job) {
+    return job.receipt()
+        .filter(open -> open.publishedAt() == 0)
+        .map(
+            open ->
+                new JobReceipt(
+                    open.readAt(),
+                    open.reads(),
+                    names.objects().sequence().getAsLong(),
+                    open.extent(),
+                    open.writes().stream()
+                        .map(it -> new JobReceipt.Write(it.name(), it.before(), stateOf(it.name())))
+                        .toList()))
+        .map(job::with)
+        .orElse(job);
+  }
+
+  private JobRecord publishing(JobRecord job, JobReceipt begun, Collection<String> changed) {
+    ReceiptRequest request = ReceiptRequest.of(job.submission()).orElseThrow();
+    List<JobReceipt.Write> writes = unchanged(changed);
+    for (JobReceipt.Write write : writes) {
+      if (discards(begun.extent(), write.name())
+          && !request.mayDiscard(write.name(), write.before())) {
+        throw new StowageException(
+            SqlState.RERUN_OVERTAKEN,
+            "somebody else has changed \"%s\" since this rerun was planned, so it was left as it is"
+                .formatted(write.name()));
+      }
+    }
+    return job.with(new JobReceipt(begun.readAt(), begun.reads(), 0, begun.extent(), writes));
+  }
+
+  /** A transaction is checked at its COMMIT, where a copy that was only appended to catches up. */
+  private boolean discards(String extent, String name) {
+    Optional<CatalogTransaction> transaction = names.transaction();
+    if (transaction.isEmpty()) {
+      return WriteExtent.parse(extent).map(WriteExtent::discards).orElse(true);
+    }
+    return extent.equals(JobReceipt.COMMIT)
+        && transaction.get().draftOf(name).origin().filter(it -> it.name().equals(name)).isEmpty();
+  }
+
+  private Collection<String> withDependents(JobRecord job, List<String> dropped) {
+    return new NamespaceEditor(names, job.submission().principal()).withDependents(dropped, true);
+  }
+
+  private Map<String, String> statesOf(Stream<String> read) {
+    return Maps.toMap(read.filter(name -> !PastTableName.isOne(name)).iterator(), this::stateOf);
+  }
+
+  private List<JobReceipt.Write> unchanged(Collection<String> written) {
+    return written.stream()
+        .map(name -> new JobReceipt.Write(name, stateOf(name), stateOf(name)))
+        .toList();
+  }
+
+  private static String extentOf(JobRecord job) {
+    return job.submission().settings().getOrDefault(ReceiptRequest.EXTENT_SETTING, "");
+  }
+}

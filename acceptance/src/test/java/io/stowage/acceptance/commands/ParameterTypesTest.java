@@ -55,4 +55,15 @@ final class ParameterTypesTest {
 
     assertThat(cluster.column("SELECT count(*) FROM t GROUP BY v")).containsExactly("2");
   }
+
+  @ParameterizedTest
+  @CsvSource({"int[], ARRAY", "text, text"})
+  void aNullKeepsItsDeclaredType(String type, String listed) throws SQLException {
+    cluster.execute("PREPARE p (%s) AS SELECT $1 AS v INTO t; EXECUTE p (NULL)".formatted(type));
+
+    assertThat(
+            cluster.column(
+                "SELECT data_type FROM information_schema.columns WHERE table_name = 't'"))
+        .containsExactly(listed);
+  }
 }

@@ -18,6 +18,7 @@ import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.NameSearch;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.SessionScope;
+import io.stowage.model.type.ArrayType;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.SqlTimeZone;
 import io.stowage.model.type.Value;
@@ -362,6 +363,8 @@ public final class JobSubmissionCodec {
       case ParameterValue.Text(String text) -> PLAIN_TEXT + "=" + text;
       case ParameterValue.Padded(String text) -> PADDED_TEXT + "=" + text;
       case ParameterValue.TypedArray(PgType type, String text) -> type + "=" + text;
+      case ParameterValue.Typed(Literal(Value.Null _, ArrayType type)) ->
+          PgType.of(type).toString();
       case ParameterValue.Typed(Literal(Value value, DataType type)) ->
           "%s,%d,%d%s"
               .formatted(
@@ -385,8 +388,10 @@ public final class JobSubmissionCodec {
       return new ParameterValue.Padded(text.orElseThrow());
     }
     if (declared.endsWith("[]")) {
-      return new ParameterValue.TypedArray(
-          PgType.parse(TokenCursor.of(declared)), text.orElseThrow());
+      PgType array = PgType.parse(TokenCursor.of(declared));
+      return text.isPresent()
+          ? new ParameterValue.TypedArray(array, text.get())
+          : new ParameterValue.Typed(Literal.nullOf(new ArrayType(array.element().dataType())));
     }
     String[] parts = declared.split(",", 3);
     DataType type =

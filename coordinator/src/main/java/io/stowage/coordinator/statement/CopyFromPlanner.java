@@ -81,7 +81,10 @@ record CopyFromPlanner(
     IntPredicate fits =
         i ->
             then.get(i).type().heldAs().equals(now.get(i).type().heldAs())
-                && (!copy.columns().isEmpty() || isSame(then.get(i), now.get(i), i));
+                && then.get(i).type().kind() == now.get(i).type().kind()
+                && (copy.columns().isEmpty()
+                    ? isSame(then.get(i), now.get(i), i)
+                    : !wasRenamed(then.get(i), copy.table()));
     if (now.size() < then.size() || !IntStream.range(0, then.size()).allMatch(fits)) {
       throw new StowageException(
           SqlState.SERIALIZATION_FAILURE,
@@ -89,6 +92,16 @@ record CopyFromPlanner(
               .formatted(copy.table()));
     }
     return now.subList(0, then.size());
+  }
+
+  /** A table that was made anew has no identities, and a list finds its columns by their names. */
+  private boolean wasRenamed(Field then, String table) {
+    long id = then.identity().orElseThrow().id();
+    return snapshot.tables().get(table).fields().stream()
+        .anyMatch(
+            now ->
+                now.identity().filter(own -> own.id() == id).isPresent()
+                    && !now.name().equals(then.name()));
   }
 
   /** Every table's ids begin as positions, so a renamed column looks like one of another table. */

@@ -230,9 +230,13 @@ public record PlanningSnapshot(
   /** The fields in each line of the input of a COPY FROM or a CREATE TABLE FROM. */
   public List<Field> inputFields(SqlStatement statement) {
     TableChangeBuilder.rejectView(statement, tables);
-    return statement instanceof SqlStatement.CopyIn copy
-        ? binder().positions(copy).stream().map(tables.get(copy.table()).fields()::get).toList()
-        : ((SqlStatement.CreateTableFrom) statement).definition().fields();
+    if (!(statement instanceof SqlStatement.CopyIn copy)) {
+      return ((SqlStatement.CreateTableFrom) statement).definition().fields();
+    }
+    List<Field> all = tables.get(copy.table()).fields();
+    return binder().positions(copy).stream()
+        .map(i -> all.get(i).withIdentity(Optional.of(all.get(i).identityAt(i))))
+        .toList();
   }
 
   ColocationGroup group() {

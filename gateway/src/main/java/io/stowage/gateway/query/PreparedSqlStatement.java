@@ -297,7 +297,10 @@ final class PreparedSqlStatement {
     }
     if (declared.get().isArray()) {
       return text.<ParameterValue>map(array -> new ParameterValue.TypedArray(declared.get(), array))
-          .orElse(new ParameterValue.Untyped(text));
+          .orElseGet(
+              () ->
+                  new ParameterValue.Typed(
+                      Literal.nullOf(new ArrayType(declared.get().element().dataType()))));
     }
     if (text.isEmpty()) {
       return new ParameterValue.Typed(Literal.nullOf(declared.get().dataType()));

@@ -330,7 +330,7 @@ public record StatementBinder(TableLookup tables, ClusterShape cluster, Instant 
       // Drivers declare their strings as VARCHAR.
       case ParameterValue.Typed(Literal literal) ->
           BoundExpression.of(
-              literal.type().equals(DataType.TEXT)
+              literal.type().equals(DataType.TEXT) && !(literal.value() instanceof Value.Null)
                   ? new Literal(literal.value(), CharacterType.VARCHAR)
                   : literal);
       case ParameterValue.Text(String text) -> BoundExpression.text(text);

@@ -60,7 +60,10 @@ class CsvRandomConventionsTest extends CsvFilesTestBase {
       rows.forEach(
           row -> text.append(line(row.city(), number(row.kg()), dates.format(row.sent()))));
       BigDecimal sum = rows.stream().map(Row::kg).reduce(BigDecimal.ZERO, BigDecimal::add);
-      return text + (total.equals("none") ? "" : line(total, number(sum), ""));
+      return text
+          + (total.equals("none")
+              ? ""
+              : line(total, number(sum), rows.size() % 2 == 0 ? "" : "all"));
     }
 
     private String number(BigDecimal value) {
@@ -128,6 +131,8 @@ class CsvRandomConventionsTest extends CsvFilesTestBase {
 
   /** Until the telling row, every value reads the same in all conventions. */
   private static List<Row> table(Random random, int telling) {
+    // With three places, a fraction alone does not show its decimal mark.
+    int fewestPlaces = random.nextBoolean() ? 3 : 1;
     return IntStream.range(0, Math.max(3, telling + 1) + random.nextInt(4))
         .mapToObj(
             row -> {
@@ -137,7 +142,7 @@ class CsvRandomConventionsTest extends CsvFilesTestBase {
                   row < telling
                       ? BigDecimal.valueOf(random.nextInt(1, 1000))
                       : BigDecimal.valueOf(
-                          random.nextInt(1, 200_000), random.nextInt(row == telling ? 1 : 0, 4)),
+                          random.nextInt(1, 200_000), random.nextInt(fewestPlaces, 4)),
                   LocalDate.of(2026, month, row < telling ? month : random.nextInt(1, 29)));
             })
         .toList();

@@ -34,6 +34,13 @@ class CsvTwoReadingsTest extends CsvFilesTestBase {
   }
 
   @Test
+  void soIsANamedTotalOfRoundedFigures() throws IOException {
+    assertThat(read("city,kg\na,3.33\nb,3.33\nTotal Result,6.67\n"))
+        .contains("line 4", "skip_footer");
+    assertThat(read("firm,kg\na,3.33\nb,3.33\nTotal Oil,6.70\n")).endsWith("Total Oil|6.7");
+  }
+
+  @Test
   void soIsASubtotalWithoutALabel() throws IOException {
     assertThat(read("city,kg\na,10\na,20\na,40\n,70\nb,1\nb,2\n")).contains("line 5", "subtotals");
   }

@@ -115,6 +115,38 @@ class CutAnswersTest {
     }
   }
 
+  @Test
+  void aCutAnswerDoesNotMakeAnothersFileOurs() throws IOException {
+    try (MinioTestServer minio = new MinioTestServer(folder)) {
+      Location direct = minio.location("lake");
+      try (var proxy = new CuttingProxy(direct.option(Location.ENDPOINT).orElseThrow())) {
+        ObjectStore store = behind(proxy, direct);
+        for (boolean isTaken : List.of(true, false)) {
+          String url = "s3://lake/" + isTaken + ".csv";
+          var file =
+              new Publication.SingleFile(
+                  "lake",
+                  url,
+                  1,
+                  store.prepare(url, CONTENTS),
+                  FilePublication.requireAbsent(store, url),
+                  "",
+                  "");
+          if (isTaken) {
+            store.publish(url, store.prepare(url, new byte[1]));
+          }
+          proxy.arm(new Cut("POST .*uploadId.*", true, _ -> "HTTP/1.1 2"));
+          assertThat(new FilePublication(file, store).publish(() -> {}))
+              .isInstanceOf(
+                  isTaken
+                      ? StartedPublication.Outcome.NotPublished.class
+                      : StartedPublication.Outcome.Published.class);
+          assertThat(store.find(url).orElseThrow().size()).isEqualTo(isTaken ? 1 : CONTENTS.length);
+        }
+      }
+    }
+  }
+
   private static ObjectStore behind(CuttingProxy proxy, Location direct) {
     Map<String, String> changed = new HashMap<>(direct.options());
     changed.put(Location.ENDPOINT, proxy.endpoint());

@@ -83,4 +83,11 @@ final class CsvRowNumbers {
   CsvSpelling.Kind kind(int column) {
     return CsvSpelling.of(text(column)).kind();
   }
+
+  /** How many characters follow the decimal mark. */
+  int places(int column) {
+    String text = text(column);
+    int mark = text.lastIndexOf(decimalMark);
+    return mark < 0 ? 0 : text.length() - mark - 1;
+  }
 }

@@ -75,6 +75,9 @@ final class CsvTotalsRow {
    * @param followsSums whether an earlier row held sums too
    */
   boolean isTotal(boolean isNamed, boolean isLast, boolean followsSums) {
+    if (isNamed && isLast && holdsRoundedSums()) {
+      return true;
+    }
     if (!holdsSums(isNamed)) {
       return false;
     }
@@ -97,6 +100,23 @@ final class CsvTotalsRow {
             .filter(sign -> sign)
             .count();
     return signs + (isNamed ? 2 : 0) >= (otherValues() == 0 ? 2 : 3);
+  }
+
+  /**
+   * A spreadsheet saves fractions as it shows them, so that 3.33 and 3.33 may have the total 6.67.
+   */
+  private boolean holdsRoundedSums() {
+    int[] inexact = columns(c -> kinds.get(c).isValue() && !summed.contains(c)).toArray();
+    return inexact.length > 0 && IntStream.of(inexact).allMatch(this::isRoundedSum);
+  }
+
+  private boolean isRoundedSum(int column) {
+    int places = row.places(column);
+    double mostError = (others.terms(column) + 1) * 0.5 * Math.pow(10, -places);
+    return places > 0
+        && others.terms(column) > 1
+        && Math.abs(row.number(column)) > others.largest(column)
+        && Math.abs(row.number(column) - others.sum(column)) <= mostError;
   }
 
   /** Whether each of its numbers is at least the sum of so many others. */

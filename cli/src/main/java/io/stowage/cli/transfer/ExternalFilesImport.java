@@ -339,10 +339,10 @@ public final class ExternalFilesImport {
         ResultSet found =
             statement.executeQuery("SELECT to_regclass(%s)".formatted(SqlQuoting.literal(table)))) {
       if (found.next() && found.getString(1) != null) {
-        throw new StowageException(
-            SqlState.DUPLICATE_TABLE,
+        throw new SQLException(
             "table %s already exists; use --append, or write the schema of the new one"
-                .formatted(table));
+                .formatted(table),
+            SqlState.DUPLICATE_TABLE.code());
       }
     }
   }

@@ -7,7 +7,6 @@ import io.stowage.acceptance.cluster.ExternalProcessRun;
 import io.stowage.cli.client.CoordinatorConnector;
 import io.stowage.cli.night.FileOrder;
 import io.stowage.cli.night.IcebergIdentities;
-import io.stowage.cli.night.JobDependencyGraph;
 import io.stowage.cli.night.JobFileParser;
 import io.stowage.cli.night.JobGraphRunner;
 import io.stowage.cli.night.JobGraphRunner.JobEndState;
@@ -193,7 +192,8 @@ final class CommandOutcomesTest {
         cluster.stowage("run", "--night", "monday", write("SET search_path = yard; " + again));
 
     assertThat(resumed.exit()).isEqualTo(1);
-    assertThat(resumed.out()).contains("[22023]");
+    assertThat(resumed.out()).containsPattern("stale .*search path");
+    assertThat(cluster.column("TABLE yard.t")).isEmpty();
     assertThat(cluster.column(ROWS)).containsExactly("0", "1", "2");
   }
 
@@ -386,14 +386,10 @@ final class CommandOutcomesTest {
     var coordinators = new CoordinatorConnector(List.of(URI.create(cluster.url())));
     try (var submitter = new RetryingJobSubmitter(coordinators, Duration.ZERO)) {
       var jobs = JobFileParser.parse("f", "/f", night);
-      var graph =
-          JobDependencyGraph.of(
-              jobs,
-              submitter.clusterNames(),
-              _ -> new IcebergIdentities.Identity.Unknown(),
-              FileOrder.GIVEN,
-              _ -> true);
-      var plan = NightPlan.of("n", false, graph, new RerunRequest(List.of(), true), submitter);
+      var request = new RerunRequest(FileOrder.GIVEN, List.of(), true);
+      var plan =
+          NightPlan.of(
+              "n", false, jobs, request, _ -> new IcebergIdentities.Identity.Unknown(), submitter);
       var endings =
           CompletableFuture.supplyAsync(
               () -> new JobGraphRunner(submitter, 1, false, _ -> {}).run(plan));

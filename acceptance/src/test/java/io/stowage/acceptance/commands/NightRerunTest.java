@@ -5,8 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stowage.acceptance.cluster.ExternalProcessRun;
 import io.stowage.cli.client.CoordinatorConnector;
 import io.stowage.cli.night.FileOrder;
-import io.stowage.cli.night.IcebergIdentities;
-import io.stowage.cli.night.JobDependencyGraph;
+import io.stowage.cli.night.IcebergIdentityLookup;
 import io.stowage.cli.night.JobFileParser;
 import io.stowage.cli.night.JobGraphRunner;
 import io.stowage.cli.night.NightPlan;
@@ -93,7 +92,8 @@ final class NightRerunTest {
     Files.writeString(folder.resolve("in.csv"), "kg\n50\n");
     assertThat(monday(night).succeeded()).contains("its files have changed");
     Files.delete(folder.resolve("in.csv"));
-    monday(night).succeeded();
+    assertThat(monday(night).out()).containsPattern("stale kilos .*gone or cannot be read");
+    monday(night, "--ignore-changes").succeeded();
     assertThat(cluster.column("TABLE kilos")).containsExactly("50");
     assertThat(cluster.column("TABLE log")).containsExactly("1");
   }
@@ -184,26 +184,25 @@ final class NightRerunTest {
     String insert = "INSERT INTO r VALUES (1)";
     String night = "CREATE TABLE r AS TABLE prices; " + insert;
     monday(night).succeeded();
-    String key =
-        cluster
-            .column("SELECT job_key FROM system.jobs WHERE sql_text = '" + insert + "'")
-            .getFirst();
+    String sent = "FROM system.job_receipts WHERE kind = 'append' AND name = 'r'";
+    String key = cluster.column("SELECT job_key " + sent).getFirst();
+    String label = cluster.column("SELECT label " + sent).getFirst();
     doublePrices();
     var coordinators = new CoordinatorConnector(List.of(URI.create(cluster.url())));
+    var jobs = JobFileParser.parse("night.sql", folder.toRealPath() + "/night.sql", night);
+    var iceberg = new IcebergIdentityLookup(coordinators);
+    var request = new RerunRequest(FileOrder.GIVEN, List.of(), true);
     try (var submitter = new RetryingJobSubmitter(coordinators, Duration.ZERO)) {
-      var graph =
-          JobDependencyGraph.of(
-              JobFileParser.parse("night.sql", folder.toRealPath() + "/night.sql", night),
-              submitter.clusterNames(),
-              _ -> new IcebergIdentities.Identity.Unknown(),
-              FileOrder.GIVEN,
-              _ -> true);
-      var request = new RerunRequest(List.of(), true);
-      var plan = NightPlan.of("monday", true, graph, request, submitter);
-      cluster.execute("SET job_key = '%s/rerun-2'; %s".formatted(key, insert));
-      var _ = new JobGraphRunner(submitter, 1, true, _ -> {}).run(plan);
-      assertThat(cluster.column("TABLE r")).containsExactly("20");
-      assertThat(NightPlan.of("monday", true, graph, request, submitter).isSettled()).isFalse();
+      var plan = NightPlan.of("monday", true, jobs, request, iceberg, submitter);
+      cluster.execute(
+          "SET job_receipt = '*|%s|monday'; SET job_key = '%s/rerun-2'; %s"
+              .formatted(label, key, insert));
+      assertThat(new JobGraphRunner(submitter, 1, true, _ -> {}).run(plan))
+          .containsExactly(JobGraphRunner.JobEndState.STALE, JobGraphRunner.JobEndState.SKIPPED);
+    }
+    try (var submitter = new RetryingJobSubmitter(coordinators, Duration.ZERO)) {
+      assertThat(NightPlan.of("monday", true, jobs, request, iceberg, submitter).isSettled())
+          .isFalse();
     }
     monday(night).succeeded();
     assertThat(cluster.column("TABLE r")).containsExactly("1", "20");
@@ -212,13 +211,13 @@ final class NightRerunTest {
   @Test
   void aRerunThatFailsHalfwayIsFinishedByTheNextRun() throws Exception {
     String night =
-        "CREATE TABLE r AS TABLE prices; INSERT INTO r SELECT * FROM read_csv('@/in.csv'); INSERT INTO r VALUES (1)";
-    Path file = Files.writeString(folder.resolve("in.csv"), "kg\n5\n");
+        "CREATE TABLE r AS TABLE prices; INSERT INTO r SELECT 5 / kg FROM read_csv('@/in.csv'); INSERT INTO r VALUES (1); UPDATE r SET price = price";
+    Path file = Files.writeString(folder.resolve("in.csv"), "kg\n1\n");
     monday(night).succeeded();
     doublePrices();
-    Files.move(file, folder.resolve("away"));
-    assertThat(monday(night).out()).contains("1 done, 1 failed, 1 skipped");
-    Files.move(folder.resolve("away"), file);
+    Files.writeString(file, "kg\n0\n0\n");
+    assertThat(monday(night).out()).contains("1 done, 1 failed, 2 skipped");
+    Files.writeString(file, "kg\n1\n");
 
     monday(night).succeeded();
     assertThat(cluster.column("SELECT sum(price) FROM r")).containsExactly("26");

@@ -83,7 +83,7 @@ final class NightOptions {
   record BackfillDay(String parameter, String date) {}
 
   RerunRequest request() {
-    return new RerunRequest(forced, !ignoresChanges);
+    return new RerunRequest(order(), forced, !ignoresChanges);
   }
 
   /** Empty without {@code --backfill}. */

@@ -3,11 +3,9 @@ package io.stowage.cli.command;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.stowage.cli.night.IcebergIdentityLookup;
-import io.stowage.cli.night.JobDependencyGraph;
 import io.stowage.cli.night.JobFileParser;
 import io.stowage.cli.night.JobGraphRunner;
 import io.stowage.cli.night.JobGraphRunner.JobEndState;
-import io.stowage.cli.night.NightGraphNotes;
 import io.stowage.cli.night.NightPlan;
 import io.stowage.cli.night.RerunRequest;
 import io.stowage.cli.night.RetryingJobSubmitter;
@@ -132,16 +130,15 @@ public final class RunJobFilesCommand extends CliSubcommand {
   private boolean runNight(String night, List<ScriptJob> jobs) throws IOException, SQLException {
     try (var submitter = new RetryingJobSubmitter(target.coordinators(), PATIENCE)) {
       options.applyTo(submitter);
-      var names = submitter.clusterNames();
-      var graph =
-          JobDependencyGraph.of(
+      NightPlan plan =
+          NightPlan.of(
+              night,
+              isNamed(),
               jobs,
-              names,
+              options.request(),
               new IcebergIdentityLookup(target.coordinators()),
-              options.order(),
-              names.existing()::contains);
-      graph.turnedFiles().forEach(out()::println);
-      NightPlan plan = NightPlan.of(night, isNamed(), graph, options.request(), submitter);
+              submitter);
+      plan.turnedFiles().forEach(out()::println);
       if (options.dryRun) {
         plan.jobs().forEach(this::announce);
         out()
@@ -154,7 +151,7 @@ public final class RunJobFilesCommand extends CliSubcommand {
       }
       out().printf("Running %d jobs as %s%n", jobs.size(), night);
       boolean isDone = carryOut(plan, submitter);
-      if (isDone && plan.hasReruns() && !isSettled(night, graph)) {
+      if (isDone && plan.hasReruns() && !isSettled(night, jobs)) {
         out()
             .println(
                 "Another run of this night came in between, so some jobs ran too early. Run it again, without --rerun.");
@@ -165,25 +162,26 @@ public final class RunJobFilesCommand extends CliSubcommand {
   }
 
   /** Another run may have used a job's key before this one had made the job's inputs anew. */
-  private boolean isSettled(String night, JobDependencyGraph graph)
-      throws IOException, SQLException {
+  private boolean isSettled(String night, List<ScriptJob> jobs) throws IOException, SQLException {
     try (var cluster = new RetryingJobSubmitter(target.coordinators(), PATIENCE)) {
-      return NightPlan.of(night, true, graph, new RerunRequest(List.of(), false), cluster)
+      return NightPlan.of(
+              night,
+              true,
+              jobs,
+              new RerunRequest(options.order(), List.of(), false),
+              new IcebergIdentityLookup(target.coordinators()),
+              cluster)
           .isSettled();
     }
   }
 
-  private boolean carryOut(NightPlan plan, RetryingJobSubmitter submitter)
-      throws IOException, SQLException {
+  private boolean carryOut(NightPlan plan, RetryingJobSubmitter submitter) {
     plan.jobs().stream()
         .filter(job -> job.action() == NightPlan.JobAction.RERUN)
         .forEach(this::announce);
-    if (isNamed()) {
-      NightGraphNotes.leave(plan, concurrency, submitter);
-    }
     Multiset<JobEndState> endings = HashMultiset.create(run(plan, submitter));
     summarize(endings);
-    return endings.count(JobEndState.DONE) == plan.jobs().size();
+    return endings.stream().allMatch(JobEndState::isDone);
   }
 
   private void announce(NightPlan.PlannedNightJob job) {
@@ -194,16 +192,20 @@ public final class RunJobFilesCommand extends CliSubcommand {
   }
 
   private void summarize(Multiset<JobEndState> endings) {
+    int earlier = endings.count(JobEndState.DONE_EARLIER);
+    if (earlier > 0) {
+      out().printf("An earlier run has done %d of the jobs, which wrote nothing now%n", earlier);
+    }
     out()
         .printf(
             "%d done, %d failed, %d skipped%n",
-            endings.count(JobEndState.DONE),
+            endings.count(JobEndState.DONE) + earlier,
             endings.count(JobEndState.FAILED),
             endings.count(JobEndState.SKIPPED));
     if (endings.contains(JobEndState.STALE)) {
       out()
           .printf(
-              "%d stale, which cannot run again. To leave them as they are, add --ignore-changes%n",
+              "%d stale, which cannot run safely. To keep jobs whose inputs have changed as they are, add --ignore-changes%n",
               endings.count(JobEndState.STALE));
     }
     if (endings.contains(JobEndState.UNKNOWN)) {

@@ -1,20 +1,59 @@
 package io.stowage.cli.night;
 
 import com.google.common.collect.Multimap;
+import io.stowage.model.schema.ObjectNames;
+import io.stowage.sql.statement.SqlStatement;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * What a night must know of the cluster to tell which objects its statements mean.
  *
  * @param searchPath that of a new session
  * @param viewInputs the tables and views that each of the cluster's views and functions reads
- * @param definitions a digest of the text of each
+ * @param views those of them that are not materialized
  * @param existing the tables, views, functions and schemas that the user can see
  */
 public record ClusterNames(
     String user,
     String searchPath,
     Multimap<String, String> viewInputs,
-    Map<String, String> definitions,
-    Set<String> existing) {}
+    Set<String> views,
+    Set<String> existing) {
+  private static final String SEARCH_PATH = "search_path";
+
+  /** The path under which a job starts. */
+  String searchPathOf(ScriptJob job) {
+    String path = searchPath;
+    for (SqlStatement setting : job.settings()) {
+      path = searchPathAfter(setting, path);
+    }
+    return path;
+  }
+
+  String searchPathAfter(SqlStatement statement, String path) {
+    return switch (statement) {
+      case SqlStatement.SetSetting set when set.name().equals(SEARCH_PATH) -> set.value();
+      case SqlStatement.ResetSetting reset
+          when reset.name().orElse(SEARCH_PATH).equals(SEARCH_PATH) ->
+          searchPath;
+      default -> path;
+    };
+  }
+
+  /** A digest of the settings that give a job's words their meaning. */
+  String contextOf(ScriptJob job) {
+    Map<String, String> values = new TreeMap<>();
+    for (SqlStatement setting : job.settings()) {
+      if (setting instanceof SqlStatement.SetSetting set) {
+        values.put(set.name(), set.value());
+      } else if (setting instanceof SqlStatement.ResetSetting reset) {
+        reset.name().ifPresentOrElse(values::remove, values::clear);
+      }
+    }
+    values.keySet().removeIf(name -> !name.equals("timezone") && !name.contains("."));
+    values.remove("timezone", "UTC");
+    return ExternalInputs.digestOf(ObjectNames.schemasOfPath(searchPathOf(job)) + " " + values);
+  }
+}

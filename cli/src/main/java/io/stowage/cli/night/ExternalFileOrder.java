@@ -63,16 +63,9 @@ final class ExternalFileOrder {
     return before(job).filter(other -> writesFor(job, other) && !writesFor(other, job));
   }
 
-  /** The later jobs that need or follow this one. */
-  Stream<Integer> orderedAfter(int job) {
-    return urls.keySet().stream()
-        .filter(other -> urls.containsKey(job) && other > job)
-        .filter(other -> writesFor(job, other) || writesFor(other, job));
-  }
-
-  /** Whether a later job writes files that this one touches. */
-  boolean isOverwrittenFrom(int job) {
-    return orderedAfter(job).anyMatch(other -> writesFor(other, job));
+  /** The later jobs that write files which this one touches. */
+  Stream<Integer> overwritersOf(int job) {
+    return targets.keySet().stream().filter(other -> other > job && writesFor(other, job));
   }
 
   private Stream<Integer> before(int job) {

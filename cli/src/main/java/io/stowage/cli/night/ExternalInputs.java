@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import io.stowage.cli.client.SqlErrorClassifier;
 import io.stowage.coordinator.external.ExternalTable;
-import io.stowage.model.error.SqlState;
 import io.stowage.model.external.ExternalTableName;
+import io.stowage.sql.lexer.IcebergTableReference;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.statement.SqlStatement;
@@ -20,6 +20,8 @@ import java.util.Map;
 
 /** Has the cluster take the fingerprint of the files and Iceberg tables that a job reads. */
 final class ExternalInputs {
+  private static final String UNREADABLE = "!";
+
   private ExternalInputs() {}
 
   /** What stands for them in a FROM clause. The name of a column may be among them. */
@@ -34,17 +36,28 @@ final class ExternalInputs {
               statement.text().substring(tokens.get(at).start(), closing(tokens, at + 1).end()));
         }
       }
-      ScriptObjectUse.icebergReadsOf(statement)
-          .forEach(
-              table ->
-                  inputs.add(
-                      new ExternalTableName(
-                              ExternalTableName.READ_ICEBERG,
-                              List.of(table.location(), table.path()),
-                              Map.of())
-                          .toString()));
+      ScriptObjectUse.icebergReadsOf(statement).forEach(table -> inputs.add(callFor(table)));
     }
     return inputs;
+  }
+
+  /** Likewise for the Iceberg table that it writes. */
+  static List<String> targetsOf(ScriptJob job) {
+    return job.statements().stream()
+        .flatMap(statement -> IcebergIdentities.targetOf(statement).stream())
+        .map(ExternalInputs::callFor)
+        .toList();
+  }
+
+  private static String callFor(IcebergTableReference table) {
+    return new ExternalTableName(
+            ExternalTableName.READ_ICEBERG, List.of(table.location(), table.path()), Map.of())
+        .toString();
+  }
+
+  /** How many of the inputs could not be read when a fingerprint was taken. */
+  static int unreadableIn(String fingerprint) {
+    return fingerprint.lastIndexOf(UNREADABLE) + 1;
   }
 
   private static SqlToken closing(List<SqlToken> tokens, int opening) {
@@ -56,9 +69,10 @@ final class ExternalInputs {
     return tokens.get(at);
   }
 
-  /** It is empty if none can be read, so that files which were taken away make no job run again. */
+  /** It starts with a mark for each input that is missing or cannot be read. */
   static String fingerprint(Connection connection, List<String> inputs) throws SQLException {
     StringBuilder all = new StringBuilder();
+    int unreadable = 0;
     for (String input : inputs) {
       try (Statement statement = connection.createStatement()) {
         statement.setEscapeProcessing(false);
@@ -69,13 +83,13 @@ final class ExternalInputs {
           }
         }
       } catch (SQLException e) {
-        if (SqlErrorClassifier.isWorthRetrying(e)
-            || SqlState.IO_ERROR.code().equals(e.getSQLState())) {
+        if (SqlErrorClassifier.isWorthRetrying(e)) {
           throw e;
         }
+        unreadable++;
       }
     }
-    return digestOf(all);
+    return UNREADABLE.repeat(unreadable) + digestOf(all);
   }
 
   static String digestOf(CharSequence all) {

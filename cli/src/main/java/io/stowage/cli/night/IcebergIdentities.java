@@ -35,9 +35,23 @@ public final class IcebergIdentities {
 
   private final SetMultimap<String, IcebergTableReference> byLastName = LinkedHashMultimap.create();
 
+  private final Function<IcebergTableReference, Identity> cluster;
+
+  /** The targets of CREATE OR REPLACE and of IF NOT EXISTS. */
+  private final List<IcebergTableReference> mayExist;
+
   IcebergIdentities(List<ScriptJob> night, Function<IcebergTableReference, Identity> cluster) {
+    this.cluster = cluster;
     List<SqlStatement> statements =
         night.stream().flatMap(job -> job.statements().stream()).toList();
+    mayExist =
+        statements.stream()
+            .filter(
+                it ->
+                    Set.of(StatementEffect.REPLACES, StatementEffect.MAY_CREATE)
+                        .contains(StatementEffect.of(it)))
+            .flatMap(it -> targetOf(it).stream())
+            .toList();
     Set<String> written =
         statements.stream()
             .flatMap(statement -> targetOf(statement).stream())
@@ -71,6 +85,15 @@ public final class IcebergIdentities {
             other ->
                 !other.location().equals(table.location())
                     || other.path().equalsIgnoreCase(table.path()));
+  }
+
+  /** Whether the object is an Iceberg table that exists, and that the night would create if not. */
+  boolean mayBeReplaced(String object) {
+    return mayExist.stream()
+        .anyMatch(
+            table ->
+                objectOf(table).equals(object)
+                    && !(cluster.apply(table) instanceof Identity.Missing));
   }
 
   boolean isEmpty() {

@@ -105,7 +105,8 @@ public final class JobDependencyGraph {
       read.add(objects.readBy(job));
       changed.add(objects.changedBy(job));
       noteUseOfSettings(job);
-      if (read.get(job).stream().anyMatch(ObjectNames::isProvidedBySystem)) {
+      if (read.get(job).stream().anyMatch(ObjectNames::isProvidedBySystem)
+          || jobs.get(job).statements().stream().anyMatch(ScriptJob::queriesCatalogs)) {
         systemReaders.add(job);
       }
       for (String object : read.get(job)) {
@@ -132,7 +133,9 @@ public final class JobDependencyGraph {
       FileOrder order,
       Predicate<String> existed) {
     IcebergIdentities icebergTables = new IcebergIdentities(jobs, identityOf);
-    var graph = new JobDependencyGraph(jobs, cluster, icebergTables, order, existed);
+    var graph =
+        new JobDependencyGraph(
+            jobs, cluster, icebergTables, order, existed.or(icebergTables::mayBeReplaced));
     graph.breakCycles();
     icebergTables.possibleAliases().forEach(graph::keepOrderGiven);
     IntStream.range(0, jobs.size())
@@ -165,23 +168,19 @@ public final class JobDependencyGraph {
     return objects;
   }
 
-  /** In the order given. */
-  List<Integer> writersOf(String object) {
-    return writers.get(object);
-  }
-
-  /** Whether the night itself goes on to change files or Iceberg tables that a job reads. */
-  boolean overwritesExternalInputOf(int job) {
-    return files.isOverwrittenFrom(job)
-        || objects.queriedBy(job).stream()
+  /** The jobs that go on to change files or Iceberg tables that a job reads. */
+  Stream<Integer> overwritersOfExternalInput(int job) {
+    return Stream.concat(
+        files.overwritersOf(job),
+        objects.queriedBy(job).stream()
             .flatMap(object -> laterWriters(job, object))
-            .anyMatch(writer -> jobs.get(writer).statements().getFirst().writesOutside());
+            .filter(writer -> jobs.get(writer).writesOutside()));
   }
 
   /**
    * The jobs that change an object after the version that a job reads, which may include itself.
    */
-  Stream<Integer> laterWriters(int job, String object) {
+  private Stream<Integer> laterWriters(int job, String object) {
     int version = source(job, object).orElse(-1);
     return writers.get(object).stream().filter(writer -> writer > version);
   }
@@ -189,30 +188,6 @@ public final class JobDependencyGraph {
   /** All jobs, each after those that it waits for. */
   Iterable<Integer> inOrder() {
     return topologicalOrder(IntStream.range(0, jobs.size()).boxed().toList());
-  }
-
-  /** The jobs that would change this one's result if they came first, or whose results it would. */
-  Stream<Integer> mustComeAfter(int job) {
-    Stream.Builder<Integer> later = Stream.builder();
-    for (String object : objects.queriedBy(job)) {
-      laterWriters(job, object).forEach(later);
-    }
-    for (String object : objects.changedBy(job)) {
-      readers.get(object).stream()
-          .filter(reader -> source(reader, object).orElse(-1) >= job)
-          .filter(reader -> objects.queriedBy(reader).contains(object))
-          .forEach(later);
-      // A new table may hide the one that a later writer has found.
-      boolean isNew =
-          objects.changesOf(job, object).stream()
-              .map(StatementEffect::of)
-              .anyMatch(StatementEffect.CREATES::equals);
-      writers.get(object).stream()
-          .filter(writer -> writer > job)
-          .filter(writer -> isNew || jobs.get(job).destroys() || jobs.get(writer).destroys())
-          .forEach(later);
-    }
-    return Stream.concat(later.build(), files.orderedAfter(job));
   }
 
   /** A SET within a transaction holds for the rest of its file only if the transaction commits. */
@@ -361,7 +336,7 @@ public final class JobDependencyGraph {
         .depthFirstPostOrder(last);
   }
 
-  Set<Integer> needs(int job) {
+  private Set<Integer> needs(int job) {
     Set<Integer> needs = new TreeSet<>();
     read.get(job).forEach(object -> source(job, object).ifPresent(needs::add));
     changed.get(job).forEach(object -> writerBefore(job, object).ifPresent(needs::add));
@@ -416,7 +391,7 @@ public final class JobDependencyGraph {
    * The writer whose output a job reads. It is empty if the job reads the object as it was before
    * the run.
    */
-  Optional<Integer> source(int job, String object) {
+  private Optional<Integer> source(int job, String object) {
     return writerBefore(job, object)
         .or(() -> Optional.ofNullable(awaited.get(new Read(job, object))));
   }

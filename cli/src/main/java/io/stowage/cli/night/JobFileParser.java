@@ -124,7 +124,13 @@ public final class JobFileParser {
   private void endJob() {
     jobs.add(
         new ScriptJob(
-            file, firstLineOfJob, identity(), List.copyOf(pending), List.copyOf(settings), key));
+            file,
+            ExternalInputs.digestOf(realPath),
+            firstLineOfJob,
+            identity(),
+            List.copyOf(pending),
+            List.copyOf(settings),
+            key));
     pending.stream().filter(JobFileParser::changesSession).forEach(settings::add);
     pending.clear();
     key = Optional.empty();

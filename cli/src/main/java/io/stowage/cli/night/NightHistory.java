@@ -2,7 +2,6 @@ package io.stowage.cli.night;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -20,7 +19,6 @@ import java.util.regex.Pattern;
  *
  * <pre>
  * monday/1f-0           failed   its file was late
- * monday/1f-0/2#77c2+   done     a note of the files' fingerprint, which is a query that does nothing
  * monday/1f-0/2         done
  * monday/1f-0/rerun-3   done     after the file was corrected
  * </pre>
@@ -30,7 +28,7 @@ public final class NightHistory {
    * A row of {@code system.jobs}.
    *
    * @param errorCode empty if it has none
-   * @param inputs the versions of tables that it read, as in {@code scans@17, rates@9}
+   * @param target likewise
    * @param keyMayHaveExpired if so, sending it again could run it again
    */
   public record EarlierJob(
@@ -38,8 +36,7 @@ public final class NightHistory {
       String key,
       String state,
       String errorCode,
-      Instant submitted,
-      String inputs,
+      String target,
       boolean keyMayHaveExpired) {
     boolean isDone() {
       return state.equals("done");
@@ -59,36 +56,50 @@ public final class NightHistory {
     }
   }
 
-  /** Of a job's files, and of its views and functions. Each is empty if it has none. */
-  record InputFingerprints(String files, String definitions) {
-    static final InputFingerprints NONE = new InputFingerprints("", "");
-  }
-
   private static final String RERUN = "/rerun-";
   private static final Pattern LATER_KEY = Pattern.compile("(/|" + RERUN + ")(\\d{1,9})");
-  private static final String NOTE = "#";
-  private static final Pattern FINGERPRINTS = Pattern.compile(NOTE + "(\\w*)\\+(\\w*)$");
 
   private final String name;
   private final NavigableMap<String, EarlierJob> states = new TreeMap<>();
-  private final Set<Long> ids = new HashSet<>();
 
   /** {@code earlier} has the jobs under the night's keys, in the order of their ids. */
   public NightHistory(String name, List<ScriptJob> jobs, List<EarlierJob> earlier) {
     this.name = name;
     for (EarlierJob job : earlier) {
       states.put(job.key(), job);
-      ids.add(job.id());
     }
     requireNoOlderKeys(jobs);
   }
 
-  /** Whether a key is that of a job of any night. */
-  static boolean isKeyOfNight(String key) {
-    return key.matches("(?s).*/\\p{XDigit}{32}-\\d+(" + LATER_KEY + ")?");
+  /** All sendings that are done under keys of the night's own making, but for its notes. */
+  List<EarlierJob> doneJobs() {
+    Pattern ofJob =
+        Pattern.compile(Pattern.quote(name) + "/\\p{XDigit}{32}-\\d+(" + LATER_KEY + ")?");
+    return states.values().stream()
+        .filter(job -> job.isDone() && ofJob.matcher(job.key()).matches())
+        .toList();
   }
 
-  static boolean isKeyOfRerun(String key) {
+  /** The earliest run whose graph the history still has, or empty. */
+  String firstRun() {
+    String prefix = NightGraphNotes.prefixOf(name);
+    return states.subMap(prefix, prefix + Character.MAX_VALUE).values().stream()
+        .min(Comparator.comparingLong(EarlierJob::id))
+        .map(note -> note.key().substring(prefix.length()).replaceFirst("/.*", ""))
+        .orElse("");
+  }
+
+  /** Throws if the history has lost a run's beginning. Its first jobs would then seem to be new. */
+  void requireRun(String run) {
+    if (!run.isEmpty() && keysAfter(NightGraphNotes.prefixOf(name) + run).isEmpty()) {
+      throw new StowageException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "the first jobs of the night %s have left the job history, so it cannot be mended; run what is missing under another --night"
+              .formatted(name));
+    }
+  }
+
+  private static boolean isKeyOfRerun(String key) {
     return key.matches("(?s).*" + RERUN + "\\d+");
   }
 
@@ -108,8 +119,8 @@ public final class NightHistory {
     return keysAfter(name + "/").isEmpty();
   }
 
-  boolean has(long jobId) {
-    return ids.contains(jobId);
+  boolean has(String key) {
+    return states.containsKey(key);
   }
 
   /**
@@ -140,31 +151,17 @@ public final class NightHistory {
     return sendingsOf(job).descendingMap().values().stream().filter(EarlierJob::isDone).findFirst();
   }
 
-  /** The key of the note that is left just before a job is sent. */
-  static String noteKey(String key, InputFingerprints inputs) {
-    return key + NOTE + inputs.files() + "+" + inputs.definitions();
-  }
-
-  InputFingerprints fingerprintsBefore(EarlierJob job) {
-    return noteBefore(job)
-        .map(note -> FINGERPRINTS.matcher(note.key()))
-        .filter(Matcher::find)
-        .map(found -> new InputFingerprints(found.group(1), found.group(2)))
-        .orElse(InputFingerprints.NONE);
-  }
-
-  Optional<EarlierJob> noteBefore(EarlierJob job) {
-    return keysAfter(job.key() + NOTE).stream()
-        .map(states::get)
-        .filter(note -> note.id() < job.id())
-        .max(Comparator.comparingLong(EarlierJob::id));
+  /** The key of a note of the fingerprint that a job has left its Iceberg table with. */
+  static String outputNoteKey(String key, String fingerprint) {
+    return key + "#" + fingerprint;
   }
 
   private String firstKeyOf(ScriptJob job) {
     return job.key().orElse(name + "/" + job.identity());
   }
 
-  private NavigableMap<Integer, EarlierJob> sendingsOf(ScriptJob job) {
+  /** By their numbers. */
+  NavigableMap<Integer, EarlierJob> sendingsOf(ScriptJob job) {
     String first = firstKeyOf(job);
     NavigableMap<Integer, EarlierJob> sendings = new TreeMap<>();
     states

@@ -6,12 +6,14 @@ import io.stowage.cli.night.JobDependencyGraph.JobWithDependencies;
 import io.stowage.cli.night.NightHistory.EarlierJob;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.sql.lexer.IcebergTableReference;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
@@ -19,8 +21,11 @@ import java.util.stream.IntStream;
  * What one run of a night is going to do.
  *
  * @param jobs each after those that it waits for
+ * @param turnedFiles a sentence for each two files that do not run in the order given
+ * @param firstRun the first that has left its graph, or empty
  */
-public record NightPlan(String name, List<PlannedNightJob> jobs) {
+public record NightPlan(
+    String name, List<PlannedNightJob> jobs, List<String> turnedFiles, String firstRun) {
   /** The time of a job that has never run. */
   private static final long USUAL_MILLIS = 1000;
 
@@ -30,7 +35,7 @@ public record NightPlan(String name, List<PlannedNightJob> jobs) {
     RERUN,
     /** It is done. */
     KEEP,
-    /** It is done, but its inputs have changed, and it cannot run again. */
+    /** It should run, but that cannot be shown to be safe. */
     STALE
   }
 
@@ -39,7 +44,9 @@ public record NightPlan(String name, List<PlannedNightJob> jobs) {
    *
    * @param earlier what has been sent under its key before
    * @param millis how long it took the last time
-   * @param definitions the fingerprint of the views and functions that it uses
+   * @param sending the job as it is sent
+   * @param context as in {@link SendingLabel}
+   * @param isRecorded whether this night has the receipt of its last success
    */
   public record PlannedNightJob(
       JobWithDependencies step,
@@ -48,7 +55,10 @@ public record NightPlan(String name, List<PlannedNightJob> jobs) {
       String reason,
       Optional<EarlierJob> earlier,
       long millis,
-      String definitions) {
+      ScriptJob sending,
+      String context,
+      DiscardGuard guard,
+      boolean isRecorded) {
     public boolean runs() {
       return action == JobAction.RUN || action == JobAction.RERUN;
     }
@@ -58,29 +68,38 @@ public record NightPlan(String name, List<PlannedNightJob> jobs) {
   public static NightPlan of(
       String name,
       boolean mayBeUsed,
-      JobDependencyGraph graph,
+      List<ScriptJob> given,
       RerunRequest request,
+      Function<IcebergTableReference, IcebergIdentities.Identity> icebergTables,
       RetryingJobSubmitter cluster)
       throws SQLException {
-    var history =
-        new NightHistory(
-            name,
-            graph.jobs(),
-            mayBeUsed ? cluster.records().jobsOf(name, graph.jobs()) : List.of());
+    ClusterNames names = cluster.clusterNames();
+    NightLedger ledger =
+        mayBeUsed
+            ? NightLedger.read(name, given, names.existing(), cluster.records())
+            : new NightLedger(
+                name, new NightHistory(name, given, List.of()), names.existing(), List.of());
+    NightHistory history = ledger.history();
+    var graph =
+        JobDependencyGraph.of(
+            EqualJobMatcher.match(given, ledger, names),
+            names,
+            icebergTables,
+            request.order(),
+            object -> ledger.existedBefore(object, _ -> true));
     if (history.isEmpty() && !request.forced().isEmpty()) {
       throw new StowageException(
           SqlState.UNDEFINED_OBJECT,
           "the job history has no night %s of yours, so --rerun would run all its jobs; check the name, or leave --rerun out"
               .formatted(name));
     }
-    var reruns =
-        new RerunPlanner(
-            graph, OutsideChanges.find(graph, history, cluster, request.followsChanges()), request);
+    var night = new RecordedNight(graph.steps(), ledger, names);
+    var reruns = new RerunPlanner(night, new ExternalChanges(night, graph, cluster), request);
     IntToLongFunction millis = durations(graph, cluster.records());
-    List<JobWithDependencies> steps = graph.steps();
     List<PlannedNightJob> jobs = new ArrayList<>();
-    for (int job : graph.inOrder()) {
-      JobWithDependencies step = steps.get(jobs.size());
+    for (int place : graph.inOrder()) {
+      int job = jobs.size();
+      JobWithDependencies step = night.step(job);
       Optional<String> again = reruns.reasonToRepeat(job);
       Optional<String> stale = reruns.staleness(job);
       Optional<EarlierJob> latest = history.latest(step.job());
@@ -103,10 +122,13 @@ public record NightPlan(String name, List<PlannedNightJob> jobs) {
               action,
               reason,
               latest.filter(it -> it.key().equals(key)),
-              millis.applyAsLong(job),
-              graph.objects().fingerprintOfDefinitions(job)));
+              millis.applyAsLong(place),
+              reruns.sendingOf(job),
+              night.contextOf(job),
+              reruns.guardOf(job),
+              night.receipt(job).isPresent()));
     }
-    return new NightPlan(name, jobs);
+    return new NightPlan(name, jobs, graph.turnedFiles(), history.firstRun());
   }
 
   public boolean hasReruns() {

@@ -1,29 +1,35 @@
 package io.stowage.cli.night;
 
 import com.google.common.collect.Lists;
+import io.stowage.catalog.job.JobReceipt;
 import io.stowage.cli.client.SqlQuoting;
 import io.stowage.cli.night.NightHistory.EarlierJob;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.time.Instant;
-import java.time.LocalDateTime;
-import java.time.OffsetDateTime;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 
-/** Reads what the cluster's system tables know of a night. For one thread, before any job runs. */
+/** Reads what the cluster's system tables know of a night. For one thread. */
 final class NightRecords {
   private static final int NAMES_AT_ONCE = 500;
 
-  /** A version of a table, with the job that gave it its rows. A new layout does not count. */
-  record TableVersionRow(String table, long version, Instant published, long job) {}
+  /** A row of {@code system.job_receipts}. */
+  record ReceiptRow(
+      long job,
+      String key,
+      String night,
+      String label,
+      long transaction,
+      String name,
+      String kind,
+      long at,
+      String before,
+      String after,
+      String now) {}
 
   /** A job that was done, in any night or none. */
   record PastDuration(String key, String target, long millis) {}
@@ -42,7 +48,7 @@ final class NightRecords {
   List<EarlierJob> jobsOf(String night, List<ScriptJob> jobs) throws SQLException {
     String select =
         """
-        SELECT id, job_key, state, coalesce(error_code, ''), submitted_at, inputs, submitted_at < (now() AT TIME ZONE 'UTC') - INTERVAL '12 hours'
+        SELECT id, job_key, state, coalesce(error_code, ''), coalesce(target, ''), submitted_at < (now() AT TIME ZONE 'UTC') - INTERVAL '12 hours'
         FROM system.jobs WHERE user_name = current_user AND job_key\s""";
     RowMapper<EarlierJob> mapper =
         row ->
@@ -51,9 +57,8 @@ final class NightRecords {
                 row.getString(2),
                 row.getString(3),
                 row.getString(4),
-                row.getObject(5, LocalDateTime.class).toInstant(ZoneOffset.UTC),
-                row.getString(6),
-                row.getBoolean(7));
+                row.getString(5),
+                row.getBoolean(6));
     List<EarlierJob> found =
         query(
             select + "LIKE " + SqlQuoting.literal(night.replaceAll("[%_\\\\]", "\\\\$0") + "/%"),
@@ -68,30 +73,53 @@ final class NightRecords {
     return found;
   }
 
-  List<TableVersionRow> versionsOf(Set<String> tables) throws SQLException {
-    return queryIn(
-        "SELECT name, version, rows_changed_at, rows_changed_by FROM system.table_history WHERE rows_changed_by IS NOT NULL AND name",
-        tables.stream().map(SqlQuoting::literal).toList(),
-        "",
+  /** A night's receipts, and the writes of other nights to what it has used, by job. */
+  List<ReceiptRow> receiptsSince(long firstJob, String night) throws SQLException {
+    String columns =
+        "SELECT job_id, job_key, night, label, transaction_id, name, kind, sequence_number, state_before, state_after, ";
+    String from = " FROM system.job_receipts WHERE job_id >= " + firstJob + " AND night ";
+    RowMapper<ReceiptRow> mapper =
         row ->
-            new TableVersionRow(
-                row.getString(1),
-                row.getLong(2),
-                row.getObject(3, OffsetDateTime.class).toInstant(),
-                row.getLong(4)));
+            new ReceiptRow(
+                row.getLong(1),
+                row.getString(2),
+                row.getString(3),
+                row.getString(4),
+                row.getLong(5),
+                row.getString(6),
+                row.getString(7),
+                row.getLong(8),
+                row.getString(9),
+                row.getString(10),
+                row.getString(11));
+    List<ReceiptRow> rows =
+        query(columns + "state_now" + from + "= " + SqlQuoting.literal(night), mapper);
+    rows.addAll(
+        queryIn(
+            columns
+                + "''"
+                + from
+                + "<> "
+                + SqlQuoting.literal(night)
+                + " AND kind <> 'read' AND name",
+            rows.stream()
+                .map(ReceiptRow::name)
+                .filter(name -> !name.isEmpty())
+                .distinct()
+                .map(SqlQuoting::literal)
+                .toList(),
+            "",
+            mapper));
+    rows.sort(
+        Comparator.comparingLong(ReceiptRow::job).thenComparing(row -> !row.kind().equals("read")));
+    return rows;
   }
 
-  /** Those of some jobs that a night has sent, as far as the user may see them. */
-  Set<Long> sentByNights(Set<Long> jobs) throws SQLException {
-    return queryIn(
-            "SELECT id, job_key FROM system.jobs WHERE job_key IS NOT NULL AND id",
-            jobs.stream().map(String::valueOf).toList(),
-            "",
-            row -> Map.entry(row.getLong(1), row.getString(2)))
-        .stream()
-        .filter(job -> NightHistory.isKeyOfNight(job.getValue()))
-        .map(Map.Entry::getKey)
-        .collect(Collectors.toSet());
+  List<JobReceipt.Write> writesUnder(String key) throws SQLException {
+    return query(
+        "SELECT name, state_before, state_after FROM system.job_receipts WHERE kind NOT IN ('job', 'read') AND job_key = "
+            + SqlQuoting.literal(key),
+        row -> new JobReceipt.Write(row.getString(1), row.getString(2), row.getString(3)));
   }
 
   /** The latest jobs that wrote some tables, of each table the newest first. */

@@ -2,6 +2,9 @@ package io.stowage.cli.night;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Multimap;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.stowage.catalog.job.JobReceipt;
+import io.stowage.catalog.job.ReceiptRequest;
 import io.stowage.cli.client.CoordinatorConnector;
 import io.stowage.cli.client.SqlErrorClassifier;
 import io.stowage.cli.client.SqlQuoting;
@@ -19,10 +22,8 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
@@ -37,6 +38,7 @@ import org.postgresql.util.ServerErrorMessage;
  */
 public final class RetryingJobSubmitter implements AutoCloseable {
   private static final long LONGEST_PAUSE_MILLIS = 5000;
+  private static final Duration PAUSE_BETWEEN_QUESTIONS = Duration.ofSeconds(1);
 
   private final CoordinatorConnector coordinators;
 
@@ -66,22 +68,21 @@ public final class RetryingJobSubmitter implements AutoCloseable {
           inputs.put(rows.getString(1), rows.getString(2));
         }
       }
-      Map<String, String> definitions = new HashMap<>();
-      try (ResultSet rows = statement.executeQuery("SELECT name, md5(query) FROM system.views")) {
+      Set<String> views = new HashSet<>();
+      try (ResultSet rows = statement.executeQuery("SELECT name FROM system.views")) {
         while (rows.next()) {
-          definitions.put(rows.getString(1), rows.getString(2));
+          views.add(rows.getString(1));
         }
       }
       try (ResultSet rows =
           statement.executeQuery(
-              "SELECT nspname, proname, md5(pg_get_functiondef(p.oid)) FROM pg_catalog.pg_proc p JOIN pg_catalog.pg_namespace n ON n.oid = pronamespace")) {
+              "SELECT nspname, proname FROM pg_catalog.pg_proc p JOIN pg_catalog.pg_namespace n ON n.oid = pronamespace")) {
         while (rows.next()) {
-          definitions.put(
-              ObjectNames.of(rows.getString(1), rows.getString(2) + ObjectNames.FUNCTION_MARK),
-              rows.getString(3));
+          views.add(
+              ObjectNames.of(rows.getString(1), rows.getString(2) + ObjectNames.FUNCTION_MARK));
         }
       }
-      Set<String> existing = new HashSet<>(definitions.keySet());
+      Set<String> existing = new HashSet<>(views);
       for (String query :
           List.of("SELECT name FROM system.tables", "SELECT name || '.' FROM system.schemas")) {
         try (ResultSet rows = statement.executeQuery(query)) {
@@ -93,11 +94,7 @@ public final class RetryingJobSubmitter implements AutoCloseable {
       try (ResultSet path = statement.executeQuery("SHOW search_path")) {
         path.next();
         return new ClusterNames(
-            idle.element().getMetaData().getUserName(),
-            path.getString(1),
-            inputs,
-            definitions,
-            existing);
+            idle.element().getMetaData().getUserName(), path.getString(1), inputs, views, existing);
       }
     }
   }
@@ -117,42 +114,54 @@ public final class RetryingJobSubmitter implements AutoCloseable {
     }
   }
 
-  /** Leaves a key in {@code system.jobs}, if the cluster takes it at once. */
-  void note(String key, String text) {
-    try (Connection connection = prepare(coordinators.connect(), List.of(), key);
+  /**
+   * Leaves a key in {@code system.jobs}, if the cluster takes it at once, and says whether it has.
+   */
+  boolean note(String key, String text, Optional<ReceiptRequest> receipt) {
+    try (Connection connection = prepare(coordinators.connect(), List.of(), key, receipt);
         Statement statement = connection.createStatement()) {
       statement.execute("SELECT " + SqlQuoting.literal(text));
+      return true;
     } catch (SQLException _) {
-      // No job is repeated for want of a note.
+      // No write is repeated for want of a note.
+      return false;
     }
   }
 
-  /**
-   * Notes what {@code system.jobs} will not show: which files and views a job reads, or when a
-   * transaction began.
-   */
-  void noteInputs(ScriptJob job, String key, String definitions) {
-    String fingerprint;
-    try {
-      fingerprint = ExternalInputs.of(job).isEmpty() ? "" : fingerprintOf(job);
-    } catch (SQLException _) {
-      // A later run then takes the files for changed.
-      fingerprint = "unknown";
-    }
-    var inputs = new NightHistory.InputFingerprints(fingerprint, definitions);
-    if (job.statements().size() > 1 || !inputs.equals(NightHistory.InputFingerprints.NONE)) {
-      note(NightHistory.noteKey(key, inputs), "a job of this night is about to read");
-    }
+  /** Of some files and Iceberg tables, as a job with its settings finds them. */
+  String fingerprintOf(ScriptJob job, List<String> inputs) throws SQLException {
+    return inputs.isEmpty()
+        ? ""
+        : ask(
+            connection ->
+                ExternalInputs.fingerprint(
+                    prepare(connection, job.settings(), "", Optional.empty()), inputs));
   }
 
-  String fingerprintOf(ScriptJob job) throws SQLException {
-    try (Connection connection = prepare(coordinators.connect(), job.settings(), "")) {
-      return ExternalInputs.fingerprint(connection, ExternalInputs.of(job));
+  List<JobReceipt.Write> writesUnder(String key) throws SQLException {
+    return ask(connection -> new NightRecords(connection).writesUnder(key));
+  }
+
+  private interface Question<T> {
+    T askOn(Connection connection) throws SQLException;
+  }
+
+  private <T> T ask(Question<T> question) throws SQLException {
+    for (Duration waited = Duration.ZERO; ; waited = waited.plus(PAUSE_BETWEEN_QUESTIONS)) {
+      try (Connection connection = coordinators.connect()) {
+        return question.askOn(connection);
+      } catch (SQLException e) {
+        if (!SqlErrorClassifier.isWorthRetrying(e) || waited.compareTo(patience) >= 0) {
+          throw e;
+        }
+      }
+      Uninterruptibles.sleepUninterruptibly(PAUSE_BETWEEN_QUESTIONS);
     }
   }
 
   /** Returns the number of rows that the job wrote or returned. */
-  long submit(ScriptJob job, String key) throws SQLException, IOException, InterruptedException {
+  long submit(ScriptJob job, String key, ReceiptRequest receipt)
+      throws SQLException, IOException, InterruptedException {
     boolean isQuery = job.statements().getFirst() instanceof Select;
     Optional<SQLException> unsettled = Optional.empty();
     long waited = 0;
@@ -160,7 +169,7 @@ public final class RetryingJobSubmitter implements AutoCloseable {
       boolean sent = false;
       try {
         // A query ends with its connection, and its key keeps that failure. It is safe to repeat.
-        Connection connection = prepare(job, isQuery && unsettled.isPresent() ? "" : key);
+        Connection connection = prepare(job, isQuery && unsettled.isPresent() ? "" : key, receipt);
         sent = true;
         long rows = send(connection, job);
         return job.statements().getFirst() instanceof SqlStatement.ReplaceSubpartition
@@ -199,12 +208,18 @@ public final class RetryingJobSubmitter implements AutoCloseable {
   }
 
   /** A connection with the job's settings and its key. */
-  private Connection prepare(ScriptJob job, String key) throws SQLException {
+  private Connection prepare(ScriptJob job, String key, ReceiptRequest receipt)
+      throws SQLException {
     Connection spare = idle.poll();
-    return prepare(spare == null ? coordinators.connect() : spare, job.settings(), key);
+    return prepare(
+        spare == null ? coordinators.connect() : spare, job.settings(), key, Optional.of(receipt));
   }
 
-  private Connection prepare(Connection connection, List<SqlStatement> settings, String key)
+  private Connection prepare(
+      Connection connection,
+      List<SqlStatement> settings,
+      String key,
+      Optional<ReceiptRequest> receipt)
       throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
@@ -214,6 +229,11 @@ public final class RetryingJobSubmitter implements AutoCloseable {
       }
       for (SqlStatement setting : settings) {
         statement.execute(setting.text());
+      }
+      if (receipt.isPresent()) {
+        statement.execute(
+            "SET %s = %s"
+                .formatted(ReceiptRequest.SETTING, SqlQuoting.literal(receipt.get().toString())));
       }
       statement.execute("SET job_key = " + SqlQuoting.literal(key));
       return connection;
@@ -247,7 +267,7 @@ public final class RetryingJobSubmitter implements AutoCloseable {
   private static long execute(Connection connection, SqlStatement next)
       throws SQLException, IOException {
     try (Statement statement = connection.createStatement()) {
-      if (next instanceof Select query) {
+      if (next instanceof Select query && !ScriptJob.queriesCatalogs(query)) {
         // Nobody reads its rows here, and as a result set the driver would hold them all.
         return connection
             .unwrap(PGConnection.class)

@@ -1,15 +1,20 @@
 package io.stowage.cli.night;
 
+import io.stowage.model.schema.ObjectNames;
+import io.stowage.sql.pgcatalog.PgCatalogDatabase;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
  * What {@code stowage run} submits under one key: a statement, or a whole transaction.
  *
  * @param file as the user named it
+ * @param fileDigest of its real path
  * @param identity tells it from the night's other jobs, and stays the same when the night is run
  *     again
  * @param statements one, or all from BEGIN to COMMIT
@@ -18,6 +23,7 @@ import java.util.stream.Stream;
  */
 public record ScriptJob(
     String file,
+    String fileDigest,
     int line,
     String identity,
     List<SqlStatement> statements,
@@ -42,15 +48,45 @@ public record ScriptJob(
         .anyMatch(own -> own.equals(place) || own.endsWith("/" + place));
   }
 
-  /** The same job for a second run, which replaces what the first has created. */
-  ScriptJob replacing() {
+  /** The same job, in which the CREATEs at these positions replace what an earlier run has left. */
+  ScriptJob replacing(Set<Integer> positions) {
+    List<SqlStatement> sent = new ArrayList<>(statements);
+    positions.forEach(
+        at -> sent.set(at, StatementParser.parseOne(StatementEffect.overExisting(sent.get(at)))));
+    return new ScriptJob(file, fileDigest, line, identity, sent, settings, key);
+  }
+
+  /** What it has in common with the equal jobs of its file. */
+  String digest() {
+    return identity.substring(0, identity.lastIndexOf('-'));
+  }
+
+  /** The same job, as the one with this number among the equal jobs of its file. */
+  ScriptJob numbered(int number) {
     return new ScriptJob(
-        file,
-        line,
-        identity,
-        statements.stream().map(StatementEffect::replacing).map(StatementParser::parseOne).toList(),
-        settings,
-        key);
+        file, fileDigest, line, digest() + "-" + number, statements, settings, key);
+  }
+
+  boolean writesOutside() {
+    return statements.stream()
+        .map(StatementEffect::withoutExplain)
+        .anyMatch(SqlStatement::writesOutside);
+  }
+
+  /** Whether it fills a table only if that does not exist. */
+  boolean createsFromQuery() {
+    return statements.stream()
+        .anyMatch(
+            it ->
+                StatementEffect.of(it) == StatementEffect.MAY_CREATE
+                    && !(it instanceof SqlStatement.CreateTable)
+                    && it.changes().stream().noneMatch(ObjectNames::isSchema));
+  }
+
+  /** A coordinator answers such a query itself, and records no job. */
+  static boolean queriesCatalogs(SqlStatement statement) {
+    return statement instanceof SqlStatement.Select select
+        && PgCatalogDatabase.answers(select.query());
   }
 
   boolean isWrite() {
@@ -66,9 +102,12 @@ public record ScriptJob(
         .anyMatch(statement -> statement.writesOutside() || statement.fills().isPresent());
   }
 
-  /** The cluster keeps no outcome under the key of a transaction that has only read. */
+  /**
+   * The cluster keeps no outcome under the key of a transaction that has only read, or of a query
+   * of the catalogs.
+   */
   boolean leavesKeyFree() {
-    return statements.size() > 1 && !isWrite();
+    return statements.size() > 1 ? !isWrite() : queriesCatalogs(statements.getFirst());
   }
 
   /** Whether something that a reader could see before this job may be gone after it. */

@@ -9,7 +9,6 @@ import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.PastTableName;
 import io.stowage.model.schema.SchemaCommand;
 import io.stowage.sql.lexer.IcebergTableReference;
-import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
 import java.util.ArrayList;
@@ -19,8 +18,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -32,8 +29,6 @@ import java.util.stream.Stream;
  * Likewise a view counts as reading all that it reads at any time of the night.
  */
 final class ScriptObjectUse {
-  private static final String SEARCH_PATH = "search_path";
-
   /** A statement as it reads under each schema of its search path, in the path's order. */
   private record Readings(List<SqlStatement> underEachSchema) {}
 
@@ -48,40 +43,23 @@ final class ScriptObjectUse {
   private final Set<String> expanded = new TreeSet<>();
 
   private final List<List<Readings>> jobs = new ArrayList<>();
-  private final Set<String> changedByAny = new TreeSet<>();
 
   ScriptObjectUse(List<ScriptJob> night, ClusterNames cluster, IcebergIdentities icebergTables) {
     this.cluster = cluster;
     this.icebergTables = icebergTables;
     cluster.viewInputs().forEach(this::link);
-    expanded.addAll(cluster.definitions().keySet());
+    expanded.addAll(cluster.views());
     for (ScriptJob job : night) {
-      String path = cluster.searchPath();
-      for (SqlStatement setting : job.settings()) {
-        path = pathAfter(setting, path);
-      }
+      String path = cluster.searchPathOf(job);
       List<Readings> statements = new ArrayList<>();
       for (SqlStatement statement : job.statements()) {
-        path = pathAfter(statement, path);
+        path = cluster.searchPathAfter(statement, path);
         Readings readings = readings(statement, path);
         noteViews(readings.underEachSchema());
         statements.add(readings);
       }
       jobs.add(statements);
-      changedByAny.addAll(changedBy(jobs.size() - 1));
     }
-  }
-
-  /** Of the views and functions that a job uses and the night leaves alone. Empty without any. */
-  String fingerprintOfDefinitions(int job) {
-    SetMultimap<String, String> untouched =
-        Multimaps.filterKeys(viewInputs, view -> !changedByAny.contains(view));
-    String all =
-        closure(untouched, readingsOf(job).flatMap(this::reads).toList()).stream()
-            .filter(name -> !changedByAny.contains(name))
-            .map(name -> cluster.definitions().getOrDefault(name, ""))
-            .collect(Collectors.joining());
-    return ExternalInputs.digestOf(all);
   }
 
   /** The tables and views that the job's queries read. A materialized view has rows of its own. */
@@ -102,28 +80,13 @@ final class ScriptObjectUse {
 
   /** A transaction that creates a table and then reads it does not read the old rows. */
   boolean queriesBeforeWriting(int job, String object) {
-    return queriesBeforeWriting(job, object, this::reads);
-  }
-
-  /** As {@link #queriesBeforeWriting}, but not for rows that an ALTER TABLE only keeps. */
-  boolean computesFrom(int job, String object) {
-    return queriesBeforeWriting(
-        job,
-        object,
-        statement ->
-            statement instanceof SqlStatement.ReplaceSubpartition replace
-                ? replace.newRows().stream().flatMap(this::reads)
-                : reads(statement).filter(_ -> !StatementEffect.keepsRows(statement)));
-  }
-
-  private boolean queriesBeforeWriting(
-      int job, String object, Function<SqlStatement, Stream<String>> reads) {
     for (Readings readings : jobs.get(job)) {
       List<SqlStatement> all = readings.underEachSchema();
-      if (closure(viewInputs, all.stream().flatMap(reads).toList()).contains(object)) {
+      if (closure(viewInputs, all.stream().flatMap(this::reads).toList()).contains(object)) {
         return true;
       }
-      if (changes(all.getFirst()).contains(object)) {
+      if (changes(all.getFirst()).contains(object)
+          && StatementEffect.of(all.getFirst()).creates()) {
         return false;
       }
     }
@@ -219,8 +182,7 @@ final class ScriptObjectUse {
   private Stream<String> carriedOff(SqlStatement statement) {
     if (statement.changes().isEmpty()
         || statement instanceof SqlStatement.Planned
-        || TokenCursor.of(statement.text()).takeUntil(_ -> false).stream()
-            .noneMatch(token -> token.is("cascade"))) {
+        || !StatementEffect.hasWord(statement, "cascade")) {
       return Stream.empty();
     }
     return closure(viewsAbove, statement.changes().stream().flatMap(this::withContents).toList())
@@ -278,16 +240,6 @@ final class ScriptObjectUse {
     Set<String> reached = new TreeSet<>();
     Traverser.<String>forGraph(edges::get).breadthFirst(from).forEach(reached::add);
     return reached;
-  }
-
-  private String pathAfter(SqlStatement statement, String path) {
-    return switch (statement) {
-      case SqlStatement.SetSetting set when set.name().equals(SEARCH_PATH) -> set.value();
-      case SqlStatement.ResetSetting reset
-          when reset.name().orElse(SEARCH_PATH).equals(SEARCH_PATH) ->
-          cluster.searchPath();
-      default -> path;
-    };
   }
 
   private Readings readings(SqlStatement statement, String path) {

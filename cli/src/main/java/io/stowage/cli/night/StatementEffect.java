@@ -1,11 +1,14 @@
 package io.stowage.cli.night;
 
 import io.stowage.model.schema.SchemaCommand;
+import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.SqlStatement.IfExists;
 import io.stowage.sql.syntax.RowChangeSyntax;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** What a statement does to the contents of what it writes. */
 enum StatementEffect {
@@ -41,6 +44,7 @@ enum StatementEffect {
                 REMOVES;
             case SchemaCommand.CloneTable clone ->
                 clone.orReplace() ? REPLACES : clone.ifNotExists() ? MAY_CREATE : CREATES;
+            case SchemaCommand.CreateSchema create -> create.ifNotExists() ? MAY_CREATE : CREATES;
             case SchemaCommand.UndropTable _ -> CREATES;
             case SchemaCommand.RestoreTable _ -> EDITS;
             default -> KEEPS;
@@ -132,19 +136,6 @@ enum StatementEffect {
     };
   }
 
-  /**
-   * Whether nothing is left of what an object held, also if the statement is sent {@link
-   * #replacing}.
-   */
-  static boolean resets(SqlStatement statement, String object) {
-    return switch (of(statement)) {
-      case REPLACES -> true;
-      case CREATES -> !withoutExplain(statement).writesOutside();
-      case REMOVES -> renaming(statement).stream().allMatch(rename -> rename.name().equals(object));
-      case MAY_CREATE, KEEPS, EDITS -> false;
-    };
-  }
-
   static Optional<SchemaCommand.RenameObject> renaming(SqlStatement statement) {
     return statement instanceof SqlStatement.ChangeSchema change
             && change.command() instanceof SchemaCommand.RenameObject rename
@@ -152,34 +143,60 @@ enum StatementEffect {
         : Optional.empty();
   }
 
-  /** Whether it changes only how the rows are stored or described. */
-  static boolean keepsRows(SqlStatement statement) {
-    return statement instanceof SqlStatement.SetLayout
-        || statement instanceof SqlStatement.CompactTable
-        || statement instanceof SqlStatement.SplitLargePartitions
-        || statement instanceof SqlStatement.Regroup
-        || (statement instanceof SqlStatement.ChangeSchema(String _, SchemaCommand command)
-            && (command instanceof SchemaCommand.SetComment
-                || command instanceof SchemaCommand.SetRetention));
+  static boolean changesIndex(SqlStatement statement) {
+    return statement instanceof SqlStatement.ChangeIndex
+        || (statement instanceof SqlStatement.Several several
+            && changesIndex(several.parts().getFirst()));
   }
 
-  /** Whether a second run leaves nothing of the first that it would not have done itself. */
-  static boolean isIdempotent(SqlStatement statement) {
-    return keepsRows(statement)
-        || statement instanceof SqlStatement.CreateTable
-        || withoutExplain(statement) instanceof SqlStatement.ReplaceSubpartition;
+  static boolean goesBackInHistory(SqlStatement statement) {
+    return statement instanceof SqlStatement.ChangeSchema(String _, SchemaCommand command)
+        && (command instanceof SchemaCommand.UndropTable
+            || command instanceof SchemaCommand.RestoreTable);
   }
 
-  /** The statement's text for a second run, in which what it creates exists already. */
-  static String replacing(SqlStatement statement) {
-    if (of(statement) != CREATES || withoutExplain(statement).writesOutside()) {
-      return statement.text();
-    }
+  /** Whether it gives this name to an object, without looking for it along the search path. */
+  static boolean givesName(SqlStatement statement, String name) {
+    return renaming(statement)
+        .map(rename -> !rename.name().equals(name))
+        .orElseGet(
+            () ->
+                of(statement) == CREATES
+                    || of(statement) == MAY_CREATE
+                    || statement instanceof SqlStatement.CreateView);
+  }
+
+  static boolean hasWord(SqlStatement statement, String word) {
+    return TokenCursor.of(statement.text()).takeUntil(_ -> false).stream()
+        .anyMatch(token -> token.is(word));
+  }
+
+  /** The text of a plain CREATE or a SELECT INTO, for a run in which its object exists already. */
+  static String overExisting(SqlStatement statement) {
+    StringBuilder text = new StringBuilder(statement.text());
     TokenCursor tokens = TokenCursor.of(statement.text());
-    var _ = tokens.takeUntil(token -> token.is("create"));
-    return tokens.atEnd()
-        ? statement.text()
-        : new StringBuilder(statement.text()).insert(tokens.peek().end(), " OR REPLACE").toString();
+    List<SqlToken> head =
+        tokens.takeUntil(token -> token.isOneOf(Set.of("create", "select", "with")));
+    if (tokens.accept("create", "schema")) {
+      return text.insert(tokens.peek().start(), "IF NOT EXISTS ").toString();
+    }
+    if (tokens.peek().is("create")) {
+      return text.insert(tokens.peek().end(), " OR REPLACE").toString();
+    }
+    int query = head.stream().anyMatch(token -> token.is("explain")) ? tokens.peek().start() : 0;
+    while (tokens.takeUntil(token -> token.is("into")).getLast().isOneOf(Set.of("as", "."))) {
+      tokens.take();
+    }
+    int into = tokens.take().start();
+    tokens.accept("unlogged");
+    tokens.accept("table");
+    int name = tokens.peek().start();
+    int end = tokens.take().end();
+    while (tokens.accept(".")) {
+      end = tokens.take().end();
+    }
+    String create = "CREATE OR REPLACE TABLE %s AS ".formatted(text.substring(name, end));
+    return text.replace(into, end, " ").insert(query, create).toString();
   }
 
   boolean creates() {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ImmutableMultimap;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Maps;
 import com.google.common.collect.Multimap;
 import io.stowage.cli.night.IcebergIdentities.Identity;
 import io.stowage.cli.night.JobDependencyGraph.JobWithDependencies;
@@ -437,8 +436,7 @@ final class JobDependencyGraphTest {
     for (int file = 0; file < files.length; file++) {
       jobs.addAll(JobFileParser.parse(file + ".sql", "/" + file, files[file]));
     }
-    var cluster =
-        new ClusterNames("ana", "public", views, Maps.toMap(views.keySet(), _ -> ""), Set.of("t"));
+    var cluster = new ClusterNames("ana", "public", views, views.keySet(), Set.of("t"));
     return JobDependencyGraph.of(jobs, cluster, identityOf, order, cluster.existing()::contains);
   }
 

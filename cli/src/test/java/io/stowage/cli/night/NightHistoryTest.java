@@ -3,7 +3,6 @@ package io.stowage.cli.night;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.cli.night.NightHistory.EarlierJob;
-import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -14,7 +13,7 @@ final class NightHistoryTest {
   void aJobGetsItsNextKeyOnlyIfItHasPublishedNothing(String state, String code, String suffix) {
     List<ScriptJob> jobs = JobFileParser.parse("f", "/f", "COPY t TO 's3://bucket/report'");
     String key = "monday/" + jobs.getFirst().identity();
-    var earlier = new EarlierJob(1, key, state, code, Instant.EPOCH, "", false);
+    var earlier = new EarlierJob(1, key, state, code, "", false);
 
     assertThat(new NightHistory("monday", jobs, List.of(earlier)).keyOf(jobs.getFirst(), false))
         .isEqualTo(key + suffix);

@@ -1,0 +1,365 @@
+package io.stowage.acceptance.commands;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.acceptance.cluster.ExternalProcessRun;
+import io.stowage.cli.client.CoordinatorConnector;
+import io.stowage.cli.night.FileOrder;
+import io.stowage.cli.night.IcebergIdentityLookup;
+import io.stowage.cli.night.JobFileParser;
+import io.stowage.cli.night.JobGraphRunner;
+import io.stowage.cli.night.JobGraphRunner.JobEndState;
+import io.stowage.cli.night.NightPlan;
+import io.stowage.cli.night.RerunRequest;
+import io.stowage.cli.night.RetryingJobSubmitter;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A night that is mended neither erases nor doubles rows, whoever else uses its tables. */
+final class NightReceiptsTest {
+  private static final String RELOAD = "TRUNCATE t; INSERT INTO t TABLE source;";
+
+  @AutoClose private final CommandTestbed cluster = new CommandTestbed();
+  @TempDir Path folder;
+
+  @BeforeEach
+  void createTables() throws Exception {
+    cluster.execute(
+        """
+        CREATE TABLE source AS SELECT 1 AS k, 5 AS day; CREATE SCHEMA yard;
+        CREATE TABLE t (k int, day int) PARTITIONED BY HASH (k) SUBPARTITIONED BY (day)""");
+    cluster.execute("CREATE LOCATION here '%s'".formatted(folder.toRealPath()));
+  }
+
+  static Stream<String> reloads() {
+    return Stream.of(
+        RELOAD,
+        "BEGIN; " + RELOAD + " COMMIT",
+        "CREATE OR REPLACE TABLE t AS TABLE source",
+        "CREATE OR REPLACE TABLE t CLONE source",
+        "CREATE TABLE n AS TABLE source; DROP TABLE t; ALTER TABLE n RENAME TO t",
+        "ALTER TABLE t REPLACE SUBPARTITION (5) AS TABLE source");
+  }
+
+  @ParameterizedTest
+  @MethodSource("reloads")
+  void aRerunUndoesNoLaterWrite(String night) throws Exception {
+    run("monday", night).succeeded();
+    correctSource();
+    run("monday", night).succeeded();
+    cluster.execute("INSERT INTO t VALUES (99, 5)");
+    correctSource();
+
+    assertStale(run("monday", night), "what others have written to t");
+    assertThat(keysOf("t")).containsExactly("2", "99");
+  }
+
+  @ParameterizedTest
+  @MethodSource("reloads")
+  void norOneThatIsMadeAfterItWasPlanned(String night) throws Exception {
+    assertThat(runAs(cluster.url(), night, "SELECT 1")).containsOnly(JobEndState.DONE);
+    correctSource();
+
+    assertThat(runAs(cluster.url(), night, "INSERT INTO t VALUES (99, 5)"))
+        .contains(JobEndState.STALE);
+    assertThat(keysOf("t")).containsExactly("1", "99");
+  }
+
+  @Test
+  void norAnotherNightsAppend() throws Exception {
+    run("monday", RELOAD).succeeded();
+    run("tuesday", "INSERT INTO t VALUES (99, 5)").succeeded();
+    correctSource();
+
+    assertStale(run("monday", RELOAD), "what others have written to t");
+    assertThat(keysOf("t")).containsExactly("1", "99");
+  }
+
+  @Test
+  void norAWriteThatHasLeftNoHistory() throws Exception {
+    cluster.execute("ALTER TABLE t SET RETENTION '0'");
+    String night = RELOAD + "INSERT INTO t TABLE late";
+    assertThat(run("monday", night).out()).contains("2 done, 1 failed");
+    cluster.execute("INSERT INTO t VALUES (99, 5); CREATE TABLE late AS SELECT 7 AS k, 5 AS day");
+    run("monday", night).succeeded();
+    correctSource();
+
+    assertStale(run("monday", night), "what others have written to t");
+    assertThat(keysOf("t")).containsExactly("1", "7", "99");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"north", "read_csv('@/north.csv')"})
+  void noTableIsEmptiedThatCannotBeFilledAgain(String input) throws Exception {
+    Path file = Files.writeString(folder.resolve("north.csv"), "k\n7\n");
+    cluster.execute("CREATE TABLE north AS SELECT 7 AS k");
+    String night = RELOAD + "INSERT INTO t SELECT k, 5 FROM " + input;
+    run("monday", night).succeeded();
+    Files.delete(file);
+    cluster.execute("DROP TABLE north");
+    correctSource();
+
+    assertStale(run("monday", night), "needs");
+    assertThat(keysOf("t")).containsExactly("1", "7");
+  }
+
+  @Test
+  void aCorrectionThatCannotBeReadIsNotOverlooked() throws Exception {
+    String night = "CREATE TABLE r AS SELECT * FROM read_csv('@/in.csv')";
+    Files.writeString(folder.resolve("in.csv"), "day,k\n5,1\n");
+    run("monday", night).succeeded();
+    Files.writeString(folder.resolve("in.csv"), "day,k\n5,20\n6,1,5\n7,0\n");
+
+    assertStale(run("monday", night), "cannot be read");
+  }
+
+  @Test
+  void aTableThatTheNightNeverMadeIsNotReplaced() throws Exception {
+    cluster.execute("INSERT INTO t VALUES (99, 5)");
+    String night =
+        "SET search_path = yard, public; CREATE TABLE t AS TABLE source; CREATE TABLE public.r AS TABLE t; DROP TABLE t";
+    run("monday", night).succeeded();
+    correctSource();
+    run("monday", night).succeeded();
+    assertThat(run("tuesday", "CREATE TABLE t AS TABLE source").out()).contains("42P07");
+    assertThat(run("tuesday", "CREATE TABLE t AS TABLE source", "--rerun=t").out())
+        .contains("42P07");
+
+    assertThat(keysOf("r")).containsExactly("2");
+    assertThat(keysOf("t")).containsExactly("99");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SET search_path = yard, public; CREATE TABLE t AS TABLE source; INSERT INTO public.t TABLE t",
+        "SET job_key = 'own'; INSERT INTO t TABLE source",
+        "BEGIN; CREATE TABLE IF NOT EXISTS t (k int); ALTER TABLE t REPLACE SUBPARTITION (5) AS TABLE t UNION ALL TABLE source; COMMIT"
+      })
+  void anAppendWhoseInputHasChangedIsStale(String night) throws Exception {
+    run("monday", night).succeeded();
+    correctSource();
+
+    assertStale(run("monday", night), "has changed source");
+    assertThat(keysOf("t")).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT k INTO r FROM source",
+        "CREATE SCHEMA w; CREATE TABLE w.s AS TABLE source; CREATE TABLE r AS TABLE w.s; DROP SCHEMA w CASCADE",
+        "BEGIN; CREATE TABLE IF NOT EXISTS source (k int); CREATE OR REPLACE TABLE r AS TABLE source; COMMIT",
+        "CREATE MATERIALIZED VIEW m AS TABLE source; CREATE TABLE r AS TABLE m",
+        "CREATE MATERIALIZED VIEW IF NOT EXISTS m AS TABLE source; REFRESH MATERIALIZED VIEW m; CREATE TABLE r AS TABLE m",
+        "CREATE TABLE r (k int, day int); CREATE UNIQUE INDEX i ON r (k); INSERT INTO r TABLE source; DROP INDEX i",
+        "CREATE TABLE IF NOT EXISTS r (k int, day int); TRUNCATE t, r; INSERT INTO r TABLE source",
+        "SET search_path = yard, public; CREATE TABLE source AS TABLE public.source; CREATE TABLE public.r AS TABLE source"
+      })
+  void aNightIsMendedAgainAndAgain(String night) throws Exception {
+    run("monday", night).succeeded();
+    for (String wanted : List.of("2", "3")) {
+      correctSource();
+      ExternalProcessRun mended = run("monday", night);
+      assertThat(mended.exit()).as(mended.out() + mended.err()).isZero();
+      assertThat(keysOf("r")).containsExactly(wanted);
+    }
+  }
+
+  @Test
+  void aLateFileIsNotLoadedWithTheNextNightsRows() throws Exception {
+    cluster.execute("CREATE TABLE facts (k int)");
+    String night =
+        "TRUNCATE t; INSERT INTO t SELECT k, 5 FROM read_csv('@/%s.csv'); INSERT INTO facts SELECT k FROM t";
+    assertThat(run("monday", night.formatted("monday")).out()).contains("1 done, 1 failed");
+    Files.writeString(folder.resolve("monday.csv"), "k\n1\n");
+    Files.writeString(folder.resolve("tuesday.csv"), "k\n2\n");
+    run("tuesday", night.formatted("tuesday")).succeeded();
+    run("monday", night.formatted("monday")).succeeded();
+
+    assertThat(keysOf("facts")).containsExactly("1", "2");
+  }
+
+  @Test
+  void anAppendThatIsCorrectedOrMovedIsNotAppliedAgain() throws Exception {
+    run("monday", "INSERT INTO t TABLE source").succeeded();
+    Path moved = Files.copy(folder.resolve("monday.sql"), folder.resolve("moved.sql"));
+
+    assertStale(cluster.stowage("run", "--night", "monday", moved), "no longer in its files");
+    assertStale(run("monday", "INSERT INTO t SELECT * FROM source"), "no longer in its files");
+    assertThat(keysOf("t")).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE OR REPLACE TABLE t AS SELECT %s AS k",
+        "TRUNCATE t; INSERT INTO t VALUES (%s, 5)"
+      })
+  void aCorrectionCanBeTakenBack(String night) throws Exception {
+    for (String value : List.of("10", "20", "10")) {
+      run("monday", night.formatted(value)).succeeded();
+      assertThat(keysOf("t")).containsExactly(value);
+    }
+  }
+
+  @Test
+  void anEqualStatementUnderAnotherPathIsAnotherJob() throws Exception {
+    cluster.execute("CREATE TABLE yard.t (k int, day int)");
+    String load = "SET search_path = %s; INSERT INTO t VALUES (1, 5);";
+    run("monday", load.formatted("public")).succeeded();
+    run("monday", load.formatted("yard") + load.formatted("public")).succeeded();
+
+    assertThat(keysOf("t")).containsExactly("1");
+    assertThat(keysOf("yard.t")).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DROP TABLE yard.source",
+        "DROP TABLE yard.source; CREATE VIEW yard.source AS TABLE public.source"
+      })
+  void aNameThatMeansAnotherTableIsAChange(String change) throws Exception {
+    cluster.execute("CREATE TABLE yard.source AS SELECT 7 AS k");
+    String night = "SET search_path = yard, public; CREATE TABLE public.r AS TABLE source";
+    run("monday", night).succeeded();
+    cluster.execute(change);
+    run("monday", night).succeeded();
+
+    assertThat(keysOf("r")).containsExactly("1");
+  }
+
+  @Test
+  void soIsACorrectionByAnotherNight() throws Exception {
+    String night = "INSERT INTO t VALUES (1, 5); CREATE TABLE r AS TABLE t";
+    run("monday", night).succeeded();
+    run("correction", "UPDATE t SET k = 2").succeeded();
+    run("monday", night).succeeded();
+
+    assertThat(keysOf("r")).containsExactly("2");
+  }
+
+  @Test
+  void soIsAChangeBelowAnotherUsersViewOfWhichReceiptsTellNoMore() throws Exception {
+    cluster.execute("CREATE USER ann PASSWORD 'secret'");
+    cluster.execute("CREATE VIEW v AS TABLE source; GRANT SELECT ON v TO ann");
+    String ann = cluster.url().replace("admin", "ann");
+    String night = "CREATE TABLE r AS TABLE v";
+    assertThat(runAs(ann, night, "SELECT 1")).containsExactly(JobEndState.DONE);
+    run("private", "UPDATE source SET k = 2").succeeded();
+    try (Connection connection = new CoordinatorConnector(List.of(URI.create(ann))).connect()) {
+      assertThat(
+              CommandTestbed.column(
+                  connection,
+                  "SELECT kind || ' ' || state_now FROM system.job_receipts WHERE name = 'source'"))
+          .containsExactly("read changed");
+    }
+
+    assertThat(runAs(ann, night, "SELECT 1")).containsExactly(JobEndState.DONE);
+    assertThat(runAs(ann, night, "SELECT 1")).containsExactly(JobEndState.DONE_EARLIER);
+    assertThat(keysOf("ann.r")).containsExactly("2");
+  }
+
+  @Test
+  void whatChangesNoInputRunsNothingAgain() throws Exception {
+    cluster.execute("CREATE MATERIALIZED VIEW m AS TABLE source");
+    cluster.execute(
+        "CREATE TABLE sales AS SELECT DATE '2026-01-01' + i / 1000 AS day, 1 AS price FROM generate_series(1, 150000) g (i)");
+    String night =
+        "CREATE OR REPLACE TABLE totals AS SELECT day, sum(price) FROM sales GROUP BY day; INSERT INTO t SELECT count(*), 5 FROM totals, m";
+    run("monday", night).succeeded();
+    cluster.execute("INSERT INTO sales VALUES ('2026-07-01', 1)");
+    run("tuesday", night).succeeded();
+    assertThat(cluster.column("SELECT target FROM system.jobs WHERE reused_rows > 0"))
+        .containsExactly("totals");
+    correctSource();
+
+    assertThat(run("tuesday", night).succeeded())
+        .contains("in an earlier run", "has done 2 of the jobs")
+        .doesNotContain(" rows");
+  }
+
+  @Test
+  void filesThatWereTurnedRoundForANewTableStaySo() throws Exception {
+    Path save = Files.writeString(folder.resolve("save.sql"), "INSERT INTO t TABLE fresh");
+    Path load =
+        Files.writeString(
+            folder.resolve("load.sql"), "CREATE OR REPLACE TABLE fresh AS TABLE source");
+    cluster.stowage("run", "--night", "monday", save, load).succeeded();
+    cluster.stowage("run", "--night", "monday", save, load).succeeded();
+
+    assertThat(cluster.stowage("run", save, load).failed()).contains("--order given");
+    assertThat(keysOf("t")).containsExactly("1");
+  }
+
+  @Test
+  void aNightWhoseBeginningHasLeftTheHistoryIsRefused() throws Exception {
+    cluster.execute(
+        "SET job_receipt = '*|f/c//k/0badcafe|monday'; SET job_key = 'monday/last'; SELECT 1");
+
+    assertThat(run("monday", "INSERT INTO t TABLE source").failed())
+        .contains("have left the job history");
+  }
+
+  @Test
+  void aQueryOfTheCatalogsRunsOnce() throws Exception {
+    String night = "SELECT pg_size_pretty(pg_table_size('t')); DROP TABLE t";
+    run("monday", night).succeeded();
+
+    assertThat(run("monday", night).succeeded()).contains("has done 2 of the jobs");
+  }
+
+  private void correctSource() throws SQLException {
+    cluster.execute("UPDATE source SET k = k + 1");
+  }
+
+  private List<String> keysOf(String table) throws SQLException {
+    return cluster.column("SELECT k FROM " + table);
+  }
+
+  private static void assertStale(ExternalProcessRun run, String reason) {
+    assertThat(run.out() + run.err()).containsPattern("] stale .*" + reason);
+    assertThat(run.exit()).isEqualTo(1);
+  }
+
+  private ExternalProcessRun run(String name, String night, String... options) throws IOException {
+    Path file =
+        Files.writeString(
+            folder.resolve(name + ".sql"), night.replace("@", folder.toRealPath().toString()));
+    return cluster.stowage(
+        Stream.concat(Stream.of("run", "--night", name, file.toString()), Stream.of(options))
+            .toArray());
+  }
+
+  /** Another session sends a statement between the plan and its first job. */
+  private List<JobEndState> runAs(String url, String night, String meanwhile) throws SQLException {
+    var coordinators = new CoordinatorConnector(List.of(URI.create(url)));
+    try (var submitter = new RetryingJobSubmitter(coordinators, Duration.ZERO)) {
+      var plan =
+          NightPlan.of(
+              "monday",
+              true,
+              JobFileParser.parse("f", "/f", night),
+              new RerunRequest(FileOrder.GIVEN, List.of(), true),
+              new IcebergIdentityLookup(coordinators),
+              submitter);
+      cluster.execute(meanwhile);
+      return new JobGraphRunner(submitter, 1, true, _ -> {}).run(plan);
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package io.stowage.cli.night;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Tells what has become of the files and Iceberg tables of a night's jobs, by their fingerprints.
+ */
+final class ExternalChanges {
+  private final RecordedNight night;
+  private final JobDependencyGraph graph;
+  private final RetryingJobSubmitter cluster;
+
+  /** For each job, its place in the order given. */
+  private final List<Integer> given = new ArrayList<>();
+
+  private final Map<Integer, String> fingerprints = new HashMap<>();
+
+  ExternalChanges(RecordedNight night, JobDependencyGraph graph, RetryingJobSubmitter cluster) {
+    this.night = night;
+    this.graph = graph;
+    this.cluster = cluster;
+    graph.inOrder().forEach(given::add);
+  }
+
+  /** The jobs that write files or Iceberg tables which this one uses. */
+  Stream<Integer> writersFor(int job) {
+    ScriptJob own = night.job(job);
+    return night.step(job).needs().stream()
+        .filter(need -> night.job(need).writesOutside())
+        .filter(_ -> own.writesOutside() || !ExternalInputs.of(own).isEmpty());
+  }
+
+  /** The later jobs that replace what this one reads. */
+  Stream<Integer> overwritersOf(int job) {
+    return ExternalInputs.of(night.job(job)).isEmpty()
+        ? Stream.empty()
+        : graph.overwritersOfExternalInput(given.get(job)).map(given::indexOf);
+  }
+
+  Optional<String> changeOfInputs(int job, SendingLabel label) throws SQLException {
+    return overwritersOf(job).anyMatch(night::isDone) || fingerprintOf(job).equals(label.inputs())
+        ? Optional.empty()
+        : Optional.of("its files have changed");
+  }
+
+  /** What only looks like an input was unreadable when the job succeeded too. */
+  boolean hasUnreadableInput(int job) throws SQLException {
+    String then = night.receipt(job).map(it -> it.label().inputs()).orElse("");
+    return ExternalInputs.unreadableIn(fingerprintOf(job)) > ExternalInputs.unreadableIn(then);
+  }
+
+  /** Whether an Iceberg table that the job writes is as the night has left it. */
+  boolean isAsLeft(int job, String name) throws SQLException {
+    String now = cluster.fingerprintOf(night.job(job), ExternalInputs.targetsOf(night.job(job)));
+    return night.ledger().recordedWrites(name).reversed().stream()
+        .limit(1)
+        .flatMap(last -> last.receipt().stream())
+        .anyMatch(
+            last -> night.ledger().history().has(NightHistory.outputNoteKey(last.key(), now)));
+  }
+
+  private String fingerprintOf(int job) throws SQLException {
+    String known = fingerprints.get(job);
+    if (known == null) {
+      known = cluster.fingerprintOf(night.job(job), ExternalInputs.of(night.job(job)));
+      fingerprints.put(job, known);
+    }
+    return known;
+  }
+}

@@ -1,0 +1,84 @@
+package io.stowage.cli.night;
+
+import com.google.common.collect.Multimaps;
+import io.stowage.catalog.job.JobReceipt;
+import io.stowage.cli.night.NightRecords.ReceiptRow;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * What the catalog has recorded of a done job of any night. The receipts of a transaction's
+ * statements tell what it read and how it wrote, and that of its COMMIT what was published.
+ */
+record NightReceipt(
+    long job,
+    String key,
+    String night,
+    SendingLabel label,
+    Map<String, Read> reads,
+    Map<String, Write> writes) {
+  /** {@code at} is a place in the catalog's sequence. */
+  record Read(long at, String state) {}
+
+  record Write(long at, String before, String after, WriteEffect effect) {}
+
+  private static final String READ = "read";
+  private static final String HEADING = "job";
+
+  /** The rows must be in the order of their jobs. */
+  static List<NightReceipt> allIn(List<ReceiptRow> rows) {
+    List<NightReceipt> receipts = new ArrayList<>();
+    // A transaction that has only read has no COMMIT. A note with the same label stands for it.
+    Map<String, Collection<ReceiptRow>> uncommitted = new HashMap<>();
+    for (Collection<ReceiptRow> group :
+        Multimaps.index(rows, row -> row.transaction() == 0 ? row.job() : -row.transaction())
+            .asMap()
+            .values()) {
+      ReceiptRow last = List.copyOf(group).getLast();
+      if (last.transaction() == 0) {
+        List<ReceiptRow> all = new ArrayList<>(uncommitted.getOrDefault(last.label(), List.of()));
+        all.removeIf(row -> !row.kind().equals(READ));
+        all.addAll(group);
+        receipts.add(merge(all));
+      } else if (!last.key().isEmpty() || last.kind().equals(JobReceipt.COMMIT)) {
+        receipts.add(merge(List.copyOf(group)));
+      } else {
+        uncommitted.put(last.label(), group);
+      }
+    }
+    return receipts;
+  }
+
+  private static NightReceipt merge(List<ReceiptRow> rows) {
+    Map<String, Read> reads = new TreeMap<>();
+    Map<String, Write> writes = new TreeMap<>();
+    for (ReceiptRow row : rows) {
+      WriteEffect soFar =
+          Optional.ofNullable(writes.get(row.name())).map(Write::effect).orElse(WriteEffect.NONE);
+      switch (row.kind()) {
+        case HEADING -> {}
+        case READ -> {
+          if (!soFar.resets()) {
+            reads.putIfAbsent(row.name(), new Read(row.at(), row.before()));
+          }
+        }
+        default -> {
+          boolean isExplained =
+              row.kind().equals(JobReceipt.COMMIT) && writes.containsKey(row.name());
+          WriteEffect effect = isExplained ? soFar : soFar.and(WriteEffect.parse(row.kind()));
+          boolean existed = !row.before().isEmpty() || row.name().startsWith(JobReceipt.OUTSIDE);
+          writes.put(
+              row.name(), new Write(row.at(), row.before(), row.after(), effect.given(existed)));
+        }
+      }
+    }
+    ReceiptRow last = rows.getLast();
+    return new NightReceipt(
+        last.job(), last.key(), last.night(), SendingLabel.parse(last.label()), reads, writes);
+  }
+}

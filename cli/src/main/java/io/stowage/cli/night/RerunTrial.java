@@ -1,0 +1,400 @@
+package io.stowage.cli.night;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import com.google.common.graph.Traverser;
+import io.stowage.catalog.job.JobReceipt;
+import io.stowage.cli.night.NightHistory.EarlierJob;
+import io.stowage.cli.night.NightLedger.Change;
+import io.stowage.model.schema.WriteExtent;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * One job and all that it takes along, which run together or not at all. That is sound only if each
+ * finds its inputs and its target as in a first run. If {@code rates} is corrected after
+ *
+ * <pre>
+ *   1  CREATE TABLE bills (...)
+ *   2  INSERT INTO bills SELECT ... FROM parcels
+ *   3  INSERT INTO bills SELECT ... FROM rates
+ * </pre>
+ *
+ * then 3 must run again, which takes 1 to remove its earlier rows, and so 2 as well.
+ */
+final class RerunTrial {
+  /** Says why the jobs cannot run. */
+  static final class ObstacleException extends Exception {
+    private static final long serialVersionUID = 1;
+
+    ObstacleException(String reason) {
+      super(reason);
+    }
+  }
+
+  private final RecordedNight night;
+  private final NightLedger ledger;
+  private final ExternalChanges external;
+  private final DiscardRule discards;
+  private final Set<Integer> accepted;
+  private final Set<Integer> forced;
+  private final Set<Integer> heldBack;
+  private final Map<Integer, String> added = new HashMap<>();
+  private final NavigableSet<Integer> unchecked = new TreeSet<>();
+
+  /**
+   * {@code accepted} has the jobs that run in any case, and {@code heldBack} those that wait for a
+   * stale one.
+   */
+  RerunTrial(
+      RecordedNight night,
+      ExternalChanges external,
+      Set<Integer> accepted,
+      Set<Integer> forced,
+      Set<Integer> heldBack) {
+    this.night = night;
+    this.ledger = night.ledger();
+    this.external = external;
+    this.discards = new DiscardRule(night);
+    this.accepted = accepted;
+    this.forced = forced;
+    this.heldBack = heldBack;
+  }
+
+  /** Returns the jobs that must run for this one's sake, with their reasons. */
+  Map<Integer, String> startingWith(int first, String reason)
+      throws ObstacleException, SQLException {
+    add(first, reason);
+    while (!unchecked.isEmpty()) {
+      check(unchecked.removeFirst());
+    }
+    // A job that has never run may just fail, unless others are undone for its sake.
+    boolean undoes = added.keySet().stream().anyMatch(night::isDone);
+    for (int job : new TreeSet<>(added.keySet())) {
+      if (night.isDone(job)
+          || (undoes
+              && (job == first
+                  || replacesOrphan(job)
+                  || dependentsOf(job).anyMatch(night::isDone)))) {
+        requireInputs(job);
+      }
+    }
+    return added;
+  }
+
+  boolean replacesOrphan(int job) {
+    return !night.isDone(job)
+        && night.footprint(job).writes.keySet().stream()
+            .anyMatch(name -> discards.appliesTo(job, name));
+  }
+
+  /** The later jobs whose results would be out of date once this one has run. */
+  Stream<Integer> dependentsOf(int job) {
+    Stream.Builder<Integer> dependents = Stream.builder();
+    for (String name : night.footprint(job).writes.keySet()) {
+      WriteEffect effect = effectOf(job, name);
+      boolean redefines = effect.has(WriteExtent.OBJECT) || effect.has(WriteExtent.DEFINITION);
+      night
+          .usersAfter(job, name)
+          .filter(
+              other -> {
+                JobFootprint later = night.footprint(other);
+                return redefines
+                    || (later.reads.contains(name) && !effect.keepsContents())
+                    || effect.disturbs(later.effectOn(name).given(true));
+              })
+          .forEach(dependents);
+    }
+    if (night.job(job).writesOutside()) {
+      IntStream.range(job + 1, night.size())
+          .filter(other -> external.writersFor(other).anyMatch(writer -> writer == job))
+          .forEach(dependents::add);
+    }
+    return dependents.build();
+  }
+
+  /** The positions of the job's plain CREATEs whose objects an earlier run has left. */
+  Set<Integer> replacingStatements(int job) {
+    return Set.copyOf(
+        Maps.filterValues(night.footprint(job).creates, name -> isLeftOver(job, name)).keySet());
+  }
+
+  /** The objects that the job must find as the night has left them, or else leave alone. */
+  Set<String> guardedBy(int job) {
+    Set<String> guarded = new TreeSet<>(carriedOffBy(job));
+    JobFootprint own = night.footprint(job);
+    for (String name : own.writes.keySet()) {
+      if (own.effectOn(name).discards()
+          && (discards.appliesTo(job, name)
+              || (own.creates.containsValue(name) && isLeftOver(job, name)))) {
+        guarded.add(name);
+      }
+    }
+    return guarded;
+  }
+
+  private void add(int job, String reason) {
+    if (!runs(job)) {
+      added.put(job, reason);
+      unchecked.add(job);
+    }
+  }
+
+  private boolean runs(int job) {
+    return accepted.contains(job) || added.containsKey(job);
+  }
+
+  /** A job that has never run is sent in any case. */
+  private boolean isSent(int job) {
+    return runs(job) || !night.isDone(job);
+  }
+
+  private boolean existsFor(int job, String name) {
+    return night
+        .writersBefore(job, name)
+        .filter(this::isSent)
+        .flatMap(writer -> Stream.ofNullable(night.footprint(writer).leaves.get(name)))
+        .findFirst()
+        .orElseGet(() -> ledger.exists(name) || name.equals(FootprintResolver.PUBLIC));
+  }
+
+  private WriteEffect effectOf(int job, String name) {
+    WriteEffect effect = night.footprint(job).effectOn(name);
+    return effect.has(WriteExtent.IF_MISSING)
+        ? effect.given(existsFor(job, name) || name.startsWith(JobReceipt.OUTSIDE))
+        : effect;
+  }
+
+  private boolean isLeftOver(int job, String name) {
+    boolean isMadeEarlier =
+        night
+            .writersBefore(job, name)
+            .flatMap(writer -> Stream.ofNullable(night.footprint(writer).leaves.get(name)))
+            .findFirst()
+            .orElse(false);
+    return !isMadeEarlier
+        && existsFor(job, name)
+        && ledger.ownWrites(name).stream()
+            .filter(it -> it.write().before().equals(JobReceipt.ABSENT) && it.changesContents())
+            .anyMatch(it -> night.jobOf(it).isPresent() || night.isWithdrawn(it));
+  }
+
+  private void check(int job) throws ObstacleException, SQLException {
+    requireRepeatable(job);
+    String why = "it depends on " + title(job);
+    dependentsOf(job).forEach(dependent -> add(dependent, why));
+    if (!night.isDone(job) && !night.job(job).isWrite()) {
+      return;
+    }
+    checkNames(job);
+    JobFootprint own = night.footprint(job);
+    for (String name : Sets.union(own.writes.keySet(), own.reads)) {
+      checkContents(job, name);
+    }
+    for (String name : guardedBy(job)) {
+      checkDiscard(job, name);
+    }
+  }
+
+  private void requireRepeatable(int job) throws ObstacleException {
+    ScriptJob own = night.job(job);
+    if (ledger.history().latest(own).filter(EarlierJob::isUnfinished).isPresent()
+        && night.step(job).needs().stream().anyMatch(need -> runs(need) && night.isDone(need))) {
+      throw new ObstacleException(title(job) + " is still running; wait for it, or cancel it");
+    }
+    if (!night.isDone(job)) {
+      return;
+    }
+    if (own.key().isPresent()) {
+      throw new ObstacleException(title(job) + " has a job_key of its own, and so runs only once");
+    }
+    if (heldBack.contains(job)) {
+      throw new ObstacleException(title(job) + " comes after a job that is stale");
+    }
+    if (own.statements().stream().anyMatch(StatementEffect::goesBackInHistory)) {
+      throw new ObstacleException(title(job) + " would bring back other rows than it did");
+    }
+    if (external.overwritersOf(job).anyMatch(night::isDone)) {
+      throw new ObstacleException(title(job) + " reads files that the night goes on to replace");
+    }
+  }
+
+  /** Each name must mean what it does in a first run. */
+  private void checkNames(int job) throws ObstacleException {
+    JobFootprint own = night.footprint(job);
+    for (String name : own.required) {
+      if (!existsFor(job, name)) {
+        creatorOf(job, name).ifPresent(creator -> takeAlong(creator, job));
+      }
+    }
+    Set<String> inTheWay = new TreeSet<>(own.vacant);
+    for (JobFootprint.NameLookup lookup : own.lookups) {
+      boolean isThere = existsFor(job, lookup.meant()) || own.required.contains(lookup.meant());
+      lookup.candidates().stream()
+          .takeWhile(name -> !(isThere && name.equals(lookup.meant())))
+          .filter(name -> !name.equals(lookup.meant()))
+          .forEach(inTheWay::add);
+    }
+    if (night.isDone(job)) {
+      Maps.filterValues(own.drops, cascades -> !cascades).keySet().stream()
+          .flatMap(name -> night.presentDependentsOf(name).stream())
+          .filter(name -> !own.writes.containsKey(name) && isMadeAfter(job, name))
+          .forEach(inTheWay::add);
+    }
+    for (String name : inTheWay) {
+      if (existsFor(job, name) && (night.isDone(job) || isMadeAfter(job, name))) {
+        takeAlong(
+            creatorOf(job, name)
+                .orElseThrow(
+                    () ->
+                        new ObstacleException(
+                            "%s would now find %s, which was not there the first time"
+                                .formatted(title(job), name))),
+            job);
+      }
+    }
+  }
+
+  private boolean isMadeAfter(int job, String name) {
+    return night
+        .usersAfter(job, name)
+        .anyMatch(it -> night.isDone(it) && night.footprint(it).leaves.getOrDefault(name, false));
+  }
+
+  /** The job that decides whether this one finds an object. */
+  private Optional<Integer> creatorOf(int job, String name) {
+    return night
+        .writersBefore(job, name)
+        .filter(it -> night.footprint(it).leaves.containsKey(name))
+        .findFirst();
+  }
+
+  private void requireInputs(int job) throws ObstacleException, SQLException {
+    for (String name : night.footprint(job).required) {
+      // The cluster does not list a table that the user may read only through a view.
+      if (!existsFor(job, name) && !night.isBelowView(name)) {
+        throw new ObstacleException(
+            "%s needs %s, which does not exist".formatted(title(job), name));
+      }
+    }
+    if (external.writersFor(job).noneMatch(this::isSent) && external.hasUnreadableInput(job)) {
+      throw new ObstacleException(title(job) + " needs files that are gone or cannot be read");
+    }
+  }
+
+  /** Takes along the job that starts an object afresh, if that has what the job must not find. */
+  private void checkContents(int job, String name) throws ObstacleException {
+    JobFootprint own = night.footprint(job);
+    WriteEffect effect = effectOf(job, name);
+    boolean hadCreated =
+        own.effectOn(name).isOnly(WriteExtent.IF_MISSING)
+            && effect.keepsContents()
+            && night.job(job).createsFromQuery();
+    boolean needsNewObject =
+        (effect.altersDefinition() || hadCreated)
+            && ledger
+                .standingWrites(name, Long.MAX_VALUE, it -> it.has(WriteExtent.OBJECT))
+                .stream()
+                .anyMatch(it -> it.changesContents() && night.jobOf(it).equals(Optional.of(job)));
+    if (!needsNewObject && !effect.accumulates() && !own.reads.contains(name)) {
+      return;
+    }
+    Optional<Integer> maker =
+        needsNewObject
+            ? night.makerOf(job, name, it -> it.has(WriteExtent.OBJECT))
+            : night.makerOf(job, name);
+    Optional<Change> unwanted =
+        ledger.standingWrites(name).stream().filter(it -> isUnwanted(job, effect, it)).findFirst();
+    boolean isTaken =
+        maker.flatMap(night::receipt).isPresent()
+            && night.wasTakenByAnotherNight(name, Long.MAX_VALUE);
+    if (needsNewObject || isTaken || unwanted.isPresent()) {
+      takeAlong(
+          maker.orElseThrow(() -> new ObstacleException(describeLeftover(job, name, unwanted))),
+          job);
+    }
+  }
+
+  private boolean isUnwanted(int job, WriteEffect effect, Change standing) {
+    String name = standing.name();
+    boolean reads = night.footprint(job).reads.contains(name);
+    if (!standing.changesContents() && !standing.effect().resets()) {
+      return false;
+    }
+    Optional<Integer> writer = night.jobOf(standing);
+    if (writer.isPresent()) {
+      return writer.get() == job
+          || (writer.get() > job && (reads || effect.disturbs(standing.effect())));
+    }
+    // A job that has left the files may be an earlier spelling of this one, or of a later one.
+    return (effect.accumulates() && standing.effect().accumulates())
+        || (reads
+            && !effect.accumulates()
+            && night
+                .usersAfter(job - 1, name)
+                .anyMatch(
+                    it ->
+                        !night.isDone(it)
+                            && !night.footprint(it).effectOn(name).given(true).keepsContents()
+                            && !night.footprint(it).drops.containsKey(name)));
+  }
+
+  private String describeLeftover(int job, String name, Optional<Change> leftover) {
+    Optional<NightReceipt> orphan = leftover.filter(night::isOrphan).flatMap(Change::receipt);
+    if (orphan.isPresent()) {
+      return "%s may repeat what job %d of this night, which is no longer in its files, did to %s; if it is other work, run it under another --night"
+          .formatted(title(job), orphan.get().job(), name);
+    }
+    return night.footprint(job).writes.containsKey(name)
+        ? title(job)
+            + " would append or change rows twice, since no earlier job of the night makes its table anew"
+        : "%s read %s, which this night has changed since".formatted(title(job), name);
+  }
+
+  /** What a second DROP ... CASCADE would take with it, and the first did not. */
+  private Set<String> carriedOffBy(int job) {
+    JobFootprint own = night.footprint(job);
+    Set<String> carried = new TreeSet<>();
+    if (night.isDone(job)) {
+      Traverser.<String>forGraph(night::presentDependentsOf)
+          .breadthFirst(Maps.filterValues(own.drops, cascades -> cascades).keySet())
+          .forEach(carried::add);
+    }
+    carried.removeIf(name -> own.writes.containsKey(name) || !existsFor(job, name));
+    return carried;
+  }
+
+  private void checkDiscard(int job, String name) throws ObstacleException, SQLException {
+    if (forced.contains(job) || night.makerOf(job, name).filter(this::isSent).isPresent()) {
+      return;
+    }
+    WriteEffect effect =
+        night.footprint(job).writes.containsKey(name)
+            ? effectOf(job, name)
+            : WriteEffect.of(WriteExtent.OBJECT);
+    Optional<String> lost =
+        name.startsWith(JobReceipt.OUTSIDE) && !external.isAsLeft(job, name)
+            ? Optional.of("what others may have written to %s since".formatted(name))
+            : discards.objection(job, name, effect);
+    if (lost.isPresent()) {
+      throw new ObstacleException(
+          "%s would replace %s; if it may, add --rerun %s"
+              .formatted(title(job), lost.get(), night.job(job).origin()));
+    }
+  }
+
+  private void takeAlong(int maker, int needer) {
+    add(maker, title(needer) + " needs its table made anew");
+  }
+
+  private String title(int job) {
+    return night.job(job).title();
+  }
+}

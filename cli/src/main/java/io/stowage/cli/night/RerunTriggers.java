@@ -1,0 +1,156 @@
+package io.stowage.cli.night;
+
+import com.google.common.collect.Maps;
+import io.stowage.cli.night.NightLedger.Change;
+import java.sql.SQLException;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Tells by its receipt why a job that is done is out of date. */
+record RerunTriggers(RecordedNight night, ExternalChanges external, boolean followsChanges) {
+  private static final String UNFINISHED = "an earlier rerun did not finish it";
+
+  Optional<String> reasonFor(int job) throws SQLException {
+    Optional<NightReceipt> recorded = night.receipt(job);
+    if (recorded.isEmpty()) {
+      return Optional.empty();
+    }
+    NightReceipt receipt = recorded.get();
+    if (isLeftBehind(job, receipt)) {
+      return Optional.of(UNFINISHED);
+    }
+    if (receipt.label().equals(SendingLabel.NONE)) {
+      boolean hasInputs =
+          !night.footprint(job).reads.isEmpty() || !ExternalInputs.of(night.job(job)).isEmpty();
+      return Optional.of("nothing records what it read").filter(_ -> hasInputs && followsChanges);
+    }
+    if (!receipt.label().context().equals(night.contextOf(job))) {
+      return Optional.of("its search path or another setting has changed");
+    }
+    if (!followsChanges) {
+      return Optional.empty();
+    }
+    Optional<String> reason =
+        Stream.of(
+                inputsOf(receipt).entrySet().stream()
+                    .map(it -> changeOfInput(job, it.getKey(), it.getValue())),
+                receipt.writes().entrySet().stream()
+                    .map(it -> changeOfOutput(job, it.getKey(), it.getValue())),
+                night.footprint(job).lookups.stream()
+                    .map(lookup -> changeOfMeaning(lookup, receipt)))
+            .flatMap(reasons -> reasons.flatMap(Optional::stream))
+            .findFirst();
+    return reason.isPresent() ? reason : external.changeOfInputs(job, receipt.label());
+  }
+
+  /** Whoever changes a job's own target afterwards builds on its output, and corrects no input. */
+  private static Map<String, NightReceipt.Read> inputsOf(NightReceipt receipt) {
+    Set<String> targets =
+        Maps.filterValues(receipt.writes(), it -> !it.effect().keepsContents()).keySet();
+    return Maps.filterKeys(receipt.reads(), name -> !targets.contains(name));
+  }
+
+  /** Whether the night's own jobs were published in another order than they belong in. */
+  private boolean isLeftBehind(int job, NightReceipt receipt) {
+    return !night.ledger().history().latest(night.job(job)).equals(night.lastDone(job))
+        || external
+            .writersFor(job)
+            .anyMatch(
+                writer -> night.lastDone(writer).filter(it -> it.id() > receipt.job()).isPresent())
+        || inputsOf(receipt).entrySet().stream()
+            .anyMatch(it -> wasReadOutOfTurn(job, it.getKey(), it.getValue().at()))
+        || receipt.writes().entrySet().stream()
+            .anyMatch(it -> wasWrittenTooEarly(job, it.getKey(), it.getValue()));
+  }
+
+  private boolean wasReadOutOfTurn(int job, String name, long at) {
+    if (earlierJobsWritesAfter(job, name, at).anyMatch(Change::changesContents)) {
+      return true;
+    }
+    return night.job(job).isWrite()
+        && ((night.makerOf(job, name).flatMap(night::receipt).isPresent()
+                && night.wasTakenByAnotherNight(name, at))
+            || night.ledger().standingWrites(name, at, WriteEffect::resets).stream()
+                .anyMatch(it -> it.changesContents() && night.jobOf(it).orElse(job) > job));
+  }
+
+  private boolean wasWrittenTooEarly(int job, String name, NightReceipt.Write write) {
+    return earlierJobsWritesAfter(job, name, write.at())
+        .anyMatch(it -> it.effect().disturbs(write.effect()));
+  }
+
+  private Stream<Change> earlierJobsWritesAfter(int job, String name, long at) {
+    return night.ledger().ownWrites(name).stream()
+        .filter(change -> change.at() > at && night.jobOf(change).orElse(job) < job);
+  }
+
+  private Optional<String> changeOfInput(int job, String name, NightReceipt.Read read) {
+    boolean isWorkTable = night.makerOf(job, name).flatMap(night::receipt).isPresent();
+    for (Change change : night.ledger().changesSince(name, read.at(), read.state())) {
+      if (isWorkTable && change.effect().resets() && !night.isOrphan(change)) {
+        // The table has gone on to hold other rows, of this night or of another.
+        break;
+      }
+      if (change.changesContents() && night.jobOf(change).isEmpty() && !isSharedUse(change)) {
+        return Optional.of(change.describe());
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Nights that load one table side by side, as the days of a backfill do, correct nothing. */
+  private boolean isSharedUse(Change change) {
+    return !change.isOwn()
+        && night.ledger().ownWrites(change.name()).stream()
+            .filter(own -> !own.effect().keepsContents())
+            .anyMatch(
+                own ->
+                    night.isFromSameFile(change)
+                        || own.effect().replacesOtherSubpartitionsThan(change.effect()));
+  }
+
+  private Optional<String> changeOfOutput(int job, String name, NightReceipt.Write write) {
+    if (night.ledger().standingWrites(name).stream()
+        .filter(it -> it.at() > write.at() && it.changesContents() && night.isWithdrawn(it))
+        .anyMatch(
+            it ->
+                write.effect().resets()
+                    || (!it.effect().accumulates() && it.effect().disturbs(write.effect())))) {
+      return Optional.of("a statement that is no longer in the files has written " + name);
+    }
+    Change last = night.ledger().recordedWrites(name).getLast();
+    boolean isResult =
+        write.effect().resets()
+            && night.ledger().exists(name)
+            && night
+                .usersAfter(job, name)
+                .noneMatch(it -> night.footprint(it).reads.contains(name));
+    return last.receipt()
+        .filter(
+            other ->
+                isResult
+                    && isEarlierDate(other.night())
+                    && night.wasTakenByAnotherNight(name, Long.MAX_VALUE))
+        .map(other -> "the earlier %s has replaced %s".formatted(other.night(), name));
+  }
+
+  private boolean isEarlierDate(String other) {
+    String own = night.ledger().night();
+    int at = own.lastIndexOf('@');
+    return at >= 0 && other.startsWith(own.substring(0, at + 1)) && other.compareTo(own) < 0;
+  }
+
+  private static Optional<String> changeOfMeaning(
+      JobFootprint.NameLookup lookup, NightReceipt receipt) {
+    return lookup.candidates().stream()
+        .filter(
+            _ ->
+                !receipt.reads().containsKey(lookup.meant())
+                    && !receipt.writes().containsKey(lookup.meant()))
+        .filter(inputsOf(receipt)::containsKey)
+        .findFirst()
+        .map(read -> "it read %s, whose name now means %s".formatted(read, lookup.meant()));
+  }
+}

@@ -1,0 +1,89 @@
+package io.stowage.cli.night;
+
+import com.google.common.collect.Sets;
+import io.stowage.catalog.job.JobReceipt;
+import io.stowage.model.schema.WriteExtent;
+import java.util.Collections;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * All that one job does to one object.
+ *
+ * @param subpartitions the values of those that it replaces, which are known once it has run
+ */
+record WriteEffect(Set<WriteExtent> extents, Set<String> subpartitions) {
+  static final WriteEffect NONE = new WriteEffect(Set.of(), Set.of());
+
+  static WriteEffect of(WriteExtent extent) {
+    return extent == WriteExtent.NONE ? NONE : new WriteEffect(Set.of(extent), Set.of());
+  }
+
+  /** From the extent in a receipt. */
+  static WriteEffect parse(String extent) {
+    return extent.startsWith(JobReceipt.SUBPARTITION)
+        ? new WriteEffect(Set.of(WriteExtent.SUBPARTITION), Set.of(extent))
+        : of(WriteExtent.parse(extent).orElse(WriteExtent.DEFINITION));
+  }
+
+  WriteEffect and(WriteEffect other) {
+    return new WriteEffect(
+        Set.copyOf(Sets.union(extents, other.extents)),
+        Set.copyOf(Sets.union(subpartitions, other.subpartitions)));
+  }
+
+  /** What an IF NOT EXISTS comes to. */
+  WriteEffect given(boolean exists) {
+    if (!has(WriteExtent.IF_MISSING)) {
+      return this;
+    }
+    return new WriteEffect(Sets.difference(extents, Set.of(WriteExtent.IF_MISSING)), subpartitions)
+        .and(exists ? NONE : of(WriteExtent.OBJECT));
+  }
+
+  boolean has(WriteExtent extent) {
+    return extents.contains(extent);
+  }
+
+  boolean keepsContents() {
+    return extents.isEmpty();
+  }
+
+  /** Whether none of the rows that it finds are left. */
+  boolean resets() {
+    return has(WriteExtent.OBJECT) || has(WriteExtent.ALL_ROWS);
+  }
+
+  boolean discards() {
+    return extents.stream().anyMatch(WriteExtent::discards);
+  }
+
+  /** Whether a second run would add to what the first has done. */
+  boolean accumulates() {
+    return !keepsContents() && !resets() && !isOnly(WriteExtent.SUBPARTITION);
+  }
+
+  /** Whether a second run needs more undone than the rows of the first. */
+  boolean altersDefinition() {
+    return has(WriteExtent.DEFINITION) && !has(WriteExtent.OBJECT);
+  }
+
+  boolean isOnly(WriteExtent extent) {
+    return extents.equals(Set.of(extent));
+  }
+
+  boolean replacesOtherSubpartitionsThan(WriteEffect other) {
+    return Stream.of(this, other)
+            .allMatch(it -> it.isOnly(WriteExtent.SUBPARTITION) && !it.subpartitions.isEmpty())
+        && Collections.disjoint(subpartitions, other.subpartitions);
+  }
+
+  /** Whether a later write would have to be made again, if this one were made after it. */
+  boolean disturbs(WriteEffect later) {
+    if (keepsContents() || later.keepsContents()) {
+      return has(WriteExtent.OBJECT);
+    }
+    return !(isOnly(WriteExtent.APPEND) && later.isOnly(WriteExtent.APPEND))
+        && !replacesOtherSubpartitionsThan(later);
+  }
+}

@@ -1,0 +1,33 @@
+# Receipts for nights
+
+## The problem
+Testers showed 22 ways in which a mended night lost rows, doubled them, or kept old results with the exit code 0. [The first design](night-reruns.md) inferred what a job had read and written from its text, and what others had done
+from the times in the tables' history. But a text names several tables under a search path, the history has gaps and hides tables, and any answer is out of date by the time that the job commits.
+
+## Options
+All were reasoned, and only the last was built.
+
+| Option | Outcome |
+|---|---|
+| A check for each case | The five of the first design had left these 22. None closes the time between plan and commit. |
+| Every doubtful rerun is stale | Safe, but a backfill that shares a staging table could never be mended. |
+| Rerun in one transaction | It would also undo a rerun that fails halfway. But its jobs would share one session, and could not write outside the cluster. |
+| **A receipt in each job's record** | It is published with the output, and gets the history's replication, limits and expiry. |
+
+## How it works
+A receipt has the state of each object that the job pinned, and the states before and after each write. A table's state is its id and the last job that changed its rows. Its data version would not do, since the system's own splits change that.
+`NightLedger` chains the receipts. A gap is somebody else's write, whether or not any history has it.
+
+Only a job with the setting `job_receipt` gets one, so commands of older releases keep their outcomes. The same setting names the states that the job may discard.
+A transaction needs nothing in its workspace: its statements have receipts for their reads and extents, and its COMMIT one for what was published.
+
+The extent comes from the statement and not from the commit, because a TRUNCATE of an empty table commits nothing, and a patch commits a change of rows in place of a replacement.
+
+Text is still needed for what a job is *going* to do. `FootprintResolver` follows which objects exist through the night, and so gives each name one meaning. If it errs, the commit's check keeps the rows.
+A plain CREATE still becomes CREATE OR REPLACE, where receipts show the table to be the night's. Dropping it first would have lost its grants and views.
+
+## What it costs
+- A stored field in each job of a night, and one more system table.
+- A mend reads the job history from the night's first job on, of all users. That was not timed on a full history.
+- More nights are stale: one whose file was archived, one that an earlier release began, and a REPLACE SUBPARTITION after a session wrote to any part of the table.
+- A rerun of one job can name about 300 objects, since a setting has 4,096 characters.

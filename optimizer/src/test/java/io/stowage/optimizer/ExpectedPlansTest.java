@@ -56,7 +56,10 @@ final class ExpectedPlansTest {
 
   @TestFactory
   Stream<DynamicTest> appliesTransformationRules() throws IOException {
-    return cases("transformations.txt");
+    return GoldenCaseFile.tests(
+        ExpectedPlansTest.class,
+        "transformations.txt",
+        sql -> plan("SET transformations = unbounded; " + sql));
   }
 
   @TestFactory

@@ -23,7 +23,7 @@ All were reasoned, and only the last was built.
 - **Reading** needed nothing of the optimizer. A past version is a table with an odd name. Begin unpacks it under a key of its own, so a purge cannot take it from a running job.
 - **One hook.** Whatever changes a table pins it first, and the end of the job compares before and after. A COMMIT that drops, creates and swaps needed no case of its own.
 - **Repair** queues only the attempts that have changed, or whose holders' hashes match a worker that has. An old deletion vector follows its data file. Dropping a surplus copy of that file does not wait for it, so an old version may briefly have fewer readers than copies.
-- **Eviction is a logged command with its limits in it,** so no outcome depends on how well zstd packs. The limit is a share of what Stowage *could* use. A share of the whole disk would leave no history on a laptop that is 90% full of other things.
+- **Eviction is a logged command,** so no outcome depends on how well zstd packs. [fair-eviction.md](fair-eviction.md) says what it chooses. The limit is a share of what Stowage *could* use. A share of the whole disk would leave no history on a laptop that is 90% full of other things.
 
 ## Erasure
 COMPACT promises erasure, but most people run it to merge files. Ending all history would have punished them. Each entry records whether its files have anything that its successor no longer shows, and erasure ends the history up to the last such entry.

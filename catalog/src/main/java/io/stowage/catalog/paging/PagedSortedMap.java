@@ -121,8 +121,8 @@ public final class PagedSortedMap {
   public Stream<Entry> between(PageKey from, PageKey before) {
     return Streams.stream(
             Iterators.concat(
-                Iterators.transform(pagesFrom(from, true), page -> page.entries().iterator())))
-        .dropWhile(entry -> entry.key.isBefore(from))
+                Iterators.transform(
+                    pagesFrom(from, true), page -> page.entriesFrom(from).iterator())))
         .takeWhile(entry -> entry.key.isBefore(before));
   }
 
@@ -132,8 +132,7 @@ public final class PagedSortedMap {
     return Streams.stream(
             Iterators.concat(
                 Iterators.transform(
-                    pagesFrom(end, false), page -> page.entries().reversed().iterator())))
-        .dropWhile(entry -> !entry.key.isBefore(end))
+                    pagesFrom(end, false), page -> page.entriesBefore(end).reversed().iterator())))
         .takeWhile(entry -> !entry.key.isBefore(prefix));
   }
 

@@ -1,14 +1,15 @@
 package io.stowage.catalog.paging;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -46,13 +47,22 @@ final class SortedPage {
     bytes = BytePager.current().keepRarelyRead(bytes());
   }
 
-  List<PagedSortedMap.Entry> entries() {
+  List<PagedSortedMap.Entry> entriesFrom(PageKey key) {
     byte[] page = bytes();
-    List<PagedSortedMap.Entry> entries = new ArrayList<>();
-    for (int at = 0; at < page.length; at = afterEntry(page, at)) {
-      entries.add(new PagedSortedMap.Entry(new PageKey(partAt(page, at)), valueAt(page, at)));
-    }
-    return entries;
+    return entries(page, seek(page, key.bytes), page.length);
+  }
+
+  List<PagedSortedMap.Entry> entriesBefore(PageKey key) {
+    byte[] page = bytes();
+    return entries(page, 0, seek(page, key.bytes));
+  }
+
+  /** Each is made only when it is read, since most readers want one or two. */
+  private static List<PagedSortedMap.Entry> entries(byte[] page, int from, int to) {
+    int[] starts = IntStream.iterate(from, at -> at < to, at -> afterEntry(page, at)).toArray();
+    return Lists.transform(
+        Ints.asList(starts),
+        at -> new PagedSortedMap.Entry(new PageKey(partAt(page, at)), valueAt(page, at)));
   }
 
   Optional<ByteString> get(byte[] key) {

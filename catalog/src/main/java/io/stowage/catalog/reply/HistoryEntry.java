@@ -69,7 +69,7 @@ public record HistoryEntry(
       return latest + retentionMillis;
     }
 
-    public Ending retained(long millis, Optional<UserIdentity> newPayer) {
+    public Ending retained(long millis, Optional<UserIdentity> newPayer, Charge newCharge) {
       return new Ending(
           at,
           latest,
@@ -79,7 +79,7 @@ public record HistoryEntry(
           hasRemovedData,
           columnsDroppedAt,
           keeperOfBounds,
-          charge,
+          Optional.of(newCharge),
           erasingThrough,
           doubt);
     }

@@ -13,6 +13,7 @@ import io.stowage.catalog.job.TableGoals;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.CopyRoute;
 import io.stowage.catalog.reply.BackupSummary;
+import io.stowage.catalog.reply.EvictableVersion;
 import io.stowage.catalog.reply.FragmentedTable;
 import io.stowage.catalog.reply.GarbageFileList;
 import io.stowage.catalog.reply.GroupFamily;
@@ -293,6 +294,12 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
 
   /** The size of the tables' history, and when a part of it next expires. */
   record ReadHistoryStatus() implements CatalogQuery<HistoryStatus> {}
+
+  /**
+   * A page of one owner's evictable versions, oldest first, with what each frees on some workers.
+   */
+  record ListEvictableVersions(long owner, Optional<EvictableVersion> after, List<WorkerId> workers)
+      implements CatalogQuery<List<EvictableVersion>> {}
 
   /**
    * What differs between two data versions of a table. Empty unless both are current or kept, the

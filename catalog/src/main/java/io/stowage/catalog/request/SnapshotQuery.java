@@ -13,6 +13,7 @@ public record SnapshotQuery<R>(long snapshot, CatalogQuery<R> query) implements 
         || query instanceof CatalogQuery.ListSchemaObjects
         || query instanceof CatalogQuery.ReadFirstManifestPage
         || query instanceof CatalogQuery.ReadNextManifestPage
+        || query instanceof CatalogQuery.ListTableHistory
         || query instanceof CatalogQuery.ListUsers
         || query instanceof CatalogQuery.ListGrantsAfter
         || query instanceof CatalogQuery.ListLocations

@@ -64,17 +64,29 @@ final class ColumnChangePropagation {
 
   void apply() {
     editor.withDependents(brokenViews, true).forEach(editor::drop);
-    CatalogObjects objects = names.objects();
-    Map<String, Optional<String>> changes =
+    rename(
+        names,
+        table,
         Map.copyOf(
             Maps.filterEntries(
-                newNames, each -> !each.getValue().equals(Optional.of(each.getKey()))));
+                newNames, each -> !each.getValue().equals(Optional.of(each.getKey())))));
+  }
+
+  /** {@code changes} has the new name of each column that has just got one, or has been dropped. */
+  static void rename(Namespace names, String table, Map<String, Optional<String>> changes) {
+    CatalogObjects objects = names.objects();
     if (!changes.isEmpty()) {
       objects.tracking().renameColumns(names, table, changes);
     }
     String key = names.keyOf(table);
     if (objects.definitions().has(key)) {
-      objects.definitions().put(objects.definitions().of(key).withColumnsRenamed(this::newName));
+      objects
+          .definitions()
+          .put(
+              objects
+                  .definitions()
+                  .of(key)
+                  .withColumnsRenamed(column -> changes.getOrDefault(column, Optional.of(column))));
     }
   }
 

@@ -1,8 +1,10 @@
 package io.stowage.catalog.schema;
 
 import io.stowage.catalog.access.TableGrant;
+import io.stowage.catalog.table.MetadataSize;
 import io.stowage.model.access.UserIdentity;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * What UNDROP gives back to a table, beside its last version.
@@ -14,4 +16,20 @@ record DroppedTable(
     boolean claimed,
     List<TableGrant> grants,
     List<UserIdentity> grantees,
-    ObjectDefinition definition) {}
+    ObjectDefinition definition) {
+  long recordBytes() {
+    return definition.heapBytes() + (long) MetadataSize.ENTRY * grants.size();
+  }
+
+  DroppedTable without(Predicate<TableGrant> revoked) {
+    return new DroppedTable(
+        owner, claimed, grants.stream().filter(revoked.negate()).toList(), grantees, definition);
+  }
+
+  /** The same rights and retention, with all else of another definition. */
+  DroppedTable definedAs(ObjectDefinition other) {
+    var settings =
+        new HistorySettings(definition.history().retentionMillis(), other.history().origins());
+    return new DroppedTable(owner, claimed, grants, grantees, other.withHistory(settings));
+  }
+}

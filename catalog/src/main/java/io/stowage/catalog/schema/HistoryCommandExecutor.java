@@ -1,11 +1,15 @@
 package io.stowage.catalog.schema;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multimap;
+import com.google.common.collect.TreeMultimap;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.CatalogUser;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.job.TableGoals;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.reply.HistoryEntry;
+import io.stowage.catalog.schema.PendingHistoryChanges.PendingDrop;
 import io.stowage.catalog.table.TableMetadataStore;
 import io.stowage.catalog.table.TableVersion;
 import io.stowage.model.access.UserIdentity;
@@ -15,11 +19,15 @@ import io.stowage.model.schema.ObjectKind;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.PastTableName;
 import io.stowage.model.schema.SchemaCommand;
+import io.stowage.model.table.Field;
+import io.stowage.model.table.Table;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -52,6 +60,42 @@ record HistoryCommandExecutor(NamespaceEditor editor, ObjLongConsumer<String> qu
     }
   }
 
+  /**
+   * Throws unless what the session's transaction has done to the history can still be published.
+   */
+  void requireCommittable() {
+    CatalogTransaction own = names().transaction().orElseThrow(CatalogTransaction::lost);
+    TableHistory history = objects().history();
+    if (history
+        .pending()
+        .staleReadsOf(own.workspace().number)
+        .anyMatch(
+            id -> own.hasCopyOf(id) || history.index().newestFirst(id).findAny().isPresent())) {
+      throw CatalogTransaction.conflict(
+          "a dropped table was undropped, purged or changed by another session");
+    }
+    Map<Long, DroppedTable> tables =
+        new TreeMap<>(
+            Maps.transformValues(
+                history.pending().dropsOf(own.workspace().number), PendingDrop::attributes));
+    own.names().stream()
+        .filter(name -> history.isGuaranteed(names().keyOf(name)))
+        .forEach(name -> tables.put(names().idOf(name), history.attributesOf(names().keyOf(name))));
+    history.pending().purgesOf(own.workspace().number).forEach(tables::remove);
+    Multimap<String, Long> newlyGuaranteed = TreeMultimap.create();
+    tables.forEach(
+        (id, table) -> {
+          if (table.definition().history().isGuaranteed()
+              && !history.settingsOf(id).isGuaranteed()
+              && stillExists(table.owner())) {
+            newlyGuaranteed.put(table.owner().name(), id);
+          }
+        });
+    newlyGuaranteed
+        .asMap()
+        .forEach((owner, ids) -> limits().requireRoomToGuarantee(owner, ids, quota));
+  }
+
   private void cloneTable(SchemaCommand.CloneTable clone) {
     String name = clone.name();
     if (names().has(name) && clone.orReplace()) {
@@ -74,18 +118,50 @@ record HistoryCommandExecutor(NamespaceEditor editor, ObjLongConsumer<String> qu
     if (source.tableId() != names().idOf(name)) {
       editor.requireUnclaimed(name, Optional.empty());
     }
+    limits().requireRoomForVersionOf(name);
     requireRoom(access().ownerOf(names().keyOf(name)), name, source);
     objects().history().beforeChange(names().keyForChange(name));
+    Map<String, Optional<String>> renames = columnRenamesBackTo(name, source);
     publish(name, source, withLayouts);
+    ColumnChangePropagation.rename(names(), name, renames);
+  }
+
+  /**
+   * For each column that has been renamed since an earlier version of the same table, the name that
+   * it had then. A column that has taken such a name meanwhile gets none.
+   */
+  private Map<String, Optional<String>> columnRenamesBackTo(
+      String name, PastTableReader.ReadableVersion source) {
+    if (!objects().history().followsOwners() || source.tableId() != names().idOf(name)) {
+      return Map.of();
+    }
+    Table earlier = source.version().table();
+    var idThen =
+        objects()
+            .history()
+            .columnIdsOf(source.tableId(), earlier.dataVersion())
+            .map(ColumnIds::ids);
+    var nameNow = objects().definitions().of(names().keyOf(name)).columnIds().presentNames();
+    Map<String, Optional<String>> renames = new TreeMap<>();
+    for (Field field : earlier.fields()) {
+      idThen
+          .map(ids -> ids.apply(field.name()))
+          .flatMap(nameNow)
+          .filter(now -> !now.equals(field.name()))
+          .ifPresent(
+              now -> {
+                renames.put(now, Optional.of(field.name()));
+                renames.putIfAbsent(field.name(), Optional.empty());
+              });
+    }
+    return renames;
   }
 
   private void undrop(String name) {
     editor.requireFreeName(name);
     if (names().published().has(name)
         && names().nameOfId(names().published().idOf(name)).isEmpty()) {
-      throw new StowageException(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "\"%s\" was dropped by this transaction; ROLLBACK brings it back".formatted(name));
+      throw droppedByThisTransaction(name);
     }
     HistoryEntry last =
         reader()
@@ -98,7 +174,16 @@ record HistoryCommandExecutor(NamespaceEditor editor, ObjLongConsumer<String> qu
                         SqlState.UNDEFINED_TABLE,
                         "no table of yours that was dropped as \"%s\" is kept; system.table_history lists what is"
                             .formatted(name)));
-    DroppedTable dropped = objects().history().index().dropped(last.tableId()).orElseThrow();
+    Optional<PendingDrop> own =
+        transaction()
+            .flatMap(number -> objects().history().pending().dropOf(number, last.tableId()));
+    if (own.flatMap(PendingDrop::erased).isPresent()) {
+      throw droppedByThisTransaction(name);
+    }
+    DroppedTable dropped =
+        own.map(PendingDrop::attributes)
+            .or(() -> objects().history().index().dropped(last.tableId()))
+            .orElseThrow();
     PastTableReader.ReadableVersion source = reader().read(last);
     String owner = (stillExists(dropped.owner()) ? dropped.owner() : editor.user()).name();
     Set<String> gone =
@@ -109,7 +194,11 @@ record HistoryCommandExecutor(NamespaceEditor editor, ObjLongConsumer<String> qu
     requireRoom(owner, name, source);
     names().memory().requireRoomForGrants(owner, dropped.grants().size());
     names().memory().requireRoomFor(owner, dropped.definition());
+    if (dropped.definition().history().isGuaranteed()) {
+      limits().requireRoomToUndrop(owner);
+    }
 
+    noteRead(last.tableId());
     String key = objects().directory().put(names().scopedNameForChange(name), last.tableId());
     objects().history().beforeChange(key);
     access().setOwner(key, owner);
@@ -127,6 +216,27 @@ record HistoryCommandExecutor(NamespaceEditor editor, ObjLongConsumer<String> qu
       access().noteNamedBy(owner, key);
     }
     editor.noteNamed(name);
+  }
+
+  private static StowageException droppedByThisTransaction(String name) {
+    return new StowageException(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "\"%s\" was dropped by this transaction; ROLLBACK brings it back".formatted(name));
+  }
+
+  private void noteRead(long id) {
+    TableHistory history = objects().history();
+    if (history.followsOwners() && history.index().dropped(id).isPresent()) {
+      transaction().ifPresent(number -> history.pending().noteRead(number, id));
+    }
+  }
+
+  private Optional<Long> transaction() {
+    return names().transaction().map(own -> own.workspace().number);
+  }
+
+  private RetentionLimits limits() {
+    return new RetentionLimits(names());
   }
 
   private ObjectKind kindWithRows(String name) {
@@ -151,6 +261,11 @@ record HistoryCommandExecutor(NamespaceEditor editor, ObjLongConsumer<String> qu
     names()
         .memory()
         .requireRoomFor(editor.user().name(), objects().definitions().of(names().keyOf(name)));
+    if (millis.orElse(0) > 0 && !objects().history().isGuaranteed(names().keyOf(name))) {
+      limits()
+          .requireRoomToGuarantee(
+              access().ownerOf(names().keyOf(name)), List.of(names().idOf(name)), quota);
+    }
     String key = names().keyForChange(name);
     objects().history().beforeChange(key);
     changeSettings(key, old -> new HistorySettings(millis, old.origins()));
@@ -162,7 +277,9 @@ record HistoryCommandExecutor(NamespaceEditor editor, ObjLongConsumer<String> qu
       List<Long> meant =
           names().has(name)
               ? List.of(names().idOf(name))
-              : reader().droppedAs(name).map(HistoryEntry::tableId).toList();
+              : objects().history().followsOwners()
+                  ? List.of()
+                  : reader().droppedAs(name).map(HistoryEntry::tableId).toList();
       if (names().has(name) || (meant.isEmpty() && !purge.ifExists())) {
         editor.requireOwned(name, ObjectKind.TABLE);
       }
@@ -173,7 +290,8 @@ record HistoryCommandExecutor(NamespaceEditor editor, ObjLongConsumer<String> qu
   }
 
   private void endHistory(long id) {
-    objects().history().purge(id, names().transaction().map(own -> own.workspace().number));
+    noteRead(id);
+    objects().history().purge(id, transaction());
   }
 
   private PastTableReader.ReadableVersion read(String source) {
@@ -216,6 +334,11 @@ record HistoryCommandExecutor(NamespaceEditor editor, ObjLongConsumer<String> qu
         .publish(
             key,
             objects().tables().nextVersions().withFilesOf(key, version, source.columnsDroppedAt()));
+    if (objects().history().followsOwners()
+        && source.erasingThrough() > 0
+        && source.tableId() == names().idOf(name)) {
+      objects().tables().resumeErasure(key, source.erasingThrough());
+    }
     access().setBorrowerOfBounds(key, source.keeperOfBounds());
     if (source.tableId() != names().idOf(name)) {
       TableGoals goals = objects().tables().versionsOf(StorageKeys.of(0, source.tableId())).goals();

@@ -7,7 +7,9 @@ import io.stowage.catalog.codec.ProtoCodec;
 import io.stowage.catalog.codec.RecordsProto;
 import io.stowage.catalog.paging.PageKey;
 import io.stowage.catalog.paging.PagedSortedMap;
+import io.stowage.catalog.reply.EvictableVersion;
 import io.stowage.catalog.reply.HistoryEntry;
+import io.stowage.catalog.reply.HistoryStatus;
 import io.stowage.model.access.UserIdentity;
 import java.util.Comparator;
 import java.util.List;
@@ -22,6 +24,7 @@ final class HistoryIndex {
     KEPT_VERSIONS,
     HELD_BYTES,
     GUARANTEED_VERSIONS,
+    GUARANTEED_RECORD_BYTES,
     EVICTED_VERSIONS,
     LAST_EVICTED_AT
   }
@@ -31,6 +34,12 @@ final class HistoryIndex {
   private static final ProtoCodec<DroppedTable, ImageProto.DroppedTable> DROPPED_TABLE =
       new ProtoCodec<>(DroppedTable.class, ImageProto.DroppedTable.getDefaultInstance());
 
+  private static final ProtoCodec<ColumnIds, ImageProto.ObjectDefinition.ColumnIds> IDS =
+      new ProtoCodec<>(ColumnIds.class, ImageProto.ObjectDefinition.ColumnIds.getDefaultInstance());
+
+  /** By table and version, for the versions after which a table's column ids changed. */
+  private static final PageKey COLUMN_IDS = PageKey.section('Y').and("columns");
+
   private static final PageKey ENTRIES = PageKey.section('E');
   private static final PageKey BY_NAME = PageKey.section('N');
   private static final PageKey BY_TABLE = PageKey.section('T');
@@ -39,6 +48,14 @@ final class HistoryIndex {
   private static final PageKey DROPPED = PageKey.section('D');
   private static final PageKey DROPPED_BY_ORIGIN = PageKey.section('O');
   private static final PageKey BYTES_BY_PAYER = PageKey.section('B');
+  private static final PageKey DROPPED_BY_GRANTEE = PageKey.section('Y').and("grantee");
+  private static final PageKey EVICTABLE_BY_OWNER = PageKey.section('Z');
+
+  /** Sums by owner. */
+  private static final PageKey EVICTABLE_RECORD_BYTES = PageKey.section('Y').and("evictable");
+
+  private static final PageKey EVICTABLE_HELD_BYTES = PageKey.section('Y').and("held");
+  private static final PageKey GUARANTEED_RECORD_BYTES = PageKey.section('Y').and("guaranteed");
 
   /** By the names of the {@link Total}s, which are therefore stored. */
   private static final PageKey TOTALS = PageKey.section('A');
@@ -62,6 +79,40 @@ final class HistoryIndex {
     return number(BYTES_BY_PAYER.and(user.name()).and(user.since()));
   }
 
+  long guaranteedRecordBytesOf(UserIdentity user) {
+    return number(GUARANTEED_RECORD_BYTES.and(user.since()));
+  }
+
+  List<HistoryStatus.EvictableShare> evictableShares() {
+    return pages
+        .under(EVICTABLE_RECORD_BYTES)
+        .map(sum -> sum.key().lastNumber())
+        .map(
+            owner ->
+                new HistoryStatus.EvictableShare(
+                    owner,
+                    number(EVICTABLE_RECORD_BYTES.and(owner)),
+                    number(EVICTABLE_HELD_BYTES.and(owner))))
+        .toList();
+  }
+
+  /** Oldest first. */
+  Stream<HistoryEntry> evictableOf(long owner, Optional<EvictableVersion> after) {
+    PageKey prefix = EVICTABLE_BY_OWNER.and(owner);
+    return entries(
+        pages.between(
+            after.map(last -> prefix.and(last.keptUntil()).and(last.serial() + 1)).orElse(prefix),
+            prefix.end()));
+  }
+
+  Optional<HistoryEntry> find(long serial) {
+    return pages.get(ENTRIES.and(serial)).map(bytes -> ENTRY.decode(bytes.toByteArray()));
+  }
+
+  Optional<HistoryEntry> newestKeptOf(long table) {
+    return newestFirst(table).filter(entry -> entry.ending().isPresent()).findFirst();
+  }
+
   /** Adds an entry, or replaces the one with its serial number. */
   void put(HistoryEntry entry) {
     Optional<ByteString> old = pages.get(ENTRIES.and(entry.serial()));
@@ -78,6 +129,19 @@ final class HistoryIndex {
     count(entry, -1);
     keysOf(entry).forEach(pages::remove);
     pages.remove(ENTRIES.and(entry.serial()));
+    pages.remove(COLUMN_IDS.and(entry.tableId()).and(entry.version()));
+  }
+
+  void putColumnIds(HistoryEntry entry, ColumnIds ids) {
+    pages.put(COLUMN_IDS.and(entry.tableId()).and(entry.version()), IDS.encode(ids));
+  }
+
+  /** Those that a version had. Empty if the published table still has the same. */
+  Optional<ColumnIds> columnIdsOf(long table, long version) {
+    return pages
+        .between(COLUMN_IDS.and(table).and(version), COLUMN_IDS.and(table).end())
+        .findFirst()
+        .map(entry -> IDS.decode(entry.value().toByteArray()));
   }
 
   Stream<HistoryEntry> newestFirst(String name) {
@@ -121,19 +185,27 @@ final class HistoryIndex {
     return pages.under(DROPPED_BY_ORIGIN.and(origin)).map(entry -> entry.key().lastNumber());
   }
 
+  /** The ids of the dropped tables on which this user, or PUBLIC, had a grant. */
+  Stream<Long> droppedGrantedTo(String grantee) {
+    return pages.under(DROPPED_BY_GRANTEE.and(grantee)).map(entry -> entry.key().lastNumber());
+  }
+
   void putDropped(long table, DroppedTable dropped) {
+    removeDropped(table);
     pages.put(DROPPED.and(table), DROPPED_TABLE.encode(dropped));
-    originKeysOf(table, dropped).forEach(pages::add);
+    keysOf(table, dropped).forEach(pages::add);
   }
 
   void removeDropped(long table) {
-    dropped(table).ifPresent(dropped -> originKeysOf(table, dropped).forEach(pages::remove));
+    dropped(table).ifPresent(dropped -> keysOf(table, dropped).forEach(pages::remove));
     pages.remove(DROPPED.and(table));
   }
 
-  private static Stream<PageKey> originKeysOf(long table, DroppedTable dropped) {
-    return dropped.definition().history().origins().stream()
-        .map(origin -> DROPPED_BY_ORIGIN.and(origin.table()).and(table));
+  private static Stream<PageKey> keysOf(long table, DroppedTable dropped) {
+    return Stream.concat(
+        dropped.definition().history().origins().stream()
+            .map(origin -> DROPPED_BY_ORIGIN.and(origin.table()).and(table)),
+        dropped.grants().stream().map(grant -> DROPPED_BY_GRANTEE.and(grant.grantee()).and(table)));
   }
 
   private static List<PageKey> keysOf(HistoryEntry entry) {
@@ -151,11 +223,8 @@ final class HistoryIndex {
                   (ending.payer().isPresent() ? GUARANTEED_BY_EXPIRY : EVICTABLE_BY_EXPIRY)
                       .and(ending.keptUntil())
                       .and(entry.serial());
-              if (sign > 0) {
-                pages.add(expiry);
-              } else {
-                pages.remove(expiry);
-              }
+              mark(expiry, sign);
+              ending.charge().ifPresent(charge -> count(entry.serial(), ending, charge, sign));
               add(Total.KEPT_VERSIONS, sign);
               add(Total.HELD_BYTES, sign * ending.heldBytes());
               ending
@@ -170,11 +239,29 @@ final class HistoryIndex {
             });
   }
 
+  private void count(
+      long serial, HistoryEntry.Ending ending, HistoryEntry.Charge charge, int sign) {
+    long owner = charge.owner();
+    if (ending.payer().isPresent()) {
+      add(Total.GUARANTEED_RECORD_BYTES, sign * charge.recordBytes());
+      add(GUARANTEED_RECORD_BYTES.and(owner), sign * charge.recordBytes());
+    } else {
+      add(EVICTABLE_RECORD_BYTES.and(owner), sign * charge.recordBytes());
+      add(EVICTABLE_HELD_BYTES.and(owner), sign * ending.heldBytes());
+      mark(EVICTABLE_BY_OWNER.and(owner).and(ending.keptUntil()).and(serial), sign);
+    }
+  }
+
+  private void mark(PageKey key, int sign) {
+    if (sign > 0) {
+      pages.add(key);
+    } else {
+      pages.remove(key);
+    }
+  }
+
   private Stream<HistoryEntry> entries(Stream<PagedSortedMap.Entry> serials) {
-    return serials.map(
-        serial ->
-            ENTRY.decode(
-                pages.get(ENTRIES.and(serial.key().lastNumber())).orElseThrow().toByteArray()));
+    return serials.map(serial -> find(serial.key().lastNumber()).orElseThrow());
   }
 
   private long number(PageKey key) {
@@ -183,7 +270,11 @@ final class HistoryIndex {
 
   private long add(PageKey key, long more) {
     long sum = number(key) + more;
-    pages.put(key, Longs.toByteArray(sum));
+    if (sum == 0) {
+      pages.remove(key);
+    } else {
+      pages.put(key, Longs.toByteArray(sum));
+    }
     return sum;
   }
 }

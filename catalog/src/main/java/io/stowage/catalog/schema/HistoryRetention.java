@@ -1,8 +1,10 @@
 package io.stowage.catalog.schema;
 
 import com.google.common.collect.Maps;
+import io.stowage.catalog.reply.EvictableVersion;
 import io.stowage.catalog.reply.HistoryEntry;
 import io.stowage.catalog.reply.HistoryStatus;
+import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.HistoryCatalogCommand;
 import io.stowage.catalog.table.KeptVersionStore;
 import io.stowage.catalog.table.MetadataSize;
@@ -13,12 +15,16 @@ import io.stowage.model.table.WorkerId;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
-/** Ends kept versions: when their time is up, for lack of room, or because a user asks. */
+/**
+ * Charges kept versions to their owners, and ends them: when their time is up, for lack of room, or
+ * because a user asks.
+ */
 public final class HistoryRetention {
 
-  /** The history's records may take this many times the catalog's room for objects, on disk. */
   private static final int ROOM_PER_CAPACITY = 2;
 
   private final HistoryIndex index;
@@ -27,6 +33,56 @@ public final class HistoryRetention {
   HistoryRetention(HistoryIndex index, TableMetadataStore tables) {
     this.index = index;
     this.tables = tables;
+  }
+
+  /**
+   * The room, on the members' disks, for the records of all evictable versions. Each user has as
+   * much again for those that are not.
+   */
+  static long roomFor(long capacity) {
+    return capacity == CatalogMemoryLimit.NONE ? Long.MAX_VALUE : ROOM_PER_CAPACITY * capacity;
+  }
+
+  /** Stores the entry of a kept version with the owner and the retention that its table has. */
+  void charge(HistoryEntry kept, DroppedTable table, boolean isLast) {
+    HistorySettings settings = table.definition().history();
+    long bytes =
+        MetadataSize.ENTRY
+            + MetadataSize.of(kept.name())
+            + tables.keptVersions().recordBytes(kept.serial())
+            + (isLast ? table.recordBytes() : 0);
+    index.put(
+        kept.with(
+            kept.ending()
+                .orElseThrow()
+                .retained(
+                    settings.retentionOrDefault(),
+                    payerOf(table),
+                    new HistoryEntry.Charge(table.owner().since(), bytes))));
+  }
+
+  /** Likewise, for an entry that is in the index already. */
+  void recharge(HistoryEntry kept, DroppedTable table) {
+    charge(
+        kept,
+        table,
+        index.newestFirst(kept.tableId()).findFirst().orElseThrow().serial() == kept.serial()
+            && index.dropped(kept.tableId()).isPresent());
+  }
+
+  /** Whether a table's kept versions have this owner and this retention. They all have the same. */
+  boolean isChargedTo(long id, DroppedTable table) {
+    return index.newestKeptOf(id).flatMap(HistoryEntry::ending).stream()
+        .allMatch(
+            ending ->
+                ending.retentionMillis() == table.definition().history().retentionOrDefault()
+                    && ending.payer().equals(payerOf(table))
+                    && ending.charge().orElseThrow().owner() == table.owner().since());
+  }
+
+  private static Optional<UserIdentity> payerOf(DroppedTable table) {
+    return Optional.of(table.owner())
+        .filter(_ -> table.definition().history().retentionMillis().isPresent());
   }
 
   /** The size of the files that retentions set by hand keep for a user's tables. */
@@ -44,13 +100,34 @@ public final class HistoryRetention {
         index.total(HistoryIndex.Total.KEPT_VERSIONS),
         index.total(HistoryIndex.Total.HELD_BYTES),
         tables.historyPages().bytes(),
-        capacity == CatalogMemoryLimit.NONE ? Long.MAX_VALUE : ROOM_PER_CAPACITY * capacity,
+        roomFor(capacity),
         index.nextToExpire().stream()
             .mapToLong(entry -> entry.ending().orElseThrow().keptUntil())
             .findAny(),
-        index.oldestEvictable().isPresent(),
+        index.evictableShares(),
         index.total(HistoryIndex.Total.EVICTED_VERSIONS),
-        index.total(HistoryIndex.Total.LAST_EVICTED_AT));
+        index.total(HistoryIndex.Total.LAST_EVICTED_AT),
+        index.total(HistoryIndex.Total.GUARANTEED_RECORD_BYTES));
+  }
+
+  public List<EvictableVersion> listEvictable(CatalogQuery.ListEvictableVersions query) {
+    Set<WorkerId> workers = Set.copyOf(query.workers());
+    return MetadataSize.firstPage(
+        index
+            .evictableOf(query.owner(), query.after())
+            .limit(HistoryCatalogCommand.MOST_VERSIONS)
+            .map(entry -> describe(entry, workers)),
+        EvictableVersion::recordBytes);
+  }
+
+  private EvictableVersion describe(HistoryEntry entry, Set<WorkerId> workers) {
+    HistoryEntry.Ending ending = entry.ending().orElseThrow();
+    return new EvictableVersion(
+        entry.serial(),
+        ending.keptUntil(),
+        ending.charge().orElseThrow().recordBytes(),
+        ending.heldBytes(),
+        workers.isEmpty() ? Map.of() : tables.keptVersions().bytesFreedBy(entry.serial(), workers));
   }
 
   /** Returns how many versions it has ended. */
@@ -63,8 +140,26 @@ public final class HistoryRetention {
   }
 
   /** Likewise. */
+  public int evict(List<Long> serials, CatalogTime now) {
+    int evicted = 0;
+    for (long serial : serials) {
+      evicted +=
+          index
+              .find(serial)
+              .filter(
+                  entry -> entry.ending().filter(ending -> ending.payer().isEmpty()).isPresent())
+              .map(entry -> endThrough(entry.tableId(), serial))
+              .orElse(0);
+    }
+    return countEvicted(evicted, now);
+  }
+
+  /** Likewise, for old logs. */
   public int evict(HistoryCatalogCommand.EvictHistory limits, CatalogTime now) {
-    int evicted = endEach(() -> index.oldestEvictable().filter(_ -> exceeds(limits)));
+    return countEvicted(endEach(() -> index.oldestEvictable().filter(_ -> exceeds(limits))), now);
+  }
+
+  private int countEvicted(int evicted, CatalogTime now) {
     if (evicted > 0) {
       index.add(HistoryIndex.Total.EVICTED_VERSIONS, evicted);
       index.add(
@@ -96,10 +191,11 @@ public final class HistoryRetention {
     return ended;
   }
 
-  /** Ends the versions that have something which the table has given up, and so all before them. */
-  void erase(long table) {
+  /** Ends those of some versions that have what the table has given up, and so all before them. */
+  void erase(long table, LongPredicate versions) {
     index
         .newestFirst(table)
+        .filter(entry -> versions.test(entry.version()))
         .filter(entry -> entry.ending().filter(HistoryEntry.Ending::hasRemovedData).isPresent())
         .findFirst()
         .ifPresent(last -> endThrough(table, last.serial()));

@@ -21,6 +21,10 @@ public record HistorySettings(OptionalLong retentionMillis, List<Origin> origins
   private static final Duration DEFAULT_RETENTION = Duration.ofDays(1);
   private static final int MOST_ORIGINS = 1000;
 
+  boolean isGuaranteed() {
+    return retentionMillis.orElse(0) > 0;
+  }
+
   long retentionOrDefault() {
     return retentionMillis.orElse(DEFAULT_RETENTION.toMillis());
   }

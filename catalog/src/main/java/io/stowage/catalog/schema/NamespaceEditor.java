@@ -42,6 +42,9 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
       Set<String> dropped = withDependents(List.of(table), cascade);
       return () -> dropped.forEach(this::drop);
     }
+    if (!(change instanceof TableChange.Compact) && !user.equals(UserIdentity.SYSTEM)) {
+      new RetentionLimits(names).requireRoomForVersionOf(table);
+    }
     boolean isNew = names.kindOf(table).filter(ObjectKind::hasRows).isEmpty();
     if (isNew) {
       requireFreeName(table);
@@ -264,7 +267,9 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
 
   void drop(String name) {
     noteTakenAway(name);
-    names.objects().remove(names.keyForChange(name));
+    String key = names.keyForChange(name);
+    names.objects().history().beforeDrop(key);
+    names.objects().remove(key);
     names.transaction().ifPresent(own -> own.noteDrop(name));
     names.objects().tracking().noteDropped(names, name);
   }
@@ -275,6 +280,7 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
     if (ObjectNames.isSchema(from)) {
       renamed.addAll(names.membersOf(from));
     }
+    renamed.forEach(new RetentionLimits(names)::requireRoomForVersionOf);
     List<String> changed = new ArrayList<>(renamed);
     renamed.forEach(
         name -> changed.addAll(names.objects().tracking().viewsRewrittenWith(names, name)));

@@ -2,6 +2,7 @@ package io.stowage.catalog.schema;
 
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.naming.StorageKeys;
+import io.stowage.catalog.paging.PagedSortedMap;
 import io.stowage.catalog.reply.HistoryEntry;
 import io.stowage.catalog.reply.HistoryPage;
 import io.stowage.catalog.reply.VersionDifference;
@@ -30,13 +31,14 @@ public record PastTableReader(CatalogObjects objects, UserIdentity user) {
   /**
    * A version whose files are live, with what a table that takes them over must inherit.
    *
-   * @param keeperOfBounds as in {@link HistoryEntry.Ending}, and so is {@code columnsDroppedAt}
+   * @param keeperOfBounds as in {@link HistoryEntry.Ending}, and so are the two before it
    */
   public record ReadableVersion(
       long tableId,
       TableVersion version,
       long bytes,
       long columnsDroppedAt,
+      long erasingThrough,
       Optional<UserIdentity> keeperOfBounds,
       HistorySettings settings) {}
 
@@ -49,12 +51,21 @@ public record PastTableReader(CatalogObjects objects, UserIdentity user) {
           "permission denied for \"%s\" as of %s; that takes SELECT on the table which had this name then or, if it has been dropped, to have owned it"
               .formatted(name.table(), name.point()));
     }
+    if (!isCertain(entry, name)) {
+      throw new StowageException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "the clocks of the catalog's members disagreed, so it is not known whether \"%s\" had version %d at %s; choose one in system.table_history, and read it FOR VERSION AS OF"
+              .formatted(name.table(), entry.version(), name.point()));
+    }
     return read(entry);
   }
 
   /** Empty where {@link #read} would throw. */
   public Optional<TableVersion> find(PastTableName name) {
-    return entryOf(name).filter(this::mayRead).map(entry -> read(entry).version());
+    return entryOf(name)
+        .filter(entry -> isCertain(entry, name))
+        .filter(this::mayRead)
+        .map(entry -> read(entry).version());
   }
 
   public Optional<VersionDifference> compare(CatalogQuery.CompareVersions query) {
@@ -71,9 +82,11 @@ public record PastTableReader(CatalogObjects objects, UserIdentity user) {
                                     before, after, CatalogQuery.CompareVersions.MOST_FILES)));
   }
 
-  /** The entries that the user may read, of one name or of all. */
-  public HistoryPage list(Optional<String> name, Optional<HistoryEntry> after) {
-    List<HistoryEntry> page = index().list(name, after).limit(ENTRIES_PER_PAGE).toList();
+  /** The entries of one name or of all in these pages, as far as the user may read them now. */
+  public HistoryPage list(
+      PagedSortedMap history, Optional<String> name, Optional<HistoryEntry> after) {
+    List<HistoryEntry> page =
+        new HistoryIndex(history).list(name, after).limit(ENTRIES_PER_PAGE).toList();
     return new HistoryPage(
         page.stream().filter(this::mayRead).toList(),
         page.stream().skip(ENTRIES_PER_PAGE - 1).findAny());
@@ -87,6 +100,7 @@ public record PastTableReader(CatalogObjects objects, UserIdentity user) {
         versions.current().orElseThrow(),
         objects.tables().bytes(key),
         versions.goals().columnsDroppedAt(),
+        versions.goals().erasing() ? versions.goals().erasedThrough() : 0,
         objects.accessControl().borrowerOfBounds(key),
         objects.definitions().of(key).history());
   }
@@ -103,6 +117,7 @@ public record PastTableReader(CatalogObjects objects, UserIdentity user) {
                     objects.tables().keptVersions().version(entry.serial()),
                     entry.bytes(),
                     ending.columnsDroppedAt(),
+                    ending.erasingThrough(),
                     ending.keeperOfBounds(),
                     objects.history().settingsOf(id)))
         .orElseGet(() -> current(key, id));
@@ -151,12 +166,20 @@ public record PastTableReader(CatalogObjects objects, UserIdentity user) {
                       .filter(isWanted)
                       .findFirst());
     }
-    long millis = Math.floorDiv(name.value(), 1000);
+    long millis = millisOf(name);
     return index()
         .newestFirst(name.table())
-        .filter(entry -> entry.publishedAt() <= millis)
+        .filter(entry -> entry.mayHaveBegunBy(millis))
         .findFirst()
-        .filter(entry -> entry.ending().stream().allMatch(ending -> millis < ending.at()));
+        .filter(entry -> !entry.hadEndedBy(millis));
+  }
+
+  private static boolean isCertain(HistoryEntry entry, PastTableName name) {
+    return name.byVersion() || entry.wasSurelyCurrentAt(millisOf(name));
+  }
+
+  private static long millisOf(PastTableName name) {
+    return Math.floorDiv(name.value(), 1000);
   }
 
   private static StowageException missing(PastTableName name) {

@@ -46,7 +46,10 @@ public final class SchemaCommandExecutor {
       case SchemaCommand.RenameObject rename -> rename(rename);
       case SchemaCommand.SetComment comment -> comment(comment);
       case SchemaCommand.OnHistory past -> new HistoryCommandExecutor(editor, quota).execute(past);
-      case SchemaCommand.CommitTransaction _ -> new TransactionCommitter(names).commit(editor);
+      case SchemaCommand.CommitTransaction _ -> {
+        new HistoryCommandExecutor(editor, quota).requireCommittable();
+        new TransactionCommitter(names).commit(editor);
+      }
     }
   }
 

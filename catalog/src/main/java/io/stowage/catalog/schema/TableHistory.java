@@ -6,22 +6,26 @@ import io.stowage.catalog.access.TableGrant;
 import io.stowage.catalog.job.TableGoals;
 import io.stowage.catalog.naming.ObjectDirectory;
 import io.stowage.catalog.naming.StorageKeys;
-import io.stowage.catalog.paging.PageKey;
 import io.stowage.catalog.reply.HistoryEntry;
+import io.stowage.catalog.schema.PendingHistoryChanges.ErasedCopy;
+import io.stowage.catalog.schema.PendingHistoryChanges.PendingDrop;
 import io.stowage.catalog.table.TableMetadataStore;
 import io.stowage.catalog.table.TableVersion;
 import io.stowage.catalog.table.TableVersionSet;
 import io.stowage.catalog.time.CatalogTime;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.table.Table;
+import io.stowage.protocol.version.SoftwareRelease;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntSupplier;
 
 /**
  * Records what commands do to published tables, and keeps the versions that they replace.
@@ -29,19 +33,31 @@ import java.util.TreeSet;
  * <p>Whoever is about to change a table calls {@link #beforeChange}, which pins it. When the job
  * ends, {@link #settle} compares each such table with what it has become. So a COMMIT that drops,
  * creates and renames in many steps leaves one entry for each table, and nothing of the steps
- * between.
+ * between. All its kept versions then get the owner and the retention that it has in the end.
  */
 public final class TableHistory {
-  /** An open transaction, and a table whose history its COMMIT ends. */
-  private static final PageKey PENDING_PURGES = PageKey.section('P');
+  /** Clocks that differ by no more than this agree. A client's own is seldom closer. */
+  private static final long CLOCK_TOLERANCE_MS = 100;
 
   /** A table before the present command. */
-  private record FormerState(
-      TableVersion version,
-      TableGoals goals,
-      DroppedTable ifDropped,
-      Optional<UserIdentity> keeperOfBounds,
-      Runnable unpin) {}
+  private record FormerState(TableState table, Runnable unpin) {}
+
+  /** One step of a table, which is dropped where it is empty. Its last attributes are given. */
+  private record Transition(
+      long id,
+      Optional<TableState> before,
+      Optional<TableState> after,
+      DroppedTable attributes,
+      long job,
+      CatalogTime now) {
+    long erasedThrough() {
+      return Math.max(goalsOf(before).erasedThrough(), goalsOf(after).erasedThrough());
+    }
+
+    boolean isErasing() {
+      return goalsOf(before).erasing() || erasedThrough() > goalsOf(before).erasedThrough();
+    }
+  }
 
   private final ObjectDirectory directory;
   private final TableMetadataStore tables;
@@ -49,26 +65,32 @@ public final class TableHistory {
   private final AccessControl access;
   private final HistoryIndex index;
   private final HistoryRetention retention;
+  private final PendingHistoryChanges pending;
+  private final IntSupplier clusterVersion;
 
-  /** By id. This and the next two are empty between commands. */
+  /** By id. This and the next three are empty between commands. */
   private final SortedMap<Long, Optional<FormerState>> changing = new TreeMap<>();
 
   /** The tables that get the same rows in other files, and whether their old files are kept. */
   private final Map<Long, Boolean> rewritten = new HashMap<>();
 
   private final Set<Long> purged = new TreeSet<>();
+  private final Map<Long, PendingDrop> committedDrops = new HashMap<>();
 
   public TableHistory(
       ObjectDirectory directory,
       TableMetadataStore tables,
       ObjectDefinitionStore definitions,
-      AccessControl access) {
+      AccessControl access,
+      IntSupplier clusterVersion) {
+    this.clusterVersion = clusterVersion;
     this.directory = directory;
     this.tables = tables;
     this.definitions = definitions;
     this.access = access;
     index = new HistoryIndex(tables.historyPages());
     retention = new HistoryRetention(index, tables);
+    pending = new PendingHistoryChanges(tables);
   }
 
   public HistoryRetention retention() {
@@ -77,11 +99,32 @@ public final class TableHistory {
 
   /** Those of a published table, or the last of a dropped one. */
   HistorySettings settingsOf(long id) {
+    return definitionOf(id).history();
+  }
+
+  /** Those of a current or kept version. Empty for one that has not been published. */
+  Optional<ColumnIds> columnIdsOf(long id, long version) {
+    return index
+        .newestFirst(id)
+        .findFirst()
+        .filter(last -> version <= last.version())
+        .map(_ -> index.columnIdsOf(id, version).orElseGet(() -> definitionOf(id).columnIds()));
+  }
+
+  private ObjectDefinition definitionOf(long id) {
     return index
         .dropped(id)
         .map(DroppedTable::definition)
-        .orElseGet(() -> definitions.of(StorageKeys.of(0, id)))
-        .history();
+        .orElseGet(() -> definitions.of(StorageKeys.of(0, id)));
+  }
+
+  PendingHistoryChanges pending() {
+    return pending;
+  }
+
+  /** See {@link SoftwareRelease#OWNED_HISTORY_VERSION}. */
+  boolean followsOwners() {
+    return clusterVersion.getAsInt() >= SoftwareRelease.OWNED_HISTORY_VERSION;
   }
 
   HistoryIndex index() {
@@ -90,7 +133,7 @@ public final class TableHistory {
 
   /** Whether what a change replaces in this table still counts against its owner's limit. */
   public boolean isGuaranteed(String key) {
-    return definitions.of(key).history().retentionMillis().orElse(0) > 0;
+    return definitions.of(key).history().isGuaranteed();
   }
 
   /** Takes any key. Only published tables with ids have a history. */
@@ -100,7 +143,57 @@ public final class TableHistory {
             id ->
                 changing.computeIfAbsent(
                     id,
-                    _ -> tables.versionsOf(key).current().map(version -> stateOf(key, version))));
+                    _ ->
+                        stateOf(key).map(table -> new FormerState(table, tables.pinCurrent(key)))));
+  }
+
+  /** Takes any key. Of a transaction's copy, it notes what COMMIT must give to the history. */
+  public void beforeDrop(String key) {
+    if (followsOwners() && StorageKeys.isPrivate(key)) {
+      long id = directory.idOf(directory.scopedNameOf(key));
+      stateOf(key)
+          .filter(copy -> !isAsPublished(id, copy) && index.newestFirst(id).findAny().isPresent())
+          .ifPresent(
+              copy -> pending.putDrop(StorageKeys.workspaceOf(key), id, pendingDropOf(id, copy)));
+    }
+  }
+
+  /** Whether the published table has all that the history would take from this copy. */
+  private boolean isAsPublished(long id, TableState copy) {
+    String key = StorageKeys.of(0, id);
+    DroppedTable own = copy.attributes();
+    return tables.table(key).isPresent()
+        && copy.goals().erasedThrough() <= tables.versionsOf(key).goals().erasedThrough()
+        && own.owner().equals(ownerOf(key))
+        && own.definition().history().equals(definitions.of(key).history())
+        && own.grants().stream().map(grant -> grant.on(key)).toList().equals(access.grantsOf(key));
+  }
+
+  /** The published version is kept, with the definition that fits it, unless it has been erased. */
+  private PendingDrop pendingDropOf(long id, TableState copy) {
+    if (copy.goals().erasedThrough()
+        <= tables.versionsOf(StorageKeys.of(0, id)).goals().erasedThrough()) {
+      return new PendingDrop(copy.attributes().definedAs(definitionOf(id)), Optional.empty());
+    }
+    long serial = index.add(HistoryIndex.Total.LAST_SERIAL, 1);
+    var _ = tables.keptVersions().keep(serial, copy.version(), Optional.empty());
+    return new PendingDrop(
+        copy.attributes(),
+        Optional.of(new ErasedCopy(serial, copy.goals(), copy.keeperOfBounds())));
+  }
+
+  /** Charges the versions that an earlier release has kept, and indexes its dropped tables anew. */
+  public void chargeToOwners() {
+    index
+        .list(Optional.empty(), Optional.empty())
+        .filter(entry -> entry.ending().isPresent())
+        .forEach(
+            kept -> {
+              Optional<DroppedTable> dropped = index.dropped(kept.tableId());
+              dropped.ifPresent(table -> index.putDropped(kept.tableId(), table));
+              retention.recharge(
+                  kept, dropped.orElseGet(() -> attributesOf(StorageKeys.of(0, kept.tableId()))));
+            });
   }
 
   /**
@@ -122,124 +215,178 @@ public final class TableHistory {
   public void settle(long job, CatalogTime now) {
     while (!changing.isEmpty()) {
       var table = changing.pollFirstEntry();
-      settle(table.getKey(), table.getValue(), job, now);
+      pending.noteChanged(table.getKey());
+      settle(table.getKey(), table.getValue().map(FormerState::table), job, now);
       table.getValue().ifPresent(former -> former.unpin.run());
     }
     purged.forEach(retention::purge);
+    purged.forEach(pending::noteChanged);
     purged.clear();
+    committedDrops.clear();
     rewritten.clear();
   }
 
   /** Ends a table's history with this command, or else with a transaction's COMMIT. */
   void purge(long table, Optional<Long> transaction) {
     transaction.ifPresentOrElse(
-        workspace -> tables.historyPages().add(PENDING_PURGES.and(workspace).and(table)),
-        () -> purged.add(table));
+        workspace -> pending.addPurge(workspace, table), () -> purged.add(table));
   }
 
-  /** Another session may have undropped a table that the transaction was to purge. */
+  /** In old logs, another session may have undropped a table that the transaction was to purge. */
   void noteCommitted(long workspace) {
-    tables
-        .historyPages()
-        .under(PENDING_PURGES.and(workspace))
-        .map(entry -> entry.key().lastNumber())
+    pending
+        .purgesOf(workspace)
         .filter(table -> !directory.hasKey(StorageKeys.of(0, table)))
         .forEach(purged::add);
+    committedDrops.putAll(pending.dropsOf(workspace));
+    committedDrops.keySet().forEach(id -> beforeChange(StorageKeys.of(0, id)));
   }
 
   void noteClosed(long workspace) {
-    tables
-        .historyPages()
-        .under(PENDING_PURGES.and(workspace))
-        .forEach(entry -> tables.historyPages().remove(entry.key()));
+    pending.forget(workspace);
   }
 
-  private FormerState stateOf(String key, TableVersion version) {
+  private Optional<TableState> stateOf(String key) {
+    TableVersionSet versions = tables.versionsOf(key);
+    return versions
+        .current()
+        .map(
+            version ->
+                new TableState(
+                    version, versions.goals(), attributesOf(key), access.borrowerOfBounds(key)));
+  }
+
+  DroppedTable attributesOf(String key) {
     List<TableGrant> grants = access.grantsOf(key);
-    return new FormerState(
-        version,
-        tables.versionsOf(key).goals(),
-        new DroppedTable(
-            ownerOf(key),
-            access.isClaimed(key),
-            grants,
-            grants.stream()
-                .flatMap(grant -> access.find(grant.grantee()).stream())
-                .map(CatalogUser::principal)
-                .distinct()
-                .toList(),
-            definitions.of(key)),
-        access.borrowerOfBounds(key),
-        tables.pinCurrent(key));
+    return new DroppedTable(
+        ownerOf(key),
+        access.isClaimed(key),
+        grants,
+        grants.stream()
+            .flatMap(grant -> access.find(grant.grantee()).stream())
+            .map(CatalogUser::principal)
+            .distinct()
+            .toList(),
+        definitions.of(key));
   }
 
   private UserIdentity ownerOf(String key) {
     return access.find(access.ownerOf(key)).map(CatalogUser::principal).orElse(UserIdentity.ADMIN);
   }
 
-  private void settle(long id, Optional<FormerState> before, long job, CatalogTime now) {
-    String key = StorageKeys.of(0, id);
-    TableVersionSet after = tables.versionsOf(key);
-    if (before.isEmpty()) {
+  private void settle(long id, Optional<TableState> before, long job, CatalogTime now) {
+    Optional<TableState> after = stateOf(StorageKeys.of(0, id));
+    PendingDrop drop = committedDrops.get(id);
+    if (after.isPresent() || drop == null) {
       after
-          .current()
+          .or(() -> before)
           .ifPresent(
-              created -> {
-                index.removeDropped(id);
-                open(id, created, Optional.empty(), Optional.empty(), job, now);
-              });
+              last -> record(new Transition(id, before, after, last.attributes(), job, now)));
       return;
     }
-    FormerState former = before.get();
-    HistorySettings old = former.ifDropped.definition().history();
-    HistorySettings settings = after.current().isPresent() ? definitions.of(key).history() : old;
-    Optional<UserIdentity> payer =
-        Optional.of(after.current().isPresent() ? ownerOf(key) : former.ifDropped.owner())
-            .filter(_ -> settings.retentionMillis().isPresent());
-    long millis = purged.contains(id) ? 0 : settings.retentionOrDefault();
-    if (millis == 0) {
-      retention.purge(id);
-    } else if (!settings.retentionMillis().equals(old.retentionMillis())) {
-      index
-          .keptOf(id)
-          .forEach(
-              kept -> index.put(kept.with(kept.ending().orElseThrow().retained(millis, payer))));
+    Optional<TableState> erased =
+        drop.erased()
+            .map(
+                copy ->
+                    new TableState(
+                        tables.keptVersions().version(copy.serial()),
+                        copy.goals(),
+                        drop.attributes(),
+                        copy.keeperOfBounds()));
+    if (erased.isPresent()) {
+      record(new Transition(id, before, erased, drop.attributes(), job, now));
     }
+    record(
+        new Transition(id, erased.or(() -> before), Optional.empty(), drop.attributes(), job, now));
+  }
+
+  private void record(Transition change) {
+    long id = change.id;
+    OptionalLong setByHand = change.attributes.definition().history().retentionMillis();
+    boolean keeps = !purged.contains(id) && !setByHand.equals(OptionalLong.of(0));
+    if (!keeps && (followsOwners() || change.before.isPresent())) {
+      retention.purge(id);
+    } else if (followsOwners()
+        ? !retention.isChargedTo(id, change.attributes)
+        : change
+            .before
+            .filter(
+                old -> !old.attributes().definition().history().retentionMillis().equals(setByHand))
+            .isPresent()) {
+      index.keptOf(id).forEach(kept -> retention.recharge(kept, change.attributes));
+    }
+    if (change.before.isPresent()) {
+      recordSuccession(change, change.before.get(), keeps);
+    } else if (change.after.isPresent()) {
+      index.removeDropped(id);
+      open(
+          id,
+          change.after.get().version(),
+          Optional.empty(),
+          Optional.empty(),
+          change.job,
+          change.now);
+    } else if (index.dropped(id).isPresent()) {
+      index.putDropped(id, change.attributes);
+      retention.recharge(index.newestKeptOf(id).orElseThrow(), change.attributes);
+    }
+    endErased(change);
+  }
+
+  private void recordSuccession(Transition change, TableState former, boolean keeps) {
     HistoryEntry entry =
         index
-            .newestFirst(id)
+            .newestFirst(change.id)
             .findFirst()
-            .orElseGet(() -> open(id, former.version, Optional.empty(), Optional.empty(), 0, now));
-    if (after.current().filter(next -> isSameEntry(next.table(), entry)).isPresent()) {
-      noteCompacted(entry, former.version, after.current().get());
-    } else {
-      if (millis == 0) {
-        index.remove(entry);
-      } else {
-        keep(
-            entry,
-            former,
-            after,
-            new HistoryEntry.Ending(
-                now.millis(),
-                now.latest(),
-                millis,
-                payer,
-                0,
-                hasRemovedData(id, former, after),
-                former.goals.columnsDroppedAt(),
-                former.keeperOfBounds,
-                Optional.empty(),
-                0,
-                Optional.empty()));
-      }
-      after
-          .current()
-          .ifPresent(
-              next -> open(id, next, Optional.of(entry), Optional.of(former.version), job, now));
+            .orElseGet(
+                () ->
+                    open(
+                        change.id,
+                        former.version(),
+                        Optional.empty(),
+                        Optional.empty(),
+                        0,
+                        change.now));
+    Optional<TableVersion> next = change.after.map(TableState::version);
+    if (next.filter(version -> isSameEntry(version.table(), entry)).isPresent()) {
+      index.put(
+          entry.withBytes(
+              entry.bytes()
+                  + tables.keptVersions().growth(Optional.of(former.version()), next.get())));
+      holdReplaced(change, former.version(), next.get());
+      return;
     }
-    if (former.goals.erasing() || after.goals().erasedThrough() > former.goals.erasedThrough()) {
-      retention.erase(id);
+    if (keeps) {
+      keep(entry, former, change);
+    } else {
+      index.remove(entry);
+    }
+    next.ifPresent(
+        version ->
+            open(
+                change.id,
+                version,
+                Optional.of(entry),
+                Optional.of(former.version()),
+                change.job,
+                change.now));
+  }
+
+  /**
+   * An erasure ends no version whose rows were still in the table when it began, unless the table
+   * has those very rows now. So a mistake that is made while it goes on can be undone.
+   */
+  private void endErased(Transition change) {
+    if (!change.isErasing()) {
+      return;
+    }
+    if (followsOwners()) {
+      Optional<Long> current = change.after.map(table -> table.version().table().dataVersion());
+      retention.erase(
+          change.id,
+          version -> version < change.erasedThrough() || current.equals(Optional.of(version)));
+    } else if (change.before.isPresent()) {
+      retention.erase(change.id, _ -> true);
     }
   }
 
@@ -247,13 +394,27 @@ public final class TableHistory {
     return table.dataVersion() == entry.version() && table.name().equals(entry.name());
   }
 
-  private boolean hasRemovedData(long id, FormerState former, TableVersionSet after) {
-    return former.version.hasErasableData(former.goals)
-        || after.goals().columnsDroppedAt() != former.goals.columnsDroppedAt()
-        || after
-            .current()
-            .filter(next -> rewritten.containsKey(id) || next.onlyAddsTo(former.version))
+  private static TableGoals goalsOf(Optional<TableState> table) {
+    return table.map(TableState::goals).orElse(TableGoals.NONE);
+  }
+
+  private boolean hasRemovedData(TableState former, Transition change) {
+    return goalsOf(change.after).columnsDroppedAt() != former.goals().columnsDroppedAt()
+        || change
+            .after
+            .filter(
+                next ->
+                    rewritten.containsKey(change.id) || next.version().onlyAddsTo(former.version()))
             .isEmpty();
+  }
+
+  private Optional<CatalogTime> doubtOf(CatalogTime now) {
+    return Optional.of(now)
+        .filter(
+            _ ->
+                followsOwners()
+                    && Math.max(now.latest() - now.millis(), now.millis() - now.earliest())
+                        > CLOCK_TOLERANCE_MS);
   }
 
   /** Its size is worked out from that of the previous version, so a small change costs little. */
@@ -278,49 +439,55 @@ public final class TableHistory {
                 + tables.keptVersions().growth(previous, version),
             previousEntry.filter(_ -> rewritten.containsKey(id)).map(HistoryEntry::lastRowChange),
             Optional.empty(),
-            Optional.empty());
+            doubtOf(now));
     index.put(entry);
     return entry;
   }
 
-  private void keep(
-      HistoryEntry entry, FormerState former, TableVersionSet after, HistoryEntry.Ending ending) {
-    TableVersion kept = former.version;
-    if (!rewritten.getOrDefault(entry.tableId(), true)
-        && access
-            .borrowerOfBounds(StorageKeys.of(0, entry.tableId()))
-            .equals(former.keeperOfBounds)) {
-      kept = after.current().orElseThrow();
-      holdReplaced(entry.tableId(), former.version, kept);
+  private void keep(HistoryEntry entry, TableState former, Transition change) {
+    Optional<TableVersion> next = change.after.map(TableState::version);
+    TableVersion kept = former.version();
+    if (!rewritten.getOrDefault(change.id, true)
+        && change.after.orElseThrow().keeperOfBounds().equals(former.keeperOfBounds())) {
+      kept = next.orElseThrow();
+      holdReplaced(change, former.version(), kept);
     }
-    index.put(
-        entry.with(
-            ending.holdingMore(tables.keptVersions().keep(entry.serial(), kept, after.current()))));
-    if (after.current().isEmpty()) {
-      index.putDropped(entry.tableId(), former.ifDropped);
+    boolean hasErasableData = former.version().hasErasableData(former.goals());
+    var uncharged =
+        new HistoryEntry.Ending(
+            change.now.millis(),
+            change.now.latest(),
+            0,
+            Optional.empty(),
+            tables.keptVersions().keep(entry.serial(), kept, next),
+            hasErasableData || hasRemovedData(former, change),
+            former.goals().columnsDroppedAt(),
+            former.keeperOfBounds(),
+            Optional.empty(),
+            followsOwners() && hasErasableData && change.isErasing() ? change.erasedThrough() : 0,
+            doubtOf(change.now));
+    ColumnIds columns = former.attributes().definition().columnIds();
+    if (followsOwners() && !columns.equals(change.attributes.definition().columnIds())) {
+      index.putColumnIds(entry, columns);
+    }
+    retention.charge(entry.with(uncharged), change.attributes, next.isEmpty());
+    if (next.isEmpty()) {
+      index.putDropped(change.id, change.attributes);
     }
   }
 
-  private void noteCompacted(HistoryEntry entry, TableVersion before, TableVersion after) {
-    index.put(
-        entry.withBytes(entry.bytes() + tables.keptVersions().growth(Optional.of(before), after)));
-    holdReplaced(entry.tableId(), before, after);
-  }
-
-  private void holdReplaced(long id, TableVersion before, TableVersion after) {
+  private void holdReplaced(Transition change, TableVersion before, TableVersion after) {
     index
-        .newestFirst(id)
-        .skip(1)
-        .findFirst()
+        .newestKeptOf(change.id)
         .ifPresent(
-            kept ->
-                index.put(
-                    kept.with(
-                        kept.ending()
-                            .orElseThrow()
-                            .holdingMore(
-                                tables
-                                    .keptVersions()
-                                    .holdReplaced(kept.serial(), before, after)))));
+            kept -> {
+              long more = tables.keptVersions().holdReplaced(kept.serial(), before, after);
+              HistoryEntry holding = kept.with(kept.ending().orElseThrow().holdingMore(more));
+              if (followsOwners()) {
+                retention.charge(holding, change.attributes, false);
+              } else {
+                index.put(holding);
+              }
+            });
   }
 }

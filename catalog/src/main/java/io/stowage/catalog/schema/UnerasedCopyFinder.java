@@ -56,12 +56,26 @@ public final class UnerasedCopyFinder {
                 objects
                     .accessControl()
                     .allows(user, new RequiredPrivilege(key, RequiredPrivilege.Right.OWNERSHIP)))
-        .flatMap(key -> Stream.concat(tablesBeside(key), backupsOf(key)))
+        .flatMap(key -> Streams.concat(keptVersionsOf(key), tablesBeside(key), backupsOf(key)))
         .distinct()
         .toList();
   }
 
-  private Stream<UnerasedCopy> tablesBeside(String key) {
+  /** Those that were replaced before the erasure had rewritten their files. */
+  private Stream<UnerasedCopy> keptVersionsOf(String key) {
+    return index()
+        .keptOf(StorageKeys.publishedId(key).orElseThrow())
+        .filter(kept -> kept.ending().orElseThrow().erasingThrough() > 0)
+        .map(
+            kept ->
+                new UnerasedCopy(
+                    objects.directory().nameOf(key),
+                    "kept version",
+                    Long.toString(kept.version())));
+  }
+
+  /** The ids of the other tables that may have got the same rows, even if they have been purged. */
+  private Stream<Long> relativesOf(String key) {
     String name = objects.directory().nameOf(key);
     long id = StorageKeys.publishedId(key).orElseThrow();
     long erasedThrough = objects.tables().versionsOf(key).goals().erasedThrough();
@@ -83,9 +97,12 @@ public final class UnerasedCopyFinder {
             .map(HistoryEntry::tableId)
             .distinct()
             .filter(other -> index().dropped(other).isPresent());
-    return Streams.concat(sources, clones, namesakes)
-        .filter(other -> other != id)
-        .distinct()
+    return Streams.concat(sources, clones, namesakes).filter(other -> other != id).distinct();
+  }
+
+  private Stream<UnerasedCopy> tablesBeside(String key) {
+    String name = objects.directory().nameOf(key);
+    return relativesOf(key)
         .flatMap(other -> index().newestFirst(other).findFirst().stream())
         .map(
             last ->
@@ -100,14 +117,16 @@ public final class UnerasedCopyFinder {
   /** The catalog does not know which older copies a location still has. */
   private Stream<UnerasedCopy> backupsOf(String key) {
     TableVersionSet table = objects.tables().versionsOf(key);
-    List<Long> unerased =
+    Stream<TableVersion> own =
         table.versions().stream()
             .filter(
                 version ->
                     version.table().dataVersion() < table.goals().erasedThrough()
-                        || version.hasErasableData(table.goals()))
-            .map(TableVersion::number)
-            .toList();
+                        || version.hasErasableData(table.goals()));
+    Stream<TableVersion> others =
+        relativesOf(key)
+            .flatMap(id -> objects.tables().versionsOf(StorageKeys.of(0, id)).versions().stream());
+    List<Long> unerased = Stream.concat(own, others).map(TableVersion::number).toList();
     return backups.entrySet().stream()
         .filter(
             backup ->

@@ -147,6 +147,9 @@ final class AttemptCommitter {
     String key = editor.names().objects().keyForStoring(scopedName);
     TableHistory history = editor.names().objects().history();
     history.beforeChange(key);
+    if (change instanceof TableChange.Drop) {
+      history.beforeDrop(key);
+    }
     if (change instanceof TableChange.Rewrite) {
       history.noteRewrite(key, !job.submission().principal().equals(UserIdentity.SYSTEM));
     }

@@ -7,8 +7,10 @@ import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.TableGrant;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobSubmission;
+import io.stowage.catalog.paging.PagedSortedMap;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.reply.BackupSummary;
+import io.stowage.catalog.reply.HistoryPage;
 import io.stowage.catalog.reply.LiveAttempts;
 import io.stowage.catalog.reply.ManifestPage;
 import io.stowage.catalog.reply.ManifestPosition;
@@ -146,10 +148,11 @@ final class CatalogQueryProcessor {
           ready(tables.versionSets().keySet().stream().mapToLong(tables::bytes).sum());
       case CatalogQuery.FindLayoutsWithSameRouting(Layout layout, Optional<UserIdentity> user) ->
           alike(layout, user.orElse(UserIdentity.ADMIN));
-      case CatalogQuery.ListTableHistory list ->
-          ready(new PastTableReader(names.objects(), list.user()).list(list.name(), list.after()));
+      case CatalogQuery.ListTableHistory list -> ready(listHistory(tables.historyPages(), list));
       case CatalogQuery.ReadHistoryStatus() ->
           ready(names.objects().history().retention().status(workspaces.memory().capacity()));
+      case CatalogQuery.ListEvictableVersions page ->
+          ready(names.objects().history().retention().listEvictable(page));
       case CatalogQuery.CompareVersions compare ->
           ready(new PastTableReader(names.objects(), compare.user()).compare(compare));
       case CatalogQuery.ReadKeptManifest(long serial) ->
@@ -255,6 +258,7 @@ final class CatalogQueryProcessor {
         accessControl.users(),
         reader.grants(),
         accessControl.locations().usableBy(accessControl.requireUser(user)),
+        tables.historyPages().copy(),
         nodes.topology());
   }
 
@@ -294,6 +298,16 @@ final class CatalogQueryProcessor {
     TableVersionSet versionSet = tables.versionsOf(key);
     ClusterTopology topology = nodes.topology();
     return () -> TableSummaryBuilder.partitions(versionSet, topology);
+  }
+
+  /** Unlike a snapshot's other answers it needs the lock, since it checks the present rights. */
+  HistoryPage listHistory(long snapshot, CatalogQuery.ListTableHistory list) {
+    return listHistory(snapshots.get(snapshot).history(), list);
+  }
+
+  private HistoryPage listHistory(PagedSortedMap history, CatalogQuery.ListTableHistory list) {
+    return new PastTableReader(workspaces.namespaceOf(SessionScope.NONE).objects(), list.user())
+        .list(history, list.name(), list.after());
   }
 
   Supplier<?> prepareFromSnapshot(SnapshotQuery<?> request) {

@@ -7,6 +7,7 @@ import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.node.WorkerState;
 import io.stowage.catalog.replay.RollingUpgrades;
 import io.stowage.catalog.replay.TrackingByName;
+import io.stowage.catalog.reply.HistoryPage;
 import io.stowage.catalog.request.CatalogCommand;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.CatalogRead;
@@ -110,7 +111,7 @@ public final class CatalogState {
             tables,
             definitions,
             accessControl,
-            new TableHistory(directory, tables, definitions, accessControl),
+            new TableHistory(directory, tables, definitions, accessControl, nodes::clusterVersion),
             sequence::next,
             nodes::clusterVersion,
             new TrackingByName());
@@ -258,6 +259,8 @@ public final class CatalogState {
           case ReplicaCatalogCommand copy -> applyToReplicas(copy, now.millis());
           case RestoreCatalogCommand step -> restorer.apply(step, now);
           case HistoryCatalogCommand.ExpireHistory _ -> objects.history().retention().expire(now);
+          case HistoryCatalogCommand.EvictVersions(List<Long> serials) ->
+              objects.history().retention().evict(serials, now);
           case HistoryCatalogCommand.EvictHistory limits ->
               objects.history().retention().evict(limits, now);
           case WorkspaceCommand workspace -> workspaces.apply(workspace);
@@ -276,9 +279,16 @@ public final class CatalogState {
         switch (request) {
           case CatalogQuery<R> query -> prepare(query, SessionScope.NONE);
           case SessionQuery<R> scoped -> prepare(scoped.query(), scoped.scope());
-          case SnapshotQuery<R> earlier -> queries.prepareFromSnapshot(earlier);
+          case SnapshotQuery<R> earlier ->
+              (CatalogQuery<?>) earlier.query() instanceof CatalogQuery.ListTableHistory list
+                  ? () -> listHistory(earlier.snapshot(), list)
+                  : queries.prepareFromSnapshot(earlier);
         };
     return (R) answer.get();
+  }
+
+  private synchronized HistoryPage listHistory(long snapshot, CatalogQuery.ListTableHistory list) {
+    return queries.listHistory(snapshot, list);
   }
 
   private synchronized Supplier<?> prepare(CatalogQuery<?> query, SessionScope scope) {

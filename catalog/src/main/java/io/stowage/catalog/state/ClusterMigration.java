@@ -51,6 +51,7 @@ record ClusterMigration(
   }
 
   private void toVersion7() {
+    objects.history().chargeToOwners();
     replicas.keepFilesForUpgrade();
     nodes.setUnboundViews(true);
   }

@@ -18,6 +18,7 @@ import io.stowage.catalog.reply.BeginReply;
 import io.stowage.catalog.reply.ClaimReply;
 import io.stowage.catalog.reply.SubmitReply;
 import io.stowage.catalog.request.JobCatalogCommand;
+import io.stowage.catalog.schema.HistoryRightsUpdater;
 import io.stowage.catalog.schema.Namespace;
 import io.stowage.catalog.schema.NamespaceEditor;
 import io.stowage.catalog.schema.NamespaceReader;
@@ -240,6 +241,7 @@ final class JobIntake {
         .onKeys(accessCommand, command -> executor.requireAllowed(command, job))
         .ifPresent(
             command -> users.withoutOwnConflict(command, () -> executor.execute(command, job)));
+    new HistoryRightsUpdater(editor).apply(accessCommand);
     if (!accessCommand.objects().isEmpty() || accessCommand instanceof AccessCommand.ReplaceUser) {
       ender.noteIfPrivate(job);
     }

@@ -4,6 +4,7 @@ import io.stowage.catalog.access.CatalogUser;
 import io.stowage.catalog.access.SystemTableVisibility;
 import io.stowage.catalog.access.TableGrant;
 import io.stowage.catalog.access.UsableLocation;
+import io.stowage.catalog.paging.PagedSortedMap;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.reply.ManifestPosition;
 import io.stowage.catalog.request.CatalogQuery;
@@ -32,6 +33,7 @@ record ListingSnapshot(
     List<CatalogUser> users,
     List<TableGrant> grants,
     List<UsableLocation> locations,
+    PagedSortedMap history,
     ClusterTopology topology) {
   Object answer(CatalogQuery<?> query) {
     return switch (query) {

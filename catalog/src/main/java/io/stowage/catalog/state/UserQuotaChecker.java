@@ -10,6 +10,7 @@ import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.schema.CatalogMemoryLimit;
 import io.stowage.catalog.schema.TableHistory;
 import io.stowage.catalog.table.TableMetadataStore;
+import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.limit.UserLimit;
@@ -77,7 +78,8 @@ record UserQuotaChecker(
 
   /**
    * Throws if a change would take the table's owner beyond the limit. One that adds no rows, or
-   * makes the table no larger, is always allowed, and so is the refresh of a second layout.
+   * makes the table no larger, is always allowed, and so is the refresh of a second layout. Files
+   * that a retention keeps still count.
    */
   void requireRoom(String writer, String table, TableChange change) {
     String name = tables.table(table).isPresent() ? accessControl.ownerOf(table) : writer;
@@ -95,8 +97,8 @@ record UserQuotaChecker(
               build.automatic() || build.replaces().isPresent() ? 0 : written;
           case TableChange.ChangeRows rows ->
               rows.added().files().stream().mapToLong(DataFile::size).sum();
-          case TableChange.Rewrite _,
-              TableChange.AlterFields _,
+          case TableChange.Rewrite _ -> keepsOldLayout(writer, table) ? written : 0;
+          case TableChange.AlterFields _,
               TableChange.Truncate _,
               TableChange.Drop _,
               TableChange.Compact _,
@@ -105,6 +107,12 @@ record UserQuotaChecker(
               0;
         };
     requireRoom(name, growth, "table \"%s\"".formatted(directory.nameOf(table)));
+  }
+
+  private boolean keepsOldLayout(String writer, String table) {
+    return clusterVersion.getAsInt() >= SoftwareRelease.OWNED_HISTORY_VERSION
+        && history.isGuaranteed(table)
+        && !writer.equals(UserIdentity.SYSTEM.name());
   }
 
   /** Likewise, for files that a table takes over. A clone counts in full, as its source may go. */

@@ -20,4 +20,8 @@ final class CompressedMessages {
     return VersionedMessageCodec.parseExactly(
         UnsafeByteOperations.unsafeWrap(Zstd.decompress(packed.toByteArray())), prototype);
   }
+
+  static long unpackedSize(ByteString packed) {
+    return Zstd.getFrameContentSize(packed.toByteArray());
+  }
 }

@@ -14,6 +14,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
@@ -89,6 +91,33 @@ public final class KeptVersionStore {
     return TableVersionSetFormat.Decoder.version(
         read(VERSIONS.and(serial)).orElseThrow(),
         attempt -> groups.computeIfAbsent(attempt, this::liveGroup));
+  }
+
+  /** About what is stored for a version, before compression. It depends only on the state. */
+  public long recordBytes(long serial) {
+    long bytes = CompressedMessages.unpackedSize(pages.get(VERSIONS.and(serial)).orElseThrow());
+    for (var held : heldBy(serial).positions().entrySet()) {
+      AttemptFileGroup files = liveFiles.kept().get(held.getKey()).orElseThrow().files();
+      bytes += files.heapBytes() * held.getValue().cardinality() / files.size();
+    }
+    return bytes;
+  }
+
+  /** For each of some workers, the size of the files that a version holds and no table needs. */
+  public Map<WorkerId, Long> bytesFreedBy(long serial, Set<WorkerId> workers) {
+    Map<WorkerId, Long> freed = new TreeMap<>();
+    for (var held : heldBy(serial).positions().entrySet()) {
+      AttemptFileGroup files = liveFiles.kept().get(held.getKey()).orElseThrow().files();
+      held.getValue().stream()
+          .mapToObj(files::file)
+          .filter(file -> liveFiles.holdersInTables(file.id()).isEmpty())
+          .forEach(
+              file ->
+                  file.holders().stream()
+                      .filter(workers::contains)
+                      .forEach(holder -> freed.merge(holder, file.size(), Long::sum)));
+    }
+    return freed;
   }
 
   /** Whether ending kept versions could free a file on one of these workers. */

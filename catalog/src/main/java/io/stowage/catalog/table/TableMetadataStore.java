@@ -302,6 +302,11 @@ public final class TableMetadataStore {
     store(key, versionsOf(key).with(versionsOf(key).goals().replacing(replaced)));
   }
 
+  /** Has an erasure go on in a table that has got back files which it had not yet reached. */
+  public void resumeErasure(String key, long through) {
+    store(key, versionsOf(key).with(versionsOf(key).goals().erasingThrough(through)));
+  }
+
   /** Gives the tables of an older release their goals. */
   public void assumeGoals() {
     for (String key : List.copyOf(versionSets.keySet())) {

@@ -108,6 +108,31 @@ class CatalogMemoryLimitTest {
   }
 
   @Test
+  void aUsersRetentionsKeepOnlySoManyRecords() {
+    capacity = 20 * MB;
+    var retain = new SchemaCommand.SetRetention("t", OptionalLong.of(1L << 40), false);
+    IntFunction<String> rename =
+        i ->
+            run(
+                "mal",
+                new SchemaCommand.RenameObject(
+                    ObjectKind.TABLE, i == 0 ? "t" : "t" + i, "t" + (i + 1), false));
+    assertThat(createWide("mal", "t", MB)).isEqualTo(OK);
+    assertThat(run("mal", retain)).isEqualTo(OK);
+    int kept = untilRefused(100, rename);
+    assertThat(kept).isBetween(35, 41);
+    assertThat(
+            change(
+                "mal", "t" + kept, _ -> new TableChange.Replace(CatalogTestDriver.unpartitioned())))
+        .isEqualTo(NO_ROOM);
+
+    assertThat(createWide("ann", "t", MB)).isEqualTo(OK);
+    assertThat(run("ann", retain)).isEqualTo(OK);
+    assertThat(change("mal", "t" + kept, _ -> new TableChange.Drop())).isEqualTo(OK);
+    assertThat(run("mal", new SchemaCommand.UndropTable("t" + kept))).isEqualTo(OK);
+  }
+
+  @Test
   void aUserLeavesRoomForOthersAndCanAlwaysDrop() {
     assertThat(untilRefused(100, i -> createWide("mal", "t" + i, MB / 2))).isBetween(65, 70);
     assertThat(comment("mal", "t0", Optional.of("x".repeat(MB)))).isEqualTo(NO_ROOM);

@@ -2,6 +2,7 @@ package io.stowage.catalog.state;
 
 import static io.stowage.catalog.client.CatalogTestDriver.w;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.catalog.client.CatalogTestDriver;
 import io.stowage.catalog.job.TableChange;
@@ -16,6 +17,7 @@ import io.stowage.model.access.UserIdentity;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.schema.PastTableName;
 import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
@@ -25,6 +27,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -50,6 +53,21 @@ class KeptVersionsTest {
     assertThat(deadAmong(first, second)).containsExactly(first);
     assertThat(catalog.call(new CatalogQuery.CountReplicasByWorker()))
         .isEqualTo(Map.of(w(0), 1L, w(1), 1L));
+  }
+
+  @Test
+  void aTimeIsRefusedWhereTheClocksDisagreed() {
+    long old = s.table("t").dataVersion();
+    catalog.now = 9_000;
+    catalog.doubt = 2_000;
+    s.write("t", w(0), w(1));
+    LongUnaryOperator versionAt =
+        millis -> s.table(new PastTableName("t", false, 1000 * millis).toString()).dataVersion();
+
+    assertThat(versionAt.applyAsLong(6_999)).isEqualTo(old);
+    assertThatThrownBy(() -> versionAt.applyAsLong(7_000)).hasMessageContaining("clocks");
+    assertThatThrownBy(() -> versionAt.applyAsLong(10_999)).hasMessageContaining("clocks");
+    assertThat(versionAt.applyAsLong(11_000)).isEqualTo(s.table("t").dataVersion());
   }
 
   @Test

@@ -105,7 +105,12 @@ final class JobLifecycle {
                   monitor,
                   cancellation,
                   jobClient::isBehindOlderWriter,
-                  new EvictionAwaiter(context.catalog(), cancellation)::isRoomComing)
+                  new EvictionAwaiter(
+                          context.catalog(),
+                          worker ->
+                              context.activity().workerLoad().activity(worker).spareDiskBytes(),
+                          cancellation)
+                      ::isRoomComing)
               .run(settings -> attempt(settings, ticket));
       if (outcome instanceof AttemptOutcome.Recorded recorded) {
         count(recorded.job());

@@ -4,6 +4,7 @@ import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.reply.HistoryStatus;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.HistoryCatalogCommand;
+import io.stowage.coordinator.repair.HistoryEvictor.DiskUse;
 import io.stowage.model.table.WorkerId;
 import java.time.Duration;
 import java.time.Instant;
@@ -12,32 +13,33 @@ import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 
 /**
- * Has the catalog end the kept versions whose retention is over, and evict the oldest when tables
+ * Has the catalog end the kept versions whose retention is over, and evicts others before tables
  * need their room. For one thread.
+ *
+ * <p>It takes a worker's space for the most that it has lately been. So neither another program's
+ * brief use of a disk nor a file that is yet to be deleted evicts anything. A job that finds a disk
+ * full meanwhile asks the {@link HistoryEvictor} itself.
  */
 public final class HistoryTrimmer {
-  private static final System.Logger LOGGER = System.getLogger(HistoryTrimmer.class.getName());
   private static final Duration PAUSE = Duration.ofSeconds(2);
 
-  /** History gives way when stored files take more than this share of the room that they could. */
-  private static final double FULLEST = 0.8;
+  /** A worker's space is remembered for one such period at least, and for two at most. */
+  private static final int PAUSES_PER_PERIOD = 150;
 
-  /** Workers delete what the catalog has given up within about so many pauses. */
-  private static final int PAUSES_UNTIL_DELETED = 6;
-
-  /** In a large cluster they ask less often, and each so many take another pause. */
-  private static final int WORKERS_PER_PAUSE = 200;
-
-  /** What a worker may hold. It does not fall until evicted files show as free space. */
-  private record DiskLimit(long bytes, long untilPause) {}
+  /** A search that finds nothing worth evicting may have read all versions. */
+  private static final int PAUSES_AFTER_FRUITLESS_SEARCH = 10;
 
   private final Catalog catalog;
+  private final HistoryEvictor evictor;
   private final ToLongFunction<WorkerId> spareBytes;
-  private final Map<WorkerId, DiskLimit> limits = new TreeMap<>();
+  private Map<WorkerId, Long> mostSpace = new TreeMap<>();
+  private Map<WorkerId, Long> mostSpaceOfLastPeriod = Map.of();
   private long pauses;
+  private long nextSearch;
 
   public HistoryTrimmer(Catalog catalog, ToLongFunction<WorkerId> spareBytes) {
     this.catalog = catalog;
+    this.evictor = new HistoryEvictor(catalog);
     this.spareBytes = spareBytes;
   }
 
@@ -45,53 +47,37 @@ public final class HistoryTrimmer {
   public Duration step(Instant now) {
     HistoryStatus status = catalog.call(new CatalogQuery.ReadHistoryStatus());
     boolean isDue = status.nextExpiry().orElse(Long.MAX_VALUE) <= now.toEpochMilli();
-    if ((status.hasEvictable() && evict(status) > 0)
-        || (isDue
-            && catalog.call(new HistoryCatalogCommand.ExpireHistory())
-                >= HistoryCatalogCommand.MOST_VERSIONS)) {
+    int expired = isDue ? catalog.call(new HistoryCatalogCommand.ExpireHistory()) : 0;
+    if (expired > 0) {
+      status = catalog.call(new CatalogQuery.ReadHistoryStatus());
+    }
+    if (expired >= HistoryCatalogCommand.MOST_VERSIONS
+        || evictor.freeCatalog(status) > 0
+        || freeDisks(status) > 0) {
       return Duration.ZERO;
     }
-    pauses++;
-    limits.values().removeIf(limit -> limit.untilPause <= pauses);
+    if (++pauses % PAUSES_PER_PERIOD == 0) {
+      mostSpaceOfLastPeriod = mostSpace;
+      mostSpace = new TreeMap<>();
+    }
     return PAUSE;
   }
 
-  private int evict(HistoryStatus status) {
-    Map<WorkerId, Long> held = catalog.call(new CatalogQuery.SumReplicaBytesByWorker());
-    long until = pauses + PAUSES_UNTIL_DELETED + held.size() / WORKERS_PER_PAUSE;
-    Map<WorkerId, Long> exceeded = new TreeMap<>();
-    held.forEach(
-        (worker, bytes) -> {
-          long room = (long) (FULLEST * bytes + FULLEST * spareBytes.applyAsLong(worker));
-          DiskLimit standing = limits.get(worker);
-          DiskLimit limit =
-              standing == null || standing.bytes < room ? new DiskLimit(room, until) : standing;
-          if (bytes > limit.bytes && status.heldBytes() > 0) {
-            limits.put(worker, limit);
-            exceeded.put(worker, limit.bytes);
-          }
-        });
-    boolean isCatalogFull = status.catalogBytes() > status.catalogRoom();
-    if (exceeded.isEmpty() && !isCatalogFull) {
+  private int freeDisks(HistoryStatus status) {
+    Map<WorkerId, DiskUse> disks = evictor.measure(spareBytes);
+    disks.replaceAll(
+        (worker, now) ->
+            new DiskUse(
+                now.bytes(),
+                Math.max(
+                    mostSpace.merge(worker, now.space(), Math::max),
+                    mostSpaceOfLastPeriod.getOrDefault(worker, 0L))));
+    if (pauses < nextSearch || disks.values().stream().noneMatch(HistoryEvictor::isTooFull)) {
       return 0;
     }
-    int evicted =
-        catalog.call(
-            new HistoryCatalogCommand.EvictHistory(
-                exceeded,
-                isCatalogFull
-                    ? status.keptVersions() - Math.ceilDiv(status.keptVersions(), 100)
-                    : Long.MAX_VALUE));
-    if (evicted > 0) {
-      LOGGER.log(
-          System.Logger.Level.WARNING,
-          "evicted the %d oldest kept versions of tables, for lack of room %s"
-              .formatted(
-                  evicted,
-                  isCatalogFull
-                      ? "in the catalog; give its members more memory"
-                      : "on the disks of %d workers, such as %s; add workers or disks"
-                          .formatted(exceeded.size(), exceeded.keySet().iterator().next())));
+    int evicted = evictor.freeDisks(status, disks);
+    if (evicted == 0) {
+      nextSearch = pauses + PAUSES_AFTER_FRUITLESS_SEARCH;
     }
     return evicted;
   }

@@ -2,15 +2,14 @@ package io.stowage.coordinator.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stowage.catalog.reply.HistoryPage;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.ReplicaCatalogCommand;
-import io.stowage.coordinator.repair.HistoryTrimmer;
 import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.coordinator.request.JobSubmissionCodec;
 import io.stowage.model.type.DataType;
 import io.stowage.sql.bind.ParameterValue;
 import io.stowage.sql.pgtype.PgType;
-import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -258,45 +257,46 @@ class TableHistoryTest extends InMemoryClusterTestBase {
     assertThat(client.error("COMMIT")).startsWith("40001");
     client.run("DROP TABLE u; BEGIN; UNDROP TABLE u; COMMIT");
     assertThat(totals("u")).isEqualTo("1001|500500");
-    client.run("DROP TABLE u; BEGIN; DROP TABLE u PURGE; COMMIT");
+    client.run("DROP TABLE u; BEGIN; PURGE TABLE u; COMMIT");
     assertThat(liveFiles()).isZero();
   }
 
-  @Test
-  void evictionEndsAsSoonAsTheDiskHasRoomAgain() {
-    makeT(HASHED);
-    client.run("CREATE TABLE a AS TABLE t");
-    client.run("DROP TABLE a");
-    long[] spareBytes = {0};
-    HistoryTrimmer trimmer = new HistoryTrimmer(cluster.first(), _ -> spareBytes[0]);
-    trimmer.step(Instant.now());
-    assertThat(client.run("SELECT evicted_versions FROM system.history_totals")).isEqualTo("1");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE t RENAME name TO full_name",
+        "ALTER TABLE t RENAME name TO x; ALTER TABLE t RENAME secret TO name; ALTER TABLE t RENAME x TO secret"
+      })
+  void viewsFollowTheirColumnsThroughARestoreAndBack(String renames) {
+    client.run(
+        "CREATE TABLE t AS SELECT 'Ann' AS name, 'hidden' AS secret; CREATE VIEW names AS SELECT name FROM t");
+    String before = version("t");
+    client.run("UPDATE t SET name = 'Bob'");
+    client.run(renames);
+    String after = version("t");
 
-    spareBytes[0] = 1L << 30;
-    String later = "t FOR VERSION AS OF " + version("t");
-    client.run("CREATE OR REPLACE TABLE t AS TABLE t");
-    trimmer.step(Instant.now());
-
-    assertThat(totals(later)).isEqualTo(ALL);
+    client.run("ALTER TABLE t RESTORE FOR VERSION AS OF " + before);
+    assertThat(client.run("TABLE names")).isEqualTo("Ann");
+    client.run("ALTER TABLE t RESTORE FOR VERSION AS OF " + after);
+    assertThat(client.run("TABLE names")).isEqualTo("Bob");
   }
 
   @Test
-  void fullDisksEvictTheOldestHistoryButNoneThatWasAskedFor() {
+  void theListedHistoryIsOfTheSameMomentAsTheRowsBesideIt() {
     makeT(HASHED);
-    String promised = "t FOR VERSION AS OF " + version("t");
-    client.run("CREATE TABLE a AS TABLE t; ALTER TABLE t SET RETENTION '7 days'; TRUNCATE t");
-    String evictable = "a FOR VERSION AS OF " + version("a");
-    client.run("DROP TABLE a");
+    SessionTestClient other = elsewhere();
+    cluster.first().interceptor =
+        (request, call) -> {
+          Object reply = call.get();
+          if (reply instanceof HistoryPage) {
+            other.run("INSERT INTO t SELECT max(k) + 1, 0 FROM t");
+          }
+          return reply;
+        };
 
-    new HistoryTrimmer(cluster.first(), _ -> 1L << 30).step(Instant.now());
-    assertThat(totals(evictable)).isEqualTo(ALL);
-    new HistoryTrimmer(cluster.first(), _ -> 0).step(Instant.now());
-    new HistoryTrimmer(cluster.first(), _ -> 0).step(Instant.now());
-
-    assertThat(client.error("SELECT * FROM " + evictable)).contains("evicted");
-    assertThat(totals(promised)).isEqualTo(ALL);
-    assertThat(client.run("SELECT evicted_versions FROM system.history_totals")).isEqualTo("1");
-    client.run("ALTER TABLE t SET RETENTION '0'");
-    assertThat(liveFiles()).isZero();
+    assertThat(
+            client.run(
+                "SELECT (SELECT count(DISTINCT k) FROM t), row_count FROM system.table_history WHERE name = 't' AND ended_at IS NULL"))
+        .matches("(\\d+)\\|\\1");
   }
 }

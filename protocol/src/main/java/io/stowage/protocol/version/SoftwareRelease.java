@@ -63,6 +63,12 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
   /** The cluster version from which tables, views and schemas are stored by their ids. */
   public static final int OBJECT_IDS_VERSION = 6;
 
+  /**
+   * The cluster version from which kept versions follow a table's final owner, grants, retention
+   * and erasure, are limited for each owner, and record the doubt in their times.
+   */
+  public static final int OWNED_HISTORY_VERSION = 7;
+
   /** The cluster version from which a change of layout keeps the number of a table's copies. */
   public static final int REWRITES_KEEP_COPIES_VERSION = 7;
 

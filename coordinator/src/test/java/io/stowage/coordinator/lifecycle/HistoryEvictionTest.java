@@ -1,0 +1,167 @@
+package io.stowage.coordinator.lifecycle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.catalog.reply.HistoryStatus;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.coordinator.repair.HistoryTrimmer;
+import io.stowage.coordinator.request.StatementCancellation;
+import java.time.Instant;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** History is given up only where that frees the room that is lacking, and the largest first. */
+class HistoryEvictionTest extends InMemoryClusterTestBase {
+  private static final String ALL = "200000|20000100000";
+  private static final long AMPLE = 1L << 30;
+
+  @Test
+  void evictionEndsAsSoonAsTheDiskHasRoomAgain() {
+    makeLarge("t");
+    client.run("CREATE TABLE a AS TABLE t");
+    client.run("DROP TABLE a");
+    long[] spareBytes = {0};
+    HistoryTrimmer trimmer = new HistoryTrimmer(cluster.first(), _ -> spareBytes[0]);
+    trimmer.step(Instant.now());
+    assertThat(client.run("SELECT evicted_versions FROM system.history_totals")).isEqualTo("1");
+
+    spareBytes[0] = 1L << 30;
+    String later = "t FOR VERSION AS OF " + version("t");
+    client.run("CREATE OR REPLACE TABLE t AS TABLE t");
+    trimmer.step(Instant.now());
+
+    assertThat(totals(later)).isEqualTo(ALL);
+  }
+
+  @Test
+  void fullDisksEvictTheOldestHistoryButNoneThatWasAskedFor() {
+    makeLarge("t");
+    String promised = "t FOR VERSION AS OF " + version("t");
+    client.run("CREATE TABLE a AS TABLE t; ALTER TABLE t SET RETENTION '7 days'; TRUNCATE t");
+    String evictable = "a FOR VERSION AS OF " + version("a");
+    client.run("DROP TABLE a");
+
+    new HistoryTrimmer(cluster.first(), _ -> 1L << 30).step(Instant.now());
+    assertThat(totals(evictable)).isEqualTo(ALL);
+    new HistoryTrimmer(cluster.first(), _ -> 0).step(Instant.now());
+    new HistoryTrimmer(cluster.first(), _ -> 0).step(Instant.now());
+
+    assertThat(client.error("SELECT * FROM " + evictable)).contains("evicted");
+    assertThat(totals(promised)).isEqualTo(ALL);
+    assertThat(client.run("SELECT evicted_versions FROM system.history_totals")).isEqualTo("1");
+    client.run("ALTER TABLE t SET RETENTION '0'");
+    assertThat(liveFiles()).isZero();
+  }
+
+  @Test
+  void aFullDiskEvictsNoHistoryThatIsTinyOrWhoseFilesStay() {
+    client.run("CREATE TABLE tiny AS SELECT 1 AS k");
+    client.run("DROP TABLE tiny");
+    makeLarge("t");
+    client.run("CREATE TABLE c CLONE t");
+    client.run("DROP TABLE c");
+
+    new HistoryTrimmer(cluster.first(), _ -> 0).step(Instant.now());
+
+    assertThat(evicted()).isZero();
+  }
+
+  @Test
+  void aDiskThatSomethingElseFillsEvictsOnlyForAJobThatAsks() {
+    makeLarge("t");
+    client.run("DROP TABLE t");
+    long[] spareBytes = {AMPLE};
+    var trimmer = new HistoryTrimmer(cluster.first(), _ -> spareBytes[0]);
+    for (int step = 0; step < 100; step++) {
+      trimmer.step(Instant.now());
+      spareBytes[0] = 0;
+    }
+    assertThat(evicted()).isZero();
+
+    assertThat(
+            new EvictionAwaiter(cluster.first(), _ -> 0, new StatementCancellation())
+                .isRoomComing())
+        .isTrue();
+    assertThat(evicted()).isOne();
+  }
+
+  @Test
+  void fullDisksEvictFromTheOwnerWhoHasTheMost() {
+    makeLarge("t");
+    SessionTestClient admin = cluster.first().connect("admin");
+    admin.run("CREATE TABLE churn REPLICATED AS TABLE t");
+    client.run("DROP TABLE t");
+    for (int round = 0; round < 4; round++) {
+      admin.run("CREATE OR REPLACE TABLE churn REPLICATED AS SELECT k + 1 AS k, v FROM churn");
+    }
+
+    new HistoryTrimmer(cluster.first(), _ -> 0).step(Instant.now());
+
+    assertThat(evicted()).isPositive();
+    client.run("UNDROP TABLE t");
+    assertThat(totals("t")).isEqualTo(ALL);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DEFAULT", "'3650 days'"})
+  void oneOwnersRecordsEvictNoOthers(String retention) {
+    client.run("CREATE TABLE t AS SELECT 1 AS k");
+    client.run("DROP TABLE t");
+    SessionTestClient admin = cluster.first().connect("admin");
+    admin.run("CREATE TABLE churn (k int); ALTER TABLE churn SET RETENTION " + retention);
+    for (int round = 0; round < 100; round++) {
+      admin.run("TRUNCATE churn");
+    }
+    long room = cluster.first().call(new CatalogQuery.ReadHistoryStatus()).catalogBytes() / 2;
+    cluster.first().interceptor =
+        (_, call) -> {
+          Object reply = call.get();
+          return reply instanceof HistoryStatus it
+              ? new HistoryStatus(
+                  it.keptVersions(),
+                  it.heldBytes(),
+                  it.catalogBytes(),
+                  room,
+                  it.nextExpiry(),
+                  it.evictable(),
+                  it.evictedVersions(),
+                  it.lastEvictedAt(),
+                  it.guaranteedRecordBytes())
+              : reply;
+        };
+
+    var trimmer = new HistoryTrimmer(cluster.first(), _ -> AMPLE);
+    for (int step = 0; step < 200; step++) {
+      trimmer.step(Instant.now());
+    }
+
+    assertThat(evicted())
+        .isBetween(retention.equals("DEFAULT") ? 45 : 0, retention.equals("DEFAULT") ? 60 : 0);
+    assertThat(client.run("UNDROP TABLE t; TABLE t")).isEqualTo("1");
+  }
+
+  private void makeLarge(String table) {
+    client.run(
+        "CREATE TABLE "
+            + table
+            + " REPLICATED AS SELECT g AS k, md5(g::text) AS v FROM generate_series(1, 200000) g");
+  }
+
+  private int evicted() {
+    return Integer.parseInt(client.run("SELECT evicted_versions FROM system.history_totals"));
+  }
+
+  private String version(String table) {
+    return client.run("SELECT max(version) FROM system.table_history WHERE name = '" + table + "'");
+  }
+
+  private String totals(String source) {
+    return client.run("SELECT count(*), sum(k) FROM " + source);
+  }
+
+  private long liveFiles() {
+    return cluster.first().call(new CatalogQuery.ListLiveFiles(Optional.empty())).size();
+  }
+}

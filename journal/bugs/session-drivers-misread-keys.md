@@ -8,6 +8,6 @@
 
 **Cause.** `pg_index.indkey` and its like were arrays. PostgreSQL's vectors start at 0, and are written `1 2`.
 
-**Fix.** They are marked as vectors, and behave so. Clients are told that they are text.
+**Fix.** They are marked as vectors, and behave so. Clients are told PostgreSQL's types, by which psqlODBC decodes them. `proargnames` is filled, which it reads without a test for NULL. Their binary format is not implemented.
 
 **Test.** `PgCatalogTest.theVectorsOfAnIndexStartAtZeroAndAreWrittenWithSpaces`

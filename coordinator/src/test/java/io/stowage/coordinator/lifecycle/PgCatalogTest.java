@@ -309,4 +309,17 @@ class PgCatalogTest extends InMemoryClusterTestBase {
                 "SELECT indkey, indoption::varchar, indkey[0], indkey[1], indkey[2], array_lower(indkey, 1), array_upper(indkey, 1), array_length(indkey, 1), 3 = ANY (indkey), array_to_string(indkey, '+') FROM pg_index"))
         .isEqualTo("3 1|0 0|3|1|NULL|0|1|2|t|3+1");
   }
+
+  @Test
+  void psqlOdbcGetsTheTypesAndNamesThatItReliesOn() {
+    client.run("CREATE FUNCTION fee(kg int, zone int) RETURNS int RETURN kg * zone");
+    var query =
+        client.session().parse("SELECT indkey, proargtypes FROM pg_index, pg_proc").getFirst();
+
+    assertThat(client.session().describe(query, List.of()).result().orElseThrow())
+        .extracting(column -> column.type().oid())
+        .containsExactly(22, 30);
+    assertThat(client.run("SELECT proargtypes, proargnames FROM pg_proc"))
+        .isEqualTo("23 23|{kg,zone}");
+  }
 }

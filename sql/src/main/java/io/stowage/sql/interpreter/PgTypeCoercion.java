@@ -122,7 +122,7 @@ record PgTypeCoercion(VirtualDatabase database) {
    */
   static PgType named(PgType type) {
     if (type.isVector()) {
-      return TEXT;
+      return (type.base() == PgBaseType.OID ? PgBaseType.OIDVECTOR : PgBaseType.INT2VECTOR).type();
     }
     return type.base().isOidAlias()
         ? new PgType(PgBaseType.TEXT, type.isArray(), PgType.NO_MODIFIER)

@@ -62,6 +62,12 @@ public record ListedFunction(
                 each.declared().parameters().stream()
                     .map(parameter -> PgType.of(parameter.type()).oid())
                     .toList())
+        .with(
+            "proargnames",
+            each ->
+                each.declared().parameters().stream()
+                    .map(FunctionDeclaration.Parameter::name)
+                    .toList())
         .with("prosrc", each -> each.declared().source());
   }
 

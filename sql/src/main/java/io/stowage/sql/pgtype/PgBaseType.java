@@ -40,6 +40,9 @@ public enum PgBaseType {
   REGPROC(24, 1008, "regproc", 4, 'N', DataType.BIGINT),
   REGNAMESPACE(4089, 4090, "regnamespace", 4, 'N', DataType.BIGINT),
   REGROLE(4096, 4097, "regrole", 4, 'N', DataType.BIGINT),
+  /** This and the next are the texts that clients get of {@linkplain PgType#isVector vectors}. */
+  INT2VECTOR(22, 1006, "int2vector", -1, 'A', DataType.TEXT),
+  OIDVECTOR(30, 1013, "oidvector", -1, 'A', DataType.TEXT),
   RECORD(2249, 2287, "record", -1, 'P', DataType.TEXT),
   /** A quoted string, NULL or parameter whose context has not given it a type yet. */
   UNKNOWN(705, 0, "unknown", -2, 'X', DataType.TEXT);

@@ -107,7 +107,7 @@ public final class PgBinaryFormat {
       case FLOAT4 -> text(type, new Value.Real(bytes.getFloat()));
       case FLOAT8 -> text(type, new Value.Real(bytes.getDouble()));
       case NUMERIC -> UTF_8.encode(PgNumericCodec.decode(bytes).orElseThrow(() -> malformed(type)));
-      case RECORD -> throw malformed(type);
+      case INT2VECTOR, OIDVECTOR, RECORD -> throw malformed(type);
     };
   }
 

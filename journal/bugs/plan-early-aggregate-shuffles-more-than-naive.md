@@ -8,8 +8,6 @@
 
 **Cause.** Rules add operators by estimates, and `ShuffleBudget` credited those as the naive plan's own. Eight other rules add operators too.
 
-**Fix.** No such rule applies by default. See [the decision](../added-operators.md).
+**Fix.** None yet. We switched all such rules off, and [undid that](../added-operators.md).
 
-**Cost.** 4.7% more shuffled bytes on the night, and 76% more on TPC-H.
-
-**Test.** `AddedOperatorsTest`, which also shows the excess under `transformations = unbounded`.
+**Test.** The script, as an expected failure.

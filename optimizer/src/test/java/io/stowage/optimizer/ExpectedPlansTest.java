@@ -56,10 +56,7 @@ final class ExpectedPlansTest {
 
   @TestFactory
   Stream<DynamicTest> appliesTransformationRules() throws IOException {
-    return GoldenCaseFile.tests(
-        ExpectedPlansTest.class,
-        "transformations.txt",
-        sql -> plan("SET transformations = unbounded; " + sql));
+    return cases("transformations.txt");
   }
 
   @TestFactory

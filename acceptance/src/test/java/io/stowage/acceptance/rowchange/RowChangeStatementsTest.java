@@ -116,12 +116,10 @@ class RowChangeStatementsTest {
     String merge =
         "MERGE INTO t USING s ON t.id = s.id WHEN MATCHED THEN UPDATE SET note = s.note WHEN NOT MATCHED THEN INSERT VALUES (s.id, 0, s.note)";
 
-    CLUSTER.set("transformations", layout.contains("other") ? "unbounded" : "on");
     assertThat(run(merge)).containsExactly("MERGE 600");
 
     JobMetrics job = CLUSTER.lastJob();
     String plan = String.join("\n", run("EXPLAIN " + merge));
-    CLUSTER.set("transformations", "on");
     assertThat(job.counters().replicaBytes()).isPositive().isLessThan(written / 50);
     assertThat(job.counters().shuffledBytes())
         .as(plan)

@@ -51,12 +51,7 @@ public final class TransformationExplorer implements EquivalentGroupLookup {
   public TransformationExplorer(
       Memo memo, List<TransformationRule> rules, TransformationMode mode, RereadSubplans reread) {
     this.memo = memo;
-    this.rules =
-        switch (mode) {
-          case OFF -> List.of();
-          case ON -> rules.stream().filter(rule -> !rule.addsOperators()).toList();
-          case UNBOUNDED, ALWAYS -> rules;
-        };
+    this.rules = mode == TransformationMode.OFF ? List.of() : rules;
     this.mode = mode;
     this.context = new TransformationContext(memo, mode, reread);
   }

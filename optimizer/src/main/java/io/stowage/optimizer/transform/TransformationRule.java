@@ -30,14 +30,6 @@ public interface TransformationRule {
     return false;
   }
 
-  /**
-   * Whether its proposals have joins, aggregates, windows or copies of rows that the query lacks.
-   * The naive plan moves nothing for those, so nothing is sure to pay for their exchanges.
-   */
-  default boolean addsOperators() {
-    return true;
-  }
-
   /** The name under which EXPLAIN reports the rule. */
   default String name() {
     return getClass().getSimpleName();

@@ -42,11 +42,6 @@ import java.util.function.UnaryOperator;
 final class ComputeBeforeExchange implements TransformationRule {
 
   @Override
-  public boolean addsOperators() {
-    return false;
-  }
-
-  @Override
   public List<LogicalPlan> apply(LogicalPlan plan, TransformationContext context) {
     if (!(plan.operator() instanceof Project project)
         || project.assignments().stream().noneMatch(one -> one.value() instanceof FunctionCall)) {

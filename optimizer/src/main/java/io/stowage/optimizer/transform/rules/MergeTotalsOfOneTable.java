@@ -70,11 +70,6 @@ final class MergeTotalsOfOneTable implements TransformationRule {
   }
 
   @Override
-  public boolean addsOperators() {
-    return false;
-  }
-
-  @Override
   public List<LogicalPlan> apply(LogicalPlan plan, TransformationContext context) {
     if (!isCrossJoin(plan)) {
       return List.of();

@@ -34,11 +34,6 @@ final class PullUpOuterOrSemiJoin implements TransformationRule {
   private static final int MOST_ALTERNATIVES = 2;
 
   @Override
-  public boolean addsOperators() {
-    return false;
-  }
-
-  @Override
   public List<LogicalPlan> apply(LogicalPlan plan, TransformationContext context) {
     return PlanPath.from(
             plan, step -> step.entersReturnedSide() || step.operator() instanceof Filter)

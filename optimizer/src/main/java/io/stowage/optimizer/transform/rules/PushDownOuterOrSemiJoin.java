@@ -34,11 +34,6 @@ final class PushDownOuterOrSemiJoin implements TransformationRule {
   private static final double SMALLER = 0.5;
 
   @Override
-  public boolean addsOperators() {
-    return false;
-  }
-
-  @Override
   public List<LogicalPlan> apply(LogicalPlan plan, TransformationContext context) {
     if (!(plan.operator() instanceof Join join)
         || !(join.kind() == JoinKind.LEFT || join.kind().isFilter())

@@ -34,7 +34,8 @@ import java.util.stream.Stream;
  *   r                         Expand copy := 0, 1, 2, of r
  * </pre>
  *
- * <p>The cost of the copies keeps this to joins whose work far exceeds their inputs.
+ * <p>The naive plan moves the copies too, so the byte bound holds. Their cost keeps this to joins
+ * whose work far exceeds their inputs.
  */
 final class SpreadKeylessJoin implements TransformationRule {
   private static final int MOST_BUCKETS = 256;

@@ -536,6 +536,14 @@ public final class ClientSession implements AutoCloseable {
   }
 
   /**
+   * Runs a wait for what a statement needs. A cancel or statement_timeout fails its next check for
+   * a cancellation.
+   */
+  public <T> T waiting(Supplier<T> wait) {
+    return openStatements.waiting(settings.limit(SettingDefinition.TIMEOUT), wait);
+  }
+
+  /**
    * Says that the client has gone. A running job is cancelled unless it has a key, and open results
    * and sinks are closed, which may block.
    */

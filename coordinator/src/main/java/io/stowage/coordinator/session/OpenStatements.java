@@ -6,6 +6,7 @@ import io.stowage.model.error.StowageException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -18,9 +19,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class OpenStatements {
   private static final int MOST = 64;
+  private static final String CLIENT_ASKED = "at its client's request";
   private static final String CLIENT_LEFT = "because its client went away";
 
   private final Set<OpenStatement> entries = new HashSet<>();
+  private final Set<StatementCancellation> waits = new HashSet<>();
   private @Nullable OpenStatement active;
   private boolean closed;
   private Runnable afterKeyed = () -> {};
@@ -110,9 +113,28 @@ final class OpenStatements {
     return active == null ? OptionalLong.empty() : active.cancellation.jobId();
   }
 
+  /** Runs a wait that precedes a statement, and that {@link #cancel} ends too. */
+  <T> T waiting(Optional<Duration> limit, Supplier<T> wait) {
+    var cancellation = new StatementCancellation();
+    var ended = new CompletableFuture<Boolean>();
+    limit.ifPresent(time -> cancellation.cancelAfter(time, ended));
+    synchronized (this) {
+      waits.add(cancellation);
+    }
+    try {
+      return cancellation.polled(wait);
+    } finally {
+      ended.complete(true);
+      synchronized (this) {
+        waits.remove(cancellation);
+      }
+    }
+  }
+
   synchronized void cancel() {
+    waits.forEach(wait -> wait.cancel(CLIENT_ASKED));
     if (active != null) {
-      active.cancellation.cancel("at its client's request");
+      active.cancellation.cancel(CLIENT_ASKED);
     }
   }
 

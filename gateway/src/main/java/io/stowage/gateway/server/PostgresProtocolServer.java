@@ -239,6 +239,7 @@ public final class PostgresProtocolServer implements AutoCloseable {
     try (ClientSession session = newSession(login.account().user());
         SessionMemory held = memory.open(login.account().user().name())) {
       login.settings().forEach(session::set);
+      held.waitThrough(session::waiting);
       long key = sessions.add(session, login.account());
       ClientMessageQueue inbox = ClientMessageQueue.of(in, held, () -> sessions.disconnect(key));
       try (inbox) {

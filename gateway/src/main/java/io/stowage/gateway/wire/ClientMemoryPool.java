@@ -3,12 +3,15 @@ package io.stowage.gateway.wire;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * Limits the memory that clients make a coordinator hold: messages, prepared statements, portals
@@ -50,6 +53,7 @@ public final class ClientMemoryPool {
     private final long most;
     private long held;
     private boolean closed;
+    private volatile Predicate<Supplier<Boolean>> waiter = Supplier::get;
 
     private SessionMemory(String user, long most) {
       this.most = most;
@@ -85,13 +89,23 @@ public final class ClientMemoryPool {
       }
     }
 
+    /** Has each wait for memory run by the session, which may cancel it. */
+    public void waitThrough(Predicate<Supplier<Boolean>> session) {
+      waiter = session;
+    }
+
     boolean tryReserveOrWait(long bytes) {
+      return tryReserve(bytes) || waiter.test(() -> pollFor(bytes));
+    }
+
+    private boolean pollFor(long bytes) {
       // A statement does not run between two of its messages, so one quiet look is not enough.
       for (long polls = 0, quiet = 0; !tryReserve(bytes); polls++) {
         quiet = running.stream().anyMatch(other -> other.held() > SMALL_BYTES) ? 0 : quiet + 1;
         if (held() + bytes > SMALL_BYTES || quiet > 2 || polls > PATIENCE.dividedBy(POLL)) {
           return false;
         }
+        RowSizeAndCancellationGuard.checkCancelled();
         Uninterruptibles.sleepUninterruptibly(POLL);
       }
       return true;

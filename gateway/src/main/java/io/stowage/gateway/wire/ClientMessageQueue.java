@@ -124,13 +124,15 @@ public final class ClientMessageQueue implements AutoCloseable {
         if (header.length() > FrontendMessageReader.MAX_BYTES) {
           reader.skip(header);
           put(new FrontendMessage(header.type(), tooLong(header)));
-        } else if (reserve(header.length())
-            || (mayWait && memory.tryReserveOrWait(header.length()))) {
-          put(reader.read(header));
         } else {
-          reader.skip(header);
-          put(new FrontendMessage(header.type(), memory.refusal(header.length())));
-          mayWait = false;
+          Optional<StowageException> refusal = refusalOf(header.length(), mayWait);
+          if (refusal.isEmpty()) {
+            put(reader.read(header));
+          } else {
+            reader.skip(header);
+            put(new FrontendMessage(header.type(), refusal.get()));
+            mayWait = false;
+          }
         }
         mayWait |= ENDS_OF_REQUESTS.contains(header.type());
       }
@@ -142,6 +144,17 @@ public final class ClientMessageQueue implements AutoCloseable {
       // A disconnect without a Terminate message is treated like one with it.
     } finally {
       close();
+    }
+  }
+
+  /** Reserves memory for a message, or else gives the error that stands for it. */
+  private Optional<StowageException> refusalOf(int length, boolean mayWait) throws IOException {
+    try {
+      return reserve(length) || (mayWait && memory.tryReserveOrWait(length))
+          ? Optional.empty()
+          : Optional.of(memory.refusal(length));
+    } catch (StowageException cancelled) {
+      return Optional.of(cancelled);
     }
   }
 

@@ -129,6 +129,17 @@ final class ClientMemoryTest {
   }
 
   @Test
+  void aTimeoutEndsTheWait() throws Exception {
+    try (RawProtocolClient other = RawProtocolClient.loggedIn(server.port())) {
+      other.send(message('Q', "SELECT n FROM slow -- " + "x".repeat(1_360_000)));
+      server.started.acquire();
+      assertThat(ask(client, message('Q', "SET statement_timeout = 200"))).isEqualTo("C Z:I");
+      assertThat(ask(client, message('Q', padded(200_000)))).isEqualTo("E:57014 Z:I");
+      assertThat(ask(client, message('Q', "RESET statement_timeout"))).isEqualTo("C Z:I");
+    }
+  }
+
+  @Test
   void theMessagesAfterARefusedOneDoNotWait() throws Exception {
     try (RawProtocolClient other = RawProtocolClient.loggedIn(server.port())) {
       other.send(message('Q', "SELECT n FROM slow -- " + "x".repeat(1_360_000)));

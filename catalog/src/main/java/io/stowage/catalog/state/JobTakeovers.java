@@ -8,6 +8,7 @@ import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.time.CatalogTime;
 import io.stowage.protocol.version.SoftwareRelease;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -31,9 +32,12 @@ final class JobTakeovers {
     if (!nodes.isAlive(command.newOwner())) {
       return List.of();
     }
+    // A waiting job must not take the place in a pool of one that is still to be taken over.
+    boolean runningFirst = nodes.clusterVersion() >= SoftwareRelease.RUNNING_FIRST_VERSION;
     for (JobRecord orphan :
         jobStore.unfinished().stream()
             .filter(job -> !nodes.isAlive(job.owner()))
+            .sorted(Comparator.comparing(job -> runningFirst && job.attempt().isEmpty()))
             .limit(Math.max(0, command.limit()))
             .toList()) {
       JobRecord suspect =

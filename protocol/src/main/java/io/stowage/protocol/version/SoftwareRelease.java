@@ -72,6 +72,15 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
   /** The cluster version from which a change of layout keeps the number of a table's copies. */
   public static final int REWRITES_KEEP_COPIES_VERSION = 7;
 
+  /** The cluster version from which running jobs are taken over before waiting ones. */
+  public static final int RUNNING_FIRST_VERSION = 7;
+
+  /**
+   * The cluster version from which a materialized view depends only on the very tables that it has
+   * read.
+   */
+  public static final int EXACT_VIEW_INPUTS_VERSION = 7;
+
   private static final int VERSION = 7;
 
   public static final SoftwareRelease CURRENT =

@@ -208,8 +208,10 @@ record HistoryCommandExecutor(NamespaceEditor editor, ObjLongConsumer<String> qu
                 .filter(grant -> !gone.contains(grant.grantee()))
                 .map(grant -> grant.on(key))
                 .toList());
-    if (!dropped.definition().equals(ObjectDefinition.empty(dropped.definition().key()))) {
-      objects().definitions().put(dropped.definition().copiedTo(key, name));
+    ObjectDefinition definition =
+        new MaterializedViewInputs(names()).restorable(dropped.definition());
+    if (!definition.equals(ObjectDefinition.empty(definition.key()))) {
+      objects().definitions().put(definition.copiedTo(key, name));
     }
     publish(name, source, true);
     if (dropped.claimed()) {

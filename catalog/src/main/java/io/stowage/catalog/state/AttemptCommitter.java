@@ -13,6 +13,7 @@ import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.placement.Copyset;
 import io.stowage.catalog.reply.CommitReply;
 import io.stowage.catalog.request.JobCatalogCommand;
+import io.stowage.catalog.schema.MaterializedViewInputs;
 import io.stowage.catalog.schema.NamespaceEditor;
 import io.stowage.catalog.schema.ReceiptWriter;
 import io.stowage.catalog.schema.TableHistory;
@@ -92,6 +93,9 @@ final class AttemptCommitter {
         new CommitConflictDetector(tables, attempt, target).conflict(command.change());
     if (conflict.isPresent()) {
       return new CommitReply.Conflict(conflict.get());
+    }
+    if (new MaterializedViewInputs(editor.names()).haveChanged(attempt, command.change())) {
+      return new CommitReply.Conflict("an input of \"%s\" was replaced or altered".formatted(name));
     }
     if (!accessControl.mayChange(job.submission().principal(), target, command.change())) {
       return new CommitReply.Conflict("the right to change table \"%s\" was lost".formatted(name));

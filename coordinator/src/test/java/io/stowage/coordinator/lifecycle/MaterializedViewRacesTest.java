@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.catalog.request.JobCatalogCommand;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A materialized view has its query's answer, whatever others do while that is computed. */
 class MaterializedViewRacesTest extends InMemoryClusterTestBase {
@@ -29,5 +31,45 @@ class MaterializedViewRacesTest extends InMemoryClusterTestBase {
     elsewhere().run("UPDATE t SET v = 20; REFRESH MATERIALIZED VIEW top");
     assertThat(client.error("COMMIT")).startsWith("40001");
     assertThat(client.run("TABLE top")).isEqualTo("20");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE t RENAME TO old; ALTER TABLE fresh RENAME TO t",
+        "DROP TABLE t; ALTER TABLE fresh RENAME TO t",
+        "ALTER TABLE t ALTER v TYPE text",
+        "ALTER TABLE t ADD note text"
+      })
+  void aNewViewRunsAgainIfItsInputIsSwappedOrAltered(String change) {
+    makeT("");
+    client.run("CREATE TABLE fresh AS SELECT * FROM t WHERE v = 1");
+    beforeCommit(change);
+    client.run("CREATE MATERIALIZED VIEW top AS SELECT max(v) FROM t");
+    assertThat(client.run("TABLE top"))
+        .isEqualTo(client.run("SELECT max(v) FROM t"))
+        .isEqualTo(client.run("REFRESH MATERIALIZED VIEW top; TABLE top"));
+  }
+
+  @Test
+  void aViewIsMadeOfAnyKindOfInputWithoutAConflict() {
+    client.run(
+        "BEGIN; CREATE TABLE t (v varchar(5) NOT NULL, n numeric(9, 2)); INSERT INTO t VALUES ('a', 1); CREATE VIEW plain AS TABLE t");
+    client.run("CREATE MATERIALIZED VIEW one AS TABLE plain; COMMIT");
+    client.run("BEGIN; ALTER TABLE t RENAME TO u; INSERT INTO u TABLE u");
+    client.run(
+        "CREATE MATERIALIZED VIEW two AS SELECT count(*) FROM one, u WHERE EXISTS (TABLE system.tables); COMMIT");
+    assertThat(client.run("TABLE two")).isEqualTo("2");
+  }
+
+  @Test
+  void anUndroppedViewWhoseInputWasMadeAnewIsAPlainTable() {
+    makeT("");
+    client.run("CREATE MATERIALIZED VIEW top AS SELECT max(v) FROM t");
+    client.run(
+        "DROP TABLE t CASCADE; UNDROP TABLE top; UNDROP TABLE t; REFRESH MATERIALIZED VIEW top");
+    client.run("DROP TABLE t CASCADE; CREATE TABLE t (v int); UNDROP TABLE top");
+    assertThat(client.run("SELECT count(*) FROM pg_matviews")).isEqualTo("0");
+    assertThat(client.run("UPDATE top SET max = max + 1; TABLE top")).isEqualTo("10");
   }
 }

@@ -25,6 +25,7 @@ import io.stowage.catalog.reply.SubmitReply;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.request.MembershipCatalogCommand;
+import java.time.Clock;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
@@ -218,6 +219,22 @@ class JobCommandProcessorTest {
         .isInstanceOf(CommitReply.Fenced.class);
     assertThat(s.cancel(committed.job()).state()).isEqualTo(JobState.DONE);
     assertThat(catalog.allTables().map(summary -> summary.table().name())).containsExactly("b");
+  }
+
+  @Test
+  void aRunningJobIsTakenOverBeforeAnOlderOneThatWaits() {
+    // This catalog repeats no command, since a second TakeOver would take the next job.
+    var once = new InMemoryCatalog(Clock.systemUTC());
+    var driver = new CatalogTestDriver(once, 3);
+    once.call(
+        new JobCatalogCommand.Submit(
+            driver.submission("waits", Optional.empty()), Optional.empty()));
+    long running = driver.start("t").job();
+    CoordinatorId newOwner = driver.coordinator("c1");
+    once.call(new MembershipCatalogCommand.DeclareCoordinatorDead(driver.coordinator));
+    assertThat(once.call(new JobCatalogCommand.TakeOver(newOwner, 1)))
+        .extracting(JobRecord::id)
+        .containsExactly(running);
   }
 
   @Test

@@ -9,7 +9,6 @@ import io.stowage.coordinator.reply.ResultRowStream;
 import io.stowage.coordinator.reply.RowPageCodec;
 import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.coordinator.session.ClientSession;
-import io.stowage.coordinator.session.MessageResponder;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -81,8 +80,8 @@ final class SimulatedSqlClient {
    * Sometimes it sends the write to a second coordinator without waiting for the first, or sends it
    * again after it has the outcome, and must then get the same row counts and rows.
    *
-   * <p>A statement with a parameter is sent as psqlODBC sends a batch under autocommit: once for
-   * each number up to {@link #BATCH_PARTS}.
+   * <p>A statement with a parameter is sent as a declared batch under autocommit: once for each
+   * number up to {@link #BATCH_PARTS}.
    */
   boolean write(String sql) throws InterruptedException {
     return write(sql, Set.of());
@@ -197,7 +196,7 @@ final class SimulatedSqlClient {
         cluster.catalog.peek(new CatalogQuery.ReadUser(user)).orElseThrow().principal();
     try (ClientSession session = coordinator.session(principal)) {
       if (isBatch(sql)) {
-        greetAsOdbc(session);
+        session.set("job_key_scope", "batch");
       }
       key.ifPresent(value -> session.set("job_key", value));
       session.set("planner", simulation.anyOf(planners).name().toLowerCase(Locale.ROOT));
@@ -216,19 +215,6 @@ final class SimulatedSqlClient {
 
   private static boolean isBatch(String sql) {
     return sql.contains("$1");
-  }
-
-  /** The session knows psqlODBC by its first message. That query's rows are not needed here. */
-  private static void greetAsOdbc(ClientSession session) {
-    session.runMessage(
-        session.parse("select oid, typbasetype from pg_type where typname = 'lo'"),
-        new MessageResponder<RuntimeException>() {
-          @Override
-          public void runAndReply(SqlStatement statement) {}
-
-          @Override
-          public void acknowledge(CommandTag tag) {}
-        });
   }
 
   private SimulatedClientAnswer run(ClientSession session, String sql, boolean isKeyed)

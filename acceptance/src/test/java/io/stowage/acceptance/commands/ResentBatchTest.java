@@ -166,6 +166,31 @@ final class ResentBatchTest {
     assertThat(cluster.column(COUNTS)).containsExactly("1 1");
   }
 
+  @ParameterizedTest
+  @CsvSource({"batch, SELEC", "batch, DEALLOCATE p", "transaction, DEALLOCATE p"})
+  void anErrorBeforeTheFirstWriteDoesNotDropTheKey(String scope, String failing)
+      throws SQLException {
+    for (int sending = 0; sending < 2; sending++) {
+      assertThat(send("SET job_key_scope = " + scope, KEY, failing, INSERT.replace('?', '1')))
+          .hasSize(1);
+    }
+    assertThat(cluster.column(COUNTS)).containsExactly("1 1");
+  }
+
+  @Test
+  void aWriteThatGetsItsOwnKeyIsNoPart() throws SQLException {
+    String insert = INSERT.replace('?', '1');
+    assertThat(send(KEY, insert, insert, insert + "; SET job_key = 'l'")).isEmpty();
+    try (Connection simple = cluster.connect();
+        Statement statement = simple.createStatement()) {
+      for (String text :
+          List.of(KEY, insert, "SELECT set_config('job_key', 'm', false); " + insert)) {
+        statement.execute(text);
+      }
+    }
+    assertThat(cluster.column(COUNTS)).containsExactly("4 1");
+  }
+
   @Test
   void eachPartKeepsItsOutcomeThoughOneFailsAndTheTableIsGone() throws SQLException {
     for (String afterwards : List.of("DROP TABLE t", "SELECT 1")) {

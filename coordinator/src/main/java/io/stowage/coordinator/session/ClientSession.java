@@ -70,6 +70,9 @@ public final class ClientSession implements AutoCloseable {
 
   private @Nullable StowageException latestSettled;
 
+  /** Whether the present statement only ends or reads something that the gateway keeps. */
+  private boolean isOnWayToNoJob;
+
   public ClientSession(UserIdentity user, StatementExecutor executor) {
     this.user = user;
     this.executor = executor;
@@ -143,6 +146,11 @@ public final class ClientSession implements AutoCloseable {
 
   /** Throws if the transaction has failed, unless the statement ends or repairs it. */
   public void requireAccepted(SqlStatement statement) {
+    isOnWayToNoJob =
+        statement instanceof SqlStatement.OnConnection(String _, ConnectionCommand command)
+            && (command instanceof ConnectionCommand.Deallocate
+                || command instanceof ConnectionCommand.Close
+                || command instanceof ConnectionCommand.Fetch);
     transaction.requireAccepted(statement);
   }
 
@@ -195,13 +203,22 @@ public final class ClientSession implements AutoCloseable {
    * Starts a message or continues one: until it ends, settings can be undone and time stands still.
    */
   public void beginMessage() {
+    isOnWayToNoJob = false;
     settings.beginTransaction();
   }
 
-  /** Says that a statement is about to be described or bound, which may continue a keyed batch. */
-  public void expect(SqlStatement statement) {
+  /**
+   * Says that a statement is about to be described or bound, which may continue a keyed batch.
+   * {@code upcoming} is as for {@link #beginStep}.
+   */
+  public void expect(SqlStatement statement, Supplier<List<SqlStatement>> upcoming) {
     if (!transaction.isOpen() && ImplicitTransactionRule.mayWrite(statement)) {
-      batch.expect(statement);
+      batch.expect(
+          statement,
+          () ->
+              ImplicitTransactionRule.firstKeyOf(
+                      ImplicitTransactionRule.firstTransaction(upcoming.get()))
+                  .isPresent());
     }
   }
 
@@ -214,7 +231,7 @@ public final class ClientSession implements AutoCloseable {
    */
   public void beginStep(
       SqlStatement statement, BooleanSupplier isLast, Supplier<List<SqlStatement>> upcoming) {
-    expect(statement);
+    expect(statement, upcoming);
     if (ImplicitTransactionRule.mayWrite(statement)) {
       batch.noteStep(statement);
     }
@@ -652,7 +669,8 @@ public final class ClientSession implements AutoCloseable {
 
   /** A key that waits for the next job belongs to whatever fails on the way to being that job. */
   private void takeKeyFor(Optional<String> text) {
-    if (keyed.isEmpty() && !transaction.isOpen()) {
+    if (keyed.isEmpty() && !transaction.isOpen() && (text.isPresent() || !isOnWayToNoJob)) {
+      settings.key().ifPresent(batch::start);
       keyed = settings.takeKey().map(key -> new KeyedStatement(key, text, OptionalLong::empty));
     }
   }

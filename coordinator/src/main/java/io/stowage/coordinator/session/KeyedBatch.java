@@ -12,6 +12,8 @@ import io.stowage.sql.statement.SqlStatement;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /**
  * Carries a key from one transaction to the next: over the parts into which a client cuts one
@@ -91,6 +93,12 @@ final class KeyedBatch {
       case SqlStatement.SetSetting set -> set.name().equalsIgnoreCase(key);
       case SqlStatement.ResetSetting reset -> reset.name().stream().allMatch(key::equalsIgnoreCase);
       case SqlStatement.OnConnection(String _, ConnectionCommand.DiscardAll _) -> true;
+      case SqlStatement.Select select ->
+          Stream.of("set_config", key)
+              .allMatch(
+                  word ->
+                      select.query().tokens().stream()
+                          .anyMatch(token -> token.value().equalsIgnoreCase(word)));
       default -> false;
     };
   }
@@ -98,17 +106,19 @@ final class KeyedBatch {
   /**
    * For a write outside a transaction, before it can fail. Sets its key if it continues the batch.
    */
-  void expect(SqlStatement write) {
+  void expect(SqlStatement write, BooleanSupplier getsOwnKey) {
     if (current.isPresent()) {
       return;
     }
     if (settings.hasKey()) {
       start(settings.key().orElseThrow());
       noteShape(write);
-    } else if (next.isPresent() && (isRetry || isDeclared())) {
-      lend(next.get());
-    } else if (next.isPresent() && mayContinue(write)) {
-      requireNoJob(next.get());
+    } else if (next.isPresent()
+        && (isRetry || isDeclared() || mayContinue(write))
+        && !getsOwnKey.getAsBoolean()) {
+      if (!isRetry && !isDeclared()) {
+        requireNoJob(next.get());
+      }
       lend(next.get());
     }
   }
@@ -211,7 +221,8 @@ final class KeyedBatch {
     precedesBlock = false;
   }
 
-  private void start(String key) {
+  /** For a key that is being taken, by a job or by an error on the way to one. */
+  void start(String key) {
     if (current.filter(part -> part.key().equals(key)).isEmpty()) {
       current = Optional.of(new Part(key, 1));
       next = Optional.empty();

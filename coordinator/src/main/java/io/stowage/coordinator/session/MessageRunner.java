@@ -104,8 +104,7 @@ record MessageRunner<E extends Exception>(
                 !(statement instanceof SqlStatement.Begin || KeyedBatch.isEndedBy(statement)))
         .filter(ImplicitTransactionRule::mayWrite)
         .findFirst()
-        .filter(_ -> ImplicitTransactionRule.firstKeyOf(statements).isEmpty())
-        .ifPresent(session::expect);
+        .ifPresent(write -> session.expect(write, () -> statements));
     if (ImplicitTransactionRule.appliesTo(statements, settings.hasKey())) {
       transaction.beginImplicitly();
     }

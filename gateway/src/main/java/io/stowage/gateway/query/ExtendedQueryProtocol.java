@@ -69,7 +69,7 @@ final class ExtendedQueryProtocol {
     portals.makeAvailable(name);
     PreparedSqlStatement prepared = statements.get(message.string());
     client.session().requireAccepted(prepared.statement());
-    client.session().expect(prepared.statement());
+    client.session().expect(prepared.statement(), this::upcoming);
     ValueFormatCodes formats = ValueFormatCodes.read(message);
     var parameters = prepared.parameters(message.list(message::value), formats, client.session());
     // A portal keeps its statement alive, even after that has been closed.
@@ -100,7 +100,7 @@ final class ExtendedQueryProtocol {
       return;
     }
     PreparedSqlStatement prepared = statements.get(message.string());
-    client.session().expect(prepared.statement());
+    client.session().expect(prepared.statement(), this::upcoming);
     StatementDescription description = connection.describe(prepared, true);
     out.parameterTypes(prepared.parameterTypes(description).stream().map(PgType::oid).toList());
     prepared.announce(description.result(), ValueFormatCodes.TEXT, out);

@@ -8,6 +8,6 @@
 
 **Cause.** `pg_index.indkey` and its like were arrays. PostgreSQL's vectors start at 0, and are written `1 2`.
 
-**Fix.** They are marked as vectors, and behave so. Clients are told PostgreSQL's types, by which psqlODBC decodes them. `proargnames` is filled, which it reads without a test for NULL. Their binary format is not implemented.
+**Fix.** They are marked as vectors, and behave so. Clients are told PostgreSQL's types, by which psqlODBC decodes them. Its query of parameters also needed `proargnames` and `has_function_privilege`. Their binary format is not implemented.
 
 **Test.** `PgCatalogTest.theVectorsOfAnIndexStartAtZeroAndAreWrittenWithSpaces`

@@ -321,5 +321,9 @@ class PgCatalogTest extends InMemoryClusterTestBase {
         .containsExactly(22, 30);
     assertThat(client.run("SELECT proargtypes, proargnames FROM pg_proc"))
         .isEqualTo("23 23|{kg,zone}");
+    String mayCall = "SELECT count(*) FROM pg_proc WHERE has_function_privilege(oid, 'EXECUTE')";
+    assertThat(eve.run(mayCall)).isEqualTo("1");
+    client.run("REVOKE EXECUTE ON FUNCTION fee FROM PUBLIC");
+    assertThat(eve.run(mayCall)).isEqualTo("0");
   }
 }

@@ -77,6 +77,14 @@ final class CatalogPrivileges {
                 grant -> covers(grant.grantee(), user) && names(privileges, grant.privilege()));
   }
 
+  boolean mayExecute(ListedUser user, ListedFunction function) {
+    return user.superuser()
+        || function.owner().equals(user.name())
+        || grantsOn(
+                Optional.of(function.schema() + "." + function.name() + ObjectNames.FUNCTION_MARK))
+            .anyMatch(grant -> covers(grant.grantee(), user));
+  }
+
   /** Everybody may connect, and create temporary tables. */
   boolean hasOnDatabase(ListedUser user, String privileges) {
     return user.superuser()

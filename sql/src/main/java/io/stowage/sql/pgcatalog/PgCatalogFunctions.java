@@ -235,6 +235,14 @@ final class PgCatalogFunctions {
                 .withOid(call.whole(0))
                 .map(schema -> call.objects().privileges().has(user, schema, call.text(1))));
     definePrivilege(
+        "has_function_privilege",
+        PgBaseType.OID,
+        (user, call) ->
+            call.objects()
+                .functions()
+                .withOid(call.whole(0))
+                .map(function -> call.objects().privileges().mayExecute(user, function)));
+    definePrivilege(
         "has_database_privilege",
         UNKNOWN,
         (user, call) -> call.objects().privileges().hasOnDatabase(user, call.text(1)));

@@ -32,6 +32,7 @@ public final class AccessCommandExecutor {
   private static final int MAX_USERS = 10_000;
 
   private final AccessControl accessControl;
+  private final boolean datesGrants;
   private final ObjIntConsumer<String> requireShareOfGrants;
   private final UserCompanions companions;
   private final LongFunction<JobRecord> jobs;
@@ -40,12 +41,14 @@ public final class AccessCommandExecutor {
 
   public AccessCommandExecutor(
       AccessControl accessControl,
+      boolean datesGrants,
       ObjIntConsumer<String> requireShareOfGrants,
       UserCompanions companions,
       LongFunction<JobRecord> jobs,
       Supplier<Stream<JobRecord>> unfinishedJobs,
       BiConsumer<JobRecord, JobFailure> cancel) {
     this.accessControl = accessControl;
+    this.datesGrants = datesGrants;
     this.requireShareOfGrants = requireShareOfGrants;
     this.companions = companions;
     this.jobs = jobs;
@@ -165,11 +168,20 @@ public final class AccessCommandExecutor {
   private void grant(CatalogUser actor, AccessCommand.Privileges privileges) {
     List<TableGrant> fresh =
         expandGrants(actor, privileges)
-            .filter(grant -> !accessControl.grants.contains(grant))
+            .filter(
+                grant -> accessControl.stored(grant).filter(old -> old.lastUser() == 0).isEmpty())
+            .map(
+                grant ->
+                    datesGrants
+                            && (grant.privilege() == Privilege.SELECT
+                                || grant.privilege() == Privilege.USAGE)
+                        ? grant.publishedAt(TableGrant.UNPUBLISHED)
+                        : grant)
             .toList();
     requireRoom((long) accessControl.grants.size() + fresh.size());
     requireShareOfGrants.accept(actor.name(), fresh.size());
-    accessControl.grants.addAll(fresh);
+    fresh.forEach(accessControl.grants::remove);
+    accessControl.addGrants(fresh);
   }
 
   /**

@@ -54,6 +54,10 @@ public final class AccessControl {
   private final Map<String, TableOwnership> owners = new TreeMap<>();
   final NavigableSet<TableGrant> grants = new TreeSet<>();
   private final SequencedSet<String> expectedNames = new LinkedHashSet<>();
+
+  /** The published objects that have got grants in the present command. */
+  private final Set<String> newlyGranted = new TreeSet<>();
+
   private final ObjectDirectory directory;
   private final Predicate<String> tableExists;
 
@@ -176,11 +180,25 @@ public final class AccessControl {
     grants.add(TableGrant.closing(Privilege.DATABASE));
   }
 
+  /**
+   * Closes what an earlier release left open, to the users who are created from now on. The others'
+   * programs, and the search paths that their job keys stand for, rely on creating there.
+   */
+  public void closeToLaterUsers() {
+    long lastUser = users.values().stream().mapToLong(CatalogUser::since).max().orElse(0);
+    for (String object : List.of(Privilege.PUBLIC_SCHEMA, Privilege.DATABASE)) {
+      if (grants.add(TableGrant.closing(object)) && lastUser > 0) {
+        grants.add(new TableGrant(object, BuiltInUsers.PUBLIC, Privilege.CREATE, 0, lastUser));
+      }
+    }
+  }
+
   /** Whether a user needs a grant of her own to create tables in public. */
-  public boolean isPublicSchemaClosed() {
+  public boolean isPublicSchemaClosedTo(String name) {
     return grants.contains(TableGrant.closing(Privilege.PUBLIC_SCHEMA))
-        && !grants.contains(
-            new TableGrant(Privilege.PUBLIC_SCHEMA, BuiltInUsers.PUBLIC, Privilege.CREATE));
+        && find(name).stream()
+            .flatMap(user -> grantsTo(user, Privilege.CREATE, Privilege.PUBLIC_SCHEMA))
+            .noneMatch(grant -> grant.grantee().equals(BuiltInUsers.PUBLIC));
   }
 
   public void noteOwnSchema(String user) {
@@ -310,7 +328,7 @@ public final class AccessControl {
     forget(to);
     TableOwnership old = ownership(from);
     owners.put(to, new TableOwnership(to, old.owner(), old.claimed(), old.boundsKnownTo()));
-    List.copyOf(grantsOn(from)).forEach(grant -> grants.add(grant.on(to)));
+    addGrants(grantsOn(from).stream().map(grant -> grant.on(to)).toList());
   }
 
   /** The user who took a table's range bounds from other tables, if anybody did. */
@@ -341,11 +359,59 @@ public final class AccessControl {
     moreOwners.forEach(each -> owners.put(each.table(), each));
     grants.remove(TableGrant.closing(Privilege.PUBLIC_SCHEMA));
     grants.remove(TableGrant.closing(Privilege.DATABASE));
-    addGrants(moreGrants);
+    // That cluster's history does not come along.
+    addGrants(moreGrants.stream().map(grant -> grant.publishedAt(0)).toList());
   }
 
   public void addGrants(List<TableGrant> more) {
     grants.addAll(more);
+    more.stream()
+        .filter(grant -> grant.historySerial() == TableGrant.UNPUBLISHED)
+        .map(TableGrant::table)
+        .filter(key -> !StorageKeys.isPrivate(key))
+        .forEach(newlyGranted::add);
+  }
+
+  /** Dates the grants that the present command has published, after all its other changes. */
+  public void dateNewGrants(long historySerial) {
+    for (String key : newlyGranted) {
+      for (TableGrant grant : grantsOf(key)) {
+        if (grant.historySerial() == TableGrant.UNPUBLISHED) {
+          grants.remove(grant);
+          grants.add(grant.publishedAt(historySerial));
+        }
+      }
+    }
+    newlyGranted.clear();
+  }
+
+  /**
+   * The {@link TableGrant#historySerial} from which a user may read a table, as it was under this
+   * name.
+   */
+  public long readableSince(UserIdentity principal, String key, String nameThen) {
+    CatalogUser user = requireUser(principal);
+    if (owns(user, key)) {
+      return 0;
+    }
+    long ofAllTables =
+        TableGrant.isAmongAllTables(nameThen)
+            ? grantedSince(user, Privilege.SELECT, TableGrant.ALL_TABLES)
+            : TableGrant.UNPUBLISHED;
+    long ofSchema =
+        ObjectNames.requiredSchema(nameOf(key))
+            .map(directory::keyOf)
+            .filter(schema -> !owns(user, schema))
+            .map(schema -> grantedSince(user, Privilege.USAGE, schema))
+            .orElse(0L);
+    return Math.max(ofSchema, Math.min(ofAllTables, grantedSince(user, Privilege.SELECT, key)));
+  }
+
+  private long grantedSince(CatalogUser user, Privilege privilege, String key) {
+    return grantsTo(user, privilege, key)
+        .mapToLong(TableGrant::historySerial)
+        .min()
+        .orElse(TableGrant.UNPUBLISHED);
   }
 
   /** For a copy that has been given the layouts of its original again. */
@@ -555,8 +621,18 @@ public final class AccessControl {
   }
 
   private boolean isGranted(CatalogUser user, Privilege privilege, String table) {
-    return grants.contains(new TableGrant(table, user.name(), privilege))
-        || grants.contains(new TableGrant(table, BuiltInUsers.PUBLIC, privilege));
+    return grantsTo(user, privilege, table).findAny().isPresent();
+  }
+
+  private Stream<TableGrant> grantsTo(CatalogUser user, Privilege privilege, String table) {
+    return Stream.of(user.name(), BuiltInUsers.PUBLIC)
+        .flatMap(grantee -> stored(new TableGrant(table, grantee, privilege)).stream())
+        .filter(grant -> grant.lastUser() == 0 || user.since() <= grant.lastUser());
+  }
+
+  /** The grant of the same privilege on the same object to the same grantee. */
+  Optional<TableGrant> stored(TableGrant like) {
+    return Optional.ofNullable(grants.ceiling(like)).filter(found -> found.compareTo(like) == 0);
   }
 
   private StowageException denial(CatalogUser user, RequiredPrivilege required) {

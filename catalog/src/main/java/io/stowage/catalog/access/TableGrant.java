@@ -9,8 +9,14 @@ import java.util.Comparator;
 /**
  * One privilege of one user on one table: a row of {@code system.grants}. Grants sort by table
  * first.
+ *
+ * @param historySerial that of the history's newest entry when the grant was published. It opens no
+ *     version that had ended by then.
+ * @param lastUser unless it is 0, a grant to PUBLIC covers only the users whose {@code since} is at
+ *     most this
  */
-public record TableGrant(String table, String grantee, Privilege privilege)
+public record TableGrant(
+    String table, String grantee, Privilege privilege, long historySerial, long lastUser)
     implements Comparable<TableGrant> {
   /** Stands for all tables and views of the schema public. No real table has this name. */
   public static final String ALL_TABLES = "";
@@ -19,6 +25,17 @@ public record TableGrant(String table, String grantee, Privilege privilege)
       Comparator.comparing(TableGrant::table)
           .thenComparing(TableGrant::grantee)
           .thenComparing(TableGrant::privilege);
+
+  /** The {@link #historySerial} of a grant whose job or transaction has not ended. */
+  static final long UNPUBLISHED = Long.MAX_VALUE;
+
+  public TableGrant(String table, String grantee, Privilege privilege) {
+    this(table, grantee, privilege, 0, 0);
+  }
+
+  TableGrant publishedAt(long serial) {
+    return new TableGrant(table, grantee, privilege, serial, lastUser);
+  }
 
   /** Whether a grant on {@link #ALL_TABLES} applies to the object with this scoped name. */
   static boolean isAmongAllTables(String scopedName) {
@@ -34,7 +51,7 @@ public record TableGrant(String table, String grantee, Privilege privilege)
   }
 
   public TableGrant on(String other) {
-    return new TableGrant(other, grantee, privilege);
+    return new TableGrant(other, grantee, privilege, historySerial, lastUser);
   }
 
   @Override

@@ -41,6 +41,11 @@ public record CatalogObjects(
     return clusterVersion.getAsInt() >= SoftwareRelease.COMMIT_CONFLICTS_VERSION;
   }
 
+  /** See {@link SoftwareRelease#DATED_GRANTS_VERSION}. */
+  public boolean hasDatedGrants() {
+    return clusterVersion.getAsInt() >= SoftwareRelease.DATED_GRANTS_VERSION;
+  }
+
   boolean hasIds() {
     return clusterVersion.getAsInt() >= SoftwareRelease.OBJECT_IDS_VERSION;
   }

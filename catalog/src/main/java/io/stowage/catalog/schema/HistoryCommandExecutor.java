@@ -109,6 +109,8 @@ record HistoryCommandExecutor(NamespaceEditor editor, ObjLongConsumer<String> qu
       access().setOwner(key, editor.user().name());
       publish(name, source, false);
       editor.noteNamed(name);
+    } else if (objects().hasDatedGrants() && access().isSuperuser(editor.user().name())) {
+      editor.requireUnclaimed(name, Optional.empty());
     }
   }
 

@@ -17,6 +17,7 @@ import io.stowage.model.schema.PastTableName;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.View;
+import io.stowage.model.type.DataType;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -204,6 +205,39 @@ public record NamespaceReader(Namespace names) {
 
   /** Whether an input of a new view no longer has the columns that the view was bound to. */
   public boolean isStale(View view) {
+    return hasOtherColumns(view) || usesRetypedColumn(view, _ -> true);
+  }
+
+  /**
+   * Whether one of these tables has another type than the view was bound to, in a column that it
+   * uses.
+   */
+  boolean usesRetypedColumn(View view, Predicate<String> tables) {
+    return names.objects().hasDatedGrants()
+        && view.inputs().stream()
+            .filter(input -> tables.test(input.relation()))
+            .anyMatch(this::hasRetypedColumn);
+  }
+
+  private boolean hasRetypedColumn(View.Input input) {
+    Map<String, DataType> types = new HashMap<>();
+    names
+        .objects()
+        .tables()
+        .table(names.keyOf(input.relation()))
+        .ifPresent(table -> table.fields().forEach(field -> types.put(field.name(), field.type())));
+    return input.columns().stream()
+        .filter(View.InputColumn::used)
+        .anyMatch(
+            column ->
+                column
+                    .presentName()
+                    .map(types::get)
+                    .filter(type -> !type.equals(column.field().type()))
+                    .isPresent());
+  }
+
+  private boolean hasOtherColumns(View view) {
     return names.objects().findsAllConflicts()
         && !view.isFunction()
         && view.inputs().stream()

@@ -14,8 +14,10 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.PastTableName;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -23,7 +25,8 @@ import java.util.stream.Stream;
 
 /**
  * Finds versions in the history for one user. Reading one takes the right to read that same table
- * now, under whatever name. If it has been dropped, only its last owner and superusers may.
+ * now, under whatever name, and to have had it while the version was current. If it has been
+ * dropped, only its last owner and superusers may.
  */
 public record PastTableReader(CatalogObjects objects, UserIdentity user) {
   private static final int ENTRIES_PER_PAGE = 2_000;
@@ -48,7 +51,7 @@ public record PastTableReader(CatalogObjects objects, UserIdentity user) {
     if (!mayRead(entry)) {
       throw new StowageException(
           SqlState.INSUFFICIENT_PRIVILEGE,
-          "permission denied for \"%s\" as of %s; that takes SELECT on the table which had this name then or, if it has been dropped, to have owned it"
+          "permission denied for \"%s\" as of %s; that takes SELECT on the table which had this name then, granted before that version ended, or, if it has been dropped, to have owned it"
               .formatted(name.table(), name.point()));
     }
     if (!isCertain(entry, name)) {
@@ -87,8 +90,9 @@ public record PastTableReader(CatalogObjects objects, UserIdentity user) {
       PagedSortedMap history, Optional<String> name, Optional<HistoryEntry> after) {
     List<HistoryEntry> page =
         new HistoryIndex(history).list(name, after).limit(ENTRIES_PER_PAGE).toList();
+    Map<List<Long>, Long> oldestOpen = new HashMap<>();
     return new HistoryPage(
-        page.stream().filter(this::mayRead).toList(),
+        page.stream().filter(entry -> mayRead(entry, oldestOpen)).toList(),
         page.stream().skip(ENTRIES_PER_PAGE - 1).findAny());
   }
 
@@ -137,10 +141,35 @@ public record PastTableReader(CatalogObjects objects, UserIdentity user) {
   }
 
   boolean mayRead(HistoryEntry entry) {
+    return mayRead(entry, new HashMap<>());
+  }
+
+  /**
+   * The serial of the table's entry that was current when the history had reached this one.
+   * Versions end oldest first, so if that is gone, all are open.
+   */
+  private long currentAt(long table, long serial) {
+    return index()
+        .newestFirst(table)
+        .mapToLong(HistoryEntry::serial)
+        .filter(own -> own <= serial)
+        .findFirst()
+        .orElse(0);
+  }
+
+  /** {@code oldestOpen} remembers the results of {@link #currentAt}. */
+  private boolean mayRead(HistoryEntry entry, Map<List<Long>, Long> oldestOpen) {
     AccessControl access = objects.accessControl();
     String key = StorageKeys.of(0, entry.tableId());
     if (objects.directory().hasKey(key)) {
-      return access.mayRead(user, key);
+      if (!access.mayRead(user, key)) {
+        return false;
+      }
+      long since = access.readableSince(user, key, entry.name());
+      return entry.serial() >= since
+          || entry.serial()
+              >= oldestOpen.computeIfAbsent(
+                  List.of(entry.tableId(), since), _ -> currentAt(entry.tableId(), since));
     }
     return access.requireUser(user).superuser()
         || (index()

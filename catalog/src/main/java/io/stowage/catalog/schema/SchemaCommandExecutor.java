@@ -14,6 +14,7 @@ import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.View;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.ObjLongConsumer;
 import java.util.function.UnaryOperator;
 
@@ -134,6 +135,17 @@ public final class SchemaCommandExecutor {
           SqlState.DUPLICATE_FUNCTION, "function %s already exists".formatted(name));
     }
     editor.requireOwned(name, ObjectKind.FUNCTION);
+    Optional<String> claimant =
+        objects
+            .accessControl()
+            .claimantAgainst(actor.name(), names.keyOf(name))
+            .filter(owner -> objects.hasDatedGrants() && !owner.equals(ObjectNames.schemaOf(name)));
+    if (claimant.isPresent()) {
+      throw new StowageException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "function %s belongs to \"%s\", who took that name first and could change it again; drop it, or choose another name"
+              .formatted(name, claimant.get()));
+    }
   }
 
   /** Other views may read the old columns, so they must stay. */

@@ -224,6 +224,7 @@ public final class TableHistory {
     purged.clear();
     committedDrops.clear();
     rewritten.clear();
+    access.dateNewGrants(index.total(HistoryIndex.Total.LAST_SERIAL));
   }
 
   /** Ends a table's history with this command, or else with a transaction's COMMIT. */

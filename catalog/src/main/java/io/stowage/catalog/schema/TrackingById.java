@@ -96,7 +96,11 @@ final class TrackingById implements ObjectTracking {
           view.version() > transaction.workspace().number()
               && !transaction.names().contains(view.name());
       if (!ObjectNames.isTemporary(view.name())
-          && (!transaction.hasCopyOf(id) || (isNew && view.lacksUsedColumn()))) {
+          && (!transaction.hasCopyOf(id)
+              || (isNew
+                  && (view.lacksUsedColumn()
+                      || new NamespaceReader(names)
+                          .usesRetypedColumn(view, transaction.names()::contains))))) {
         throw CatalogTransaction.conflict(
             CatalogTransaction.newDependency(view.name(), StorageKeys.nameOf(scopedName)));
       }

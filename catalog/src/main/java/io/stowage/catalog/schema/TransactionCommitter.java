@@ -1,6 +1,7 @@
 package io.stowage.catalog.schema;
 
 import com.google.common.collect.Maps;
+import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.ObjectNames;
@@ -101,6 +102,18 @@ public record TransactionCommitter(Namespace names) {
     }
     if (view.get().lacksUsedColumn()) {
       return Optional.of("\"%s\" needs a column that another session dropped".formatted(name));
+    }
+    CatalogTransaction transaction = names.transaction().orElseThrow();
+    // A REFRESH gives a view a new version without binding it anew.
+    boolean isNew =
+        view.get().version() > transaction.workspace().number()
+            && (view.get().materialization().isEmpty()
+                || !names.objects().directory().hasKey(StorageKeys.of(0, names.idOf(name))));
+    if (isNew
+        && new NamespaceReader(names)
+            .usesRetypedColumn(view.get(), table -> !transaction.names().contains(table))) {
+      return Optional.of(
+          "\"%s\" needs a column whose type another session changed".formatted(name));
     }
     return readsItself(view.get())
         ? Optional.of("another session made \"%s\" read itself".formatted(name))

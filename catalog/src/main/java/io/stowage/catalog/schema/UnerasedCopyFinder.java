@@ -11,11 +11,13 @@ import io.stowage.catalog.reply.UnerasedCopy;
 import io.stowage.catalog.table.TableVersion;
 import io.stowage.catalog.table.TableVersionSet;
 import io.stowage.model.access.UserIdentity;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -27,6 +29,7 @@ public final class UnerasedCopyFinder {
   private final UserIdentity user;
   private final Map<BackupSummary, Set<Long>> backups;
   private final SetMultimap<Long, Long> clonesByOrigin = TreeMultimap.create();
+  private final List<ObjectDefinition> privateClones = new ArrayList<>();
 
   /** {@code backups} has the numbers of the versions that each pins. */
   public UnerasedCopyFinder(
@@ -35,6 +38,9 @@ public final class UnerasedCopyFinder {
     this.user = user;
     this.backups = backups;
     for (ObjectDefinition definition : objects.definitions().all().values()) {
+      if (StorageKeys.isPrivate(definition.key()) && !definition.history().origins().isEmpty()) {
+        privateClones.add(definition);
+      }
       for (HistorySettings.Origin origin : definition.history().origins()) {
         StorageKeys.publishedId(definition.key())
             .ifPresent(id -> clonesByOrigin.put(origin.table(), id));
@@ -56,7 +62,10 @@ public final class UnerasedCopyFinder {
                 objects
                     .accessControl()
                     .allows(user, new RequiredPrivilege(key, RequiredPrivilege.Right.OWNERSHIP)))
-        .flatMap(key -> Streams.concat(keptVersionsOf(key), tablesBeside(key), backupsOf(key)))
+        .flatMap(
+            key ->
+                Streams.concat(
+                    keptVersionsOf(key), tablesBeside(key), privateClonesOf(key), backupsOf(key)))
         .distinct()
         .toList();
   }
@@ -137,6 +146,25 @@ public final class UnerasedCopyFinder {
                     objects.directory().nameOf(key),
                     "backup",
                     backup.getKey().name().orElse("the latest")));
+  }
+
+  /** Temporary clones, and those that open transactions have made, have no entry in the history. */
+  private Stream<UnerasedCopy> privateClonesOf(String key) {
+    long id = StorageKeys.publishedId(key).orElseThrow();
+    long erasedThrough = objects.tables().versionsOf(key).goals().erasedThrough();
+    Set<Long> sources =
+        originsOf(id).map(HistorySettings.Origin::table).collect(Collectors.toSet());
+    return privateClones.stream()
+        .filter(clone -> !clone.key().equals(StorageKeys.of(clone.key(), id)))
+        .flatMap(clone -> clone.history().origins().stream())
+        .filter(
+            origin ->
+                sources.contains(origin.table())
+                    || (origin.table() == id && origin.erasedThrough() < erasedThrough))
+        .map(
+            _ ->
+                new UnerasedCopy(
+                    objects.directory().nameOf(key), "clone", "a temporary or uncommitted table"));
   }
 
   private Stream<Long> clonesOf(long origin) {

@@ -48,7 +48,7 @@ record UserSchemas(Namespace names) {
   private boolean getsSchema(String user) {
     AccessControl access = names.objects().accessControl();
     return names.objects().hasUserSchemas()
-        && access.isPublicSchemaClosed()
+        && access.isPublicSchemaClosedTo(user)
         && !access.isSuperuser(user)
         && !user.contains(".")
         && !ObjectNames.isReserved(user);

@@ -407,6 +407,9 @@ public final class CatalogState {
       case MembershipCatalogCommand.MigrateCluster(int version, List<Location> encrypted) -> {
         if (nodes.clusterVersion() < version) {
           encrypted.forEach(accessControl.locations()::replace);
+          if (version >= SoftwareRelease.DATED_GRANTS_VERSION) {
+            accessControl.closeToLaterUsers();
+          }
         }
         yield migration(now).to(version);
       }

@@ -118,6 +118,9 @@ record ClusterRestorer(CatalogStores stores, ReplicaTracker replicas, Consumer<S
         users,
         image.head.owners().stream().filter(owner -> isPublished(owner.table())).toList(),
         image.head.grants().stream().filter(grant -> isPublished(grant.table())).toList());
+    if (stores.objects().hasDatedGrants()) {
+      access.closeToLaterUsers();
+    }
     image.head.expectedNames().forEach(access::expect);
     access.pools().restore(image.head.pools());
     List<GrantedLocation> own = access.locations().all();

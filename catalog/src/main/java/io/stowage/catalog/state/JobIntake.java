@@ -230,6 +230,7 @@ final class JobIntake {
     AccessCommandExecutor executor =
         new AccessCommandExecutor(
             accessControl,
+            editor.names().objects().hasDatedGrants(),
             workspaces.memory()::requireRoomForGrants,
             users,
             jobStore::get,

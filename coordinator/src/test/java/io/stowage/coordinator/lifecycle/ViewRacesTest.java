@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A view must read the columns that it was written for, whatever other sessions do meanwhile. */
@@ -191,5 +192,18 @@ class ViewRacesTest extends InMemoryClusterTestBase {
     client.run("CREATE VIEW v (k) AS " + query);
     assertThat(client.error("ALTER TABLE t DROP gross")).startsWith("2BP01");
     assertThat(client.run("ALTER TABLE t DROP net")).isEqualTo("ALTER TABLE");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "CREATE VIEW top AS SELECT max(kg) FROM loads, ALTER TABLE loads ALTER kg TYPE text",
+    "ALTER TABLE loads ALTER kg TYPE text, CREATE VIEW top AS SELECT max(kg) FROM loads",
+    "CREATE MATERIALIZED VIEW top AS SELECT sum(kg) FROM loads, ALTER TABLE loads ALTER kg TYPE text"
+  })
+  void aNewViewConflictsWithANewTypeOfItsColumn(String open, String meanwhile) {
+    client.run("CREATE TABLE loads AS SELECT 9 AS kg; BEGIN; " + open);
+    elsewhere().run(meanwhile);
+
+    assertThat(client.error("COMMIT")).startsWith("40001");
   }
 }

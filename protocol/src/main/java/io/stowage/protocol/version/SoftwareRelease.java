@@ -81,6 +81,13 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
    */
   public static final int EXACT_VIEW_INPUTS_VERSION = 7;
 
+  /**
+   * The cluster version from which a grant does not open earlier versions, an upgrade closes public
+   * to later users, a superuser's clone or function does not settle for a taken name, and a view
+   * conflicts with a new type of its column.
+   */
+  public static final int DATED_GRANTS_VERSION = 7;
+
   private static final int VERSION = 7;
 
   public static final SoftwareRelease CURRENT =

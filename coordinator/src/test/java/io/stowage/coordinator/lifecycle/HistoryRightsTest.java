@@ -1,0 +1,148 @@
+package io.stowage.coordinator.lifecycle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.coordinator.reply.StatementReply;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Who may reach old versions, clones, materialized views and functions. Ann owns them all. */
+final class HistoryRightsTest extends InMemoryClusterTestBase {
+  private SessionTestClient admin;
+  private SessionTestClient eve;
+
+  @BeforeEach
+  void createUsers() {
+    admin = cluster.first().connect("bob");
+    admin.run("CREATE USER eve");
+    eve = cluster.first().connect("eve");
+    makeT("PARTITIONED BY HASH (k)");
+  }
+
+  private String present(String table) {
+    return "SELECT count(*) FROM %s FOR VERSION AS OF ".formatted(table)
+        + client.run("SELECT max(version) FROM system.table_history");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "%s; GRANT SELECT ON t TO eve",
+        "%s; GRANT SELECT ON t TO PUBLIC",
+        "%s; GRANT SELECT ON ALL TABLES TO eve",
+        "BEGIN; %s; GRANT SELECT ON t TO eve; COMMIT",
+        "BEGIN; GRANT SELECT ON t TO eve; %s; COMMIT",
+        "GRANT INSERT ON t TO eve; %s; GRANT ALL ON t TO eve",
+        "%s; GRANT SELECT ON t TO eve; DROP TABLE t; UNDROP TABLE t"
+      })
+  void aGrantOpensOnlyTheVersionsThatAreCurrentFromThenOn(String steps) {
+    String before = present("t");
+    admin.run(steps.formatted("DELETE FROM t WHERE k > 10"));
+    String granted = present("t");
+    client.run("DELETE FROM t; GRANT SELECT ON t TO eve");
+
+    assertThat(eve.error(before)).startsWith("42501");
+    assertThat(eve.error(before.replace("SELECT count(*) FROM", "CREATE TABLE c CLONE")))
+        .startsWith("42501");
+    assertThat(
+            eve.run(
+                "SELECT count(*) FROM system.table_history WHERE version <= "
+                    + before.substring(before.lastIndexOf(' '))))
+        .isEqualTo("0");
+    assertThat(eve.run(granted)).isEqualTo("10");
+    assertThat(client.run(before)).isEqualTo("1000");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "s.u, GRANT SELECT ON s.u TO eve, GRANT USAGE ON SCHEMA s TO eve",
+    "u, GRANT SELECT ON ALL TABLES TO eve, ALTER TABLE s.u SET SCHEMA public"
+  })
+  void openingASchemaDoesNotOpenEarlierVersions(String name, String early, String late) {
+    admin.run("CREATE SCHEMA s; CREATE TABLE s.u AS TABLE t; " + early);
+    String before =
+        "SELECT count(*) FROM %s FOR VERSION AS OF ".formatted(name)
+            + admin.run("SELECT max(version) FROM system.table_history");
+    admin.run("DELETE FROM s.u; " + late);
+
+    assertThat(eve.run("TABLE " + name)).isEmpty();
+    assertThat(eve.error(before)).startsWith("42501");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          true  | SELECT * FROM t FOR TIMESTAMP AS OF now()
+          true  | EXPLAIN SELECT * FROM t FOR TIMESTAMP AS OF now()
+          true  | CREATE TEMP TABLE c CLONE t
+          true  | CREATE TEMP TABLE c (LIKE t)
+          true  | CREATE MATERIALIZED VIEW mine AS TABLE t; DROP MATERIALIZED VIEW mine
+          true  | TABLE m
+          true  | SELECT f()
+          true  | INSERT INTO t VALUES (1, 1) ON CONFLICT (k) DO UPDATE SET v = 2
+          false | ALTER TABLE t RESTORE FOR TIMESTAMP AS OF now()
+          false | ALTER TABLE t SET RETENTION '1 day'
+          false | DROP TABLE t CASCADE PURGE
+          false | REFRESH MATERIALIZED VIEW m
+          false | DROP MATERIALIZED VIEW m
+          false | ALTER TABLE t ADD CHECK (k > 0)
+          false | CREATE UNIQUE INDEX j ON t (k, v)
+          false | DROP INDEX i
+          false | ALTER TABLE t REGROUP
+          false | CREATE OR REPLACE FUNCTION f() RETURNS int RETURN 2
+          false | DROP FUNCTION f
+          """)
+  void aStatementTakesAGrantOrOwnership(boolean isGrantable, String sql) {
+    admin.run("CREATE USER former; CREATE USER stranger");
+    client.run(
+        """
+    CREATE UNIQUE INDEX i ON t (k);
+    CREATE MATERIALIZED VIEW m AS TABLE t;
+    CREATE FUNCTION f() RETURNS int RETURN 1;
+    GRANT ALL ON t, m TO eve, former;
+    GRANT EXECUTE ON FUNCTION f TO eve, former;
+    REVOKE ALL ON t, m FROM former;
+    REVOKE EXECUTE ON FUNCTION f FROM former, PUBLIC""");
+
+    for (String name : List.of("former", "stranger")) {
+      SessionTestClient user = cluster.first().connect(name);
+      assertThat(user.error(sql)).as(name).startsWith("42501");
+      assertThat(
+              user.run(
+                  "SELECT name FROM system.table_history UNION SELECT name FROM system.unerased_copies"))
+          .as(name)
+          .isEmpty();
+    }
+    assertThat(eve.error(sql)).startsWith(isGrantable ? "no error" : "42501");
+    client.run(sql);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "CREATE TABLE c (k int), CREATE TABLE IF NOT EXISTS c CLONE t",
+    "CREATE FUNCTION f() RETURNS int RETURN 1, CREATE OR REPLACE FUNCTION f() RETURNS int RETURN 2"
+  })
+  void aSuperuserDoesNotSettleForANameThatAUserTookFirst(String hers, String his) {
+    eve.run(hers);
+
+    assertThat(admin.error(his)).startsWith("42501").contains("took that name first");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CREATE TEMP TABLE c CLONE t", "BEGIN; CREATE TABLE c CLONE t"})
+  void anErasureNamesPrivateClonesAndTheCatalog(String clone) {
+    admin.run(clone);
+    client.run("DELETE FROM t WHERE k = 1");
+
+    var erased = (StatementReply.Done) client.reply("ALTER TABLE t COMPACT");
+
+    assertThat(erased.tag().notice().orElseThrow())
+        .contains("uncommitted table (clone)", "catalog");
+    assertThat(client.run("SELECT kind FROM system.unerased_copies")).isEqualTo("clone");
+  }
+}

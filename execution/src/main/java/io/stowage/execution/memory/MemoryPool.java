@@ -57,13 +57,18 @@ public final class MemoryPool {
     return used.get();
   }
 
+  /** What is reserved through this view. */
+  public long usedHere() {
+    return equals(whole) ? used() : usedHere.get();
+  }
+
   /** The most that was ever in use. */
   public long peak() {
     return peak.get();
   }
 
   /** The size to which a reservation that holds {@code held} bytes could grow now. */
-  long allowance(long held) {
+  public long allowance(long held) {
     return allowance(held, used.get());
   }
 

@@ -3,6 +3,7 @@ package io.stowage.execution.sort;
 import io.stowage.columns.compare.RowComparator;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.VectorArena;
+import io.stowage.execution.memory.MemoryPool;
 import io.stowage.execution.memory.MemoryReservation;
 import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.operator.CloseableResource;
@@ -29,8 +30,9 @@ import org.jspecify.annotations.Nullable;
  * costs the same per row for two runs as for sixty. If one run has nearly all the rows, as when a
  * table has had a few small changes, the others are spliced into it instead.
  *
- * <p>The width of the rows is known only as they are read. If the current batches outgrow memory,
- * half of the open runs are first merged into a spill file, which replaces them.
+ * <p>The width of the rows is known only as they are read. If the current batches, or what the runs
+ * hold to read them, outgrow memory, half of the open runs are first merged into a spill file,
+ * which replaces them.
  */
 final class SortedRunMerger implements BatchOperator {
   /**
@@ -131,18 +133,33 @@ final class SortedRunMerger implements BatchOperator {
     context.checkCancelled();
     int open = 0;
     long bytes = 0;
+    long reserved = 0;
     while (open < heads.size()) {
-      if (!heads.get(open).fill()) {
+      RunCursor head = heads.get(open);
+      if (!head.fill(context.pool())) {
         heads.remove(open);
         continue;
       }
-      bytes += heads.get(open++).bytes;
-      if (open > 2 && bytes > ALWAYS_HELD_BYTES && !memory.tryResize(2 * bytes)) {
+      open++;
+      bytes += head.bytes;
+      reserved += head.reserved;
+      if (open > 2 && !hasRoomFor(bytes, reserved)) {
         mergeToFile(Math.max(2, open / 2));
         open = 0;
         bytes = 0;
+        reserved = 0;
       }
     }
+  }
+
+  /**
+   * The runs reserve without asking, so together they are held to what one operator would be
+   * granted.
+   */
+  private boolean hasRoomFor(long batchBytes, long reservedByRuns) {
+    return (batchBytes <= ALWAYS_HELD_BYTES || memory.tryResize(2 * batchBytes))
+        && (reservedByRuns <= ALWAYS_HELD_BYTES
+            || reservedByRuns <= context.pool().allowance(reservedByRuns));
   }
 
   /** Replaces the first runs by one at the end, which holds no memory until it is reached. */
@@ -254,15 +271,19 @@ final class SortedRunMerger implements BatchOperator {
     /** What the batch, and any that was read ahead, would take written out. */
     private long bytes;
 
+    /** What the task has reserved to read the run, as for a file's dictionaries. */
+    private long reserved;
+
     RunCursor(BatchOperator run) {
       this.run = run;
     }
 
     /** Whether the run has rows left. */
-    boolean fill() {
+    boolean fill(MemoryPool pool) {
       if (position < batch.rows()) {
         return true;
       }
+      long before = pool.usedHere();
       Batch next = following != null ? following : run.next();
       following = null;
       if (next == null) {
@@ -273,6 +294,7 @@ final class SortedRunMerger implements BatchOperator {
         following = run.next();
         isWholeRun = following == null;
       }
+      reserved = Math.max(0, reserved + pool.usedHere() - before);
       batch = next;
       position = 0;
       bytes = batch.expandedBytes() + (following == null ? 0 : following.expandedBytes());

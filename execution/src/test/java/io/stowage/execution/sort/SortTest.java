@@ -6,8 +6,10 @@ import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.BatchSplitter;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.Vector;
+import io.stowage.execution.memory.MemoryReservation;
 import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.operator.ColumnPositions;
+import io.stowage.execution.operator.SingleInputOperator;
 import io.stowage.execution.sample.TestOperatorStreams;
 import io.stowage.execution.sample.TestRowSet;
 import io.stowage.execution.sample.TestTaskContext;
@@ -30,6 +32,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class SortTest {
@@ -93,6 +96,48 @@ class SortTest {
                   .forEach(keys::add));
       assertThat(keys).isEqualTo(LongStream.range(0, 5L * count).boxed().toList());
       assertThat(scratch.pool().peak()).isLessThan(count * 500_000L);
+    }
+  }
+
+  @Test
+  void keepsOnlySoManyRunsOpenAsTheirDictionariesAllow() {
+    int count = 30;
+    List<Column> columns = List.of(TestRowSet.column(0, DataType.BIGINT));
+    try (TestTaskContext scratch = new TestTaskContext(60 << 20)) {
+      List<BatchOperator> runs = new ArrayList<>();
+      for (long run = 0; run < count; run++) {
+        List<Batch> batches =
+            LongStream.iterate(run, key -> key + count)
+                .limit(5)
+                .mapToObj(key -> Batch.of(1, LongVector.of(key)))
+                .toList();
+        MemoryReservation dictionaries = scratch.context().reserve();
+        runs.add(
+            new SingleInputOperator(BatchOperator.of(columns, batches)) {
+              @Override
+              public @Nullable Batch next() {
+                dictionaries.resize(5 << 20);
+                return input.next();
+              }
+
+              @Override
+              public void close() {
+                dictionaries.close();
+              }
+            });
+      }
+
+      TestRowSet merged =
+          TestRowSet.drain(
+              new SortedMergeOperator(
+                  scratch.context(), List.of(SortKey.ascending(columns.getFirst())), runs));
+
+      assertThat(merged.rows())
+          .isEqualTo(
+              LongStream.range(0, 5L * count)
+                  .mapToObj(key -> List.of(new Value.Whole(key)))
+                  .toList());
+      assertThat(scratch.pool().peak()).isLessThan(scratch.pool().capacity());
     }
   }
 

@@ -21,6 +21,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,7 +64,10 @@ final class RepeatedKeysReadOperator implements BatchOperator {
   /** The rows to fetch of some blocks, and about their size in memory. */
   private record Selection(BlockRange piece, FingerprintList wanted, long bytes) {}
 
-  private record Requested(long bytes, CompletableFuture<List<Batch>> rows) {}
+  /**
+   * The wanted rows may be the only wide ones, so {@code bytes} is the size of all their blocks.
+   */
+  private record Requested(long bytes, CompletableFuture<Iterator<Batch>> rows) {}
 
   /** It falls back to {@code everyRow} if there is no memory for the fingerprints. */
   RepeatedKeysReadOperator(
@@ -157,7 +162,7 @@ final class RepeatedKeysReadOperator implements BatchOperator {
         new FingerprintQuery.RowsWith(
             ImmutableBytes.adopt(selection.wanted().encode(CodingLevel.STANDARD)));
     return new Requested(
-        selection.bytes(),
+        Math.max(selection.piece().bytes(), selection.piece().estimate().bytes()),
         calls.add(
             downloader.query(
                 selection.piece(),
@@ -167,14 +172,18 @@ final class RepeatedKeysReadOperator implements BatchOperator {
                 blocks -> decode(selection, blocks))));
   }
 
-  private List<Batch> decode(Selection selection, List<ByteBuffer> blocks) {
+  /**
+   * Compressed rows may be far larger than their blocks, so each block is decoded to be counted,
+   * and again when it is read.
+   */
+  private Iterator<Batch> decode(Selection selection, List<ByteBuffer> blocks) {
     BlockCodec codec = new BlockCodec(types());
-    List<Batch> rows = blocks.stream().map(ByteBuffer::array).map(codec::decode).toList();
+    Supplier<Stream<Batch>> rows = () -> blocks.stream().map(ByteBuffer::array).map(codec::decode);
     selection
         .piece()
         .partition()
-        .requireRows(rows.stream().mapToLong(Batch::rows).sum(), selection.wanted().size());
-    return rows;
+        .requireRows(rows.get().mapToLong(Batch::rows).sum(), selection.wanted().size());
+    return rows.get().iterator();
   }
 
   private <R> R await(CompletableFuture<R> answer) {

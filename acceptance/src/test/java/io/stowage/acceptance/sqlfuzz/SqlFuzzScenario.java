@@ -8,6 +8,7 @@ import io.stowage.acceptance.sqlfuzz.database.PostgresServer;
 import io.stowage.acceptance.sqlfuzz.database.QueryAnswer;
 import io.stowage.acceptance.sqlfuzz.generate.JoinStatementGenerator;
 import io.stowage.acceptance.sqlfuzz.generate.NumericStatementGenerator;
+import io.stowage.acceptance.sqlfuzz.generate.OrderedRowsGenerator;
 import io.stowage.acceptance.sqlfuzz.generate.QueryFeatureProfile;
 import io.stowage.acceptance.sqlfuzz.generate.RandomSqlQuery;
 import io.stowage.acceptance.sqlfuzz.generate.TinyRandomTable;
@@ -33,6 +34,7 @@ final class SqlFuzzScenario implements AutoCloseable {
   static final int CHANGES = 25;
   static final int NUMERIC_QUERIES = 30;
   static final int JOINS = 16;
+  static final int ORDERED_QUERIES = 20;
   static final Duration PLANNING_LIMIT = Duration.ofSeconds(3);
 
   static final Set<String> REFUSALS =
@@ -70,6 +72,8 @@ final class SqlFuzzScenario implements AutoCloseable {
     new JoinComparison(stowage, references.postgres(), results)
         .run(JOINS, new JoinStatementGenerator(choices.fork()));
     new KeyComparison(stowage, references.postgres(), results).run(CHANGES, choices.fork());
+    new OrderComparison(stowage, references.postgres(), results)
+        .run(ORDERED_QUERIES, new OrderedRowsGenerator(choices.fork()));
   }
 
   private void define(String statement) {

@@ -113,6 +113,11 @@ public final class KeyStatementGenerator {
   }
 
   private String rows() {
+    if (choices.percent(10)) {
+      // Each row shares a key with the one before it, and another with the one after it.
+      return "SELECT (i + 1) / 2, %s, i %% 3, i FROM generate_series(%d, 1, -1) i"
+          .formatted(type.formatted("(i / 2)"), choices.between(2, 30));
+    }
     return choices.percent(20)
         ? "SELECT a + %s, b, v, c FROM keyed WHERE %s ORDER BY 1, 2, 3, 4 LIMIT 8"
             .formatted(number(), condition())

@@ -192,6 +192,67 @@ class SessionStatementsTest {
   }
 
   @Test
+  void tryCastGivesNullWhereverCastFails() throws Exception {
+    run(
+        "CREATE TEMPORARY TABLE staged AS SELECT '{1,NULL}'::text AS good, '{1,x}'::text AS bad, DATE '5000000-01-01' AS far");
+
+    assertThat(
+            outcome(
+                "SELECT TRY_CAST(good AS int[])::text, TRY_CAST(bad AS int[]) IS NULL, TRY_CAST('{1,x}' AS int[]) IS NULL, TRY_CAST(ARRAY[1, 70000] AS smallint[]) IS NULL FROM staged"))
+        .isEqualTo("{1,NULL}|t|t|t");
+    assertThat(
+            outcome(
+                "SELECT TRY_CAST(far AS timestamp) IS NULL, TRY_CAST(far AS timestamptz) IS NULL FROM staged"))
+        .isEqualTo("t|t");
+  }
+
+  @Test
+  void aTextIsNormalizedWhereItStandsForJsonb() throws Exception {
+    assertThat(outcome("SELECT jsonb_extract_path('{\"a\": {\"b\":1, \"b\":2}}'::text, 'a')"))
+        .isEqualTo("{\"b\": 2}");
+  }
+
+  @Test
+  void validSyntaxIsRefusedWithoutBeingCalledWrong() throws Exception {
+    run("CREATE TEMPORARY TABLE calls AS SELECT 1 AS id, date '2025-03-01' AS day");
+
+    for (String sql :
+        List.of(
+            "SELECT id IN (1, 2)::int FROM calls",
+            "SELECT j.id FROM calls a JOIN calls b USING (id) AS j",
+            "SELECT (day, day) OVERLAPS (day, day) FROM calls",
+            "SELECT concat_ws('-', VARIADIC ARRAY[id, 2]) FROM calls",
+            "SELECT 1 FROM calls a, calls b WHERE a.* IS NOT DISTINCT FROM b.*",
+            "SELECT (jsonb_each_text('{}')).*",
+            "SELECT b IS NULL FROM calls b",
+            "SELECT * FROM calls FOR UPDATE",
+            "SELECT * FROM calls TABLESAMPLE SYSTEM (1)",
+            "SELECT * FROM ROWS FROM (generate_series(1, 2))",
+            "SELECT * FROM calls ORDER BY id USING <")) {
+      assertThat(outcome(sql)).as(sql).isEqualTo("0A000");
+    }
+    assertThat(outcome("SELECT a.* FORM calls a")).isEqualTo("42601");
+  }
+
+  @Test
+  void anUpsertThatNeedsItsRowsOneByOneIsNotCalledADuplicate() throws Exception {
+    run("CREATE TEMPORARY TABLE berths (no int UNIQUE, tons int)");
+    run("CREATE UNIQUE INDEX ON berths (no) NULLS NOT DISTINCT WHERE tons > 0");
+    run("INSERT INTO berths VALUES (1, 0), (2, 0), (NULL, 1)");
+    run("INSERT INTO berths VALUES (1, 0) ON CONFLICT (no) DO UPDATE SET no = berths.no + 100");
+
+    assertThat(
+            outcome(
+                "INSERT INTO berths VALUES (2, 0), (2, 0) ON CONFLICT (no) DO UPDATE SET no = berths.no + 100"))
+        .isEqualTo("0A000");
+    assertThat(
+            outcome(
+                "INSERT INTO berths VALUES (NULL, 2) ON CONFLICT (no) WHERE tons > 0 DO UPDATE SET tons = excluded.tons"))
+        .isEqualTo("0A000");
+    assertThat(outcome("SELECT sum(no), sum(tons) FROM berths")).isEqualTo("103|1");
+  }
+
+  @Test
   void aQueryOfTheCatalogsFollowsTheRulesOfAJob() {
     run("CREATE TABLE a (x int); CREATE TABLE b (y int, z int)");
     String columns = " FROM information_schema.columns WHERE table_name IN ('a', 'b')";

@@ -7,3 +7,12 @@ SELECT to_jsonb(array_agg(column_name::text ORDER BY ordinal_position)), to_json
 SELECT '{"id": 1, "tons": 2}'::jsonb - array_agg(column_name::text), array_agg(column_name::text) @> '{id}' FROM information_schema.columns WHERE table_name = 'scans_2025';
 SELECT json_build_object('depot', 'HAM');
 SELECT json_build_object('name', tablename, 'indexed', hasindexes) FROM pg_tables WHERE tablename = 'scans_2025';
+
+create table views AS SELECT 7 AS own;
+SET search_path = pg_temp, information_schema, public;
+SELECT count(*) FROM tables WHERE tables.table_name = 'scans_2025';
+SELECT own FROM views;
+SET search_path = public, information_schema;
+SELECT own FROM views;
+SELECT count(*) FROM columns WHERE table_name = 'scans_2025';
+DROP TABLE views;

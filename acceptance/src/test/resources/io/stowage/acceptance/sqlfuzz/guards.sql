@@ -17,3 +17,19 @@ SELECT sum(r::int) FROM messages m, jsonb_array_elements(readings) r WHERE id >=
 CREATE TABLE devices AS SELECT id, CASE WHEN id <> 7 THEN md5(id::text)::uuid END AS serial FROM generate_series(0, 19) id;
 CREATE TABLE beeps AS SELECT id, id % 20 AS device FROM generate_series(1, 2000) id;
 SELECT count(jsonb_build_object('scan', s.id, 'serial', d.serial)) FROM beeps s JOIN devices d ON d.id = s.device;
+
+WITH parts AS (SELECT id, r FROM messages, jsonb_array_elements(readings) r), renamed AS (TABLE parts) SELECT sum(r::int) FROM renamed WHERE id > (SELECT max(id) FROM handled);
+CREATE TABLE cargo AS SELECT * FROM (VALUES (1, 0), (2, 5)) v (id, tons);
+SELECT CASE WHEN tons < 0 THEN (WITH p AS (SELECT 100 / tons AS price FROM cargo GROUP BY tons ORDER BY 1 LIMIT 1) SELECT max(price) FROM p) ELSE 0 END FROM cargo;
+SELECT CASE WHEN tons < 0 THEN (WITH p AS (SELECT 100 / tons AS price FROM cargo GROUP BY tons) SELECT max(a.price) FROM p a, p b) ELSE 0 END FROM cargo;
+SELECT CASE WHEN tons > 0 THEN (WITH p AS (SELECT 100 / id AS price FROM cargo GROUP BY id) SELECT sum(a.price) FROM p a, p b) ELSE 0 END FROM cargo ORDER BY 1;
+SELECT CASE WHEN tons < 0 THEN (WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT 1 / (n - 1) FROM r) SELECT max(n) FROM r) ELSE 0 END FROM cargo;
+SELECT coalesce(tons, (WITH RECURSIVE r (n) AS (SELECT 1 / tons FROM cargo UNION ALL SELECT n FROM r) SELECT max(n) FROM r)) FROM cargo ORDER BY 1;
+SELECT CASE WHEN tons > 0 THEN (WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT 1 / (n - 1) FROM r) SELECT max(n) FROM r) ELSE 0 END FROM cargo;
+SELECT CASE WHEN tons > 0 THEN (WITH RECURSIVE r (n) AS (SELECT 8 UNION SELECT n / 2 FROM r) SELECT sum(n) FROM r) END, CASE WHEN tons = 0 THEN (WITH RECURSIVE r (n) AS (SELECT 8 UNION SELECT n / 2 FROM r) SELECT sum(n) FROM r) END FROM cargo ORDER BY id;
+SELECT CASE WHEN tons > 0 THEN (WITH RECURSIVE r (n) AS (SELECT 8 UNION ALL SELECT n / 2 FROM r WHERE n > 1) SELECT sum(a.n) FROM r a, r b WHERE b.n > tons) END FROM cargo ORDER BY id;
+
+-- Under RECURSIVE, a later query hides a table of its name.
+WITH RECURSIVE heavy AS (SELECT id FROM cargo), cargo AS (SELECT 7 AS id) SELECT * FROM heavy;
+WITH RECURSIVE a AS (SELECT id FROM b), b AS (SELECT id FROM a) SELECT * FROM a;
+WITH heavy AS (SELECT max(id) FROM cargo), cargo AS (SELECT 7 AS id) SELECT * FROM heavy;

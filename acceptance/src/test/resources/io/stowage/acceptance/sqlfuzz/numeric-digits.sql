@@ -79,3 +79,9 @@ SELECT c FROM (SELECT 2 AS c FROM pg_am LIMIT 1) a JOIN (SELECT 2::numeric(9,2) 
 CREATE TABLE merged AS SELECT c FROM (SELECT tenths AS c FROM sides) a JOIN (SELECT cents AS c FROM sides) b USING (c);
 UPDATE merged SET c = c / 3;
 SELECT * FROM merged;
+
+SELECT x FROM (VALUES (1.5), (2.00)) a (x) INTERSECT SELECT * FROM (VALUES (1.500), (2.0)) b ORDER BY 1;
+SELECT extract(epoch FROM due), 'HAM-' || extract(epoch FROM due), date_part('epoch', due) FROM (VALUES (date '2024-01-01'), ('1960-01-01')) v (due);
+CREATE TABLE chosen_fees AS SELECT CASE WHEN true THEN 1.5::numeric(4, 1) ELSE 1::numeric(6, 3) END AS a, CASE WHEN 1 > 2 THEN 1.5::numeric(4, 1) ELSE 1::numeric(6, 3) END AS b;
+INSERT INTO chosen_fees VALUES (1.26, 1.26);
+SELECT * FROM chosen_fees ORDER BY 1;

@@ -49,3 +49,20 @@ INSERT INTO public.barcodes VALUES ('A1'), ('A1');
 DROP INDEX barcodes_code_idx;
 INSERT INTO public.barcodes VALUES ('A1'), ('A1');
 RESET search_path;
+
+-- Stored SQL after a change of columns.
+CREATE TABLE tariffs (id int, a numeric(5, 1) DEFAULT 1.26, b numeric(5, 1) DEFAULT '1.26', c int DEFAULT 1.6, d timestamp(0) DEFAULT '2025-01-01 00:00:00.6');
+INSERT INTO tariffs VALUES (1);
+ALTER TABLE tariffs ALTER a TYPE numeric(5, 2), ALTER b TYPE numeric, ALTER c TYPE numeric, ALTER d TYPE timestamp(3);
+INSERT INTO tariffs VALUES (2);
+SELECT * FROM tariffs ORDER BY 1;
+create table sightings AS SELECT date '2025-03-01' + i / 2 AS at, 5 AS kg FROM generate_series(0, 9) i;
+CREATE FUNCTION seen_on(day date) RETURNS bigint LANGUAGE sql RETURN (SELECT count(*) FROM sightings WHERE at = day);
+CREATE FUNCTION quoted_on(day date) RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM sightings WHERE at = day';
+CREATE VIEW feed AS SELECT to_jsonb(s) AS doc FROM sightings s WHERE at = '2025-03-01';
+CREATE VIEW feeds AS SELECT n, jsonb_agg(s) AS docs FROM generate_series(0, 1) n LEFT JOIN sightings s ON at = date '2025-03-01' - n GROUP BY n;
+ALTER TABLE sightings ADD COLUMN day date;
+ALTER TABLE sightings RENAME kg TO weight;
+UPDATE sightings SET day = at;
+SELECT seen_on('2025-03-01'), quoted_on('2025-03-01');
+SELECT * FROM feed, feeds ORDER BY n;

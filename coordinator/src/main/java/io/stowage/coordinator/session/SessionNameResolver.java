@@ -16,12 +16,14 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Gives a statement's unqualified names their meaning under the session's search path, and keeps
  * the session's temporary tables. The usual session has neither, and then the catalog is not asked.
  */
 final class SessionNameResolver {
+  private static final String INFORMATION_SCHEMA = "information_schema";
   static final List<String> ONLY_PUBLIC = List.of(ObjectNames.PUBLIC_SCHEMA);
 
   /** A statement whose names are the catalog's, and the settings to run it under. */
@@ -109,15 +111,48 @@ final class SessionNameResolver {
             name ->
                 PgCatalogDatabase.hasRelation(name.getKey())
                     && !precedesPgCatalog(name.getValue(), searchPath));
+    List<String> standard =
+        inInformationSchema(
+            names.stream()
+                .filter(name -> !ObjectNames.TEMPORARY_SCHEMA.equals(schemas.get(name)))
+                .toList(),
+            searchPath,
+            search);
+    standard.forEach(name -> schemas.put(name, INFORMATION_SCHEMA));
     // Within a path of one schema, no table can move.
     List<String> movable =
         names.stream()
-            .filter(name -> searchPath.size() > 1 && !PgCatalogDatabase.hasRelation(name))
+            .filter(
+                name ->
+                    searchPath.size() > 1
+                        && !PgCatalogDatabase.hasRelation(name)
+                        && !standard.contains(name))
             .toList();
     return new NameResolution(
         schemas,
         found.currentSchema(),
         new NameSearch(searchPath, names, filled).withNames(movable));
+  }
+
+  /** The names that mean views of information_schema, of which the catalog knows nothing. */
+  private static List<String> inInformationSchema(
+      List<String> names, List<String> searchPath, Function<List<String>, NameResolution> search) {
+    int position = searchPath.indexOf(INFORMATION_SCHEMA);
+    if (position < 0) {
+      return List.of();
+    }
+    // With this for the current schema, the answer lists every name that is found in another.
+    NameResolution earlier =
+        search.apply(
+            Stream.concat(
+                    Stream.of(ObjectNames.TEMPORARY_SCHEMA), searchPath.stream().limit(position))
+                .toList());
+    return names.stream()
+        .filter(
+            name ->
+                PgCatalogDatabase.hasRelation(INFORMATION_SCHEMA + "." + name)
+                    && !earlier.schemas().containsKey(name))
+        .toList();
   }
 
   /** Before it is resolved, a name without a schema looks like one in public. */

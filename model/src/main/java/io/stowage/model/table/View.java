@@ -24,7 +24,7 @@ import java.util.stream.Stream;
  * @param version changes when the view is replaced; never reused
  * @param isFunction whether it is a function in SQL. Its text then starts at the function's name,
  *     and its fields are its parameters and results. Its inputs are only names, as in PostgreSQL:
- *     they list no columns, follow no renames, and are read with the caller's rights.
+ *     they follow no renames, and are read with the caller's rights.
  * @param materialization present if it is the query of a materialized view, and so shares its name
  *     with the table of its rows
  */

@@ -31,8 +31,9 @@ record ChangedKeyChecks(
   private static final String SECOND_TIME =
       "ON CONFLICT DO UPDATE command cannot affect row a second time; make sure that no two proposed rows have the same key";
 
-  /** No inserted row conflicts with one of the table's in a key that {@code isMatchedBy}. */
-  void require(TableConstraint constraint, boolean isMatchedBy) {
+  /** No inserted row conflicts with one of the table's in the first of the arbiters. */
+  void require(TableConstraint constraint, List<TableConstraint> arbiters) {
+    boolean isMatchedBy = arbiters.indexOf(constraint) == 0;
     boolean isUpdated = !Collections.disjoint(constraint.fields(), effects.updatedFields());
     if (!isUpdated && !effects.inserts()) {
       return;
@@ -59,7 +60,17 @@ record ChangedKeyChecks(
       if (freesKeys) {
         removeChanged(stored, constraint);
       }
-      checks.requireAbsent(key, stored, message);
+      if (arbiters.indexOf(constraint) > 0
+          && !findsAllConflictsOf(arbiters.getFirst(), constraint)) {
+        checks.refuseIf(
+            checks.isAmong(key, stored),
+            SqlState.FEATURE_NOT_SUPPORTED,
+            Literal.text(
+                "ON CONFLICT DO UPDATE matches several indexes, and a row conflicts in \"%s\" but not in \"%s\"; use MERGE"
+                    .formatted(constraint.name(), arbiters.getFirst().name())));
+      } else {
+        checks.requireAbsent(key, stored, message);
+      }
     }
   }
 
@@ -77,5 +88,12 @@ record ChangedKeyChecks(
         BoundKey.of(context, constraint, checks.table().fields(), copy.renaming().columns(oldRow))
             .onlyWhere(ConditionalFunctionResolver.isNotNull(copy.renaming().column(rowId)));
     stored.rows().join(JoinKind.ANTI, copy.plan(), old.conflictsWith(stored.values()));
+  }
+
+  private static boolean findsAllConflictsOf(TableConstraint first, TableConstraint other) {
+    return (first.nullsEqual() || !other.nullsEqual())
+        && (first.condition().isEmpty()
+            || (first.fields().equals(other.fields())
+                && first.condition().equals(other.condition())));
   }
 }

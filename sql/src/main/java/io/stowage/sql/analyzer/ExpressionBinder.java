@@ -5,6 +5,7 @@ import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.table.Field;
+import io.stowage.model.type.DataType;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.pgtype.PgType;
 import io.stowage.sql.syntax.ExpressionSyntax;
@@ -154,7 +155,28 @@ record ExpressionBinder(StatementBindingContext context, NameScope scope) {
       operands.add(bind(choice.then().get(i)));
     }
     operands.add(choice.otherwise().map(this::bind).orElse(BoundExpression.Untyped.NULL));
-    return ScalarFunctionResolver.apply("case", operands);
+    BoundExpression result = ScalarFunctionResolver.apply("case", operands);
+    // As in PostgreSQL, a branch that is always taken keeps its digits. No type may depend on a
+    // parameter.
+    return branchAlwaysTaken(operands)
+        .filter(
+            branch ->
+                context.environment.parameters().isEmpty()
+                    && branch.is(DataType.Kind.DECIMAL)
+                    && result.is(DataType.Kind.DECIMAL))
+        .orElse(result);
+  }
+
+  private static Optional<BoundExpression> branchAlwaysTaken(List<BoundExpression> operands) {
+    for (int i = 0; i + 1 < operands.size(); i += 2) {
+      if (!(TypeCoercion.condition(operands.get(i)) instanceof Literal known)) {
+        return Optional.empty();
+      }
+      if (known.equals(Literal.TRUE)) {
+        return Optional.of(operands.get(i + 1));
+      }
+    }
+    return Optional.of(operands.getLast());
   }
 
   /** A quoted string after CASE is a TEXT, also against a CHAR(n). */

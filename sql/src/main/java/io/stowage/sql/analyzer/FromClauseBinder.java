@@ -141,12 +141,18 @@ record FromClauseBinder(StatementBindingContext context, NameScope outer) {
       return aliased(new QueryBinder(context).read(withQuery), ownName, alias);
     }
     RelationBinder relations = new RelationBinder(context);
+    List<BoundQuery> present = new ArrayList<>();
     BoundFrom table =
-        aliased(name.getFirst().locateErrors(() -> relations.bind(name)), ownName, alias);
-    return alias.isPresent()
-        ? table
-        : new BoundFrom(
-            table.plan(), table.names().inSchema(relations.schemaOf(name)), table.order());
+        aliased(
+            name.getFirst().locateErrors(() -> relations.bind(name, present::add)), ownName, alias);
+    FromClauseNamespace names = table.names();
+    if (!present.isEmpty() && alias.map(Alias::columns).orElse(List.of()).isEmpty()) {
+      names = names.withWholeRow(present.getFirst());
+    }
+    return new BoundFrom(
+        table.plan(),
+        alias.isPresent() ? names : names.inSchema(relations.schemaOf(name)),
+        table.order());
   }
 
   private BoundFrom rowsOf(FromClauseItem.TableFunction function, FromClauseNamespace before) {

@@ -31,9 +31,14 @@ final class FromClauseNamespace {
    * A table, subquery or function under its name. Only a table without an alias has a schema.
    *
    * @param isScalar whether it is a function of one column, for which its name stands too
+   * @param wholeRow the fields of its row. In a view they are those that the table has now.
    */
   record Source(
-      SqlToken name, Optional<Schema> schema, List<VisibleColumn> columns, boolean isScalar) {}
+      SqlToken name,
+      Optional<Schema> schema,
+      List<VisibleColumn> columns,
+      boolean isScalar,
+      List<VisibleColumn> wholeRow) {}
 
   /**
    * The schema of a table in FROM.
@@ -69,7 +74,9 @@ final class FromClauseNamespace {
                 i -> new VisibleColumn(source.map(SqlToken::value), names.get(i), values.get(i)))
             .toList();
     return new FromClauseNamespace(
-        source.stream().map(name -> new Source(name, Optional.empty(), columns, false)).toList(),
+        source.stream()
+            .map(name -> new Source(name, Optional.empty(), columns, false, columns))
+            .toList(),
         columns);
   }
 
@@ -105,14 +112,31 @@ final class FromClauseNamespace {
   FromClauseNamespace inSchema(Schema schema) {
     return new FromClauseNamespace(
         sources.stream()
-            .map(s -> new Source(s.name(), Optional.of(schema), s.columns(), false))
+            .map(s -> new Source(s.name(), Optional.of(schema), s.columns(), false, s.wholeRow()))
+            .toList(),
+        columns);
+  }
+
+  FromClauseNamespace withWholeRow(BoundQuery row) {
+    return new FromClauseNamespace(
+        sources.stream()
+            .map(
+                s ->
+                    new Source(
+                        s.name(),
+                        s.schema(),
+                        s.columns(),
+                        s.isScalar(),
+                        of(Optional.of(s.name()), row.names(), row.fields()).columns))
             .toList(),
         columns);
   }
 
   FromClauseNamespace asScalar() {
     return new FromClauseNamespace(
-        sources.stream().map(s -> new Source(s.name(), s.schema(), s.columns(), true)).toList(),
+        sources.stream()
+            .map(s -> new Source(s.name(), s.schema(), s.columns(), true, s.wholeRow()))
+            .toList(),
         columns);
   }
 
@@ -134,7 +158,10 @@ final class FromClauseNamespace {
 
   /** The columns of the plan that these names stand for. */
   Stream<Column> planColumns() {
-    return Stream.concat(columns.stream(), sources.stream().flatMap(s -> s.columns().stream()))
+    return Stream.concat(
+            columns.stream(),
+            sources.stream()
+                .flatMap(s -> Stream.concat(s.columns().stream(), s.wholeRow().stream())))
         .flatMap(column -> column.value().columns());
   }
 

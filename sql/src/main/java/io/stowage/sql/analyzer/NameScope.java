@@ -117,6 +117,9 @@ record NameScope(
           FromClauseNamespace.find(owner.columnsOf(table), name, first)
               .map(c -> owner.read(c, first));
     }
+    if (found.isEmpty() && parts.size() == 1 && innermostWith(name, _ -> true).isPresent()) {
+      throw first.unsupported("a row as a value", "name a column of \"%s\"".formatted(name));
+    }
     return found.orElseThrow(
         () ->
             first.error(
@@ -144,8 +147,8 @@ record NameScope(
         .aggregation()
         .ifPresent(aggregation -> isPresent.columns().forEach(aggregation::noteRowMarker));
     return JsonConstructors.ofRow(
-            source.columns().stream().map(FromClauseNamespace.VisibleColumn::name).toList(),
-            source.columns().stream().map(column -> read(column, at)).toList())
+            source.wholeRow().stream().map(FromClauseNamespace.VisibleColumn::name).toList(),
+            source.wholeRow().stream().map(column -> read(column, at)).toList())
         .map(json -> ConditionalFunctionResolver.when(isPresent, json));
   }
 

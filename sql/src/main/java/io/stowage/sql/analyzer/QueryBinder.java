@@ -2,6 +2,8 @@ package io.stowage.sql.analyzer;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.plan.LogicalPlan;
+import io.stowage.model.plan.MaterializedScan;
+import io.stowage.model.plan.Unnest;
 import io.stowage.model.table.Field;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.planbuilder.RelationPlan;
@@ -54,6 +56,9 @@ record QueryBinder(StatementBindingContext context) {
 
   /** Copies a WITH query's plan for one more reference to it. */
   BoundQuery read(BoundQuery withQuery) {
+    if (context.inlinedQueries.contains(withQuery.plan())) {
+      return BoundQuery.of(withQuery.relation(), withQuery.names(), withQuery.order());
+    }
     LogicalPlanCopier.Copy copy = LogicalPlanCopier.copy(context.subqueries, withQuery.plan());
     List<BoundExpression> fields =
         withQuery.fields().stream().map(f -> f.map(copy.renaming()::expr)).toList();
@@ -75,11 +80,31 @@ record QueryBinder(StatementBindingContext context) {
       BoundQuery query = withQuery(written, scope);
       LogicalPlan plan = query.plan();
       if (context.subqueries.freeColumns(plan).isEmpty()) {
-        plan = context.shared.rereadable(context.decorrelator.decorrelate(plan));
+        plan = forReaders(plan, written.isReadOnce(), outer.outer().isPresent());
       }
       scope = scope.with(name.value(), query.withPlan(plan));
     }
     return scope;
+  }
+
+  /**
+   * A shared subplan is computed whatever its readers' conditions. That must not make it fail where
+   * a WHERE guards its function in FROM, or a CASE skips the subquery that has it.
+   */
+  private LogicalPlan forReaders(LogicalPlan plan, boolean isReadOnce, boolean isInSubquery) {
+    if (isReadOnce
+        && context.subqueries.risk(plan).matters()
+        && (isInSubquery || plan.nodes().anyMatch(node -> node.operator() instanceof Unnest))) {
+      context.inlinedQueries.add(plan);
+      return plan;
+    }
+    LogicalPlan shared = context.shared.rereadable(context.decorrelator.decorrelate(plan));
+    if (isInSubquery
+        && context.readsOfRecursions.isEmpty()
+        && shared.operator() instanceof MaterializedScan scan) {
+      context.shared.allowSkipping(scan);
+    }
+    return shared;
   }
 
   private BoundQuery withQuery(QueryExpression.WithQuery written, NameScope outer) {

@@ -21,13 +21,18 @@ import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.parser.ParsedQuery;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
+import io.stowage.sql.planbuilder.RelationPlan;
 import io.stowage.sql.planbuilder.WindowPlanner;
 import io.stowage.sql.typing.BoundExpression;
 import io.stowage.sql.typing.ComparisonKeys;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * Binds the name of a table to a scan, and that of a view to the view's query. The optimizer thus
@@ -37,9 +42,47 @@ record RelationBinder(StatementBindingContext context) {
   static final int MOST_NESTED_VIEWS = 64;
 
   BoundQuery bind(List<SqlToken> name) {
-    return viewInput(name)
-        .map(input -> context.isInFunction() ? bind(input.relation()) : asKnownTo(input))
-        .orElseGet(() -> bind(CanonicalTableName.of(name)));
+    return bind(name, _ -> {});
+  }
+
+  /**
+   * Within a view, {@code onPresent} is given the same rows with all the columns that they have
+   * now.
+   */
+  BoundQuery bind(List<SqlToken> name, Consumer<BoundQuery> onPresent) {
+    Optional<View.Input> input = viewInput(name);
+    if (input.isEmpty()) {
+      return bind(CanonicalTableName.of(name));
+    }
+    BoundQuery present = bind(input.get().relation());
+    onPresent.accept(present);
+    return context.isInFunction()
+        ? withoutCaptures(input.get(), present)
+        : asKnownTo(input.get(), present);
+  }
+
+  /**
+   * Leaves out the columns that were added later under a name to which the function's body has
+   * given another meaning.
+   */
+  private BoundQuery withoutCaptures(View.Input input, BoundQuery present) {
+    if (input.columns().isEmpty()) {
+      return present;
+    }
+    Set<String> taken = new HashSet<>();
+    TokenCursor.of(context.expanding.getFirst().query()).takeUntil(_ -> false).stream()
+        .filter(SqlToken::isName)
+        .forEach(token -> taken.add(token.value()));
+    input.columns().forEach(column -> taken.remove(column.field().name()));
+    List<Integer> kept =
+        IntStream.range(0, present.names().size())
+            .filter(i -> !taken.contains(present.names().get(i)))
+            .boxed()
+            .toList();
+    return BoundQuery.of(
+        new RelationPlan(present.plan(), kept.stream().map(present.fields()::get).toList()),
+        kept.stream().map(present.names()::get).toList(),
+        present.order());
   }
 
   /** The schema that may stand before this name where it qualifies a column. */
@@ -175,8 +218,7 @@ record RelationBinder(StatementBindingContext context) {
   }
 
   /** An input of a view, with the columns that it had when the view was created. */
-  private BoundQuery asKnownTo(View.Input input) {
-    BoundQuery present = bind(input.relation());
+  private BoundQuery asKnownTo(View.Input input, BoundQuery present) {
     List<BoundExpression> fields = new ArrayList<>();
     List<Assignment> absent = new ArrayList<>();
     for (View.InputColumn column : input.columns()) {

@@ -1,5 +1,6 @@
 package io.stowage.sql.analyzer;
 
+import io.stowage.model.error.SqlState;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
@@ -26,6 +27,7 @@ import io.stowage.sql.syntax.RowChangeSyntax.WhenClause;
 import io.stowage.sql.typing.BoundExpression;
 import io.stowage.sql.typing.ConditionalFunctionResolver;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -146,12 +148,33 @@ final class RowChangeBinder {
   private void requireConstraints(LogicalPlanBuilder plan, Expr hasNewRow, List<Expr> newRow) {
     var checks = new ConstraintCheckPlanner(context, table, plan, newRow);
     checks.requireChecks(hasNewRow);
+    if (!arbiters.isEmpty()
+        && !Collections.disjoint(arbiters.getFirst().fields(), keyEffects().updatedFields())) {
+      refuseRepeatOfMovedKey(checks, arbiters.getFirst());
+    }
     var keys = new ChangedKeyChecks(checks, change, keyEffects(), rowId, oldRow, hasNewRow);
     for (TableConstraint key : table.declaredKeys()) {
       if (!onlyInserts() || !arbiters.contains(key)) {
-        keys.require(key, arbiters.indexOf(key) == 0);
+        keys.require(key, arbiters);
       }
     }
+  }
+
+  /**
+   * All proposed rows meet the old ones at once, so a later one cannot find its key freed by an
+   * earlier one.
+   */
+  private void refuseRepeatOfMovedKey(ConstraintCheckPlanner checks, TableConstraint arbiter) {
+    BoundKey proposed = BoundKey.of(context, arbiter, table.fields(), proposedRow);
+    Expr stays =
+        ConditionalFunctionResolver.coalesce(
+            Expr.and(checks.bind(arbiter).conflictsWith(proposed.values())), Literal.FALSE);
+    checks.requireDistinct(
+        proposed.onlyWhere(
+            Expr.and(List.of(isMatch(true), ConditionalFunctionResolver.not(stays)))),
+        SqlState.FEATURE_NOT_SUPPORTED,
+        Literal.text(
+            "ON CONFLICT DO UPDATE cannot change a key that is proposed twice; insert those rows in separate statements"));
   }
 
   BoundQuery bind() {

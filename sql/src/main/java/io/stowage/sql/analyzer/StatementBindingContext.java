@@ -3,6 +3,7 @@ package io.stowage.sql.analyzer;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
+import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.schema.NameResolution;
 import io.stowage.model.table.View;
@@ -15,9 +16,11 @@ import io.stowage.sql.subquery.SubqueryDecorrelator;
 import io.stowage.sql.subquery.SubqueryPlaceholders;
 import io.stowage.sql.typing.BoundExpression;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,6 +42,9 @@ final class StatementBindingContext {
 
   /** Where each recursive query that is being bound has read its previous round. */
   final Map<MaterializedScan, Set<SqlToken>> readsOfRecursions = new HashMap<>();
+
+  /** The plans of the WITH queries that are planned as a subquery of their only reader. */
+  final Set<LogicalPlan> inlinedQueries = Collections.newSetFromMap(new IdentityHashMap<>());
 
   final ColumnIdAllocator ids = new ColumnIdAllocator();
   final ConstantColumnInliner constants = new ConstantColumnInliner();

@@ -213,14 +213,15 @@ public final class ColumnActionBinder {
         field
             .rules()
             .withFallback(fallback)
-            .withZonedDefault(written.filter(_ -> old.type().kind() == field.type().kind())));
+            .withZonedDefault(
+                written.filter(_ -> TypeCoercion.isOnlyRounded(old.type(), field.type()))));
   }
 
   private static Literal unroundedDefault(Field field) {
     return field
         .rules()
         .zonedDefault()
-        .filter(written -> written.type().kind() == field.type().kind())
+        .filter(written -> TypeCoercion.isOnlyRounded(written.type(), field.type()))
         .map(written -> new Literal(written.value(), written.type()))
         .orElseGet(
             () ->

@@ -10,6 +10,7 @@ import io.stowage.model.plan.Scan;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.PastTableName;
 import io.stowage.model.table.Field;
+import io.stowage.model.table.Table;
 import io.stowage.model.table.View;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.SqlTimeZone;
@@ -108,7 +109,12 @@ public record ViewDefinitionBinder(StatementBinder binder) {
             SqlTimeZone.current().name(),
             declared.signature(),
             declared.references().entrySet().stream()
-                .map(name -> new View.Input(name.getKey(), name.getValue(), List.of()))
+                .map(
+                    name ->
+                        new View.Input(
+                            name.getKey(),
+                            name.getValue(),
+                            declared.isQuoted() ? List.of() : knownColumns(name.getValue())))
                 .toList(),
             0,
             true,
@@ -117,6 +123,22 @@ public record ViewDefinitionBinder(StatementBinder binder) {
     SqlFunctionBinder.check(
         function, new BindingEnvironment(binder.tables(), List.of(), binder.now(), binder.user()));
     return function;
+  }
+
+  /** The columns that a body with RETURN can name. It does not keep them from being dropped. */
+  private List<View.InputColumn> knownColumns(String relation) {
+    return binder
+        .tables()
+        .findView(relation)
+        .map(view -> view.isFunction() ? List.<Field>of() : view.fields())
+        .or(() -> binder.tables().find(relation).map(Table::fields))
+        .orElse(List.of())
+        .stream()
+        .map(
+            field ->
+                new View.InputColumn(
+                    new Field(field.name(), field.type()), Optional.of(field.name()), false))
+        .toList();
   }
 
   private void requireStorable(SqlStatement.CreateView create, Stream<LogicalPlan> nodes) {

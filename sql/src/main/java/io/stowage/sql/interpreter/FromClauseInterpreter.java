@@ -1,10 +1,12 @@
 package io.stowage.sql.interpreter;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.plan.JoinKind;
 import io.stowage.sql.interpreter.ColumnScope.VisibleColumn;
 import io.stowage.sql.interpreter.InterpreterContext.Tracked;
+import io.stowage.sql.lexer.CanonicalTableName;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.pgtype.PgType;
 import io.stowage.sql.pgtype.ResultColumn;
@@ -104,6 +106,7 @@ record FromClauseInterpreter(ExpressionInterpreter outside) {
     return withQuery
         .map(Tracked::compiled)
         .or(() -> database.table(name))
+        .or(() -> database.table(Splitter.on('.').splitToList(CanonicalTableName.of(written))))
         .orElseThrow(
             () ->
                 written

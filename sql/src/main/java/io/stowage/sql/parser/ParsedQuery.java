@@ -55,7 +55,8 @@ public record ParsedQuery(QueryExpression tree, Map<String, String> references) 
       return rule.apply(tokens, new StrictParser(tokens));
     } catch (ParseCancellationException e) {
       if (e.getCause() instanceof RecognitionException fault) {
-        throw tokens.at(fault.getOffendingToken()).syntaxError();
+        SqlToken at = tokens.at(fault.getOffendingToken());
+        throw UnsupportedSyntax.refusalAt(at, query).orElseGet(at::syntaxError);
       }
       throw e;
     } catch (StackOverflowError e) {

@@ -39,6 +39,7 @@ import io.stowage.sql.syntax.ExpressionSyntax;
 import io.stowage.sql.syntax.FromClauseItem;
 import io.stowage.sql.syntax.FromClauseItem.Alias;
 import io.stowage.sql.syntax.FromClauseItem.JoinCriteria;
+import io.stowage.sql.syntax.OrderByItem;
 import io.stowage.sql.syntax.QueryBody;
 import io.stowage.sql.syntax.QueryBody.SetOperation;
 import io.stowage.sql.syntax.QueryExpression;
@@ -65,7 +66,7 @@ final class QueryAstBuilder {
   private final SyntaxDepthLimit depth = new SyntaxDepthLimit();
   private final ExpressionAstBuilder expressions;
   private final Map<String, String> tables = new TreeMap<>();
-  private final List<String> withNames = new ArrayList<>();
+  private final WithQueryNames withNames = new WithQueryNames();
   private final boolean isStored;
 
   QueryAstBuilder(AntlrTokenAdapter tokens, boolean isStored) {
@@ -83,16 +84,14 @@ final class QueryAstBuilder {
   }
 
   QueryExpression query(QueryContext query) {
-    int namesOutside = withNames.size();
-    List<WithQuery> with = query.with() == null ? List.of() : with(query.with());
-    QueryExpression built =
-        new QueryExpression(
-            with,
-            body(query.queryBody()),
-            expressions.orderBy(query.orderBy()),
-            Optional.ofNullable(query.limit()).flatMap(this::limit),
-            Optional.ofNullable(query.offset()).map(offset -> expressions.of(offset.expression())));
-    withNames.subList(namesOutside, withNames.size()).clear();
+    List<WithQuery> declared = query.with() == null ? List.of() : with(query.with());
+    QueryBody body = body(query.queryBody());
+    List<OrderByItem> orderBy = expressions.orderBy(query.orderBy());
+    Optional<ExpressionSyntax> limit = Optional.ofNullable(query.limit()).flatMap(this::limit);
+    Optional<ExpressionSyntax> offset =
+        Optional.ofNullable(query.offset()).map(clause -> expressions.of(clause.expression()));
+    List<WithQuery> with = withNames.leave(declared);
+    QueryExpression built = new QueryExpression(with, body, orderBy, limit, offset);
     if (!with.isEmpty()
         && query.queryBody() instanceof NestedQueryContext
         && built.body() instanceof QueryBody.ValuesList values) {
@@ -122,15 +121,17 @@ final class QueryAstBuilder {
 
   List<WithQuery> with(WithContext with) {
     Optional<SqlToken> recursive = Optional.ofNullable(with.recursive).map(tokens::at);
-    List<WithQuery> queries = new ArrayList<>();
-    for (WithQueryContext item : with.withQuery()) {
-      SqlToken name = tokens.first(item);
-      recursive.ifPresent(_ -> withNames.add(name.value()));
-      queries.add(
-          new WithQuery(name, names(item.names()), query(item.subquery().query()), recursive));
-      withNames.add(name.value());
-    }
-    return List.copyOf(queries);
+    List<WithQueryContext> items = with.withQuery();
+    return withNames.enter(
+        items.stream().map(tokens::first).toList(),
+        recursive.isPresent(),
+        i ->
+            new WithQuery(
+                tokens.first(items.get(i)),
+                names(items.get(i).names()),
+                query(items.get(i).subquery().query()),
+                recursive,
+                false));
   }
 
   private Optional<ExpressionSyntax> limit(LimitContext limit) {
@@ -264,6 +265,11 @@ final class QueryAstBuilder {
             : JoinKind.valueOf(tokens.first(join.joinKind()).value().toUpperCase(Locale.ROOT));
     FromClauseItem right =
         join.source() != null ? source(join.source()) : fromItem(join.fromItem());
+    if (join.label() != null) {
+      throw tokens
+          .first(join.label())
+          .unsupported("an alias for the columns of USING", "name them without one");
+    }
     JoinCriteria criteria;
     if (join.expression() != null) {
       criteria = new JoinCriteria.On(expressions.of(join.expression()));
@@ -347,7 +353,7 @@ final class QueryAstBuilder {
           .unsupported(
               "FOR ... AS OF on an Iceberg table", "use read_iceberg with as_of or snapshot_id");
     }
-    if (written.size() == 1 && withNames.contains(written.getFirst().value())) {
+    if (written.size() == 1 && withNames.use(written.getFirst())) {
       throw written.getFirst().unsupported("FOR ... AS OF on a WITH query");
     }
     PastTableName past =
@@ -385,7 +391,7 @@ final class QueryAstBuilder {
     if (iceberg.isPresent()) {
       return FromClauseItem.TableFunction.reading(iceberg.get(), name.getLast(), alias(alias));
     }
-    if (name.size() > 1 || !withNames.contains(name.getFirst().value())) {
+    if (name.size() > 1 || !withNames.use(name.getFirst())) {
       tables.put(CanonicalTableName.spelling(name), CanonicalTableName.of(name));
     }
     return new FromClauseItem.NamedTable(name, alias(alias));

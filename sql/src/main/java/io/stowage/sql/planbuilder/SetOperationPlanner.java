@@ -80,11 +80,17 @@ public record SetOperationPlanner(ColumnIdAllocator ids) {
       return plan.filter(matchDuplicates(plan, keys, isRight, wanted)).select(fields);
     }
     GroupByPlanner grouping = new GroupByPlanner(plan, List.copyOf(keys));
+    Accumulator ofLeft =
+        grouping.accumulator(false, Optional.of(ConditionalFunctionResolver.not(isRight)));
+    // The key of a group that has rows of both sides may have the right one's digits.
     List<BoundExpression> kept =
-        ofAnyRow(
-            fields,
-            width,
-            grouping.accumulator(false, Optional.of(ConditionalFunctionResolver.not(isRight))));
+        ofAnyRow(fields, width, ofLeft).stream()
+            .map(
+                field ->
+                    wanted && fields.contains(field) && field.value().type().equalValuesMayDiffer()
+                        ? field.map(ofLeft::min)
+                        : field)
+            .toList();
     return plan.filter(group(grouping, isRight, wanted)).select(kept);
   }
 

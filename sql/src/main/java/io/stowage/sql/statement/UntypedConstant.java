@@ -5,6 +5,7 @@ import io.stowage.model.expr.Literal;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.FieldConstraints;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.RoundedTimeType;
 import io.stowage.model.type.Value;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
@@ -75,7 +76,32 @@ public record UntypedConstant(SqlToken token, Optional<String> text, List<DataTy
   public Field asDefaultOf(Field field) {
     Value value = token.locateErrors(() -> valueOf(term(), field));
     return field.withRules(
-        field.rules().withFallback(value).withZonedDefault(beforeZonedCast(field.type())));
+        field
+            .rules()
+            .withFallback(value)
+            .withZonedDefault(
+                beforeZonedCast(field.type())
+                    .or(() -> beforeRounding(new Literal(value, field.type())))));
+  }
+
+  /** The constant, if its column rounds it. A later type of the column may have room for more. */
+  private Optional<FieldConstraints.ZonedDefault> beforeRounding(Literal stored) {
+    if (!TypeCoercion.isNumber(stored.type()) && !(stored.type() instanceof RoundedTimeType)) {
+      return Optional.empty();
+    }
+    BoundExpression term = term();
+    Literal written =
+        LiteralTyping.require(
+            term instanceof BoundExpression.Untyped
+                ? TypeCoercion.to(term, TypeCoercion.undeclared(stored).type().unmodified())
+                : term.value(),
+            "a DEFAULT");
+    return Optional.of(new FieldConstraints.ZonedDefault(written.value(), written.type()))
+        .filter(
+            _ ->
+                TypeCoercion.isOnlyRounded(written.type(), stored.type())
+                    && ScalarFunctionResolver.holds(
+                        "<>", BoundExpression.of(written), BoundExpression.of(stored)));
   }
 
   /** The constant, if it is cast to or from a TIMESTAMPTZ on its way into the column. */

@@ -1,5 +1,6 @@
 package io.stowage.sql.subquery;
 
+import io.stowage.columns.function.RuntimeErrorRisk;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.plan.Aggregate;
@@ -24,12 +25,14 @@ import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** The subplans of one statement that are computed once and read several times. */
 public final class SharedSubplanRegistry {
@@ -110,6 +113,58 @@ public final class SharedSubplanRegistry {
   /** The columns that identify the rows of that subplan, which are added when first asked for. */
   public List<Column> identityOf(MaterializedScan scan, Supplier<List<Column>> add) {
     return identities.visit(scan.outputId(), add);
+  }
+
+  /**
+   * Lets a reader that may be skipped have a {@linkplain #guarded guarded} copy of a subplan,
+   * unless two copies could choose different rows.
+   */
+  public void allowSkipping(MaterializedScan scan) {
+    LogicalPlan plan = planOf(scan);
+    if (plan.operator() instanceof RecursiveRows) {
+      // Any recursion fails if it does not end.
+      calls.noteRisk(scan, RuntimeErrorRisk.ERROR);
+    } else if (!sealed.contains(scan.outputId())
+        && plan.nodes()
+            .noneMatch(
+                node -> node.operator() instanceof Limit || node.operator() instanceof Window)) {
+      calls.noteRisk(scan, calls.risk(plan));
+    }
+  }
+
+  /**
+   * A scan with the same columns, of a copy of the subplan. Of a recursion only the first term is
+   * guarded, since no round runs without its rows.
+   *
+   * @param guard makes a plan return no rows, and raise no error, unless they are needed
+   */
+  LogicalPlan guarded(MaterializedScan scan, UnaryOperator<LogicalPlan> guard) {
+    LogicalPlan plan = copy(planOf(scan)).plan();
+    Optional<RecursiveRows.Rounds> rounds = RecursiveRows.roundsOf(plan.operator());
+    LogicalPlan changed =
+        rounds
+            .map(
+                old ->
+                    LogicalPlan.of(
+                        new RecursiveRows(
+                            plan.columns(),
+                            Optional.of(
+                                new RecursiveRows.Rounds(
+                                    (MaterializedScan) guarded(old.first(), guard).operator(),
+                                    old.next(),
+                                    old.previous(),
+                                    old.earlier(),
+                                    old.all())))))
+            .orElseGet(() -> LogicalPlan.of(Project.keeping(plan.columns()), guard.apply(plan)));
+    MaterializedScan whole =
+        ofRecursions.contains(scan.outputId())
+            ? apart(changed)
+            : (MaterializedScan) register(changed).operator();
+    return LogicalPlan.of(new MaterializedScan(whole.outputId(), scan.columns(), scan.positions()));
+  }
+
+  private LogicalPlan planOf(MaterializedScan scan) {
+    return Objects.requireNonNull(plans.get(scan.outputId()));
   }
 
   private boolean hidesNoRows(LogicalPlan plan) {

@@ -109,6 +109,9 @@ public final class SubqueryDecorrelator {
   private DecorrelatedPlan byOperator(LogicalPlan plan, OuterQueryRows outer) {
 
     return switch (plan.operator()) {
+      case MaterializedScan scan when outer.isConditional() && calls.risk(plan).matters() ->
+          new DecorrelatedPlan(
+              outer, shared.guarded(scan, subplan -> onlyIfNeeded(subplan, outer)));
       case Scan _, MaterializedScan _, Values _, GenerateSeries _, RecursiveRows _ ->
           new DecorrelatedPlan(outer, plan);
       case Filter filter -> filter(filter.condition(), plan.input(), outer);
@@ -150,6 +153,14 @@ public final class SubqueryDecorrelator {
     DecorrelatedPlan rows = unnest(below, outer);
     filter(rows, Expr.and(conjuncts));
     return rows;
+  }
+
+  /** The rows of a plan that reads no outer column, or none if there is no outer row. */
+  private LogicalPlan onlyIfNeeded(LogicalPlan plan, OuterQueryRows outer) {
+    return unnest(plan, outer)
+        .plan()
+        .join(JoinKind.INNER, outer.domain(List.of()).plan(), List.of())
+        .build();
   }
 
   private DecorrelatedPlan project(Project project, DecorrelatedPlan rows) {

@@ -9,6 +9,7 @@ import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Limit;
 import io.stowage.model.plan.LogicalPlan;
+import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.Project;
 import io.stowage.model.plan.Window;
 import io.stowage.model.type.DataType;
@@ -42,6 +43,7 @@ public final class SubqueryPlaceholders {
 
   private final Map<SubqueryCall, Column> placeholders = new HashMap<>();
   private final Map<Column, SubqueryCall> calls = new HashMap<>();
+  private final Map<Integer, RuntimeErrorRisk> risksOfShared = new HashMap<>();
   private final IdentityHashMap<LogicalPlan, Summary> summaries = new IdentityHashMap<>();
 
   /** A subquery, and a value for each of its parameters. */
@@ -173,7 +175,12 @@ public final class SubqueryPlaceholders {
     return !calls.isEmpty() && expr.columns().anyMatch(calls::containsKey);
   }
 
-  RuntimeErrorRisk risk(LogicalPlan plan) {
+  /** From now on, a scan of this shared subplan counts as able to fail. */
+  void noteRisk(MaterializedScan scan, RuntimeErrorRisk risk) {
+    risksOfShared.put(scan.outputId(), risk);
+  }
+
+  public RuntimeErrorRisk risk(LogicalPlan plan) {
     return summary(plan).risk();
   }
 
@@ -215,7 +222,10 @@ public final class SubqueryPlaceholders {
       return known;
     }
     Set<Column> free = new LinkedHashSet<>();
-    RuntimeErrorRisk risk = RuntimeErrorRisk.NONE;
+    RuntimeErrorRisk risk =
+        plan.operator() instanceof MaterializedScan scan
+            ? risksOfShared.getOrDefault(scan.outputId(), RuntimeErrorRisk.NONE)
+            : RuntimeErrorRisk.NONE;
     for (LogicalPlan input : plan.inputs()) {
       Summary below = summary(input);
       free.addAll(below.freeColumns());

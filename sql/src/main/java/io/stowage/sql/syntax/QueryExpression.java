@@ -17,9 +17,14 @@ public record QueryExpression(
    * One query of a WITH clause, with new names for its first columns.
    *
    * @param recursive the word RECURSIVE, if the clause has it
+   * @param isReadOnce whether the text is known to name it in just one place
    */
   public record WithQuery(
-      SqlToken name, List<SqlToken> columns, QueryExpression query, Optional<SqlToken> recursive) {}
+      SqlToken name,
+      List<SqlToken> columns,
+      QueryExpression query,
+      Optional<SqlToken> recursive,
+      boolean isReadOnce) {}
 
   public static QueryExpression of(QueryBody body) {
     return new QueryExpression(List.of(), body, List.of(), Optional.empty(), Optional.empty());

@@ -174,6 +174,9 @@ final class DateTimeFieldFunctionSignatures {
       return ArithmeticOperatorResolver.numbers(
           ScalarFunction.ADD, TypeCoercion.to(call, WHOLE_FIELD), fraction);
     }
+    if (field.equals("epoch") && a.get(1).is(DataType.Kind.DATE)) {
+      return TypeCoercion.to(call, DataType.decimal(15, 0));
+    }
     return fractional ? call : TypeCoercion.to(call, WHOLE_FIELD);
   }
 

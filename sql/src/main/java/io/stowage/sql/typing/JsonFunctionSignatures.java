@@ -88,9 +88,9 @@ public final class JsonFunctionSignatures {
     table.expr(asText, 2, most, a -> call(ScalarFunction.JSON_TEXT, extract.apply(a)));
   }
 
-  /** A literal becomes a jsonb by being passed to a function of that name. */
+  /** A text becomes a jsonb by being passed to a function of that name. */
   static Expr document(FunctionArguments a) {
-    return a.function().startsWith("jsonb") && a.get(0) instanceof BoundExpression.Untyped
+    return a.function().startsWith("jsonb") && !isJsonb(a.get(0))
         ? call(ScalarFunction.JSON_NORMALIZE, a.text(0))
         : a.text(0);
   }

@@ -1,6 +1,7 @@
 package io.stowage.sql.typing;
 
 import io.stowage.columns.function.FunctionDefinitions;
+import io.stowage.columns.function.RuntimeErrorRisk;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
@@ -28,10 +29,23 @@ public final class TolerantCasts {
     }
     List<Expr> arguments = new ArrayList<>(call.arguments());
     arguments.replaceAll(TolerantCasts::tolerant);
-    if (!FunctionDefinitions.of(call.function()).risk().apply(call).matters()) {
+    if (call.function() == ScalarFunction.ARRAY_MAP) {
+      return unlessElementIsLost(new FunctionCall(call.function(), arguments, call.type()));
+    }
+    RuntimeErrorRisk risk = FunctionDefinitions.of(call.function()).risk().apply(call);
+    if (risk == RuntimeErrorRisk.NONE || (!risk.matters() && !call.function().isStrict())) {
       return new FunctionCall(call.function(), arguments, call.type());
     }
     arguments.add(Literal.text(call.function().name()));
     return new FunctionCall(ScalarFunction.TRY, arguments, call.type());
+  }
+
+  private static Expr unlessElementIsLost(FunctionCall mapped) {
+    return ConditionalFunctionResolver.when(
+        FunctionCall.predicate(
+            ScalarFunction.EQUAL,
+            ArrayTyping.map(mapped.argument(0), ConditionalFunctionResolver::isNull),
+            ArrayTyping.map(mapped, ConditionalFunctionResolver::isNull)),
+        mapped);
   }
 }

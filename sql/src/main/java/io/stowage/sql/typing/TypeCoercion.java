@@ -297,4 +297,9 @@ public final class TypeCoercion {
   private static StowageException mismatch(String message) {
     return new StowageException(SqlState.DATATYPE_MISMATCH, message);
   }
+
+  /** Whether a cast between these types can lose nothing but digits. */
+  public static boolean isOnlyRounded(DataType from, DataType to) {
+    return from.kind() == to.kind() || (isNumber(from) && isNumber(to));
+  }
 }

@@ -96,7 +96,7 @@ fromItem : source join* ;
 join
   : 'cross' 'join' source
   | natural='natural' joinKind? 'join' source
-  | asof='asof'? joinKind? 'join' fromItem ('on' expression | 'using' names)
+  | asof='asof'? joinKind? 'join' fromItem ('on' expression | 'using' names ('as' label)?)
   ;
 
 joinKind : 'inner' | ('left' | 'right' | 'full') 'outer'? ;

@@ -113,7 +113,7 @@ final class RepeatedKeysReadOperator implements BatchOperator {
       if (first == null) {
         return null;
       }
-      arrived = await(first.rows()).iterator();
+      arrived = await(first.rows());
       memory.resize(memory.bytes() - first.bytes());
     }
     return arrived.next();

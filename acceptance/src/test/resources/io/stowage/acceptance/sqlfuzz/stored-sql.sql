@@ -66,3 +66,17 @@ ALTER TABLE sightings RENAME kg TO weight;
 UPDATE sightings SET day = at;
 SELECT seen_on('2025-03-01'), quoted_on('2025-03-01');
 SELECT * FROM feed, feeds ORDER BY n;
+
+CREATE TABLE indexed_first (kg int);
+CREATE TABLE indexed_later (kg int);
+CREATE INDEX by_kg ON indexed_first (kg);
+CREATE INDEX IF NOT EXISTS by_kg ON indexed_later (kg);
+DROP INDEX by_kg;
+CREATE INDEX weighs ON indexed_first (kg);
+ALTER TABLE indexed_first ADD CONSTRAINT weighs CHECK (kg > 0);
+DROP INDEX weighs;
+INSERT INTO indexed_first VALUES (0);
+CREATE INDEX weighs ON indexed_first (kg);
+ALTER TABLE indexed_first DROP CONSTRAINT weighs;
+INSERT INTO indexed_first VALUES (0);
+CREATE UNIQUE INDEX weighs ON indexed_first (kg);

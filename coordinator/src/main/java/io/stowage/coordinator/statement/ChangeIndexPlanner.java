@@ -57,7 +57,9 @@ record ChangeIndexPlanner(
                         table ->
                             new RequiredPrivilege(table.name(), RequiredPrivilege.Right.OWNERSHIP))
                     .toList()));
-    if (found.size() > 1) {
+    // Among indexes that are not unique, no choice changes what a table accepts.
+    if (found.size() > 1
+        && found.stream().anyMatch(table -> indexOf(table).orElseThrow().kind().isKey())) {
       throw name.error(
           SqlState.DUPLICATE_OBJECT,
           "several tables have an index \"%s\"; use ALTER TABLE, which takes it for a constraint"
@@ -72,11 +74,7 @@ record ChangeIndexPlanner(
           "\"%s\" is a constraint of table \"%s\"; use ALTER TABLE ... DROP CONSTRAINT"
               .formatted(name.value(), table.name()));
     }
-    ColumnAction action =
-        statement
-            .newName()
-            .<ColumnAction>map(other -> new ColumnAction.RenameConstraint(name, other))
-            .orElse(new ColumnAction.DropConstraint(name, false));
+    ColumnAction action = new ColumnAction.ChangeIndex(name, statement.newName());
     return new AlterColumnsPlanner(
             catalog,
             snapshot.with(table),
@@ -87,7 +85,7 @@ record ChangeIndexPlanner(
 
   private Optional<TableConstraint> indexOf(Table table) {
     return table.constraints().stream()
-        .filter(each -> each.kind().isKey() || each.kind() == TableConstraint.Kind.INDEX)
+        .filter(each -> each.kind().isIndex())
         .filter(key -> key.name().equals(statement.written().getLast().value()))
         .findAny();
   }

@@ -50,6 +50,10 @@ public record TableConstraint(
       return this == PRIMARY_KEY || this == UNIQUE || this == UNIQUE_INDEX;
     }
 
+    public boolean isIndex() {
+      return isKey() || this == INDEX;
+    }
+
     public boolean isEnforced() {
       return isKey() || this == CHECK;
     }

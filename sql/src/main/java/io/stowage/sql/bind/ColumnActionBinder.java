@@ -113,7 +113,10 @@ public final class ColumnActionBinder {
   private static int pass(ColumnAction action) {
     return switch (action) {
       case ColumnAction.DropColumn _, ColumnAction.DropNotNull _, ColumnAction.RenameColumn _ -> 0;
-      case ColumnAction.DropConstraint _, ColumnAction.RenameConstraint _ -> 0;
+      case ColumnAction.DropConstraint _,
+          ColumnAction.RenameConstraint _,
+          ColumnAction.ChangeIndex _ ->
+          0;
       case ColumnAction.SetType _ -> 1;
       case ColumnAction.AddColumn _ -> 2;
       case ColumnAction.SetDefault set -> set.value().isEmpty() ? 0 : 3;
@@ -146,6 +149,7 @@ public final class ColumnActionBinder {
       case ColumnAction.AdoptIndex adopt -> constraints.adopt(adopt);
       case ColumnAction.DropConstraint drop -> constraints.drop(drop);
       case ColumnAction.RenameConstraint rename -> constraints.rename(rename);
+      case ColumnAction.ChangeIndex index -> constraints.change(index);
       case ColumnAction.TuneColumn tune -> change(tune.column(), field -> field);
       case ColumnAction.SetNotNull set ->
           change(set.column(), field -> field.withRules(field.rules().withRequired(true)));

@@ -14,6 +14,7 @@ import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.parser.ParsedExpression;
 import io.stowage.sql.statement.ColumnAction;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -54,7 +55,8 @@ final class ConstraintEditor {
   }
 
   void add(ColumnAction.AddConstraint written) {
-    if (written.ifNotExists() && written.name().flatMap(name -> find(name.value())).isPresent()) {
+    if (written.ifNotExists()
+        && written.name().flatMap(name -> rivalOf(name.value(), written.kind())).isPresent()) {
       return;
     }
     List<ParsedExpression> expressions =
@@ -109,6 +111,12 @@ final class ConstraintEditor {
     put(remove(rename.column()).named(rename.newName().value()));
   }
 
+  void change(ColumnAction.ChangeIndex change) {
+    TableConstraint index = findIndex(change.column().value()).orElseThrow();
+    constraints.remove(index);
+    change.newName().ifPresent(name -> put(index.named(name.value())));
+  }
+
   void adopt(ColumnAction.AdoptIndex adopt) {
     TableConstraint index = remove(adopt.column());
     if (index.kind() != Kind.UNIQUE_INDEX || !index.isPlainKey()) {
@@ -140,10 +148,10 @@ final class ConstraintEditor {
   }
 
   private void put(TableConstraint constraint) {
-    Optional<TableConstraint> rival = find(constraint.name());
+    Optional<TableConstraint> rival = rivalOf(constraint.name(), constraint.kind());
     if (rival.isPresent()) {
       throw new StowageException(
-          constraint.kind().isKey() && rival.get().kind().isKey()
+          constraint.kind().isIndex() && rival.get().kind().isIndex()
               ? SqlState.DUPLICATE_TABLE
               : SqlState.DUPLICATE_OBJECT,
           "table \"%s\" has a constraint or index \"%s\" already"
@@ -184,8 +192,23 @@ final class ConstraintEditor {
     return constraint;
   }
 
+  /** A CHECK or a foreign key may share its name with an index that is not unique. */
+  private Optional<TableConstraint> rivalOf(String name, Kind kind) {
+    return kind == Kind.INDEX
+        ? findIndex(name)
+        : find(name).filter(other -> kind.isKey() || other.kind() != Kind.INDEX);
+  }
+
+  private Optional<TableConstraint> findIndex(String name) {
+    return named(name).filter(each -> each.kind().isIndex()).findAny();
+  }
+
   private Optional<TableConstraint> find(String name) {
-    return constraints.stream().filter(constraint -> constraint.name().equals(name)).findAny();
+    return named(name).min(Comparator.comparing(each -> each.kind() == Kind.INDEX));
+  }
+
+  private Stream<TableConstraint> named(String name) {
+    return constraints.stream().filter(constraint -> constraint.name().equals(name));
   }
 
   private String freeName(TableConstraint constraint) {

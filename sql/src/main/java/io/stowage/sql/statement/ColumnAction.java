@@ -67,4 +67,7 @@ public sealed interface ColumnAction {
 
   /** RENAME CONSTRAINT. */
   record RenameConstraint(SqlToken column, SqlToken newName) implements ColumnAction {}
+
+  /** ALTER INDEX ... RENAME, or DROP INDEX if there is no new name. */
+  record ChangeIndex(SqlToken column, Optional<SqlToken> newName) implements ColumnAction {}
 }

@@ -58,6 +58,8 @@ class BackupFolderSharingTest {
     try (var next = new BackupTestCluster(location)) {
       next.restore();
       assertThat(next.sql.rows(sums)).containsExactly("94095|90|5050|94095|null");
+      Files.delete(backups.resolve("catalogs").resolve(next.folder.names().getLast()));
+      assertThat(next.backUp(1)).contains("Wrote backup");
     }
   }
 

@@ -117,7 +117,8 @@ class ClusterBackupTest {
 
       try (var fresh = new MultiProcessTestCluster("--workers", "3", "--catalogs", "1")) {
         fresh.execute(MinioTestServer.createStatement(bucket));
-        assertThat(fresh.stowage("restore", url).succeeded()).contains("Restored 6 tables");
+        assertThat(fresh.stowage("restore", url).succeeded())
+            .contains("Restored 6 tables", "has its own location \"backups\"");
 
         assertThat(fresh.rows(ROWS)).isEqualTo(rows);
         assertThat(fresh.rows("SELECT count(*) FROM credits"))

@@ -156,13 +156,15 @@ public final class RemoteCatalog implements Catalog {
     return save(file, Optional.of(name), true);
   }
 
-  private boolean save(Path file, Optional<String> name, boolean replacesNamesakes) {
+  private boolean save(Path target, Optional<String> name, boolean replacesNamesakes) {
     var start = BackupPosition.newBuilder().setReplacesNamesakes(replacesNamesakes);
     name.ifPresent(start::setName);
     boolean pinned;
     AtomicLong backup = new AtomicLong();
-    Path draft = file.resolveSibling(file.getFileName() + ".part");
     try {
+      // Replacing a link would leave the earlier backup where it leads, without its files.
+      Path file = Files.isSymbolicLink(target) ? target.toRealPath() : target;
+      Path draft = file.resolveSibling(file.getFileName() + ".part");
       // A wrong path must fail before anything is pinned.
       Files.delete(OwnerOnlyFiles.newFile(draft));
       pinned = pinsBackups();
@@ -177,7 +179,7 @@ public final class RemoteCatalog implements Catalog {
     } catch (IOException | UncheckedIOException e) {
       throw new StowageException(
           SqlState.IO_ERROR,
-          "cannot write the backup to %s: %s".formatted(file, e.getMessage()),
+          "cannot write the backup to %s: %s".formatted(target, e.getMessage()),
           e);
     }
     if (pinned) {

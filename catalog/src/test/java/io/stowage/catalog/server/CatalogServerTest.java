@@ -505,6 +505,15 @@ class CatalogServerTest {
   }
 
   @Test
+  void aBackupGoesWhereALinkLeads() throws IOException {
+    try (InProcessCatalogGroup group = new InProcessCatalogGroup(root, 1).found()) {
+      Path safe = Files.writeString(root.resolve("safe"), "an earlier backup");
+      group.catalog.backUp(Files.createSymbolicLink(root.resolve("link"), safe));
+      assertThat(CatalogImageFile.isWhole(safe)).isTrue();
+    }
+  }
+
+  @Test
   void aNamedBackupHasItsNameInItsOwnImage() throws IOException {
     try (InProcessCatalogGroup group = new InProcessCatalogGroup(root, 1).found()) {
       new CatalogTestDriver(group.catalog, 2).write("t", w(0), w(1));

@@ -8,7 +8,7 @@ import java.util.Optional;
 
 /**
  * The copies of data files that a backup folder had at one moment. A copy is named for its file's
- * id, size and checksum, and for the backup after which it was sent, if there was one.
+ * id, size and checksum, and for the backup or sweep after which it was sent, if there was one.
  *
  * <p>That last part keeps a deletion from striking a later backup, however late it arrives:
  *

@@ -38,6 +38,7 @@ import java.util.stream.Stream;
 public final class BackupFolder {
   private static final Pattern FILE_NAME =
       Pattern.compile("[-\\d]+-\\p{XDigit}{8}(\\." + BackupNames.PATTERN + ")?");
+  private static final String SWEEP = "swept-";
   private static final int CHUNK_BYTES = 1 << 20;
 
   private static final Map<String, String> VARIABLES =
@@ -92,7 +93,7 @@ public final class BackupFolder {
     return options;
   }
 
-  private static Stream<GrantedLocation> locations(Catalog catalog) {
+  static Stream<GrantedLocation> locations(Catalog catalog) {
     return catalog.call(new CatalogQuery.ListLocations(UserIdentity.ADMIN)).stream()
         .map(UsableLocation::granted);
   }
@@ -147,6 +148,21 @@ public final class BackupFolder {
         .map(ExternalUrls::nameOf)
         .sorted()
         .toList();
+  }
+
+  /** The last point after which files were deleted: a backup's name, or that of a sweep. */
+  Optional<String> generationAfter(List<String> backups) {
+    Stream<String> sweeps =
+        list(urlOf(SWEEP), BackupNames.PATTERN).keySet().stream()
+            .map(url -> url.substring(urlOf(SWEEP).length()));
+    return Stream.concat(backups.stream(), sweeps).max(Comparator.naturalOrder());
+  }
+
+  /** Gives later copies new names, as a backup does, by an empty file that fits a full folder. */
+  void addSweep(String name) {
+    String url = urlOf(SWEEP + name);
+    objects.publishUnderOwnName(url, objects.prepare(url, new byte[0]));
+    objects.sync(url);
   }
 
   BackupFileListing files() {

@@ -29,9 +29,7 @@ record BackupPruner(
         folder.names().stream().filter(name -> !name.equals(latestName)).toList();
     requireLatest.run();
     Set<String> unused = new HashSet<>(earlierFiles.sizes().keySet());
-    Consumer<BackedUpCluster> spare =
-        backup ->
-            backup.files().forEach(file -> earlierFiles.copiesOf(file).forEach(unused::remove));
+    Consumer<BackedUpCluster> spare = backup -> spare(backup, unused);
     spare.accept(latest);
     List<String> outdated = new ArrayList<>();
     int kept = 1;
@@ -52,12 +50,39 @@ record BackupPruner(
       }
     }
     outdated.reversed().forEach(folder::remove);
-    for (List<String> some : Iterables.partition(unused, DELETIONS_PER_CHECK)) {
-      requireLatest.run();
-      some.parallelStream().forEach(folder::deleteFile);
-    }
+    delete(unused);
     progress.accept(
         "Deleted %,d older backups, and %,d files that no other needs."
             .formatted(outdated.size(), unused.size()));
+  }
+
+  /**
+   * Deletes what copies that broke off have left, unless the one under way needs it. Returns
+   * whether there was any.
+   */
+  boolean sweep(String name, BackedUpCluster underWay) throws IOException {
+    Set<String> unused = new HashSet<>(earlierFiles.sizes().keySet());
+    spare(underWay, unused);
+    for (String stored : folder.names()) {
+      folder.readIfWhole(stored).ifPresentOrElse(backup -> spare(backup, unused), unused::clear);
+    }
+    if (!unused.isEmpty()) {
+      folder.addSweep(name);
+      delete(unused);
+      progress.accept(
+          "The folder was full. Deleted %,d files that no backup needs.".formatted(unused.size()));
+    }
+    return !unused.isEmpty();
+  }
+
+  private void spare(BackedUpCluster backup, Set<String> unused) {
+    backup.files().forEach(file -> earlierFiles.copiesOf(file).forEach(unused::remove));
+  }
+
+  private void delete(Set<String> files) {
+    for (List<String> some : Iterables.partition(files, DELETIONS_PER_CHECK)) {
+      requireLatest.run();
+      some.parallelStream().forEach(folder::deleteFile);
+    }
   }
 }

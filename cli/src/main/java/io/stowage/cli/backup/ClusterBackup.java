@@ -57,16 +57,25 @@ public record ClusterBackup(
                           "no node has joined this cluster, so it has nothing to back up"));
       try (Closeable _ = () -> confirm(pin, false)) {
         List<String> earlier = folder.names();
-        Optional<String> latest = earlier.reversed().stream().findFirst();
+        Optional<String> latest = folder.generationAfter(earlier);
         Set<FileId> reusable = filesToContinue(earlier, cluster, isKnown);
-        String sent = upload(cluster.files(), latest, reusable);
         String name = BackupNames.after(latest, takenAt, pin);
+        var pruner = new BackupPruner(folder, earlierFiles, () -> confirm(pin, true), progress);
+        BackupFileListing before = folder.files();
+        String sent;
+        try {
+          sent = upload(cluster.files(), before, latest, reusable);
+        } catch (StowageException e) {
+          if (e.state() != SqlState.DISK_FULL || !pruner.sweep(name, cluster)) {
+            throw e;
+          }
+          sent = upload(cluster.files(), before, latest, reusable);
+        }
         publish(image.path(), name, earlier, cluster);
         progress.accept(
             "Wrote backup %s of %,d tables. %s".formatted(name, cluster.tables(), sent));
         if (keep.isPresent()) {
-          new BackupPruner(folder, earlierFiles, () -> confirm(pin, true), progress)
-              .keep(keep.getAsInt(), name, cluster);
+          pruner.keep(keep.getAsInt(), name, cluster);
         }
       } catch (StowageException e) {
         if (e.state() == SqlState.OBJECT_IN_USE && !isKnown) {
@@ -81,13 +90,18 @@ public record ClusterBackup(
    * Throws unless the folder is this cluster's. Returns the files of its latest whole backup, which
    * no earlier command can still be about to delete.
    *
-   * @param isKnown whether the cluster has used this URL, which decides if no backup is whole
+   * @param isKnown whether the cluster, or the one that it was restored from, has used this URL
    */
   private Set<FileId> filesToContinue(
       List<String> earlier, BackedUpCluster cluster, boolean isKnown) throws IOException {
     boolean isInherited = false;
     for (String name : earlier.reversed()) {
-      isInherited |= cluster.continuedBackup().equals(Optional.of(name));
+      // That backup may have been deleted since.
+      isInherited |=
+          cluster
+              .continuedBackup()
+              .filter(last -> name.equals(last) || (isKnown && name.compareTo(last) < 0))
+              .isPresent();
       Optional<BackedUpCluster> backup = folder.readIfWhole(name);
       if (backup.isPresent()) {
         if (!isInherited) {
@@ -103,9 +117,9 @@ public record ClusterBackup(
   }
 
   /** Returns a report of what was sent. */
-  private String upload(List<DataFile> files, Optional<String> latest, Set<FileId> reusable)
+  private String upload(
+      List<DataFile> files, BackupFileListing before, Optional<String> latest, Set<FileId> reusable)
       throws InterruptedException {
-    BackupFileListing before = folder.files();
     Function<DataFile, String> urlOf =
         file ->
             before.copiesOf(file).stream()

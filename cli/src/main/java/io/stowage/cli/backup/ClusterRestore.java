@@ -67,11 +67,20 @@ public record ClusterRestore(
     catalog.call(stored.beginning(restore, folder.location().url() + " " + name));
     Predicate<Location> usable = new LocationEncryption(key)::canDecrypt;
     stage(restore, download(stored, copies, usable));
+    List<String> own = BackupFolder.locations(catalog).map(each -> each.location().name()).toList();
     catalog.call(
         new RestoreCatalogCommand.FinishRestore(
             restore, Optional.of(folder.location().url()), latest));
     progress.accept("Restored %,d tables from backup %s.".formatted(stored.tables(), name));
     stored.locations().stream()
+        .filter(location -> own.contains(location.name()))
+        .forEach(
+            location ->
+                progress.accept(
+                    "This cluster has its own %s, so the backup's was left out, with its grants."
+                        .formatted(location)));
+    stored.locations().stream()
+        .filter(location -> !own.contains(location.name()))
         .filter(usable.negate())
         .forEach(
             location ->

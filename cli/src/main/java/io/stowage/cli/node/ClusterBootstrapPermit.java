@@ -29,12 +29,12 @@ public record ClusterBootstrapPermit(Path secrets) {
 
   /**
    * Grants the permission again, for a catalog that is being restored. The last such line in the
-   * file counts.
+   * file counts. The file may have lost its last line end on its way to this machine.
    */
   public void renew(Instant now) throws IOException {
     Files.writeString(
         secrets,
-        DEADLINE + "=" + now.plus(VALIDITY) + "\n",
+        "\n" + DEADLINE + "=" + now.plus(VALIDITY) + "\n",
         StandardOpenOption.APPEND,
         StandardOpenOption.SYNC);
   }

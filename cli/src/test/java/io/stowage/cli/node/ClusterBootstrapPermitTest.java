@@ -3,6 +3,7 @@ package io.stowage.cli.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -22,5 +23,16 @@ final class ClusterBootstrapPermitTest {
     assertThat(permit.isValid(NOW)).isFalse();
     permit.renew(NOW.plusSeconds(1));
     assertThat(permit.isValid(NOW.plusSeconds(2))).isTrue();
+  }
+
+  @Test
+  void aFileWithoutItsLastLineEndIsRenewedToo(@TempDir Path folder) throws IOException {
+    Path secrets = folder.resolve("secrets");
+    ClusterBootstrapPermit permit = new ClusterBootstrapPermit(secrets);
+    permit.grant(NOW);
+    Files.writeString(secrets, Files.readString(secrets).strip());
+    Instant later = NOW.plus(Duration.ofDays(9));
+    permit.renew(later);
+    assertThat(permit.isValid(later)).isTrue();
   }
 }

@@ -8,6 +8,6 @@
 
 **Cause.** [The fix for DROP INDEX](sql-drop-index-removes-another-tables-key.md) treated the name as that of any constraint.
 
-**Fix.** It collides only with keys and other indexes. Several tables with one name are ambiguous only if one of them has it for a key.
+**Fix.** It collides only with keys and other indexes. Several tables with one name are ambiguous only if one of them has it for a key. Still open is `sql-plain-index-fails-open-load`: recording the name fails another session's open load with 40001.
 
 **Test.** `stored-sql.sql` of `ScriptsAgreeWithPostgresTest`.

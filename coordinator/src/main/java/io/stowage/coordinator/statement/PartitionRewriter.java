@@ -3,11 +3,15 @@ package io.stowage.coordinator.statement;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.coordinator.adaptive.ExecutedPlanOutput;
 import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.RoutingPoint;
 import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.plan.Filter;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.LogicalWrite;
@@ -19,11 +23,13 @@ import io.stowage.model.table.SqlIdentifiers;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.TableStatistics;
+import io.stowage.model.type.DataType;
 import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -75,6 +81,37 @@ record PartitionRewriter(
   /** Writes the rows of these files into new ones, under another partitioning. */
   List<DataFile> write(List<DataFile> files, TablePartitioning partitioning)
       throws InterruptedException {
+    return write(files, partitioning, scan -> LogicalPlan.of(scan), 0);
+  }
+
+  /**
+   * Writes the rows at some positions of these files as one partition, in their order. Deleted rows
+   * have positions too.
+   *
+   * @param firstTask each write of an attempt needs task ids of its own
+   */
+  List<DataFile> writeStretch(List<DataFile> files, long from, long to, int firstTask)
+      throws InterruptedException {
+    Column position = new Column(table.fields().size() + 1, "row_id", DataType.BIGINT);
+    Expr within =
+        Expr.and(
+            List.of(
+                FunctionCall.predicate(
+                    ScalarFunction.GREATER_OR_EQUAL, position, Literal.bigint(from)),
+                FunctionCall.predicate(ScalarFunction.LESS, position, Literal.bigint(to))));
+    return write(
+        files,
+        new TablePartitioning.Unpartitioned(1),
+        scan -> LogicalPlan.of(new Filter(within), LogicalPlan.of(scan.withRowIds(position))),
+        firstTask);
+  }
+
+  private List<DataFile> write(
+      List<DataFile> files,
+      TablePartitioning partitioning,
+      Function<Scan, LogicalPlan> rows,
+      int firstTask)
+      throws InterruptedException {
     if (files.isEmpty()) {
       return List.of();
     }
@@ -89,9 +126,10 @@ record PartitionRewriter(
             LogicalPlan.of(
                 new LogicalWrite(
                     table.name(), fields, columns, table.layout().withPartitioning(partitioning)),
-                LogicalPlan.of(new Scan(table.name(), columns, positions, Literal.TRUE))));
+                rows.apply(new Scan(table.name(), columns, positions, Literal.TRUE))));
     TableManifest part = part(files);
-    return ((ExecutedPlanOutput.Files) attemptContext.run(plan(query, part), part, 0).output())
+    return ((ExecutedPlanOutput.Files)
+            attemptContext.run(plan(query, part), part, firstTask).output())
         .contents()
         .files();
   }

@@ -15,6 +15,7 @@ import io.stowage.model.table.Table;
 import io.stowage.model.table.TableVersionAssumption;
 import io.stowage.optimizer.OptimizerSettings;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -28,6 +29,12 @@ import java.util.stream.Collectors;
  */
 record SplitPartitionPlanner(
     PlanningSnapshot snapshot, OptimizerSettings settings, Table table, int partition) {
+  /**
+   * The writes of the new partitions share so many task ids. None starts at 0, so none adopts tasks
+   * of another.
+   */
+  private static final int TASK_IDS = 1 << 23;
+
   PlannedStatement planStatement() {
     TablePartitioning partitioning = table.layout().partitioning();
     if (partitioning instanceof TablePartitioning.Replicated) {
@@ -143,15 +150,31 @@ record SplitPartitionPlanner(
     return bounds.isEmpty() ? median(files, keys, range, rewriter).stream().toList() : bounds;
   }
 
-  /** The second half becomes the last partition, since the other files keep their numbers. */
+  /**
+   * The table may have an order on columns that it lacks, so the second half must follow the first.
+   * A file keeps its partition's number, and so the later partitions are written again too.
+   */
   private TableChange splitUnpartitioned(PartitionRewriter rewriter) throws InterruptedException {
-    int last = table.layout().partitioning().partitions();
-    List<DataFile> own = rewriter.filesWhere(file -> file.partition() == partition);
-    List<DataFile> halves =
-        rewriter.write(own, new TablePartitioning.Unpartitioned(2)).stream()
-            .map(file -> file.inPartition(file.partition() == 0 ? partition : last))
-            .toList();
-    return rewriter.rewrite(new TablePartitioning.Unpartitioned(last + 1), own, halves);
+    List<DataFile> replaced = rewriter.filesWhere(file -> file.partition() >= partition);
+    List<DataFile> written = new ArrayList<>();
+    int partitions = table.layout().partitioning().partitions() + 1;
+    for (var old :
+        new TreeMap<>(replaced.stream().collect(Collectors.groupingBy(DataFile::partition)))
+            .entrySet()) {
+      int pieces = old.getKey() == partition ? 2 : 1;
+      long rows = old.getValue().stream().mapToLong(DataFile::storedRows).sum();
+      for (int piece = 0; piece < pieces; piece++) {
+        int number = old.getKey() == partition ? partition + piece : old.getKey() + 1;
+        rewriter
+            .writeStretch(
+                old.getValue(),
+                rows * piece / pieces,
+                rows * (piece + 1) / pieces,
+                1 + number * (TASK_IDS / partitions))
+            .forEach(file -> written.add(file.inPartition(number)));
+      }
+    }
+    return rewriter.rewrite(new TablePartitioning.Unpartitioned(partitions), replaced, written);
   }
 
   private RoutingPoint middle(RoutingInterval interval) {

@@ -71,7 +71,7 @@ class SplitPartitionStatementTest extends InMemoryClusterTestBase {
     makeT("UNPARTITIONED PARTITIONS 5 SORTED BY (v)");
     assertThat(client.run(ROWS)).isEqualTo("200\n200\n200\n200\n200");
     client.run("ALTER TABLE t SPLIT PARTITION 1");
-    assertThat(client.run(ROWS)).isEqualTo("200\n100\n200\n200\n200\n100");
+    assertThat(client.run(ROWS)).isEqualTo("200\n100\n100\n200\n200\n200");
     assertThat(client.run("SELECT count(DISTINCT k) FROM t")).isEqualTo("1000");
   }
 
@@ -85,6 +85,15 @@ class SplitPartitionStatementTest extends InMemoryClusterTestBase {
     client.run("ALTER TABLE t DROP COLUMN k; ALTER TABLE t SPLIT PARTITION " + partition);
     assertThat(client.run(ROWS)).hasLineCount(5);
     assertThat(client.run("SELECT * FROM t")).isEqualTo(client.run("SELECT i / 100 AS v" + rows));
+  }
+
+  @Test
+  void aTableKeepsAnOrderOnColumnsThatItLacks() {
+    String query = "SELECT i FROM generate_series(1, 100000) g(i) ORDER BY md5(i::text)";
+    client.run("CREATE TABLE t AS " + query);
+    client.run("ALTER TABLE t SPLIT PARTITION 0;".repeat(3) + "ALTER TABLE t SPLIT PARTITION 1");
+
+    assertThat(client.run("SELECT * FROM t").equals(client.run(query))).as("in order").isTrue();
   }
 
   @Test

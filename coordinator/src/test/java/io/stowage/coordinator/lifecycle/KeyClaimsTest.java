@@ -153,8 +153,7 @@ class KeyClaimsTest extends InMemoryClusterTestBase {
   void theLaterPartsOfABatchAreInDoubtUnderAKeyOfAnEarlierRelease() {
     String insert = "INSERT INTO t VALUES ($1)";
     ParameterValue one = new ParameterValue.Untyped(Optional.of("1"));
-    // By this the session knows psqlODBC, which sends a batch row by row.
-    client.message("select oid, typbasetype from pg_type where typname = 'lo'");
+
     client.run(KEY + insert, one);
     client.session().endMessage();
     cluster.first().interceptor =
@@ -166,7 +165,8 @@ class KeyClaimsTest extends InMemoryClusterTestBase {
                             new KeyHolder(((KeyHolder) holder).job(), SubmissionFingerprint.NONE))
                 : call.get();
     for (int part = 2; part <= 3; part++) {
-      assertThatThrownBy(() -> client.session().expect(client.session().parse(insert).getFirst()))
+      assertThatThrownBy(
+              () -> client.session().expect(client.session().parse(insert).getFirst(), List::of))
           .hasMessageContaining("an earlier release used the key");
       client.session().endMessage();
     }

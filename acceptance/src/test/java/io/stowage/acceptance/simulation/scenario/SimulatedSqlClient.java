@@ -232,7 +232,7 @@ final class SimulatedSqlClient {
           ClockShims.sleep(simulation.between(Duration.ofMillis(1), LONGEST_THOUGHT));
         }
         SqlStatement statement = statements.get(i);
-        session.expect(statement);
+        session.expect(statement, List::of);
         ParameterValue part = new ParameterValue.Untyped(Optional.of(Integer.toString(i + 1)));
         StatementReply reply = session.execute(statement, isBatch ? List.of(part) : List.of());
         if (reply instanceof StatementReply.Rows(ResultRowStream rows)) {

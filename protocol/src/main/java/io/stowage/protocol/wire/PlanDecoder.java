@@ -218,12 +218,14 @@ final class PlanDecoder {
   private TableWrite tableWrite(PlanProto.TableWrite message) {
     LogicalWrite write =
         new LogicalWrite(
-            message.getTable(),
-            each(message.getFieldsList(), TableMessageCodec::decode),
-            terms.columns(message.getColumnsList()),
-            given(message.hasPartitioning(), message.getPartitioning()).map(terms::partitioning),
-            each(message.getSortedByList(), LayoutMessageCodec::decode),
-            terms.order(message.getOrderByList()));
+                message.getTable(),
+                each(message.getFieldsList(), TableMessageCodec::decode),
+                terms.columns(message.getColumnsList()),
+                given(message.hasPartitioning(), message.getPartitioning())
+                    .map(terms::partitioning),
+                each(message.getSortedByList(), LayoutMessageCodec::decode),
+                terms.order(message.getOrderByList()))
+            .avoidingExchange(message.getAvoidsExchange());
     return new TableWrite(
         write.withSubpartitioning(SubpartitioningMessageCodec.decode(message.getSubpartitioning())),
         terms.layout(message.getLayout()),

@@ -262,6 +262,7 @@ final class PlanEncoder {
             .addAllColumns(terms.columns(write.columns()))
             .addAllSortedBy(each(write.sortedBy(), LayoutMessageCodec::encode))
             .addAllOrderBy(terms.order(write.orderBy()))
+            .setAvoidsExchange(write.avoidsExchange())
             .setLayout(terms.layout(operator.layout()));
     write
         .subpartitioning()

@@ -128,11 +128,19 @@ record ClusterRestorer(CatalogStores stores, ReplicaTracker replicas, Consumer<S
     access.locations().restore(own);
     stores.objects().history().begin(now);
     replicas.apply(new ReplicaCatalogCommand.SuspendGarbageCollection(false), now.millis());
-    long takenAt = new BackedUpCluster(image).takenAt().orElse(now.millis());
-    finish.url().ifPresent(url -> replicas.noteCopyAt(url, restore, takenAt));
+    finish.url().ifPresent(url -> noteCopies(image, url, restore, now));
     finish.latestBackup().ifPresent(continuing);
     clear(SOURCE, ORIGIN, RUNNING, PARTS);
     pages().add(FINISHED.and(restore));
+  }
+
+  /** The other cluster's folders have the restored rows too. */
+  private void noteCopies(CatalogImage image, String url, long restore, CatalogTime now) {
+    replicas.noteCopyAt(url, restore, new BackedUpCluster(image).takenAt().orElse(now.millis()));
+    image.head.replicas().backups().stream()
+        .filter(BackupPins.PinnedBackup::isCopyElsewhere)
+        .forEach(
+            copy -> replicas.noteCopyAt(copy.name().orElseThrow(), copy.backup(), copy.takenAt()));
   }
 
   private CatalogImage stagedImage() {

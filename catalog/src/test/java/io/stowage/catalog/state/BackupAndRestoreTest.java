@@ -75,6 +75,8 @@ class BackupAndRestoreTest {
     var stranger = new RestoreCatalogCommand.BeginRestore(2, "third", 9, 9, 9, Optional.of("x"));
     assertThatThrownBy(() -> fresh.catalog.call(stranger)).hasMessageContaining("a new cluster");
 
+    backUp(7, "s3://weekly", true);
+    catalog.call(new ReplicaCatalogCommand.NameBackup(7, "s3://weekly", false));
     var newer = new BackedUpCluster(backUp(2, URL, true));
     fresh.catalog.call(newer.beginning(3, "newer"));
     ByteString.Output image = ByteString.newOutput();
@@ -84,7 +86,7 @@ class BackupAndRestoreTest {
         new RestoreCatalogCommand.FinishRestore(3, Optional.of(URL), Optional.of("newer")));
 
     assertThat(fresh.files("t")).extracting(DataFile::id).containsExactly(first);
-    assertThat(backupsOf(fresh.catalog)).containsExactly(URL);
+    assertThat(backupsOf(fresh.catalog)).containsExactly(URL, "s3://weekly");
   }
 
   @Test

@@ -85,6 +85,16 @@ public record PastTableReader(CatalogObjects objects, UserIdentity user) {
                                     before, after, CatalogQuery.CompareVersions.MOST_FILES)));
   }
 
+  /** Nothing is known of the time before a name's oldest entry. */
+  boolean mayHaveExisted(PastTableName name) {
+    return entryOf(name).isPresent()
+        || (!name.byVersion()
+            && index()
+                .list(Optional.of(name.table()), Optional.empty())
+                .limit(1)
+                .anyMatch(oldest -> !oldest.mayHaveBegunBy(millisOf(name))));
+  }
+
   /** The entries of one name or of all in these pages, as far as the user may read them now. */
   public HistoryPage list(
       PagedSortedMap history, Optional<String> name, Optional<HistoryEntry> after) {

@@ -7,6 +7,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.NameSearch;
 import io.stowage.model.schema.ObjectNames;
+import io.stowage.model.schema.PastTableName;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -36,8 +37,12 @@ public record SearchPathResolver(Namespace names, UserIdentity user) {
     var plain = new NameResolution(Map.of(), usable.stream().findFirst());
     Map<String, String> schemas = new HashMap<>();
     for (String name : search.names()) {
-      schemaOf(name, searched, search)
-          .filter(schema -> !ObjectNames.of(schema, name).equals(plain.existing(name)))
+      PastTableName.parse(name)
+          .map(past -> formerSchemaOf(past, searched))
+          .orElseGet(
+              () ->
+                  schemaOf(name, searched, search)
+                      .filter(schema -> !ObjectNames.of(schema, name).equals(plain.existing(name))))
           .ifPresent(schema -> schemas.put(name, schema));
     }
     return new NameResolution(schemas, plain.currentSchema());
@@ -70,6 +75,19 @@ public record SearchPathResolver(Namespace names, UserIdentity user) {
         .flatMap(entry -> schemaFor(entry).stream())
         .filter(this::mayUse)
         .toList();
+  }
+
+  /** A schema that had the table at that point, and comes before any that has one now. */
+  private Optional<String> formerSchemaOf(PastTableName local, List<String> searched) {
+    var history = new PastTableReader(names.objects(), user);
+    return searched.stream()
+        .takeWhile(schema -> !names.has(ObjectNames.of(schema, local.table())))
+        .filter(
+            schema ->
+                history.mayHaveExisted(
+                    new PastTableName(
+                        ObjectNames.of(schema, local.table()), local.byVersion(), local.value())))
+        .findFirst();
   }
 
   private Optional<String> schemaOf(String name, List<String> searched, NameSearch search) {

@@ -6,7 +6,9 @@ import io.stowage.model.access.UserIdentity;
 import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.NameSearch;
 import io.stowage.model.schema.ObjectNames;
+import io.stowage.model.schema.PastTableName;
 import io.stowage.model.schema.SessionScope;
+import io.stowage.sql.lexer.AsOfClause;
 import io.stowage.sql.pgcatalog.PgCatalogDatabase;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
@@ -50,8 +52,19 @@ final class SessionNameResolver {
       Map<String, Long> pastPoints) {
     NameResolution resolution =
         resolution(statement, settings.user(), searchPath, transaction).withPastPoints(pastPoints);
-    SqlStatement resolved =
-        settings.timeZone().apply(() -> StatementParser.resolve(statement, resolution));
+    Function<NameResolution, SqlStatement> parse =
+        meanings -> settings.timeZone().apply(() -> StatementParser.resolve(statement, meanings));
+    SqlStatement resolved = parse.apply(resolution);
+    List<String> past = searchPath.size() > 1 ? pastLocalNames(resolved) : List.of();
+    if (!past.isEmpty()) {
+      resolution =
+          resolution.withSchemas(
+              executor
+                  .workspaces()
+                  .resolve(settings.user(), scope(transaction), searchPath, past, Optional.empty())
+                  .schemas());
+      resolved = parse.apply(resolution);
+    }
     if (resolved.changes().stream().anyMatch(ObjectNames::isTemporary)) {
       temporaryTables.open();
     }
@@ -152,6 +165,24 @@ final class SessionNameResolver {
             name ->
                 PgCatalogDatabase.hasRelation(INFORMATION_SCHEMA + "." + name)
                     && !earlier.schemas().containsKey(name))
+        .toList();
+  }
+
+  /** The tables that it reads FOR ... AS OF a known point, without their schemas. */
+  private static List<String> pastLocalNames(SqlStatement statement) {
+    if (!AsOfClause.mayBeIn(statement.text())) {
+      return List.of();
+    }
+    SqlStatement subject =
+        statement instanceof SqlStatement.Explain explain ? explain.statement() : statement;
+    return subject.reads().stream()
+        .flatMap(name -> PastTableName.parse(name).stream())
+        .map(
+            past ->
+                new PastTableName(
+                        ObjectNames.localName(past.table()), past.byVersion(), past.value())
+                    .toString())
+        .distinct()
         .toList();
   }
 

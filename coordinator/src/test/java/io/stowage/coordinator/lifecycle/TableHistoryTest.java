@@ -299,4 +299,19 @@ class TableHistoryTest extends InMemoryClusterTestBase {
                 "SELECT (SELECT count(DISTINCT k) FROM t), row_count FROM system.table_history WHERE name = 't' AND ended_at IS NULL"))
         .matches("(\\d+)\\|\\1");
   }
+
+  @Test
+  void aPointMeansTheTableThatWasFirstOnThePathThen() {
+    client.run("CREATE TABLE t AS SELECT 'public' AS a; CREATE SCHEMA s");
+    client.run("CREATE TABLE s.t AS SELECT 'hers' AS a; SET search_path = s, public");
+    String then =
+        "t FOR TIMESTAMP AS OF '%s'"
+            .formatted(client.run("SELECT max(published_at) FROM system.table_history"));
+    client.run("DROP TABLE t");
+
+    assertThat(client.run("SELECT * FROM %s old, public.%1$s other, t".formatted(then)))
+        .isEqualTo("hers|public|public");
+    assertThat(client.run("CREATE TABLE c CLONE " + then + "; TABLE c")).isEqualTo("hers");
+    assertThat(client.run("SELECT * FROM t FOR TIMESTAMP AS OF '2200-01-01'")).isEqualTo("public");
+  }
 }

@@ -13,7 +13,8 @@ import java.util.function.Predicate;
  * What the unqualified names of one statement mean under its session's search path.
  *
  * @param schemas for each name that was found outside the current schema, the first schema on the
- *     path that has it. If the current schema is the temporary one, a missing name has the next.
+ *     path that has it. If the current schema is the temporary one, a missing name has the next. A
+ *     {@link PastTableName} has the schema that had its table then.
  * @param currentSchema the first schema on the path that exists, where new objects go
  * @param pastPoints the value of each expression after AS OF, by its words: see {@link
  *     PastTableName}
@@ -81,6 +82,19 @@ public record NameResolution(
             ? ObjectNames.PUBLIC_SCHEMA
             : currentSchema.orElse("pg_catalog");
     return ObjectNames.of(schemas.getOrDefault(localName, otherwise), localName);
+  }
+
+  /** Likewise, for a name without a schema before FOR ... AS OF. */
+  public String existingAsOf(PastTableName local) {
+    String schema = schemas.get(local.toString());
+    return schema == null ? existing(local.table()) : ObjectNames.of(schema, local.table());
+  }
+
+  /** The same, with more entries among its {@code schemas}. */
+  public NameResolution withSchemas(Map<String, String> more) {
+    Map<String, String> all = new TreeMap<>(schemas);
+    all.putAll(more);
+    return new NameResolution(all, currentSchema, search, pastPoints);
   }
 
   /**

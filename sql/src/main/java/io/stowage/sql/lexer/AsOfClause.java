@@ -40,6 +40,12 @@ public record AsOfClause(boolean byVersion, List<SqlToken> point) {
     return new AsOfClause(byVersion, tokens.takeUntil(_ -> false));
   }
 
+  /** Without a schema, the name means what the search path had at this point. */
+  public PastTableName ofWritten(List<SqlToken> name) {
+    return of(
+        CanonicalTableName.of(name, (resolution, local) -> resolution.existingAsOf(of(local))));
+  }
+
   public PastTableName of(String table) {
     return constant()
         .or(() -> Optional.ofNullable(point.getFirst().resolution().pastPoints().get(words())))

@@ -356,8 +356,7 @@ final class QueryAstBuilder {
     if (written.size() == 1 && withNames.use(written.getFirst())) {
       throw written.getFirst().unsupported("FOR ... AS OF on a WITH query");
     }
-    PastTableName past =
-        AsOfClause.parse(tokens.cursor(source.pastPoint())).of(CanonicalTableName.of(written));
+    PastTableName past = AsOfClause.parse(tokens.cursor(source.pastPoint())).ofWritten(written);
     tables.put(past.toString(), past.toString());
     return new FromClauseItem.NamedTable(
         CanonicalTableName.standingFor(past, written.getFirst()),

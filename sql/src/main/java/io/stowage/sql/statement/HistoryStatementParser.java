@@ -12,6 +12,7 @@ import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.parser.ComputedPastPoints;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 
@@ -21,11 +22,13 @@ record HistoryStatementParser(TokenCursor tokens, String text) {
 
   /** What follows CREATE TABLE name CLONE. */
   SqlStatement cloneInto(String table, SqlStatement.IfExists ifExists) {
-    String source = CanonicalTableName.of(TargetNameParser.parts(tokens));
+    List<SqlToken> source = TargetNameParser.parts(tokens);
     return statement(
         new SchemaCommand.CloneTable(
             table,
-            tokens.atEnd() ? source : ComputedPastPoints.last(tokens).of(source).toString(),
+            tokens.atEnd()
+                ? CanonicalTableName.of(source)
+                : ComputedPastPoints.last(tokens).ofWritten(source).toString(),
             ifExists == SqlStatement.IfExists.REPLACE,
             ifExists == SqlStatement.IfExists.SKIP));
   }

@@ -72,3 +72,6 @@ although the naive plan has no exchange for an undeclared one.
 - Materializing the restricted scans first would have made the rule simpler, at the price of one more wave. It was not built.
 
 The fuzzer now runs the naive plan after each patch, and requires shuffled and repeated bytes <= the patch's `naive_bytes` <= the naive run's shuffled bytes.
+
+A patch right after a write then sometimes ran in full: 12 of 150 rounds of one test on three cores. Third copies are reported up to a quarter of a second late, and until then no worker may hold all the files of a key.
+Such a patch is now tried again for about two seconds while a pinned file lacks a copy.

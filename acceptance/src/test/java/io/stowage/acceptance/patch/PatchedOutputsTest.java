@@ -297,6 +297,14 @@ class PatchedOutputsTest {
     assertThat(job.outputRows()).isEqualTo(18);
   }
 
+  @Test
+  void aJobIsPatchedAlthoughThirdCopiesAreStillToBeReported() {
+    for (int round = 0; round < 40; round++) {
+      createTables();
+      onlyChangedKeysAreComputed("UPDATE facts SET k = NULL WHERE v = 3");
+    }
+  }
+
   private static JobMetrics assertWithinNaivePlan(String query) {
     JobMetrics job = create(query);
     run("SET planner = naive");

@@ -7,6 +7,8 @@ import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.job.KeptResult;
+import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.catalog.placement.Copyset;
 import io.stowage.catalog.reply.BeginReply;
 import io.stowage.coordinator.admission.AdmissionQueue;
 import io.stowage.coordinator.admission.JobDemand;
@@ -34,6 +36,7 @@ import io.stowage.model.limit.TempQuota;
 import io.stowage.model.scheduling.SchedulingClass;
 import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.protocol.engine.ExecutionEngine;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -60,6 +63,10 @@ final class JobLifecycle {
 
   /** Whether a {@link QueryResultStreamer} has taken the job over, and will end it. */
   private boolean delivering;
+
+  private final RetryBackoff lateCopies =
+      new RetryBackoff(Duration.ofMillis(200), Duration.ofSeconds(1), Duration.ofSeconds(2));
+  private boolean patchesAgain;
 
   private SchedulingClass scheduling = SchedulingClass.DEFAULT;
 
@@ -190,7 +197,10 @@ final class JobLifecycle {
       }
       poisonDetector.noteIsolation();
     }
-    var identity = new JobIdentity(jobClient.token(), jobClient.hasBegun());
+    var identity =
+        new JobIdentity(
+            jobClient.token(), jobClient.hasBegun(), !jobClient.hasBegun() || patchesAgain);
+    patchesAgain = false;
     Function<Catalog, PlannedStatement> planner =
         lookups ->
             cancellation.polled(
@@ -326,7 +336,14 @@ final class JobLifecycle {
       monitor.waitForClient();
       return deliver(result.answer(), attemptContext);
     } catch (FullRunNeeded reason) {
-      monitor.log("is computed in full, because " + reason.getMessage());
+      // Until the third copies of new files are known, no worker may hold all the files of a key.
+      patchesAgain =
+          reason.isOverByteBound()
+              && lacksCopies(attemptContext)
+              && lateCopies.pauseUnlessExhausted(cancellation);
+      if (!patchesAgain) {
+        monitor.log("is computed in full, because " + reason.getMessage());
+      }
       metrics.replanned();
       return new AttemptOutcome.Requeued();
     } catch (WorkersUnavailableException e) {
@@ -350,6 +367,12 @@ final class JobLifecycle {
         attemptContext.close();
       }
     }
+  }
+
+  private boolean lacksCopies(AttemptContext attemptContext) {
+    ClusterTopology topology = context.clusterView().topology();
+    return topology.liveMachines(topology.workers().keySet()).size() >= Copyset.COPIES
+        && attemptContext.tableFiles().anyMatch(file -> file.readers().size() < Copyset.COPIES);
   }
 
   private JobRecord end(Supplier<JobRecord> command) {

@@ -37,13 +37,13 @@ final class PatchPlanner {
   private Optional<PatchRunner> patch = Optional.empty();
   private String note = "";
 
-  /** {@code isFirstAttempt} is false after a fault, a lost race or a patch that turned out dear. */
+  /** {@code mayPatch} is false after a fault, a lost race or a patch that turned out dear. */
   PatchPlanner(
       Catalog catalog,
       PlanningSnapshot snapshot,
       OptimizerSettings settings,
       JobSettings session,
-      boolean isFirstAttempt,
+      boolean mayPatch,
       SqlStatement.CreateTableAs create,
       LogicalQuery query) {
     this.catalog = catalog;
@@ -59,7 +59,7 @@ final class PatchPlanner {
     try {
       recurring = Optional.of(recurring(create, query));
       if (output.isPresent()) {
-        FullRunNeeded.unless(isFirstAttempt && settings.trustContents(), "it is being tried again");
+        FullRunNeeded.unless(mayPatch && settings.trustContents(), "it is being tried again");
         FullRunNeeded.unless(
             create.materializing().isEmpty() || create.isRefresh(), "it is defined anew");
         patch = Optional.of(plan(recurring.get(), output.get()));

@@ -283,7 +283,7 @@ public final class StatementPlanner {
       StatementRequest request,
       JobIdentity job) {
     return new PatchPlanner(
-        catalog, snapshot, settings, request.jobSettings(), !job.hasBegun(), create, query);
+        catalog, snapshot, settings, request.jobSettings(), job.mayPatch(), create, query);
   }
 
   private PlannedStatement export(

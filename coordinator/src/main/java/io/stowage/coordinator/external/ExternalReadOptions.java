@@ -1,6 +1,7 @@
 package io.stowage.coordinator.external;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.external.CsvReadOptions;
@@ -56,7 +57,8 @@ record ExternalReadOptions(
     }
     return new ExternalReadOptions(
         switch (call.function()) {
-          case ExternalTableName.READ_CSV -> csv(call, columns);
+          case ExternalTableName.READ_CSV ->
+              csv(call, columns).withDeclaredNames(Sets.union(Set.copyOf(columns), types.keySet()));
           case ExternalTableName.READ_JSON -> ExternalFileFormat.JSON_LINES;
           default -> ExternalFileFormat.PARQUET;
         },
@@ -99,7 +101,7 @@ record ExternalReadOptions(
   }
 
   /** One column without a header is read as COPY writes it, whatever its values hold. */
-  private static ExternalFileFormat csv(ExternalTableName call, List<String> columns) {
+  private static CsvReadOptions csv(ExternalTableName call, List<String> columns) {
     Map<String, String> given =
         new HashMap<>(Maps.filterKeys(call.options(), CsvReadOptions.NAMES::contains));
     if (columns.size() == 1 && new CsvReadOptions(given).deniesHeader()) {

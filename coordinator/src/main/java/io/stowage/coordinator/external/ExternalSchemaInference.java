@@ -5,6 +5,7 @@ import static io.stowage.storage.external.ExternalFileSummary.SAMPLE_BYTES;
 import com.google.common.base.Suppliers;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Maps;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.external.CsvReadOptions;
@@ -134,11 +135,7 @@ final class ExternalSchemaInference {
   private final Map<String, String> notes = new LinkedHashMap<>();
 
   /** Asked for only after all files have been read. */
-  private final Supplier<Set<ValueConvention>> evidence =
-      Suppliers.memoize(
-          () ->
-              CsvColumnTally.evidenceIn(
-                  columns.values().stream().map(InferredColumn::tally).toList()));
+  private final Supplier<Set<ValueConvention>> evidence = Suppliers.memoize(this::findEvidence);
 
   private final BitSet seen = new BitSet();
   private boolean sawNames;
@@ -334,6 +331,22 @@ final class ExternalSchemaInference {
         .csv()
         .map(csv -> column.tally.convention(type, csv, evidence.get()))
         .orElse(ValueConvention.UNDECIDED);
+  }
+
+  /** Between commas, a "1,2" that is declared to be text says nothing about decimal marks. */
+  private Set<ValueConvention> findEvidence() {
+    List<String> texts =
+        new FileColumnNames(columns.keySet())
+            .respell(
+                List.copyOf(Maps.filterValues(options.types(), DataType::isByteString).keySet()));
+    return CsvColumnTally.evidenceIn(
+        columns.entrySet().stream()
+            .filter(
+                it ->
+                    !texts.contains(it.getKey())
+                        || !it.getValue().tally.delimiters().equals(Set.of(',')))
+            .map(it -> it.getValue().tally)
+            .toList());
   }
 
   /** Those of the CSV files that were seen. */

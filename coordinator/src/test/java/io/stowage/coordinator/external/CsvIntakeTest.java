@@ -153,7 +153,7 @@ class CsvIntakeTest extends CsvFilesTestBase {
       assertThat(read("%1$s,kg\nAnn,1\n%1$s,kg\nBo,2\n".formatted(start)))
           .isEqualTo("name TEXT|kg BIGINT\nAnn|1\nBo|2");
     }
-    assertThat(read("a,b\nc,d\na,b\n")).endsWith("TEXT\nc|d");
+    assertThat(read("a,b\nc,d\na,b\n")).contains("line 3", "repeat the header");
   }
 
   @Test

@@ -46,6 +46,36 @@ class CsvTwoReadingsTest extends CsvFilesTestBase {
   }
 
   @Test
+  void soIsASumBesideOtherFigures() throws IOException {
+    String rows = "city,kg,price,days\na,%d,2.5,7\nb,20,3.5,8\nc,40,4.1,9\n";
+    assertThat(read(rows.formatted(10) + ",70,3.37,8\n")).contains("line 5", "skip_footer");
+    assertThat(read(rows.formatted(101) + "Toplam,161,4.1,7\n")).contains("line 5", "skip_footer");
+    assertThat(read(rows.formatted(10) + ",70,4.1,7\n")).endsWith("NULL|70|4.1|7");
+  }
+
+  @Test
+  void soIsTheBalanceOfTermsThatNearlyCancel() throws IOException {
+    String ledger = "item,amount\na,1000000.10\nb,-999999.95\nc,1.02\n";
+    assertThat(read(ledger + ",1.17\n")).contains("line 5", "skip_footer");
+    assertThat(read(ledger + ",1.18\n")).endsWith("NULL|1.18");
+  }
+
+  @Test
+  void theNumberOfTheThirdRowIsNoSum() throws IOException {
+    for (String text :
+        List.of(
+            "id,name,n\n1,Ann,1\n2,Bob,1\n3,Cy,2\n",
+            "name,id,n\nAnn,1,1\nBob,2,1\nCy,3,2\n",
+            "id,name,n\n10,Ann,101\n20,Bob,22\n30,Cy,123\n",
+            "id,name,n,note\n1,Ann,5,x\n2,Bob,2,y\n3,Cy,7,\n",
+            "id,name,n,note\n1,Ann,5,x\n2,Bob,2,y\n3,Cy,7,\n4,Di,1,z\n")) {
+      assertThat(read(text)).hasLineCount((int) text.lines().count());
+    }
+    assertThat(read("id,name,n\n1,Ann,5\n2,Bob,2\n3,Total,7\n4,Di,1\n")).contains("line 4");
+    assertThat(read("city,n,kg\na,1,5\nb,2,2\n,3,7\n")).contains("line 4");
+  }
+
+  @Test
   void sumsByChanceAreRows() throws IOException {
     for (String rows :
         List.of(
@@ -63,19 +93,28 @@ class CsvTwoReadingsTest extends CsvFilesTestBase {
     String rows = "Leeds,2\n".repeat(5000);
     for (String text :
         List.of(
-            rows + "Toplam,10000\n", "Total,10000\n" + rows, rows + "Total,10000\n" + "York,1\n")) {
-      write("a.csv", "city,kg\n" + text);
-      ExternalTable table = open(folder, "columns", "city text, kg int");
-      ExternalFile file = filesOf(table).getFirst();
-      long cut = file.object().size() / 2;
-      assertThatThrownBy(
-              () -> {
-                rowsOf(table, new ExternalSplit(file, 0, cut));
-                rowsOf(table, new ExternalSplit(file, cut, file.object().size() - cut));
-              })
-          .hasMessageContaining("may hold its totals");
-      assertThat(readFolder("columns", "city text, kg int")).contains("line ", "totals");
+            rows + "Toplam,10000\n",
+            "Total,10000\n" + rows,
+            rows + "Total,10000\n" + "York,1\n",
+            rows + "Toplam,10000\nMean,2\n",
+            "a,900\nb,-900\n".repeat(2500) + "c,5\n,5\n")) {
+      assertIsReadWhole("city,kg\n" + text);
+      assertIsReadWhole("city,kg,rate\n" + text.replace("\n", ",7\n"));
     }
+  }
+
+  private void assertIsReadWhole(String text) throws IOException {
+    write("a.csv", text);
+    ExternalTable table = open(folder, "columns", "city text, kg int");
+    ExternalFile file = filesOf(table).getFirst();
+    long cut = file.object().size() / 2;
+    assertThatThrownBy(
+            () -> {
+              rowsOf(table, new ExternalSplit(file, 0, cut));
+              rowsOf(table, new ExternalSplit(file, cut, file.object().size() - cut));
+            })
+        .hasMessageContaining("may hold its totals");
+    assertThat(readFolder("columns", "city text, kg int")).contains("line ", "totals");
   }
 
   @Test
@@ -121,6 +160,67 @@ class CsvTwoReadingsTest extends CsvFilesTestBase {
     assertThat(read("d\n04/03/2026\n", "date_order", "dmy", "types", "d date"))
         .endsWith("2026-03-04");
     assertThat(read("d,e\n04/03/2026,15/03/2026\n")).contains("line 2, column d", "date_order");
+  }
+
+  @Test
+  void soIsItWithoutSeparatorsOrPadding() throws IOException {
+    for (String pair :
+        List.of(
+            "dmy 040326",
+            "mdy 030426",
+            "ymd 260304",
+            "dmy 04032026",
+            "mdy 03042026",
+            "dmy 20260304",
+            "dmy 040326T00:00",
+            "dmy 4-Mar-26")) {
+      assertThat(
+              read(
+                  "d\n" + pair.substring(4),
+                  "types",
+                  "d timestamp",
+                  "date_order",
+                  pair.substring(0, 3)))
+          .as(pair)
+          .endsWith("\n2026-03-04 00:00:00");
+    }
+    assertThat(read("d\n140326\n", "types", "d date")).contains("line 2", "date_order => 'ymd'");
+    assertThat(read("d\n140326\n", "types", "d date", "date_order", "mdy")).contains("line 2");
+    assertThat(read("d\n20260304\n", "types", "d date")).endsWith("2026-03-04");
+    assertThat(read("d\n140326\n", "date_order", "dmy")).isEqualTo("d BIGINT\n140326");
+    assertThat(read("d\n4-Mar-26\n14-Mar-26\n", "date_order", "ymd"))
+        .endsWith("2004-03-26\n2014-03-26");
+    assertThat(read("d\n4-Mar-26\n14-Mar-26\n")).endsWith("2026-03-04\n2026-03-14");
+  }
+
+  @Test
+  void decimalCommasBetweenCommasPutOtherColumnsInDoubt() throws IOException {
+    for (String price : List.of("1.234,50", "3,50")) {
+      String text = "item,n,price\na,1.250,\"%s\"\n".formatted(price);
+      assertThat(read(text, "columns", "n")).contains("line 2, column n", "decimal => ','");
+      assertThat(read(text, "columns", "price")).contains("line 2, column price");
+      assertThat(read(text, "columns", "n", "decimal", ",")).endsWith("\n1250");
+      assertThat(read(text, "types", "price text")).endsWith("a|1.25|" + price);
+    }
+  }
+
+  @Test
+  void aRowThatEqualsTheHeaderIsNotLost() throws IOException {
+    assertThat(read("A,B\nB,A\nA,B\nA,A\n", "header", "true")).endsWith("B|A\nA|B\nA|A");
+    assertThat(read("home,away\naway,home\nhome,away\n")).endsWith("away|home\nhome|away");
+    assertThat(read("A,B\nC,D\nA,B\n")).contains("line 3", "header => false, skip => 1");
+    assertThat(read("A,B\nC,D\nA,B\n", "header", "false", "skip", "1")).endsWith("C|D\nA|B");
+    assertThat(read("x,y\n1,5\nx,y\n2,7\n")).endsWith("1|5\n2|7");
+  }
+
+  @Test
+  void aFirstRowWithACodeIsNoHeader() throws IOException {
+    String text = "Name,House\nAnn,B12\n" + "Bob,42\n".repeat(20);
+    assertThat(read(text, "types", "house text")).hasLineCount(22);
+    assertThat(read(text, "columns", "name text, house text")).hasLineCount(22);
+    assertThat(read(text + "Cy,C7\n".repeat(20))).hasLineCount(42);
+    assertThat(read("city,Leeds\ncity,kg\na,9\nb,120\n", "columns", "city, kg"))
+        .contains("skip => 1");
   }
 
   @Test

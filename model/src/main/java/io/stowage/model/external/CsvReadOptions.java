@@ -8,10 +8,13 @@ import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * What a user has said about some CSV files. Whatever is not given is found in each file.
@@ -37,6 +40,11 @@ public record CsvReadOptions(Map<String, String> given) implements ExternalFileF
           "max_bad_lines",
           "bad_lines");
 
+  /**
+   * Derived from {@code columns} and {@code types}. NUL, which no name has, stands between them.
+   */
+  private static final String DECLARED_NAMES = "declared_names";
+
   public CsvReadOptions {
     given = Map.copyOf(given);
   }
@@ -50,6 +58,19 @@ public record CsvReadOptions(Map<String, String> given) implements ExternalFileF
       throw invalid("delimiter", "another character than the quote");
     }
     return this;
+  }
+
+  public CsvReadOptions withDeclaredNames(Set<String> names) {
+    Map<String, String> all = new HashMap<>(given);
+    if (!names.isEmpty()) {
+      all.put(DECLARED_NAMES, String.join("\0", new TreeSet<>(names)));
+    }
+    return new CsvReadOptions(all);
+  }
+
+  /** The columns that the user has named, which tell the header from other lines. */
+  public Set<String> declaredNames() {
+    return text(DECLARED_NAMES).map(names -> Set.of(names.split("\0", -1))).orElse(Set.of());
   }
 
   public Optional<Boolean> header() {

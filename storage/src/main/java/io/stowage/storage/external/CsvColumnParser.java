@@ -59,9 +59,7 @@ final class CsvColumnParser {
     this.isNumber = CsvColumnTally.isNumber(type);
     this.convention =
         isNumber
-            ? options
-                .decimal()
-                .orElse(decimalMark(conventions, column.name(), rows.layout().tellingDelimiter()))
+            ? options.decimal().orElse(decimalMark(conventions, column.name(), rows.layout()))
             : options.dateOrder().orElse(conventions.of(column.name()));
     this.trustsPoints =
         convention == ValueConvention.DECIMAL_POINT || convention == ValueConvention.PRESUMED_POINT;
@@ -77,9 +75,10 @@ final class CsvColumnParser {
 
   /** What the sample shows holds only for files with its delimiter. */
   private static ValueConvention decimalMark(
-      TextConventions sample, String column, char delimiter) {
+      TextConventions sample, String column, CsvLayout layout) {
+    char delimiter = layout.tellingDelimiter();
     ValueConvention shown = sample.of(column);
-    if (shown != ValueConvention.UNDECIDED
+    if ((shown != ValueConvention.UNDECIDED || !layout.isWrittenByCopy())
         && sample.delimiters().equals(String.valueOf(delimiter))) {
       return shown;
     }
@@ -222,14 +221,15 @@ final class CsvColumnParser {
   }
 
   private String respell(String text) {
-    Optional<String> day =
-        type.isDateOrTime() && !column.guessed()
-            ? SpreadsheetDayNumbers.momentOf(text)
-            : Optional.empty();
+    boolean isDeclaredDate = type.isDateOrTime() && !column.guessed();
+    Optional<String> day = isDeclaredDate ? SpreadsheetDayNumbers.momentOf(text) : Optional.empty();
     if (day.isPresent()) {
       return day.get();
     }
-    CsvSpelling spelling = CsvSpelling.of(text);
+    CsvSpelling spelling =
+        isDeclaredDate
+            ? CsvDateSpelling.ofDigits(text).orElseGet(() -> CsvSpelling.of(text))
+            : CsvSpelling.of(text);
     Kind kind = spelling.kind();
     boolean isOwnSort =
         isNumber ? Kind.NUMBERS.contains(kind) : type.isDateOrTime() && Kind.MOMENTS.contains(kind);
@@ -256,6 +256,12 @@ final class CsvColumnParser {
       return spelling
           .under(ValueConvention.DECIMAL_POINT)
           .filter(_ -> kind != Kind.TWO_NUMBERS || text.contains("."));
+    }
+    if (isNumber
+        && convention == ValueConvention.UNDECIDED
+        && rows.layout().tellingDelimiter() == ',') {
+      // Between commas, "1,2" is as likely to be a list.
+      return spelling.under(ValueConvention.DECIMAL_POINT).filter(_ -> kind != Kind.TWO_NUMBERS);
     }
     if (isNumber || options.dateOrder().isPresent()) {
       return spelling.under(convention);

@@ -45,6 +45,11 @@ public final class CsvColumnTally {
   /** Those of the column's files. Files that differ in it may differ in their decimal marks too. */
   private final Set<Character> delimiters = new HashSet<>();
 
+  /**
+   * Between commas, "1,2" may be a list. It chooses no reading, but puts other columns in doubt.
+   */
+  private boolean mayHaveDecimalCommas;
+
   private boolean isPlain = true;
   private boolean mayBeDays = true;
   private Optional<String> firstDay = Optional.empty();
@@ -113,12 +118,10 @@ public final class CsvColumnTally {
     isPlain = false;
     if (kind == Kind.TWO_NUMBERS) {
       fractionsUnder.add(text.contains(".") ? DECIMAL_POINT : DECIMAL_COMMA);
+    } else if (delimiter == ',' && spelling.evidence().equals(Optional.of(DECIMAL_COMMA))) {
+      mayHaveDecimalCommas = true;
     } else {
-      // Between commas, "1,2" is as likely to be a list.
-      spelling
-          .evidence()
-          .filter(it -> it != DECIMAL_COMMA || delimiter != ',')
-          .ifPresent(evidence::add);
+      spelling.evidence().ifPresent(evidence::add);
     }
     if (firstText.isEmpty()
         && (kind == Kind.WORD || kind == Kind.CODE || kind == Kind.GROUPED_DIGITS)) {
@@ -137,6 +140,7 @@ public final class CsvColumnTally {
     fractionsUnder.addAll(other.fractionsUnder);
     delimiters.addAll(other.delimiters);
 
+    mayHaveDecimalCommas |= other.mayHaveDecimalCommas;
     isPlain &= other.isPlain;
     mayBeDays &= other.mayBeDays;
     firstDay = firstDay.or(() -> other.firstDay);
@@ -169,6 +173,9 @@ public final class CsvColumnTally {
     columns.stream()
         .filter(column -> column.isNumbers() || column.isMoments())
         .forEach(column -> all.addAll(column.evidence));
+    if (columns.stream().anyMatch(column -> column.mayHaveDecimalCommas && column.isNumbers())) {
+      all.add(DECIMAL_COMMA);
+    }
     return all;
   }
 

@@ -33,6 +33,10 @@ final class CsvDateSpelling {
           """,
           Pattern.COMMENTS | Pattern.CASE_INSENSITIVE);
 
+  /** Eight digits end with the year if the fifth and sixth can be no month, unlike in 20260304. */
+  private static final Pattern DIGITS =
+      Pattern.compile("(\\d\\d)(\\d\\d)((?:1[3-9]|[2-9]\\d)?\\d\\d)((?:\\D.*)?)", Pattern.DOTALL);
+
   private static final String PADDED = "31.01.2024";
   private static final Pattern SPACE = Pattern.compile("\\h");
 
@@ -106,9 +110,23 @@ final class CsvDateSpelling {
         : Optional.of(new CsvSpelling(Kind.DATE, date.readings, date.usual));
   }
 
+  /**
+   * Reads 040326 as 04/03/26, and 04032026 as 04/03/2026, for a column that is known to hold dates.
+   * It has no readings if no order suits it. Empty for any other text.
+   */
+  static Optional<CsvSpelling> ofDigits(String text) {
+    Matcher parts = DIGITS.matcher(text.strip());
+    if (!parts.matches()) {
+      return Optional.empty();
+    }
+    CsvDateSpelling date = new CsvDateSpelling(parts.group(4));
+    boolean hasCentury = date.addNumeric(parts.group(1), "/", parts.group(2), parts.group(3));
+    return Optional.of(new CsvSpelling(hasCentury ? Kind.DATE : Kind.SHORT_DATE, date.readings));
+  }
+
   /** As in PostgreSQL, only the order 'ymd' makes the 26 of 26-Mar-04 a year. */
   private void addAroundMonth(String before, String month, String after) {
-    if (before.length() != after.length()) {
+    if (after.length() == 4) {
       add(UNDECIDED, after, month, before);
       return;
     }

@@ -64,6 +64,10 @@ record CsvHeadRows(CsvSyntax syntax, List<Row> rows, Optional<StowageException> 
               && cells.subList(1, width()).equals(other.cells.subList(1, width())));
     }
 
+    Row withoutEmptyEnd() {
+      return new Row(cells.subList(0, usedWidth()), line, start, end, nextLine);
+    }
+
     int filled() {
       return (int) cells.stream().filter(cell -> !cell.isBlank()).count();
     }

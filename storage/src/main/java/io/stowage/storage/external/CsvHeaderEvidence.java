@@ -31,11 +31,9 @@ record CsvHeaderEvidence(
   private static final int COMPARED_ROWS = 12;
 
   static CsvHeaderEvidence of(Row line, List<Row> all, CsvSyntax syntax) {
-    List<Row> below =
-        all.stream()
-            .filter(row -> row.width() >= line.usedWidth() && !row.repeats(line))
-            .limit(COMPARED_ROWS)
-            .toList();
+    List<Row> others =
+        all.stream().filter(row -> row.width() >= line.usedWidth() && !row.repeats(line)).toList();
+    List<Row> below = others.stream().limit(COMPARED_ROWS).toList();
     int names = 0;
     int values = 0;
     int texts = 0;
@@ -69,7 +67,8 @@ record CsvHeaderEvidence(
         hasLoneWord |=
             own == Kind.WORD
                 && kinds.size() > 1
-                && kinds.stream().allMatch(it -> it.isValue() && it != Kind.CODE);
+                && kinds.stream().allMatch(it -> it.isValue() && it != Kind.CODE)
+                && others.stream().noneMatch(row -> kindOf(row.cell(column), syntax) == Kind.WORD);
       } else {
         texts++;
         recurs |= below.stream().anyMatch(row -> row.cell(column).equals(cell));

@@ -9,7 +9,8 @@ import java.util.List;
  * @param width the cells of each line. Those after the named ones must be empty.
  * @param rowsOffset the bytes of UTF-8 before the first row
  * @param rowsLine the number of the line that starts there
- * @param header the header's cells as they are written, if a row with these can only repeat it
+ * @param header the header's cells as they are written, unless a line with these is a row
+ * @param doubtsRepeats whether such a line may be a row as well, and so is an error
  * @param doubtsTotals whether a row that looks like totals is an error
  * @param notes what was decided without being told, for the user
  */
@@ -21,6 +22,7 @@ record CsvLayout(
     long rowsOffset,
     long rowsLine,
     List<String> header,
+    boolean doubtsRepeats,
     EmptyRows emptyRows,
     boolean doubtsTotals,
     boolean isWrittenByCopy,

@@ -4,6 +4,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.external.CsvReadOptions;
 import io.stowage.model.external.ExternalUrls;
+import io.stowage.model.external.FileColumnNames;
 import io.stowage.storage.external.CsvHeadRows.Head;
 import io.stowage.storage.external.CsvHeadRows.Row;
 import io.stowage.storage.external.CsvLayout.EmptyRows;
@@ -13,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -179,6 +181,7 @@ final class CsvLayoutDetector {
       boolean isNext = r == first + 1;
       if ((startsBlock || isNext)
           && !rows.get(r).repeats(rows.get(first))
+          && declaredNamesIn(rows.get(r)) >= declaredNamesIn(rows.get(first))
           && mayBeHeader(r, startsBlock, isNext)) {
         throw error(
             rows.get(r),
@@ -186,6 +189,14 @@ final class CsvLayoutDetector {
                 .formatted(rows.get(r).line() - 1, first == 0 ? 0 : rows.get(first).line() - 1));
       }
     }
+  }
+
+  private long declaredNamesIn(Row row) {
+    Set<String> declared = options.declaredNames();
+    return new FileColumnNames(declared)
+        .respell(row.cells().stream().map(String::strip).toList()).stream()
+            .filter(declared::contains)
+            .count();
   }
 
   private boolean mayBeHeader(int row, boolean startsBlock, boolean followsFirst) {
@@ -239,6 +250,7 @@ final class CsvLayoutDetector {
         head.offset(),
         head.line(),
         List.of(),
+        /* doubtsRepeats= */ false,
         emptyRows(),
         doubtsTotals(),
         isOwnFile,
@@ -288,7 +300,12 @@ final class CsvLayoutDetector {
               "it names a column twice; if it is a row, use header => false, and if it is not, skip => %d as well"
                   .formatted(header.nextLine() - 1)));
     }
-
+    // A header such as 0,1 is like a row, and COPY repeats no header.
+    boolean isLikeRows =
+        columns < 2 || evidence.startsWithValue() || isOwnFile || hasOnlyValuesOf(below, header);
+    // Above text, name,city is hardly a row as well, but A,B may be.
+    boolean mayBeCodes =
+        !evidence.isHeader() && names.stream().anyMatch(name -> name.length() == 1);
     return new CsvLayout(
         syntax,
         names,
@@ -296,16 +313,21 @@ final class CsvLayoutDetector {
         cells,
         last.end(),
         last.nextLine(),
-        isUnlikeRows(names, evidence) ? header.cells().subList(0, columns) : List.of(),
+        isLikeRows ? List.of() : header.cells().subList(0, columns),
+        mayBeCodes,
         emptyRows(),
         doubtsTotals(),
         isOwnFile,
         notes);
   }
 
-  /** A header such as {@code 0,1} may be a row as well, and so may any in what COPY wrote. */
-  private boolean isUnlikeRows(List<String> names, CsvHeaderEvidence evidence) {
-    return names.size() > 1 && !evidence.startsWithValue() && !isOwnFile;
+  /** Whether each name is also a value in a row that differs from the header. */
+  private static boolean hasOnlyValuesOf(List<Row> below, Row header) {
+    return below.stream()
+        .filter(row -> !row.withoutEmptyEnd().repeats(header.withoutEmptyEnd()))
+        .flatMap(row -> row.cells().stream())
+        .collect(Collectors.toSet())
+        .containsAll(header.withoutEmptyEnd().cells());
   }
 
   /** Totals that COPY wrote are rows of a query's result. */

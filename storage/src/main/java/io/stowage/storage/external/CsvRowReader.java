@@ -196,6 +196,9 @@ final class CsvRowReader implements AutoCloseable {
       }
     }
     if (repeatsHeader(cells)) {
+      if (layout.doubtsRepeats()) {
+        throw doubtfulRepeat();
+      }
       return false;
     }
     if (width != layout.width() || (width > columns && !cells.openRowIsBlankFrom(columns))) {
@@ -238,6 +241,14 @@ final class CsvRowReader implements AutoCloseable {
                             .formatted(layout.syntax().delimiterText())
                         : "add the missing values, or, if it is a remark below the table, leave out the last lines, as with skip_footer => 1");
     return CsvErrors.format(url, line(), problem);
+  }
+
+  private StowageException doubtfulRepeat() {
+    return CsvErrors.format(
+        url,
+        line(),
+        "it may be a row, or repeat the header; keep such rows with header => false, skip => %d, or delete the repeated headers"
+            .formatted(linesBefore));
   }
 
   private StowageException doubtfulEmptyRow() {

@@ -17,9 +17,6 @@ import java.util.stream.IntStream;
  * a total, it has the job planned again with whole files.
  */
 final class CsvTotalsCheck {
-  /** A number is hardly ever by chance as large as so many others together. */
-  private static final int TERMS_OF_A_PART = 1000;
-
   private final String url;
   private final CsvReadOptions options;
   private final boolean startsFile;
@@ -128,7 +125,11 @@ final class CsvTotalsCheck {
           "it looks like a row of totals; leave it out with skip_footer => %d, or keep it with skip_footer => 0"
               .formatted(options.skipFooter().orElse(0) + 1));
     }
-    if (endsFile && !startsFile && (above.isDwarfedBy(row) || isNamed(row))) {
+    if (endsFile
+        && !startsFile
+        && (above.isDwarfedBy(row)
+            || isNamed(row)
+            || new CsvTotalsRow(row, above).mayBeBalance())) {
       throw needsWholeFile();
     }
     leaveRow();
@@ -160,7 +161,7 @@ final class CsvTotalsCheck {
   }
 
   private boolean mayHoldTotals() {
-    return isNamed(row) || new CsvTotalsRow(row, above).reachesSums(TERMS_OF_A_PART);
+    return isNamed(row) || new CsvTotalsRow(row, above).reachesLongSum();
   }
 
   private boolean isNamed(CsvRowNumbers one) {

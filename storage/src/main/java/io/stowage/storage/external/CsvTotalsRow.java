@@ -25,6 +25,9 @@ final class CsvTotalsRow {
 
   private static final int MANY_DIGITS = 3;
 
+  /** A number is hardly ever by chance as large as so many others together. */
+  private static final int TERMS_BEYOND_CHANCE = 1000;
+
   private final CsvRowNumbers row;
   private final CsvColumnSums others;
   private final List<Kind> kinds;
@@ -65,8 +68,12 @@ final class CsvTotalsRow {
     if (summed.isEmpty() || kinds.stream().allMatch(Kind::isValue)) {
       return false;
     }
-    boolean isTrivial = summed.stream().allMatch(c -> others.terms(c) == 1 || countsToThree(c));
-    return isTrivial ? isNamed && otherValues() == 0 : isNamed || otherValues() <= summed.size();
+    if (summed.stream().allMatch(this::isTrivial)) {
+      return isNamed && !any(this::isOtherValue);
+    }
+    return isNamed
+        || summed.stream().anyMatch(c -> !isTrivial(c) && hasManyDigits(c))
+        || columns(c -> isOtherValue(c) && !isAverage(c)).count() <= summed.size();
   }
 
   /**
@@ -81,12 +88,17 @@ final class CsvTotalsRow {
     if (!holdsSums(isNamed)) {
       return false;
     }
-    boolean hasNewGap = any(c -> isGap(c) && !others.hasGap(c));
     boolean isDistinctive =
-        summed.stream().map(row::number).distinct().count() > 1
-            || summed.stream().anyMatch(c -> digitsOf(row.number(c)) >= MANY_DIGITS);
+        summed.stream()
+                    .filter(c -> isNamed || !countsToThree(c))
+                    .map(row::number)
+                    .distinct()
+                    .count()
+                > 1
+            || summed.stream().anyMatch(this::hasManyDigits)
+            || summed.stream().anyMatch(this::reachesLongSum);
     if (summed.stream().allMatch(c -> others.terms(c) == 1)) {
-      return hasNewGap || followsSums || isDistinctive;
+      return hasNewGap() || followsSums || isDistinctive;
     }
     // A running sum of numbers with both signs meets one of them sooner or later.
     boolean hasManyTerms =
@@ -96,10 +108,13 @@ final class CsvTotalsRow {
                     others.terms(c) >= MANY_TERMS
                         && (isLast || Math.abs(row.number(c)) > others.largest(c)));
     long signs =
-        Stream.of(hasManyTerms, hasNewGap, isDistinctive, isLast, followsSums)
+        Stream.of(hasManyTerms, hasNewGap(), isDistinctive, isLast, followsSums)
             .filter(sign -> sign)
             .count();
-    return signs + (isNamed ? 2 : 0) >= (otherValues() == 0 ? 2 : 3);
+    // An id speaks against a total, also where it happens to be 3.
+    boolean isNumbered = !isNamed && summed.contains(0) && countsToThree(0);
+    boolean hasOwnValues = any(c -> isOtherValue(c) && !(hasManyTerms && isAverage(c)));
+    return signs + (isNamed ? 2 : 0) >= (isNumbered || hasOwnValues ? 3 : 2);
   }
 
   /**
@@ -111,22 +126,27 @@ final class CsvTotalsRow {
   }
 
   private boolean isRoundedSum(int column) {
-    int places = row.places(column);
-    double mostError = (others.terms(column) + 1) * 0.5 * Math.pow(10, -places);
-    return places > 0
+    double mostError = (others.terms(column) + 1) * roundingOf(column);
+    return row.places(column) > 0
         && others.terms(column) > 1
         && Math.abs(row.number(column)) > others.largest(column)
         && Math.abs(row.number(column) - others.sum(column)) <= mostError;
   }
 
-  /** Whether each of its numbers is at least the sum of so many others. */
-  boolean reachesSums(int fewestTerms) {
-    return any(this::isNumber)
-        && columns(c -> kinds.get(c).isValue())
-            .allMatch(
-                c ->
-                    others.terms(c) >= fewestTerms
-                        && Math.abs(row.number(c)) >= Math.abs(others.sum(c)));
+  /** Whether one of its numbers is at least the sum of very many others. */
+  boolean reachesLongSum() {
+    return any(this::reachesLongSum);
+  }
+
+  private boolean reachesLongSum(int c) {
+    return isNumber(c)
+        && others.terms(c) >= TERMS_BEYOND_CHANCE
+        && Math.abs(row.number(c)) > others.largest(c)
+        && Math.abs(row.number(c)) >= Math.abs(others.sum(c));
+  }
+
+  private boolean isTrivial(int column) {
+    return others.terms(column) == 1 || countsToThree(column);
   }
 
   /** As 1, 2, 3 and 10, 20, 30 do. */
@@ -135,19 +155,40 @@ final class CsvTotalsRow {
         && others.isSum(column, Math.copySign(1.5 * others.largest(column), row.number(column)));
   }
 
-  /** Its dates, and its numbers that are no sums. */
-  private long otherValues() {
-    return columns(c -> kinds.get(c).isValue() && !summed.contains(c))
-        .filter(c -> !isNumber(c) || row.number(c) != 0 || others.sum(c) != 0)
-        .count();
+  /** A date, or a number that is no sum. */
+  private boolean isOtherValue(int column) {
+    return kinds.get(column).isValue()
+        && !summed.contains(column)
+        && (!isNumber(column) || row.number(column) != 0 || others.sum(column) != 0);
   }
 
-  private static int digitsOf(double number) {
-    return BigDecimal.valueOf(number).stripTrailingZeros().precision();
+  /** To as many places as are shown. */
+  private boolean isAverage(int column) {
+    return isNumber(column)
+        && others.terms(column) > 0
+        && Math.abs(row.number(column) - others.sum(column) / others.terms(column))
+            <= roundingOf(column);
+  }
+
+  private double roundingOf(int column) {
+    return 0.5 * Math.pow(10, -row.places(column));
+  }
+
+  private boolean hasManyDigits(int column) {
+    return BigDecimal.valueOf(row.number(column)).stripTrailingZeros().precision() >= MANY_DIGITS;
   }
 
   private boolean isNumber(int column) {
     return Kind.NUMBERS.contains(kinds.get(column));
+  }
+
+  /** The total of numbers with both signs may be small, so that only its gap gives it away. */
+  boolean mayBeBalance() {
+    return hasNewGap() && any(c -> isNumber(c) && others.hasBothSigns(c));
+  }
+
+  private boolean hasNewGap() {
+    return any(c -> isGap(c) && !others.hasGap(c));
   }
 
   private boolean isGap(int column) {

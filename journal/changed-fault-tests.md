@@ -132,3 +132,24 @@ Another model read these, and had written none of the changes. It judged by read
 | `external-slow-planning-refuses-import` | A column that only one file has | As strict. That file is the last but one, which is in neither listing's sample, and the control shows that a timed query misses it. |
 | `CatalogInterpreterFuzzTest` (eb3bde03e) | A narrower skip | As strict. The earlier generator has none of the skipped words, and each skipped query is replaced. |
 | `FailoverConnection`, `CoordinatorConnectionPool` | `incremental = off` | As strict: jobs run whole, as they did, and only an unknown setting is excused. So `bench faults` **says nothing of patches**. |
+
+## The changes from d6fb2cd8 to c2e9e1d7
+A model that did not write the changes read them, and ran nothing. Of the reproductions that smaller tests replaced, it compared those of rank 1 case by case, and not the others.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `store-compact-returns-before-rows-are-erased` | None, but COMPACT now always gives a notice. | **Weaker**: it accepts any notice, and so cannot show its bug. It should demand one that names the absent worker. |
+| `ResentBatchTest`, `SimulatedSqlClient`, the promise check's drivers | They declare their batches. | Right for the new rule, but **weaker**: pgJDBC and psqlODBC never repeat a batch undeclared, and the case of a pooled ODBC connection is gone. |
+| `backup-keep-deletes-another-clusters-backups` | Now `BackupFolderSharingTest` | **Weaker**: only a folder of version 6 is refused, and none that another cluster of this release wrote. |
+| `csv-late-decimal-comma-read-as-thousands` | Now `CsvTwoReadingsTest` and `CsvRandomConventionsTest` | **Weaker**: their late values all have declared columns. The inferred column and `import` are gone. |
+| `night-reader-sees-half-loaded-table`, `night-drop-index-runs-out-of-order` | Now `JobDependencyGraphTest` | **Narrower**: no upsert, no table that exists already, and DROP INDEX only in a file of its own. |
+| `external-cut-off-answer-taken-for-success` | Now `CutAnswersTest` | More cuts, but **narrower**: no later page of a listing, and no whole COPY or Iceberg INSERT. |
+| `night-rerun-undoes-later-writes` | Now `NightReceiptsTest` | All four loads, but the later writer is the night's own user. |
+| The other sixteen removed scripts of rank 1 | The tests that their journal entries name | Their cases are covered, two of them by `aNightIsMendedAgainAndAgain` and `MendedNightsFuzzTest`. |
+| Three `outcome-*` scripts on batches | Now `outcome-batch-sent-again` | As strict for the new rule: no write is skipped in silence or stored twice. |
+| `CsvIntakeTest`, `KeyOutcomesTest`, `NightRerunTest`, `CommandOutcomesTest`, `SessionStatementsTest`, `SplitPartitionStatementTest`, `TableHistoryTest` | Other outcomes or inputs | As strict. The old ones relied on a bug, or on a rule that changed on purpose. |
+| `ReadCsvTest`, `csv-padding-and-day-numbers-kept` | A blank line follows the title, and day numbers stay integers. | Outdated: the reader no longer guesses either. |
+| `HistoryEvictionTest` | Two moved cases have 200,000 rows. | The same assertions. Tiny history is now spared, which has its own case. |
+| `AggregateOperatorsTest`, all properties | Segments are compared as keys, and the seed is fixed. | The test was wrong, and its failing seed is kept. Only `-Dseed` now tries others. |
+| `TaskSchedulerTest`, `CatalogCommitTest`, `HttpJobApiTest`, `KeyClaimsTest`, the scripts on upgrades | A wait for the system call, a third holder, a token, no greeting, recorded clusters | As strict |
+| `PatchedOutputsTest`, `PatchFuzzer`, `RandomStoredJoins`, `RecordedClustersTest`, `UpgradeTest`, `ClusterBackupTest`, `TutorialTest`, the SQL fuzzer | More cases, and no allowance of bytes | Stricter. The first covers `patch-shuffles-more-than-naive`. Old seeds now draw other statements. |

@@ -95,27 +95,6 @@ class CutAnswersTest {
   }
 
   @Test
-  void aWholeRefusalOfTheOnlyRequestIsDefinite() throws Exception {
-    try (S3TestServer server = new S3TestServer(folder)) {
-      Location direct = server.location("lake");
-      try (var proxy = new CuttingProxy(direct.option(Location.ENDPOINT).orElseThrow())) {
-        ObjectStore store = behind(proxy, direct);
-        String url = "s3://lake/one.csv";
-        var file =
-            new Publication.SingleFile("lake", url, 1, store.prepare(url, CONTENTS), "", "", "");
-        proxy.arm(
-            new Cut(
-                "POST .*uploadId.*",
-                false,
-                _ -> "HTTP/1.1 403 Forbidden\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"));
-        assertThat(new FilePublication(file, store).publish(() -> {}))
-            .isInstanceOf(StartedPublication.Outcome.NotPublished.class);
-        assertThat(store.isPending(url, file.token())).isFalse();
-      }
-    }
-  }
-
-  @Test
   void aCutAnswerDoesNotMakeAnothersFileOurs() throws IOException {
     try (MinioTestServer minio = new MinioTestServer(folder)) {
       Location direct = minio.location("lake");

@@ -112,7 +112,7 @@ record S3Bucket(Location location, S3Client client, String name) {
   }
 
   /** The store's own message is left out, because it may quote the request's credentials. */
-  StowageException refusal(String verb, String url, S3Exception e) {
+  private StowageException refusal(String verb, String url, S3Exception e) {
     String code = e.awsErrorDetails() == null ? null : e.awsErrorDetails().errorCode();
     String answer =
         "could not %s %s: the store answered %d%s"

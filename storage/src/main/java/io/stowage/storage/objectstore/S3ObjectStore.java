@@ -217,11 +217,8 @@ final class S3ObjectStore implements ObjectStore {
             mark(url, witness);
             return true;
           } catch (S3Exception e) {
-            if (e.statusCode() / 100 != 4 || wasRepeated(e)) {
+            if (e.statusCode() != NOT_FOUND || wasRepeated(e)) {
               throw e;
-            }
-            if (e.statusCode() != NOT_FOUND) {
-              throw new PublishingRefusedException(bucket.refusal("write", url, e));
             }
             return false;
           }

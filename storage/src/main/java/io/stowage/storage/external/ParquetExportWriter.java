@@ -27,7 +27,8 @@ public final class ParquetExportWriter implements AutoCloseable {
   public ParquetExportWriter(Path path, List<Field> fields) {
     this.path = path;
     // Another export of the same table may be running.
-    this.unfinished = path.resolveSibling("." + UUID.randomUUID() + ".unfinished");
+    this.unfinished =
+        path.resolveSibling(".%s.%s.unfinished".formatted(path.getFileName(), UUID.randomUUID()));
     this.writer =
         new PortableParquetWriter(
             fields.stream().map(field -> new ExternalColumn(field.name(), field.type())).toList(),

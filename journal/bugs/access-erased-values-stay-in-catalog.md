@@ -8,6 +8,6 @@
 
 **Cause.** COMPACT rewrites only the workers' files.
 
-**Fix.** Its notice always names the catalog. The values themselves stay, and a range table's readers still see its bounds. To remove them would take new bounds, which other tables share, and a purge of every member's log.
+**Fix.** None yet. We had every COMPACT give a notice that named the catalog. That satisfied this script, and by accident another, but the values stayed and a range table's readers still saw its bounds. So it was undone. To remove the values would take new bounds, which other tables share, and a purge of every member's log.
 
-**Test.** `HistoryRightsTest.anErasureNamesPrivateClonesAndTheCatalog`
+**Test.** The script, as an expected failure.

@@ -10,4 +10,4 @@
 
 **Fix.** The others are found by their origins.
 
-**Test.** `HistoryRightsTest.anErasureNamesPrivateClonesAndTheCatalog`
+**Test.** `HistoryRightsTest.anErasureNamesPrivateClones`

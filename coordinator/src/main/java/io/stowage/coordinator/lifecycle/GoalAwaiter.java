@@ -30,9 +30,6 @@ import java.util.stream.Collectors;
 record GoalAwaiter(Catalog catalog, Consumer<StatementRequest> jobs) {
   private static final int MOST_NAMED = 10;
 
-  private static final String IN_CATALOG =
-      "single values of erased rows may stay in the catalog and its backups: in statistics, range bounds, the texts of jobs and the kept rows of keyed queries";
-
   /** The work may have been dropped since it was listed. */
   private static final Set<SqlState> GONE =
       Set.of(SqlState.UNDEFINED_OBJECT, SqlState.UNDEFINED_TABLE, SqlState.INVALID_SCHEMA_NAME);
@@ -46,7 +43,7 @@ record GoalAwaiter(Catalog catalog, Consumer<StatementRequest> jobs) {
         List<UnerasedCopy> left =
             catalog.call(
                 new CatalogQuery.FindUnerasedCopies(own.user(), Optional.of(compact.table())));
-        if (reply instanceof StatementReply.Done(CommandTag tag)) {
+        if (!left.isEmpty() && reply instanceof StatementReply.Done(CommandTag tag)) {
           return new StatementReply.Done(
               new CommandTag(tag.command(), tag.rows(), Optional.of(noticeOf(left))));
         }
@@ -58,9 +55,6 @@ record GoalAwaiter(Catalog catalog, Consumer<StatementRequest> jobs) {
   }
 
   private static String noticeOf(List<UnerasedCopy> left) {
-    if (left.isEmpty()) {
-      return IN_CATALOG;
-    }
     return left.stream()
         .limit(MOST_NAMED)
         .map(copy -> "%s (%s)".formatted(copy.holder(), copy.kind()))
@@ -68,7 +62,7 @@ record GoalAwaiter(Catalog catalog, Consumer<StatementRequest> jobs) {
             Collectors.joining(
                 ", ",
                 "the erased rows may still be in ",
-                "; system.unerased_copies lists all such places; " + IN_CATALOG));
+                "; system.unerased_copies lists all such places"));
   }
 
   private void meetGoals(String table, JobSettings own) {

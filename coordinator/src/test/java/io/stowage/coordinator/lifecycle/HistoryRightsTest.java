@@ -135,14 +135,13 @@ final class HistoryRightsTest extends InMemoryClusterTestBase {
 
   @ParameterizedTest
   @ValueSource(strings = {"CREATE TEMP TABLE c CLONE t", "BEGIN; CREATE TABLE c CLONE t"})
-  void anErasureNamesPrivateClonesAndTheCatalog(String clone) {
+  void anErasureNamesPrivateClones(String clone) {
     admin.run(clone);
     client.run("DELETE FROM t WHERE k = 1");
 
     var erased = (StatementReply.Done) client.reply("ALTER TABLE t COMPACT");
 
-    assertThat(erased.tag().notice().orElseThrow())
-        .contains("uncommitted table (clone)", "catalog");
+    assertThat(erased.tag().notice().orElseThrow()).contains("uncommitted table (clone)");
     assertThat(client.run("SELECT kind FROM system.unerased_copies")).isEqualTo("clone");
   }
 }

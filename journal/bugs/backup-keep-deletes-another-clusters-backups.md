@@ -13,3 +13,5 @@
 **Cost.** A backup reads the latest image, and `--keep` reads all. The source's backups must be deleted by hand. The catalog stores one more name.
 
 **Test.** `BackupFolderSharingTest.aFolderOfVersionSixIsContinuedOnlyByAClusterThatHasRestoredIt`.
+
+The script stays too, since it has cases that those tests lack.

@@ -11,3 +11,5 @@
 **Fix.** Such a sample gives `PRESUMED_POINT` or `UNDECIDED`, under which `1,250` is an error. What the sample shows holds only for files with the sample's delimiter.
 
 **Test.** `CsvRandomConventionsTest`, and `CsvTwoReadingsTest.aLateValueMeetsTheTestOfTheSample`.
+
+The script stays too, since it has cases that those tests lack.

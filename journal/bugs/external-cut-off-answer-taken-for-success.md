@@ -16,3 +16,5 @@ through `java.net.http`, which notices cut headers. A truncated listing without 
 **Cost.** A node that uses S3 starts a second HTTP client. That was not timed.
 
 **Test.** `CutAnswersTest` cuts ten kinds of answer from MinIO, at chosen and at random bytes.
+
+The script stays too, since it has cases that those tests lack.

@@ -11,3 +11,5 @@
 **Fix.** `StatementEffect.isKnown` lists the statements whose names tell all that they touch. Any other is a barrier, which no job passes. That costs parallelism around it, a failure before it skips all after it, and files that would have to pass it are refused.
 
 **Test.** `JobDependencyGraphTest.aStatementOfUnknownEffectKeepsItsPlaceAgainstAllOthers`
+
+The script stays too, since it has cases that those tests lack.

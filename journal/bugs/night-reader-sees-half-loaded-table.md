@@ -11,3 +11,5 @@
 **Fix.** `TableLoad` counts a file's writes as a whole. Only a final DROP comes after the reader, which would otherwise always fail.
 
 **Test.** `JobDependencyGraphTest.aReaderWaitsForAllOfAnotherFilesLoad`
+
+The script stays too, since it has cases that those tests lack.

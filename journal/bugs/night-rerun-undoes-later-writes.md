@@ -11,3 +11,5 @@
 **Fix.** `DiscardRule` checks every write that may discard rows. See [the design](../night-receipts.md).
 
 **Test.** `NightReceiptsTest.aRerunUndoesNoLaterWrite`
+
+The script stays too, since it has cases that those tests lack.

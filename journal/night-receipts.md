@@ -26,6 +26,19 @@ The extent comes from the statement and not from the commit, because a TRUNCATE 
 Text is still needed for what a job is *going* to do. `FootprintResolver` follows which objects exist through the night, and so gives each name one meaning. If it errs, the commit's check keeps the rows.
 A plain CREATE still becomes CREATE OR REPLACE, where receipts show the table to be the night's. Dropping it first would have lost its grants and views.
 
+## What the fuzzer found
+`MendedNightsFuzzTest` runs each random night five times. Of its first 2,000 nights, 73 failed, and none by losing another user's row. About 40 were the test's own fault: a view of a shared staging table, or a documented refusal. The rest had four causes.
+
+| Fault | Now |
+|---|---|
+| An IF NOT EXISTS that had done nothing counted as its table's maker, and one that had filled its table was rerun to no effect. | It makes a table only where a first run does, and must then find none. |
+| CREATE OR REPLACE went to the path's first schema, once the night had dropped the table that it first meant. | That table must exist. |
+| One input that the night overwrites hid changes to a job's other files, and a COPY that reads its own target was repeated. | Each input is judged by itself. |
+| A new layout counted as reading its table. | It does not. |
+
+Of the 9,635 runs of the other nights, 5,807 were done, 1,190 failed for a late input, and 2,638 were stale. Half of those nights ended stale.
+After the fixes, the 73 passed, and so did 460 of 461 new nights. The last was a corrected IF NOT EXISTS before a REFRESH, which is now stale.
+
 ## What it costs
 - A stored field in each job of a night, and one more system table.
 - A mend reads the job history from the night's first job on, of all users. That was not timed on a full history.

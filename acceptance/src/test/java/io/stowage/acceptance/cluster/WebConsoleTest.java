@@ -255,6 +255,40 @@ final class WebConsoleTest {
   }
 
   @Test
+  void aRunsPageAgreesWithItsCommandAlsoAfterAMend(@TempDir Path folder) throws Exception {
+    String file =
+        Files.writeString(
+                folder.resolve("m.sql"),
+                """
+        BEGIN; CREATE TABLE mended_first AS SELECT 1 AS k; COMMIT;
+        CREATE TABLE mended_second AS TABLE mended_input; CREATE TABLE mended_third AS TABLE mended_second;
+        SET planner = misspelled; CREATE TABLE mended_never AS SELECT 1 AS k""")
+            .toString();
+    assertThat(CLUSTER.stowage("run", "--night", "mended", file).out())
+        .contains("1 done, 2 failed, 1 skipped");
+    String graph = "SELECT id FROM system.jobs WHERE job_key LIKE 'mended/graph/%/0'";
+    String firstRun = rows(ADMIN, graph).replaceAll("\\D", "");
+    CLUSTER.execute("CREATE TABLE mended_input AS SELECT 1 AS k");
+    assertThat(CLUSTER.stowage("run", "--night", "mended", file).out())
+        .contains("3 done, 1 failed");
+    ChromeDriver browser = openBrowser();
+    try {
+      browser.get(CONSOLE.toString());
+      logIn(browser, ADMIN);
+      awaitText(browser, "The night");
+      visit(
+          browser,
+          "run/" + firstRun,
+          "1 of 4",
+          "and 3 failed, stale or skipped",
+          "planner cannot be",
+          "a job that must come before it");
+    } finally {
+      browser.quit();
+    }
+  }
+
+  @Test
   void aPlanOutlastsARestartOfItsCoordinator() throws IOException, SQLException {
     try (Connection other = MultiProcessTestCluster.connect(CLUSTER.urls().getLast());
         Statement statement = other.createStatement()) {

@@ -29,6 +29,9 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 final class MendedNightsFuzzTest {
   private static final int RUNS = 5;
+  private static final int[] ONCE_FAILED = {
+    76, 198, 201, 250, 507, 541, 967, 1091, 1228, 1602, 1785, 2342
+  };
   private static final String NIGHT = "night";
   private static final String REFERENCE = "reference";
 
@@ -44,7 +47,9 @@ final class MendedNightsFuzzTest {
 
   static IntStream seeds() {
     int first = Integer.getInteger("firstNight", 0);
-    return IntStream.range(first, first + Integer.getInteger("nights", 20));
+    return IntStream.concat(
+        IntStream.of(ONCE_FAILED),
+        IntStream.range(first, first + Integer.getInteger("nights", 20)));
   }
 
   @ParameterizedTest
@@ -117,10 +122,16 @@ final class MendedNightsFuzzTest {
           Files.writeString(
               folder.resolve(file + ".sql"), spell(String.join(";\n", files.get(file)), NIGHT)));
     }
+    Map<String, List<String>> before = contents(NIGHT);
     ExternalProcessRun run = cluster.stowage(command.toArray());
     story.append('\n').append((run.out() + run.err()).replace(folder + "/", ""));
     for (Map.Entry<String, String> row : tablesByOthersKey.entrySet()) {
       assertThat(rowsOf("SELECT k FROM " + row.getValue())).as("%s", story).contains(row.getKey());
+    }
+    if (run.err().contains("must run before")) {
+      assertThat(run.exit()).as("%s", story).isEqualTo(1);
+      assertThat(contents(NIGHT)).as("%s", story).isEqualTo(before);
+      return "refused";
     }
     if (run.exit() != 0) {
       return run.out().contains("] failed") || !run.out().contains("] stale") ? "failed" : "stale";

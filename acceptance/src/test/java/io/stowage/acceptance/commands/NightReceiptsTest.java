@@ -26,6 +26,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -162,6 +163,7 @@ final class NightReceiptsTest {
   @ValueSource(
       strings = {
         "SELECT k INTO r FROM source",
+        "BEGIN; DELETE FROM t; INSERT INTO t TABLE source; COMMIT; CREATE TABLE r AS TABLE t",
         "CREATE SCHEMA w; CREATE TABLE w.s AS TABLE source; CREATE TABLE r AS TABLE w.s; DROP SCHEMA w CASCADE",
         "BEGIN; CREATE TABLE IF NOT EXISTS source (k int); CREATE OR REPLACE TABLE r AS TABLE source; COMMIT",
         "CREATE MATERIALIZED VIEW m AS TABLE source; CREATE TABLE r AS TABLE m",
@@ -322,6 +324,52 @@ final class NightReceiptsTest {
     run("monday", night).succeeded();
 
     assertThat(run("monday", night).succeeded()).contains("has done 2 of the jobs");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          BEGIN; CREATE TABLE IF NOT EXISTS r (k int); INSERT INTO r VALUES (1); COMMIT | SELECT 1 | r
+          CREATE TABLE r AS TABLE source | SELECT 1 | r
+          ALTER TABLE t REPLACE SUBPARTITION (5) AS TABLE source | SELECT 1 | t
+          INSERT INTO t TABLE source | ALTER TABLE t RENAME TO r | r
+          """)
+  void aCorrectedLoadIsNotAddedToTheFirst(String load, String meanwhile, String table)
+      throws Exception {
+    run("monday", load).succeeded();
+    cluster.execute(meanwhile);
+    String corrected =
+        "BEGIN; CREATE TABLE IF NOT EXISTS %1$s (k int); INSERT INTO %1$s (k) VALUES (2); COMMIT"
+            .formatted(table);
+
+    assertStale(run("monday", corrected), "no longer in its files");
+    assertThat(keysOf(table)).containsExactly("1");
+  }
+
+  @Test
+  void aCorrectedDropTakesNoOtherTableAlong() throws Exception {
+    String night =
+        "BEGIN; DROP SCHEMA IF EXISTS w CASCADE; CREATE SCHEMA w; CREATE TABLE w.r AS SELECT %d; COMMIT";
+    run("monday", night.formatted(1)).succeeded();
+    run("monday", night.formatted(2)).succeeded();
+    cluster.execute("CREATE TABLE w.other AS SELECT 99 AS k");
+
+    assertStale(run("monday", night.formatted(3)), "w.other");
+    assertThat(keysOf("w.other")).containsExactly("99");
+  }
+
+  @Test
+  void anotherSessionsRefreshIsNoObstacle() throws Exception {
+    cluster.execute("CREATE MATERIALIZED VIEW m AS TABLE source");
+    String night = "REFRESH MATERIALIZED VIEW m; CREATE TABLE r AS TABLE m";
+    run("monday", night).succeeded();
+    correctSource();
+    cluster.execute("REFRESH MATERIALIZED VIEW m");
+    run("monday", night).succeeded();
+
+    assertThat(keysOf("r")).containsExactly("2");
   }
 
   private void correctSource() throws SQLException {

@@ -5,6 +5,7 @@ import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.catalog.job.JobReceipt;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.ReceiptRequest;
+import io.stowage.catalog.reply.HistoryEntry;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.ObjectNames;
@@ -36,7 +37,9 @@ public record ReceiptWriter(Namespace names) {
         .index()
         .newestFirst(id)
         .findFirst()
-        .map(entry -> id + "." + entry.lastRowChange().jobId())
+        .map(HistoryEntry::lastRowChange)
+        // After a restore no job is known, and the time tells one restore from the next.
+        .map(change -> id + (change.jobId() == 0 ? "t" + change.at() : "." + change.jobId()))
         .orElseGet(() -> id + "v" + objects.definitions().of(key).definedAt());
   }
 

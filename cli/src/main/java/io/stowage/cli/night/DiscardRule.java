@@ -18,7 +18,10 @@ import java.util.stream.Collectors;
 record DiscardRule(RecordedNight night) {
   /** Whether the job takes the place of an earlier write of the night. */
   boolean appliesTo(int job, String name) {
-    return night.isDone(job) || firstOrphan(name).isPresent();
+    Set<String> dropped = night.footprint(job).drops.keySet();
+    return night.isDone(job)
+        || (dropped.contains(name) ? dropped : Set.of(name))
+            .stream().anyMatch(it -> firstOrphan(it).isPresent());
   }
 
   /** Says what would be lost. */

@@ -20,6 +20,10 @@ final class EqualJobMatcher {
   private EqualJobMatcher() {}
 
   static List<ScriptJob> match(List<ScriptJob> jobs, NightLedger ledger, ClusterNames cluster) {
+    if (ledger.history().doneJobs().stream().anyMatch(job -> ledger.receiptOf(job).isEmpty())) {
+      // Nothing tells the settings of that job, so only the order can.
+      return jobs;
+    }
     SetMultimap<String, Integer> doneUnder = TreeMultimap.create();
     Map<String, String> contexts = new HashMap<>();
     ledger.history().doneJobs().stream()

@@ -36,15 +36,23 @@ final class ExternalChanges {
         .filter(_ -> own.writesOutside() || !ExternalInputs.of(own).isEmpty());
   }
 
-  /** The later jobs that replace what this one reads. */
+  /** The jobs, from this one on, that replace what it reads. */
   Stream<Integer> overwritersOf(int job) {
-    return ExternalInputs.of(night.job(job)).isEmpty()
-        ? Stream.empty()
-        : graph.overwritersOfExternalInput(given.get(job)).map(given::indexOf);
+    return ExternalInputs.of(night.job(job)).stream()
+        .flatMap(input -> graph.overwritersOfExternalInput(given.get(job), input))
+        .map(given::indexOf);
+  }
+
+  /** Its inputs, but for those that the night itself goes on to replace. */
+  List<String> watchedInputsOf(int job) {
+    return ExternalInputs.of(night.job(job)).stream()
+        .filter(
+            input -> graph.overwritersOfExternalInput(given.get(job), input).findAny().isEmpty())
+        .toList();
   }
 
   Optional<String> changeOfInputs(int job, SendingLabel label) throws SQLException {
-    return overwritersOf(job).anyMatch(night::isDone) || fingerprintOf(job).equals(label.inputs())
+    return fingerprintOf(job).equals(label.inputs())
         ? Optional.empty()
         : Optional.of("its files have changed");
   }
@@ -68,7 +76,7 @@ final class ExternalChanges {
   private String fingerprintOf(int job) throws SQLException {
     String known = fingerprints.get(job);
     if (known == null) {
-      known = cluster.fingerprintOf(night.job(job), ExternalInputs.of(night.job(job)));
+      known = cluster.fingerprintOf(night.job(job), watchedInputsOf(job));
       fingerprints.put(job, known);
     }
     return known;

@@ -63,9 +63,13 @@ final class ExternalFileOrder {
     return before(job).filter(other -> writesFor(job, other) && !writesFor(other, job));
   }
 
-  /** The later jobs that write files which this one touches. */
-  Stream<Integer> overwritersOf(int job) {
-    return targets.keySet().stream().filter(other -> other > job && writesFor(other, job));
+  /**
+   * The jobs, from this one on, that write files which a call of {@code read_csv} or its like
+   * reads.
+   */
+  Stream<Integer> overwritersOf(int job, String call) {
+    List<String> read = urlsIn(call);
+    return targets.keySet().stream().filter(other -> other >= job && writesAny(other, read));
   }
 
   private Stream<Integer> before(int job) {
@@ -74,8 +78,12 @@ final class ExternalFileOrder {
 
   /** Whether one job writes files that the other touches. */
   private boolean writesFor(int writer, int other) {
+    return writesAny(writer, urls.getOrDefault(other, List.of()));
+  }
+
+  private boolean writesAny(int writer, List<String> touched) {
     List<String> written = targets.getOrDefault(writer, List.of());
-    return urls.getOrDefault(other, List.of()).stream()
+    return touched.stream()
         .anyMatch(url -> written.stream().anyMatch(it -> it.startsWith(url) || url.startsWith(it)));
   }
 

@@ -103,6 +103,11 @@ final class FootprintResolver {
       found.put(local, ObjectNames.schemaOf(meant));
       if (marked.reads().contains(name) || !StatementEffect.givesName(marked, name)) {
         lookUp(candidates, meant);
+        if (StatementEffect.of(marked).creates()
+            && !ObjectNames.schemaOf(meant).equals(schemas.getFirst())) {
+          // Without it, CREATE OR REPLACE would make a table in the first schema.
+          require(meant);
+        }
       } else {
         lookUp(
             named.stream().map(ObjectNames::ofSchema).toList(),
@@ -129,7 +134,12 @@ final class FootprintResolver {
 
   private void add(int at, SqlStatement statement) {
     WriteExtent extent = StatementExtents.of(statement);
-    addInputs(statement, extent);
+    if (extent != WriteExtent.ALL_ROWS) {
+      addInputs(statement, extent);
+    }
+    if (StatementEffect.refreshes(statement)) {
+      footprint.refreshes.addAll(statement.changes());
+    }
     Optional<SchemaCommand.RenameObject> rename = StatementEffect.renaming(statement);
     if (statement instanceof SqlStatement.WriteToIceberg iceberg) {
       // The catalog cannot tell whose an Iceberg table is, so a plain CREATE never replaces one.
@@ -202,15 +212,17 @@ final class FootprintResolver {
     if (effect == StatementEffect.CREATES && !footprint.leaves.containsKey(name)) {
       footprint.creates.put(at, name);
     }
-    if (effect != StatementEffect.MAY_CREATE || !existing.contains(name)) {
-      boolean isView = statement instanceof SqlStatement.CreateView;
-      boolean hasQuery =
-          isView
-              || (statement instanceof SqlStatement.CreateTableAs create
-                  && create.materializing().isPresent());
-      viewInputs.replaceValues(name, hasQuery ? statement.reads() : Set.of());
-      setExpanded(name, isView);
+    if (effect == StatementEffect.MAY_CREATE && existing.contains(name)) {
+      require(name);
+      return;
     }
+    boolean isView = statement instanceof SqlStatement.CreateView;
+    boolean hasQuery =
+        isView
+            || (statement instanceof SqlStatement.CreateTableAs create
+                && create.materializing().isPresent());
+    viewInputs.replaceValues(name, hasQuery ? statement.reads() : Set.of());
+    setExpanded(name, isView);
     leave(name, true);
   }
 

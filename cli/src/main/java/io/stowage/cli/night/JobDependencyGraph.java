@@ -7,6 +7,7 @@ import com.google.common.collect.Sets;
 import com.google.common.graph.Traverser;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.external.ExternalTableName;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.sql.lexer.IcebergTableReference;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
@@ -168,13 +170,15 @@ public final class JobDependencyGraph {
     return objects;
   }
 
-  /** The jobs that go on to change files or Iceberg tables that a job reads. */
-  Stream<Integer> overwritersOfExternalInput(int job) {
-    return Stream.concat(
-        files.overwritersOf(job),
-        objects.queriedBy(job).stream()
+  /**
+   * The jobs that go on to change one of a job's {@link ExternalInputs}, which may include itself.
+   */
+  Stream<Integer> overwritersOfExternalInput(int job, String input) {
+    return input.toLowerCase(Locale.ROOT).startsWith(ExternalTableName.READ_ICEBERG)
+        ? objects.queriedBy(job).stream()
             .flatMap(object -> laterWriters(job, object))
-            .filter(writer -> jobs.get(writer).writesOutside()));
+            .filter(writer -> jobs.get(writer).writesOutside())
+        : files.overwritersOf(job, input);
   }
 
   /**

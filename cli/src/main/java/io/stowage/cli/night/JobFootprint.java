@@ -39,6 +39,8 @@ final class JobFootprint {
   /** By the position of its statement, what it creates without OR REPLACE. */
   final Map<Integer, String> creates = new TreeMap<>();
 
+  final Set<String> refreshes = new TreeSet<>();
+
   final List<NameLookup> lookups = new ArrayList<>();
 
   WriteEffect effectOn(String name) {

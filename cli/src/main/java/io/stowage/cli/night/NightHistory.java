@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * What earlier runs under a night's name have done, and so under which key each job is sent. A key
@@ -73,11 +74,27 @@ public final class NightHistory {
 
   /** All sendings that are done under keys of the night's own making, but for its notes. */
   List<EarlierJob> doneJobs() {
+    return sentJobs().filter(EarlierJob::isDone).toList();
+  }
+
+  /**
+   * Throws if a job that has left the files may yet be published, perhaps beside its correction.
+   */
+  void requireEndOfAllBut(Set<String> keys) {
+    Optional<EarlierJob> left =
+        sentJobs().filter(job -> job.isUnfinished() && !keys.contains(job.key())).findFirst();
+    if (left.isPresent()) {
+      throw new StowageException(
+          SqlState.OBJECT_IN_USE,
+          "job %d of this night is no longer in its files, but is still running; wait for it, or cancel it"
+              .formatted(left.get().id()));
+    }
+  }
+
+  private Stream<EarlierJob> sentJobs() {
     Pattern ofJob =
         Pattern.compile(Pattern.quote(name) + "/\\p{XDigit}{32}-\\d+(" + LATER_KEY + ")?");
-    return states.values().stream()
-        .filter(job -> job.isDone() && ofJob.matcher(job.key()).matches())
-        .toList();
+    return states.values().stream().filter(job -> ofJob.matcher(job.key()).matches());
   }
 
   /** The earliest run whose graph the history still has, or empty. */

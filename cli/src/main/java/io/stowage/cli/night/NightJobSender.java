@@ -57,7 +57,7 @@ record NightJobSender(
           new SendingLabel(
               job.fileDigest(),
               planned.context(),
-              submitter.fingerprintOf(job, ExternalInputs.of(job)),
+              submitter.fingerprintOf(job, planned.watchedInputs()),
               ExternalInputs.digestOf(key),
               notes.firstRun());
       var receipt =

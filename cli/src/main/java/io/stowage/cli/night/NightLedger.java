@@ -93,7 +93,7 @@ final class NightLedger {
     List<EarlierJob> earlier = records.jobsOf(night, jobs);
     List<ReceiptRow> rows = List.of();
     for (int reading = 1; !earlier.isEmpty(); reading++) {
-      rows = records.receiptsSince(earlier.getFirst().id(), night);
+      rows = records.receiptsOf(night, earlier);
       List<EarlierJob> again = records.jobsOf(night, jobs);
       boolean isSteady = doneAmong(again).equals(doneAmong(earlier));
       earlier = again;
@@ -167,6 +167,14 @@ final class NightLedger {
 
   boolean exists(String name) {
     return !stateOf(name).equals(JobReceipt.ABSENT);
+  }
+
+  /** Whether somebody else has dropped or renamed the table that the night left under a name. */
+  boolean hasLostItsTable(String name) {
+    return ownWrites(name).reversed().stream()
+        .limit(1)
+        .map(last -> last.write().after())
+        .anyMatch(left -> !stateOf(name).startsWith(left.substring(0, left.indexOf('.') + 1)));
   }
 
   /** All that exists, or that a receipt names. */

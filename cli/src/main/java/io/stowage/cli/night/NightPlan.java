@@ -57,6 +57,7 @@ public record NightPlan(
       long millis,
       ScriptJob sending,
       String context,
+      List<String> watchedInputs,
       DiscardGuard guard,
       boolean isRecorded) {
     public boolean runs() {
@@ -94,7 +95,8 @@ public record NightPlan(
               .formatted(name));
     }
     var night = new RecordedNight(graph.steps(), ledger, names);
-    var reruns = new RerunPlanner(night, new ExternalChanges(night, graph, cluster), request);
+    var external = new ExternalChanges(night, graph, cluster);
+    var reruns = new RerunPlanner(night, external, request);
     IntToLongFunction millis = durations(graph, cluster.records());
     List<PlannedNightJob> jobs = new ArrayList<>();
     for (int place : graph.inOrder()) {
@@ -125,6 +127,7 @@ public record NightPlan(
               millis.applyAsLong(place),
               reruns.sendingOf(job),
               night.contextOf(job),
+              external.watchedInputsOf(job),
               reruns.guardOf(job),
               night.receipt(job).isPresent()));
     }

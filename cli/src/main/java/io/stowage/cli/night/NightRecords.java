@@ -16,6 +16,7 @@ import java.util.Set;
 /** Reads what the cluster's system tables know of a night. For one thread. */
 final class NightRecords {
   private static final int NAMES_AT_ONCE = 500;
+  private static final int JOBS_AT_ONCE = 1000;
 
   /** A row of {@code system.job_receipts}. */
   record ReceiptRow(
@@ -74,10 +75,21 @@ final class NightRecords {
   }
 
   /** A night's receipts, and the writes of other nights to what it has used, by job. */
-  List<ReceiptRow> receiptsSince(long firstJob, String night) throws SQLException {
+  List<ReceiptRow> receiptsOf(String night, List<EarlierJob> jobs) throws SQLException {
     String columns =
         "SELECT job_id, job_key, night, label, transaction_id, name, kind, sequence_number, state_before, state_after, ";
-    String from = " FROM system.job_receipts WHERE job_id >= " + firstJob + " AND night ";
+    // One query may read only so much of a system table.
+    List<String> ranges = new ArrayList<>();
+    for (int at = 0; at < jobs.size(); at += JOBS_AT_ONCE) {
+      long end =
+          at + JOBS_AT_ONCE < jobs.size() ? jobs.get(at + JOBS_AT_ONCE).id() : Long.MAX_VALUE;
+      ranges.add(
+          " FROM system.job_receipts WHERE job_id >= "
+              + jobs.get(at).id()
+              + " AND job_id < "
+              + end
+              + " AND night ");
+    }
     RowMapper<ReceiptRow> mapper =
         row ->
             new ReceiptRow(
@@ -92,24 +104,21 @@ final class NightRecords {
                 row.getString(9),
                 row.getString(10),
                 row.getString(11));
-    List<ReceiptRow> rows =
-        query(columns + "state_now" + from + "= " + SqlQuoting.literal(night), mapper);
-    rows.addAll(
-        queryIn(
-            columns
-                + "''"
-                + from
-                + "<> "
-                + SqlQuoting.literal(night)
-                + " AND kind <> 'read' AND name",
-            rows.stream()
-                .map(ReceiptRow::name)
-                .filter(name -> !name.isEmpty())
-                .distinct()
-                .map(SqlQuoting::literal)
-                .toList(),
-            "",
-            mapper));
+    List<ReceiptRow> rows = new ArrayList<>();
+    for (String from : ranges) {
+      rows.addAll(query(columns + "state_now" + from + "= " + SqlQuoting.literal(night), mapper));
+    }
+    List<String> names =
+        rows.stream()
+            .map(ReceiptRow::name)
+            .filter(name -> !name.isEmpty())
+            .distinct()
+            .map(SqlQuoting::literal)
+            .toList();
+    for (String from : ranges) {
+      String others = columns + "''" + from + "<> " + SqlQuoting.literal(night);
+      rows.addAll(queryIn(others + " AND kind <> 'read' AND name", names, "", mapper));
+    }
     rows.sort(
         Comparator.comparingLong(ReceiptRow::job).thenComparing(row -> !row.kind().equals("read")));
     return rows;

@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 final class RecordedNight {
   private final NightLedger ledger;
   private final ClusterNames cluster;
+  private final Optional<Change> orphanOfMovedTable;
   private final List<JobDependencyGraph.JobWithDependencies> steps;
   private final List<Optional<EarlierJob>> done = new ArrayList<>();
   private final List<JobFootprint> footprints = new ArrayList<>();
@@ -61,6 +62,14 @@ final class RecordedNight {
     ledger.history().doneJobs().stream()
         .filter(it -> ledger.receiptOf(it).isEmpty())
         .forEach(this::assume);
+    ledger.history().requireEndOfAllBut(jobsByKey.keySet());
+    // A transaction without a receipt has an empty target.
+    orphanOfMovedTable =
+        Stream.concat(
+                Stream.of(""), ledger.names().stream().sorted().filter(ledger::hasLostItsTable))
+            .flatMap(name -> ledger.standingWrites(name).stream())
+            .filter(it -> isOrphan(it) && it.changesContents())
+            .findFirst();
   }
 
   private void assume(EarlierJob sending) {
@@ -89,6 +98,11 @@ final class RecordedNight {
             own.reads.add(from);
           }
         });
+  }
+
+  /** A write by a job that has left the files, to a table that may have any name by now. */
+  Optional<Change> orphanOfMovedTable() {
+    return orphanOfMovedTable;
   }
 
   int size() {
@@ -165,6 +179,7 @@ final class RecordedNight {
                     .filter(
                         other ->
                             !ledger.exists(name)
+                                && footprint(other).leaves.containsKey(name)
                                 && footprint(other).effectOn(name).has(WriteExtent.IF_MISSING))
                     .reduce((_, earlier) -> earlier));
   }

@@ -131,7 +131,10 @@ final class RerunTrial {
     Set<String> guarded = new TreeSet<>(carriedOffBy(job));
     JobFootprint own = night.footprint(job);
     for (String name : own.writes.keySet()) {
-      if (own.effectOn(name).discards()
+      // Whoever else has refreshed a materialized view, another REFRESH loses nothing.
+      boolean isOnlyRefreshed = own.refreshes.contains(name) && !own.leaves.containsKey(name);
+      if (!isOnlyRefreshed
+          && own.effectOn(name).discards()
           && (discards.appliesTo(job, name)
               || (own.creates.containsValue(name) && isLeftOver(job, name)))) {
         guarded.add(name);
@@ -293,16 +296,12 @@ final class RerunTrial {
   private void checkContents(int job, String name) throws ObstacleException {
     JobFootprint own = night.footprint(job);
     WriteEffect effect = effectOf(job, name);
-    boolean hadCreated =
-        own.effectOn(name).isOnly(WriteExtent.IF_MISSING)
-            && effect.keepsContents()
-            && night.job(job).createsFromQuery();
     boolean needsNewObject =
-        (effect.altersDefinition() || hadCreated)
-            && ledger
-                .standingWrites(name, Long.MAX_VALUE, it -> it.has(WriteExtent.OBJECT))
-                .stream()
-                .anyMatch(it -> it.changesContents() && night.jobOf(it).equals(Optional.of(job)));
+        wouldBeSkipped(job, name)
+            || (effect.altersDefinition()
+                && writesSinceCreation(name)
+                    .anyMatch(
+                        it -> it.changesContents() && night.jobOf(it).equals(Optional.of(job))));
     if (!needsNewObject && !effect.accumulates() && !own.reads.contains(name)) {
       return;
     }
@@ -311,7 +310,14 @@ final class RerunTrial {
             ? night.makerOf(job, name, it -> it.has(WriteExtent.OBJECT))
             : night.makerOf(job, name);
     Optional<Change> unwanted =
-        ledger.standingWrites(name).stream().filter(it -> isUnwanted(job, effect, it)).findFirst();
+        ledger.standingWrites(name).stream()
+            .filter(it -> isUnwanted(job, effect, it))
+            .findFirst()
+            .or(
+                () ->
+                    night
+                        .orphanOfMovedTable()
+                        .filter(_ -> effect.accumulates() && !night.isDone(job)));
     boolean isTaken =
         maker.flatMap(night::receipt).isPresent()
             && night.wasTakenByAnotherNight(name, Long.MAX_VALUE);
@@ -320,6 +326,36 @@ final class RerunTrial {
           maker.orElseThrow(() -> new ObstacleException(describeLeftover(job, name, unwanted))),
           job);
     }
+  }
+
+  /** Whether an IF NOT EXISTS would leave out rows that a first run stores, and that are used. */
+  private boolean wouldBeSkipped(int job, String name) {
+    JobFootprint own = night.footprint(job);
+    return own.effectOn(name).isOnly(WriteExtent.IF_MISSING)
+        && effectOf(job, name).keepsContents()
+        && night.job(job).createsFromQuery()
+        && (own.leaves.containsKey(name)
+            || ledger.ownWrites(name).stream()
+                .anyMatch(
+                    it ->
+                        it.changesContents()
+                            && it.write().before().equals(JobReceipt.ABSENT)
+                            && (night.isWithdrawn(it)
+                                ? !night.isDone(job)
+                                : night.jobOf(it).equals(Optional.of(job)))))
+        && night
+            .usersAfter(job, name)
+            .limit(1)
+            .map(night::footprint)
+            .noneMatch(
+                next ->
+                    night.isDone(job)
+                        && next.effectOn(name).resets()
+                        && !next.reads.contains(name));
+  }
+
+  private Stream<Change> writesSinceCreation(String name) {
+    return ledger.standingWrites(name, Long.MAX_VALUE, it -> it.has(WriteExtent.OBJECT)).stream();
   }
 
   private boolean isUnwanted(int job, WriteEffect effect, Change standing) {
@@ -334,7 +370,8 @@ final class RerunTrial {
           || (writer.get() > job && (reads || effect.disturbs(standing.effect())));
     }
     // A job that has left the files may be an earlier spelling of this one, or of a later one.
-    return (effect.accumulates() && standing.effect().accumulates())
+    return (effect.accumulates()
+            && (standing.effect().accumulates() || (!night.isDone(job) && hasLoaded(standing))))
         || (reads
             && !effect.accumulates()
             && night
@@ -344,6 +381,12 @@ final class RerunTrial {
                         !night.isDone(it)
                             && !night.footprint(it).effectOn(name).given(true).keepsContents()
                             && !night.footprint(it).drops.containsKey(name)));
+  }
+
+  /** A table that another command's file has only created is there to be filled. */
+  private boolean hasLoaded(Change orphan) {
+    return !orphan.effect().isOnly(WriteExtent.ALL_ROWS)
+        && (night.isWithdrawn(orphan) || !orphan.effect().isOnly(WriteExtent.OBJECT));
   }
 
   private String describeLeftover(int job, String name, Optional<Change> leftover) {
@@ -362,7 +405,7 @@ final class RerunTrial {
   private Set<String> carriedOffBy(int job) {
     JobFootprint own = night.footprint(job);
     Set<String> carried = new TreeSet<>();
-    if (night.isDone(job)) {
+    if (night.isDone(job) || replacesOrphan(job)) {
       Traverser.<String>forGraph(night::presentDependentsOf)
           .breadthFirst(Maps.filterValues(own.drops, cascades -> cascades).keySet())
           .forEach(carried::add);

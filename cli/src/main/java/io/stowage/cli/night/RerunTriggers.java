@@ -5,7 +5,6 @@ import io.stowage.cli.night.NightLedger.Change;
 import java.sql.SQLException;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /** Tells by its receipt why a job that is done is out of date. */
@@ -34,22 +33,26 @@ record RerunTriggers(RecordedNight night, ExternalChanges external, boolean foll
     }
     Optional<String> reason =
         Stream.of(
-                inputsOf(receipt).entrySet().stream()
+                inputsOf(job, receipt).entrySet().stream()
                     .map(it -> changeOfInput(job, it.getKey(), it.getValue())),
                 receipt.writes().entrySet().stream()
                     .map(it -> changeOfOutput(job, it.getKey(), it.getValue())),
                 night.footprint(job).lookups.stream()
-                    .map(lookup -> changeOfMeaning(lookup, receipt)))
+                    .map(lookup -> changeOfMeaning(job, lookup, receipt)))
             .flatMap(reasons -> reasons.flatMap(Optional::stream))
             .findFirst();
     return reason.isPresent() ? reason : external.changeOfInputs(job, receipt.label());
   }
 
   /** Whoever changes a job's own target afterwards builds on its output, and corrects no input. */
-  private static Map<String, NightReceipt.Read> inputsOf(NightReceipt receipt) {
-    Set<String> targets =
-        Maps.filterValues(receipt.writes(), it -> !it.effect().keepsContents()).keySet();
-    return Maps.filterKeys(receipt.reads(), name -> !targets.contains(name));
+  private Map<String, NightReceipt.Read> inputsOf(int job, NightReceipt receipt) {
+    return Maps.filterKeys(
+        receipt.reads(),
+        name -> {
+          NightReceipt.Write write = receipt.writes().get(name);
+          return write == null
+              || (write.effect().keepsContents() && night.footprint(job).reads.contains(name));
+        });
   }
 
   /** Whether the night's own jobs were published in another order than they belong in. */
@@ -59,7 +62,7 @@ record RerunTriggers(RecordedNight night, ExternalChanges external, boolean foll
             .writersFor(job)
             .anyMatch(
                 writer -> night.lastDone(writer).filter(it -> it.id() > receipt.job()).isPresent())
-        || inputsOf(receipt).entrySet().stream()
+        || inputsOf(job, receipt).entrySet().stream()
             .anyMatch(it -> wasReadOutOfTurn(job, it.getKey(), it.getValue().at()))
         || receipt.writes().entrySet().stream()
             .anyMatch(it -> wasWrittenTooEarly(job, it.getKey(), it.getValue()));
@@ -142,14 +145,14 @@ record RerunTriggers(RecordedNight night, ExternalChanges external, boolean foll
     return at >= 0 && other.startsWith(own.substring(0, at + 1)) && other.compareTo(own) < 0;
   }
 
-  private static Optional<String> changeOfMeaning(
-      JobFootprint.NameLookup lookup, NightReceipt receipt) {
+  private Optional<String> changeOfMeaning(
+      int job, JobFootprint.NameLookup lookup, NightReceipt receipt) {
     return lookup.candidates().stream()
         .filter(
             _ ->
                 !receipt.reads().containsKey(lookup.meant())
                     && !receipt.writes().containsKey(lookup.meant()))
-        .filter(inputsOf(receipt)::containsKey)
+        .filter(inputsOf(job, receipt)::containsKey)
         .findFirst()
         .map(read -> "it read %s, whose name now means %s".formatted(read, lookup.meant()));
   }

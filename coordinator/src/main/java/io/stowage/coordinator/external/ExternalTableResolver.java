@@ -154,7 +154,12 @@ public final class ExternalTableResolver {
   private String fingerprint() {
     Hasher hasher = Hashing.murmur3_128().newHasher();
     for (Scan scan : scans) {
-      Objects.requireNonNull(opened.get(scan.table()))
+      ExternalTable table = Objects.requireNonNull(opened.get(scan.table()));
+      if (table instanceof IcebergExternalTable) {
+        // Its columns can change while its files stay the same.
+        hasher.putString(table.table().fields().toString(), UTF_8);
+      }
+      table
           .files(scan)
           .forEach(file -> hasher.putString(file.object() + " " + file.deletes(), UTF_8));
     }

@@ -56,6 +56,24 @@ class IcebergReadTest extends IcebergClusterTestBase {
   }
 
   @Test
+  void theFingerprintChangesWhenColumnsExchangeTheirNames() {
+    client.run("CREATE TABLE lake.db.t AS SELECT 119 AS net, 100 AS gross");
+    String before = fingerprintOfTable();
+    assertThat(fingerprintOfTable()).isEqualTo(before);
+    lake.table("db.t")
+        .updateSchema()
+        .renameColumn("net", "gross")
+        .renameColumn("gross", "net")
+        .commit();
+    assertThat(fingerprintOfTable()).isNotEqualTo(before);
+  }
+
+  private String fingerprintOfTable() {
+    String plan = client.run("EXPLAIN SELECT 1 FROM lake.db.t");
+    return plan.substring(plan.indexOf("Fingerprint"));
+  }
+
+  @Test
   void aBoundAtTheEndOfItsRangeSkipsNoPartition() {
     client.run(
         "CREATE TABLE lake.db.t AS SELECT 0 AS i, 0::bigint AS l, now()::timestamp AS at WHERE false");

@@ -7,8 +7,8 @@ const MOST_DRAWN = 300;
 const KEYS_AT_ONCE = 500;
 const SILENCE_MS = 60_000;
 const LAST_PART = /^(.*)\/graph\/[0-9a-f]{8}\/0$/s;
-const TONES = { done: 'good', running: 'busy', queued: 'warn', stale: 'warn', failed: 'bad', cancelled: 'bad' };
-const BLOCKING = new Set(['failed', 'cancelled', 'skipped', 'stale']);
+const TONES = { done: 'good', running: 'busy', queued: 'warn', stale: 'warn', unknown: 'warn', failed: 'bad', cancelled: 'bad' };
+const BLOCKING = new Set(['failed', 'cancelled', 'skipped', 'stale', 'unknown']);
 
 const clock = (ms) => time(new Date(ms).toISOString().slice(0, 19));
 const isOpen = (job) => job.state !== 'done' && !BLOCKING.has(job.state);
@@ -40,29 +40,45 @@ async function graphOf(run) {
   return new Response(compressed.stream().pipeThrough(new DecompressionStream('gzip'))).json();
 }
 
-/** The latest row of system.jobs under each key. */
-async function rowsOf(jobs, user) {
+/** The notes that a run has left about its jobs, by position, and the id at which the night's next run begins. */
+async function eventsOf(run, name) {
+  const notes = await query('SELECT id, job_key, sql_text, submitted_at FROM system.jobs WHERE user_name = $1 AND id > $2 AND left(job_key, length($3)) = $3 ORDER BY id',
+    run.user_name, run.id, `${name}/graph/`);
+  const events = new Map();
+  for (const each of notes.filter((own) => own.job_key.startsWith(`${run.job_key.slice(0, -1)}job-`))) {
+    const [, state, ms, detail] = /'(\w+) (\d+) ?(.*?)'?$/s.exec(each.sql_text) ?? [];
+    events.set(Number(each.job_key.split('-').at(-2)), { state, ms: Number(ms), detail: detail?.replaceAll("''", "'"), at: dateOf(each.submitted_at).getTime() });
+  }
+  return { events, nextRun: notes.find((each) => LAST_PART.test(each.job_key))?.id ?? Infinity };
+}
+
+/** The latest row of system.jobs under each key, before a later run. */
+async function rowsOf(jobs, user, nextRun) {
   const rows = new Map();
   for (let from = 0; from < jobs.length; from += KEYS_AT_ONCE) {
     const keys = jobs.slice(from, from + KEYS_AT_ONCE).map((job) => job.key);
     const found = await query(`SELECT id, job_key, state, error, submitted_at, queued_ms, planning_ms, running_ms FROM system.jobs
       WHERE user_name = $1 AND job_key IN (${keys.map((_, i) => `$${i + 2}`)}) ORDER BY id`, user, ...keys);
-    found.forEach((row) => rows.set(row.job_key, row));
+    found.filter((row) => row.id < nextRun).forEach((row) => rows.set(row.job_key, row));
   }
   return rows;
 }
 
 /** Gives each job its state, its time, and the longest chain that leads to it. Each comes after those that it waits for. */
-function assess(planned, rows) {
+function assess(planned, rows, events, isLatest) {
   const jobs = [];
   for (const each of planned) {
     const row = rows.get(each.key);
-    const unsent = each.needs.some((need) => BLOCKING.has(jobs[need].state)) ? 'skipped' : 'waiting';
-    const job = { ...each, row, state: each.action === 'STALE' ? 'stale' : row?.state ?? unsent, after: each.after.map((other) => jobs[other]) };
-    const spent = row ? row.planning_ms + row.running_ms : 0;
+    const noted = events.get(jobs.length);
+    const event = noted?.state === 'running' && (row || !isLatest) ? undefined : noted;
+    const sent = row?.state === 'cancelled' ? row.state : event?.state ?? row?.state ?? 'waiting';
+    const state = each.needs.some((need) => BLOCKING.has(jobs[need].state)) ? 'skipped' : each.action === 'STALE' ? 'stale' : sent;
+    const why = state === 'skipped' ? 'a job that must come before it is not done' : row?.error ?? (BLOCKING.has(event?.state) ? event.detail : each.reason);
+    const job = { ...each, row, state, why, after: each.after.map((other) => jobs[other]) };
+    const spent = event?.state === 'running' ? Math.max(0, Date.now() - event.at) : event?.ms ?? (row ? row.planning_ms + row.running_ms : 0);
     job.ms = isOpen(job) ? Math.max(each.ms, spent) : spent;
     job.runs = each.action === 'RUN' || each.action === 'RERUN';
-    job.end = row && job.runs ? dateOf(row.submitted_at).getTime() + row.queued_ms + spent : 0;
+    job.end = event?.at ?? (row && job.runs ? dateOf(row.submitted_at).getTime() + row.queued_ms + spent : 0);
     job.previous = greatest(job.after, (other) => other.chain);
     job.chain = (job.previous?.chain ?? 0) + (job.runs ? Math.max(job.ms, 1) : 1e-6 * job.ms);
     job.left = job.ms - spent;
@@ -98,7 +114,7 @@ async function draw(jobs, critical) {
     return node;
   };
   const boxes = jobs.map((job) => sized(
-    element('div', { className: `operator ${critical.has(job) ? 'kept' : ''}`, title: `${job.title}\n${job.row?.error ?? job.reason}` },
+    element('div', { className: `operator ${critical.has(job) ? 'kept' : ''}`, title: `${job.title}\n${job.why}` },
       element(job.row ? 'a' : 'span', { className: 'name', ...(job.row && { href: `#job/${job.row.id}` }) }, job.title.replace(/ \([^(]*\)$/, '')),
       element('div', {}, badge(job.state, TONES[job.state]), ' ', element('small', {}, timeOf(job)))),
     { left: places.get(job).x, top: places.get(job).y, width: WIDTH, height: HEIGHT }));
@@ -112,7 +128,7 @@ const jobList = (jobs, whenEmpty) =>
     ['Job', (job) => job.row && link('job', job.row.id)],
     ['Writes', (job) => job.title],
     ['State', (job) => badge(job.state, TONES[job.state])],
-    ['Why', (job) => job.row?.error ?? job.reason],
+    ['Why', (job) => job.why],
     ['Time', timeOf, 'number']);
 
 export async function nightGraph(id) {
@@ -120,13 +136,14 @@ export async function nightGraph(id) {
   const name = LAST_PART.exec(run?.job_key)?.[1];
   if (name === undefined) return [heading(`Run ${id}`, 'There is no such run, or you may not see it.')];
   const graph = await graphOf(run);
-  const jobs = assess(graph.jobs, await rowsOf(graph.jobs, run.user_name));
+  const { events, nextRun } = await eventsOf(run, name);
+  const jobs = assess(graph.jobs, await rowsOf(graph.jobs, run.user_name, nextRun), events, nextRun === Infinity);
   const path = [];
   for (let job = greatest(jobs, (each) => each.chain); job; job = job.previous) path.unshift(job);
   const open = jobs.filter(isOpen);
   const start = dateOf(run.submitted_at).getTime();
   const lastSeen = Math.max(start, greatest(jobs, (job) => job.end)?.end ?? 0);
-  const hasStopped = open.length > 0 && open.every((job) => !job.row) && Date.now() - lastSeen > SILENCE_MS;
+  const hasStopped = open.length > 0 && open.every((job) => job.state === 'waiting') && Date.now() - lastSeen > SILENCE_MS;
   // It can end neither before its longest chain, nor before its connections have done all the work.
   const left = Math.max(greatest(open, (job) => job.chainLeft)?.chainLeft ?? 0, open.reduce((sum, job) => sum + job.left, 0) / graph.concurrency);
   const end = open.length === 0 || hasStopped ? lastSeen : Date.now() + left;

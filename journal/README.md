@@ -28,6 +28,7 @@ The entries also use these terms:
 - [Normalizing plans](normalizing.md). Pushdown and pruning run once, in a fixed order, and never evaluate a condition that can fail on rows it would not have seen.
 - [Exact sums](exact-sum.md). SUM of DOUBLE is computed exactly and rounded once, so every plan gives the same bits.
 - [More types](more-types.md). The binder writes the session's time zone into expressions, and an aggregate of several arguments gets them packed into one.
+- [The order of a relation](relation-order.md). Each bound relation carries it, and collecting calls, windows and ON CONFLICT use it.
 
 ### Optimizer
 - [Physical properties](properties.md). An operator requires one concrete routing and order, and a plan claims only the properties that were asked of it.
@@ -44,6 +45,7 @@ The entries also use these terms:
 - [Run-time filters](run-time-filters.md). A join filters one input by a bitmap of the other's keys within a task, and only exact key ranges cross an exchange.
 - [Reading real plans](plans.md). Estimates and costs were corrected by comparing them with the measured rows and times of 62 queries.
 - [Iceberg's buckets and order](iceberg-buckets.md). Each bucket is an interval of a hash function, and every claim that a plan relies on is checked to the file's last row.
+- [Rules that add operators](added-operators.md). They can break the byte bound, and switching them all off was worse.
 
 ### Execution
 - [NUMERIC in vectors, keys and files](numeric-vectors.md). A vector has one scale until its rows differ, and the hash is the value modulo a prime.
@@ -120,6 +122,8 @@ The entries also use these terms:
 - [Reading external files](external-files.md). Files are a table that exists for one attempt, pinned by version, and a cut in CSV is proven by the range before it.
 - [Locations and external output](external-output.md). Tasks leave their files unpublished, and the coordinator publishes one run of each between two markers.
 - [Iceberg's catalogs and commits](iceberg-catalogs.md). A catalog belongs to a location, and a commit names its job so that it happens once.
+- [Readings of a CSV file](csv-readings.md). Only options and evidence rule one out.
+- [Verified backups](verified-backups.md). Each reads back what it needs, and a folder belongs to one cluster.
 
 ### Catalog
 - [Publishing](publish.md). One log entry switches a table and ends its job, and every command can safely be sent twice.
@@ -136,6 +140,7 @@ The entries also use these terms:
 - [Safe defaults of nodes](safe-defaults-of-nodes.md). A Unix socket, shared kernels, time zone rules, encrypted credentials, and logs without values.
 - [Transactions](transactions.md). Private copies of tables' metadata, swapped in by one command, with no locks. What a job key means in a transaction.
 - [Names and views](names-and-views.md). A name stays one string, a statement is parsed again under a search path, and a view is its text with what its names meant.
+- [Fair eviction](fair-eviction.md). Which history gives way, and when.
 
 ### Running jobs
 - [Admission](admission.md). Two jobs run for each worker core, users take turns, and refusals share log entries so that a flood stays cheap.
@@ -167,6 +172,8 @@ The entries also use these terms:
 - [Limits for each user](user-limits.md). Job keys, temporary bytes and stored bytes are limited for each user.
 - [Limits on clients](client-limits.md). A user's sessions may hold only as much memory as then remains free, and a cancellation works even if the client has stopped reading.
 - [TLS](tls.md). Nodes use mutual TLS through BoringSSL with one shared certificate, and a challenge and response on loopback.
+- [Declared batches](declared-batches.md). The client says where a batch ends.
+- [Receipts for nights](night-receipts.md). A done job is judged by what the catalog recorded.
 
 ### Testing
 - [Fuzzing SQL](sql-fuzzing.md). Random queries that have exactly one answer are compared with PostgreSQL, and shrunk through the choices that generated them.
@@ -198,6 +205,211 @@ The entries also use these terms:
 ## Bugs
 Each entry says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
 [The promise check](promise-check.md) records the runs that look for more.
+
+### Found at d6fb2cd8 or since
+- [`access-backup-through-link-lands-in-granted-location`](bugs/access-backup-through-link-lands-in-granted-location.md). A symbolic link led a backup into a granted location.
+- [`access-clone-settles-for-taken-name`](bugs/access-clone-settles-for-taken-name.md). A superuser's clone settled for a name that a user had taken.
+- [`access-dropped-user-reads-on-through-portal`](bugs/access-dropped-user-reads-on-through-portal.md). A dropped user read on through a driver's cursor.
+- [`access-erased-values-stay-in-catalog`](bugs/access-erased-values-stay-in-catalog.md). An erasure did not name the catalog.
+- [`access-erasure-misses-private-clone`](bugs/access-erasure-misses-private-clone.md). An erasure named no temporary or uncommitted clone.
+- [`access-grant-opens-history`](bugs/access-grant-opens-history.md). A GRANT opened what had been removed before it.
+- [`access-logout-keeps-token`](bugs/access-logout-keeps-token.md). Logging out did not end the token.
+- [`access-one-user-evicts-all-history`](bugs/access-one-user-evicts-all-history.md). One user could evict everybody's history.
+- [`access-open-purge-destroys-anothers-table`](bugs/access-open-purge-destroys-anothers-table.md). An open PURGE destroyed another user's table.
+- [`access-qualified-call-skips-execute`](bugs/access-qualified-call-skips-execute.md). `pg_catalog.f()` called a function without EXECUTE.
+- [`access-recursive-with-reads-closed-table`](bugs/access-recursive-with-reads-closed-table.md). A recursive WITH query read a table that its user may not read.
+- [`access-repeat-gets-revoked-and-erased-rows`](bugs/access-repeat-gets-revoked-and-erased-rows.md). A repeated query got rows that had been revoked or erased.
+- [`access-retention-escapes-stored-bytes-limit`](bugs/access-retention-escapes-stored-bytes-limit.md). A retention kept any multiple of `max_stored_bytes`.
+- [`access-star-reads-rows-without-select`](bugs/access-star-reads-rows-without-select.md). `to_json(t.*)` read rows with only UPDATE or DELETE.
+- [`access-undrop-forgets-revoke-sent-with-drop`](bugs/access-undrop-forgets-revoke-sent-with-drop.md). A REVOKE or an OWNER TO was lost with a DROP in its transaction.
+- [`access-undrop-undoes-revoke-on-all-tables`](bugs/access-undrop-undoes-revoke-on-all-tables.md). UNDROP undid a REVOKE on ALL TABLES.
+- [`access-upgraded-cluster-stays-open`](bugs/access-upgraded-cluster-stays-open.md). An upgraded cluster stayed open to every user (open for its earlier users).
+- [`backup-broken-off-restore-refuses-to-run-again`](bugs/backup-broken-off-restore-refuses-to-run-again.md). A restore that broke off was refused once the folder had a newer backup.
+- [`backup-cancelled-job-runs-after-restore`](bugs/backup-cancelled-job-runs-after-restore.md). A cancelled job ran again after a catalog restore.
+- [`backup-catalog-replaces-symbolic-link`](bugs/backup-catalog-replaces-symbolic-link.md). `catalog backup` replaced a symbolic link.
+- [`backup-damaged-file-never-sent-again`](bugs/backup-damaged-file-never-sent-again.md). One damaged byte in a backup folder spoiled every later backup.
+- [`backup-fallen-leader-leaves-nameless-pin`](bugs/backup-fallen-leader-leaves-nameless-pin.md). A leader that died as a backup began left a pin for good.
+- [`backup-full-folder-never-recovers`](bugs/backup-full-folder-never-recovers.md). A full backup folder never recovered.
+- [`backup-keep-deletes-another-clusters-backups`](bugs/backup-keep-deletes-another-clusters-backups.md). `--keep` deleted another cluster's backups.
+- [`backup-late-deletion-breaks-next-backup`](bugs/backup-late-deletion-breaks-next-backup.md). A late deletion of `--keep` struck the next backup's files.
+- [`backup-restore-drops-location-of-same-name`](bugs/backup-restore-drops-location-of-same-name.md). A restore silently left out a location.
+- [`backup-restore-forgets-other-folders`](bugs/backup-restore-forgets-other-folders.md). A restored cluster forgot its source's other folders.
+- [`backup-restored-catalog-forgets-backups-name`](bugs/backup-restored-catalog-forgets-backups-name.md). A named catalog backup lost its name when it was restored.
+- [`backup-restored-cluster-refused-its-folder`](bugs/backup-restored-cluster-refused-its-folder.md). A restored cluster was refused its folder.
+- [`backup-wrong-clock-makes-old-backup-latest`](bugs/backup-wrong-clock-makes-old-backup-latest.md). A wrong clock made an old backup the latest.
+- [`command-released-demo-crashes`](bugs/command-released-demo-crashes.md). `stowage demo` crashed in an unpacked release.
+- [`csv-bad-lines-of-replaced-file-lost`](bugs/csv-bad-lines-of-replaced-file-lost.md). The bad lines of a replaced file were lost.
+- [`csv-code-loses-underscore`](bugs/csv-code-loses-underscore.md). The code `1001_2` became 10012.
+- [`csv-codes-become-numbers-or-dates`](bugs/csv-codes-become-numbers-or-dates.md). Lists, versions and latitudes were changed.
+- [`csv-copy-folder-delimiter-not-found`](bugs/csv-copy-folder-delimiter-not-found.md). A folder that COPY wrote with semicolons was one column.
+- [`csv-date-order-ignored-without-separators`](bugs/csv-date-order-ignored-without-separators.md). `date_order` was ignored for dates without separators.
+- [`csv-date-order-ignored`](bugs/csv-date-order-ignored.md). `date_order` was ignored for dots and names of months.
+- [`csv-first-row-with-code-taken-for-header`](bugs/csv-first-row-with-code-taken-for-header.md). A first row with a code was taken for a possible header.
+- [`csv-header-taken-for-title`](bugs/csv-header-taken-for-title.md). A header was passed over as a title.
+- [`csv-headers-and-totals-misread-as-rows`](bugs/csv-headers-and-totals-misread-as-rows.md). Totals above or among the rows, and a repeated header, were rows.
+- [`csv-labelled-last-total-doubles-sum`](bugs/csv-labelled-last-total-doubles-sum.md). A last row such as `Total 2026` doubled every sum.
+- [`csv-late-decimal-comma-read-as-thousands`](bugs/csv-late-decimal-comma-read-as-thousands.md). `1,250` below the sample was read as 1250.
+- [`csv-letters-and-versions-lose-their-text`](bugs/csv-letters-and-versions-lose-their-text.md). The code `F` became false.
+- [`csv-row-equal-to-short-header-dropped`](bugs/csv-row-equal-to-short-header-dropped.md). Rows that equalled a header of single letters were dropped.
+- [`csv-third-row-taken-for-total`](bugs/csv-third-row-taken-for-total.md). The third of some numbered rows was taken for a total.
+- [`csv-thousands-read-as-fraction-between-commas`](bugs/csv-thousands-read-as-fraction-between-commas.md). Between commas, 1.250 was a fraction beside decimal commas.
+- [`csv-title-taken-for-header`](bugs/csv-title-taken-for-header.md). A title as wide as the table became its header.
+- [`csv-total-beside-averages-doubles-sum`](bugs/csv-total-beside-averages-doubles-sum.md). A total beside averages, or of terms that cancel, was read as a row.
+- [`engine-merge-of-dictionaries-fills-heap`](bugs/engine-merge-of-dictionaries-fills-heap.md). A merge of many files filled the heap with their dictionaries.
+- [`engine-wide-duplicates-fill-heap`](bugs/engine-wide-duplicates-fill-heap.md). Wide duplicates filled the heap.
+- [`external-copy-onto-folder-in-doubt`](bugs/external-copy-onto-folder-in-doubt.md). A COPY to a folder's name ended in doubt.
+- [`external-cut-off-answer-taken-for-success`](bugs/external-cut-off-answer-taken-for-success.md). An S3 answer that broke off counted as a success.
+- [`external-double-slash-names-another-object`](bugs/external-double-slash-names-another-object.md). Two slashes in an S3 key became one.
+- [`external-empty-page-hides-delta-log`](bugs/external-empty-page-hides-delta-log.md). An empty page hid a Delta Lake table's log.
+- [`external-json-key-like-folder-reads-null`](bugs/external-json-key-like-folder-reads-null.md). A key that resembled a folder's column was NULL.
+- [`external-json-late-key-overwrites-another`](bugs/external-json-late-key-overwrites-another.md). A late key `T` overwrote the column `t`.
+- [`external-json-late-key-refused`](bugs/external-json-late-key-refused.md). A late key failed a valid query.
+- [`external-replanned-query-never-runs-prepared`](bugs/external-replanned-query-never-runs-prepared.md). A prepared query of JSON Lines failed at every try.
+- [`external-s3-listing-never-ends`](bugs/external-s3-listing-never-ends.md). Listing many folders with unlike names never ended.
+- [`external-single-file-in-doubt-for-good`](bugs/external-single-file-in-doubt-for-good.md). A refused COPY to one file ended in doubt.
+- [`files-append-rounds-parquet-values`](bugs/files-append-rounds-parquet-values.md). `import --append` rounded Parquet's fractions.
+- [`files-bracketed-folder-reads-another`](bugs/files-bracketed-folder-reads-another.md). The folder `run[1]` was taken for a glob.
+- [`files-copy-replaces-foreign-file-unasked`](bugs/files-copy-replaces-foreign-file-unasked.md). `OVERWRITE false` was ignored for a single file.
+- [`files-export-pads-char`](bugs/files-export-pads-char.md). An export by the client padded a CHAR(n).
+- [`files-folder-values-lose-their-text`](bugs/files-folder-values-lose-their-text.md). The folders `prefix=+49` and `release=1.10` gave numbers.
+- [`files-overlapping-exports-publish-half-a-file`](bugs/files-overlapping-exports-publish-half-a-file.md). An export published the unfinished file of another.
+- [`files-times-ignore-session-zone`](bugs/files-times-ignore-session-zone.md). Times in files ignored the session's zone.
+- [`files-underscore-name-silently-skipped`](bugs/files-underscore-name-silently-skipped.md). `_late.csv` was silently left out.
+- [`history-as-of-reads-namesake-on-path`](bugs/history-as-of-reads-namesake-on-path.md). AS OF read a namesake further down the search path.
+- [`history-brief-full-disk-ends-undrop`](bugs/history-brief-full-disk-ends-undrop.md). A disk that was full for seconds ended UNDROP.
+- [`history-drop-if-exists-purges-earlier-table`](bugs/history-drop-if-exists-purges-earlier-table.md). DROP TABLE IF EXISTS ... PURGE purged earlier tables.
+- [`history-erasure-after-restore-names-no-backup`](bugs/history-erasure-after-restore-names-no-backup.md). After a restore, an erasure named no backup folder.
+- [`history-erasure-misses-backup-of-source`](bugs/history-erasure-misses-backup-of-source.md). An erasure did not name the backup of a clone's source.
+- [`history-former-owner-pays-for-kept-files`](bugs/history-former-owner-pays-for-kept-files.md). A former owner paid for kept files.
+- [`history-late-packets-backdate-versions`](bugs/history-late-packets-backdate-versions.md). Late packets backdated versions.
+- [`history-listing-is-of-another-moment`](bugs/history-listing-is-of-another-moment.md). `system.table_history` was of another moment than the rows beside it.
+- [`history-one-wrong-clock-misdates-versions`](bugs/history-one-wrong-clock-misdates-versions.md). One wrong clock misdated versions.
+- [`history-pending-erasure-ends-later-versions`](bugs/history-pending-erasure-ends-later-versions.md). An unfinished erasure ended later versions.
+- [`history-restore-leaves-view-on-other-column`](bugs/history-restore-leaves-view-on-other-column.md). RESTORE left a view on another column.
+- [`history-retention-set-with-drop-is-ignored`](bugs/history-retention-set-with-drop-is-ignored.md). A retention or an erasure was lost with a DROP in its transaction.
+- [`history-stale-undrop-loses-confirmed-rows`](bugs/history-stale-undrop-loses-confirmed-rows.md). A stale UNDROP lost confirmed rows.
+- [`history-undrop-transaction-skips-retention-and-erasure`](bugs/history-undrop-transaction-skips-retention-and-erasure.md). A retention or an erasure was lost with an UNDROP in its transaction.
+- [`iceberg-column-loses-declared-limit`](bugs/iceberg-column-loses-declared-limit.md). An Iceberg column lost its declared limit.
+- [`iceberg-cut-off-manifest-loses-rows`](bugs/iceberg-cut-off-manifest-loses-rows.md). A manifest that was cut off read as empty.
+- [`iceberg-filter-sees-deleted-rows`](bugs/iceberg-filter-sees-deleted-rows.md). A condition saw rows that an equality delete had removed.
+- [`iceberg-late-commit-names-deleted-files`](bugs/iceberg-late-commit-names-deleted-files.md). A late commit named deleted files.
+- [`iceberg-lazy-snapshots-fail-every-insert`](bugs/iceberg-lazy-snapshots-fail-every-insert.md). Lazily loaded snapshots failed every INSERT.
+- [`iceberg-night-misses-changed-columns`](bugs/iceberg-night-misses-changed-columns.md). A night stayed done after an Iceberg table's columns had changed.
+- [`iceberg-read-only-catalog-job-never-ends`](bugs/iceberg-read-only-catalog-job-never-ends.md). A write to a read-only catalog never ended.
+- [`iceberg-refused-create-in-doubt-for-good`](bugs/iceberg-refused-create-in-doubt-for-good.md). CREATE TABLE ends in doubt if a 504 is followed by a refusal.
+- [`iceberg-renamed-nested-field-reads-null`](bugs/iceberg-renamed-nested-field-reads-null.md). A renamed field of a struct was NULL.
+- [`iceberg-renamed-new-table-destroyed`](bugs/iceberg-renamed-new-table-destroyed.md). A new table that was renamed lost its metadata.
+- [`iceberg-silent-jdbc-catalog-hangs-commit`](bugs/iceberg-silent-jdbc-catalog-hangs-commit.md). A silent JDBC catalog held a commit for ever.
+- [`job-cursor-fails-after-rolling-restart`](bugs/job-cursor-fails-after-rolling-restart.md). An open cursor failed after the workers had restarted one at a time.
+- [`layout-stored-join-lost-to-wider-key`](bugs/layout-stored-join-lost-to-wider-key.md). A stored join was lost when a key changed its scale.
+- [`limits-ended-job-keeps-coordinator-busy`](bugs/limits-ended-job-keeps-coordinator-busy.md). Explaining a chain of shared subplans never ended.
+- [`limits-many-random-columns-plan-for-minutes`](bugs/limits-many-random-columns-plan-for-minutes.md). A thousand calls of random() were planned for minutes.
+- [`limits-on-conflict-plans-for-ever`](bugs/limits-on-conflict-plans-for-ever.md). ON CONFLICT over a chain of shared subplans was planned for ever.
+- [`limits-takeover-exceeds-max-jobs`](bugs/limits-takeover-exceeds-max-jobs.md). A pool ran too many jobs after a takeover.
+- [`limits-wait-for-memory-ignores-timeout`](bugs/limits-wait-for-memory-ignores-timeout.md). A wait for memory heeded no timeout.
+- [`night-added-statement-shifts-identities`](bugs/night-added-statement-shifts-identities.md). An added statement took the key of an equal one.
+- [`night-append-applied-twice`](bugs/night-append-applied-twice.md). A corrected or moved INSERT was applied twice.
+- [`night-appends-twice-beside-table-of-same-name`](bugs/night-appends-twice-beside-table-of-same-name.md). A night appended twice beside a work table of the same name.
+- [`night-as-of-reader-runs-out-of-order`](bugs/night-as-of-reader-runs-out-of-order.md). A night purged a table before an earlier statement had read its history.
+- [`night-computed-url-reads-old-file`](bugs/night-computed-url-reads-old-file.md). A job with a computed URL did not wait for the COPY before it.
+- [`night-corrected-load-doubles-rows`](bugs/night-corrected-load-doubles-rows.md). A corrected load was added to the rows of its first spelling.
+- [`night-corrected-transaction-drops-anothers-table`](bugs/night-corrected-transaction-drops-anothers-table.md). A corrected DROP SCHEMA dropped somebody else's table.
+- [`night-corrected-while-running-appends-twice`](bugs/night-corrected-while-running-appends-twice.md). An INSERT that was corrected while it ran was applied twice.
+- [`night-done-after-catalog-restore`](bugs/night-done-after-catalog-restore.md). After a restore of the catalog, a night stayed done despite a correction.
+- [`night-done-despite-changed-input`](bugs/night-done-despite-changed-input.md). A night stayed done although its input had changed.
+- [`night-done-though-new-file-is-unreadable`](bugs/night-done-though-new-file-is-unreadable.md). A correction that could not be read left the night done.
+- [`night-drop-index-runs-out-of-order`](bugs/night-drop-index-runs-out-of-order.md). A night sent DROP INDEX before the statements above it.
+- [`night-earlier-file-saves-new-rows`](bugs/night-earlier-file-saves-new-rows.md). A file that was to save a table ran after the file that replaced it.
+- [`night-input-name-means-another-table`](bugs/night-input-name-means-another-table.md). A night stayed done after its input's name came to mean an older table.
+- [`night-late-file-loads-other-nights-rows`](bugs/night-late-file-loads-other-nights-rows.md). Finishing a night loaded the next night's staged rows again.
+- [`night-own-key-hides-changed-input`](bugs/night-own-key-hides-changed-input.md). A job with its own key stayed done after a correction.
+- [`night-query-of-catalogs-is-told-it-is-wrong`](bugs/night-query-of-catalogs-is-told-it-is-wrong.md). A night failed a valid query of the catalogs.
+- [`night-reader-sees-half-loaded-table`](bugs/night-reader-sees-half-loaded-table.md). A report ran in the middle of another file's load.
+- [`night-refreshed-view-makes-night-stale`](bugs/night-refreshed-view-makes-night-stale.md). Another session's REFRESH made a night stale.
+- [`night-rerun-empties-table-it-cannot-refill`](bugs/night-rerun-empties-table-it-cannot-refill.md). A mended night emptied a table that it could not fill again.
+- [`night-rerun-replaces-table-it-never-made`](bugs/night-rerun-replaces-table-it-never-made.md). A mended night replaced and dropped a table that it never made.
+- [`night-rerun-undoes-later-writes`](bugs/night-rerun-undoes-later-writes.md). A mended night removed rows that another user had added.
+- [`night-rerun-undoes-other-nights-append`](bugs/night-rerun-undoes-other-nights-append.md). Mending a night removed what the next night had appended.
+- [`night-rerun-undoes-write-after-catalog-restore`](bugs/night-rerun-undoes-write-after-catalog-restore.md). After a restore of the catalog, a rerun removed another session's row.
+- [`night-rerun-undoes-write-made-meanwhile`](bugs/night-rerun-undoes-write-made-meanwhile.md). A row that was added during a rerun was removed by it.
+- [`night-rerun-undoes-write-without-history`](bugs/night-rerun-undoes-write-without-history.md). A rerun removed another session's row from a table without history.
+- [`night-reused-name-reports-rows-it-did-not-write`](bugs/night-reused-name-reports-rows-it-did-not-write.md). A night that wrote nothing reported rows.
+- [`night-reverted-statement-is-taken-for-done`](bugs/night-reverted-statement-is-taken-for-done.md). A correction that was taken back left its rows.
+- [`night-select-into-cannot-run-again`](bugs/night-select-into-cannot-run-again.md). A night with SELECT INTO could not be mended.
+- [`night-transaction-hides-its-inputs`](bugs/night-transaction-hides-its-inputs.md). A transaction's reads were overlooked after IF NOT EXISTS.
+- [`night-transaction-that-deletes-all-is-stale`](bugs/night-transaction-that-deletes-all-is-stale.md). A transaction that deletes all rows and loads them could not be mended.
+- [`night-undropped-view-refreshed-too-early`](bugs/night-undropped-view-refreshed-too-early.md). An undropped materialized view was refreshed before the INSERT above it.
+- [`night-work-schema-is-not-made-again`](bugs/night-work-schema-is-not-made-again.md). A night that drops its work schema could not be mended.
+- [`operator-catalog-restore-garbles-secrets`](bugs/operator-catalog-restore-garbles-secrets.md). A catalog restore garbled a secrets file that had no last line end.
+- [`outcome-api-truncate-of-several-does-nothing`](bugs/outcome-api-truncate-of-several-does-nothing.md). The job API reported `TRUNCATE a, b` as done, and published nothing.
+- [`outcome-early-error-drops-key-of-batch`](bugs/outcome-early-error-drops-key-of-batch.md). An error before the first write dropped the key.
+- [`outcome-key-covers-part-of-message`](bugs/outcome-key-covers-part-of-message.md). A key covered only the first query of its message.
+- [`outcome-key-forgotten-at-rollback`](bugs/outcome-key-forgotten-at-rollback.md). A key from before BEGIN was forgotten at ROLLBACK.
+- [`outcome-key-ignores-what-name-means`](bugs/outcome-key-ignores-what-name-means.md). A write was acknowledged although its name had come to mean another table.
+- [`outcome-large-query-repeat-reads-anew`](bugs/outcome-large-query-repeat-reads-anew.md). A repeated query of over 1 MB read the present tables.
+- [`outcome-lent-key-refuses-newly-keyed-write`](bugs/outcome-lent-key-refuses-newly-keyed-write.md). A write with a key of its own was taken for a part.
+- [`outcome-lost-temporary-table-uses-key-up`](bugs/outcome-lost-temporary-table-uses-key-up.md). A lost temporary table used a key up.
+- [`outcome-repeat-acknowledges-rejected-writes`](bugs/outcome-repeat-acknowledges-rejected-writes.md). A repeat acknowledged writes that had been rejected.
+- [`outcome-repeat-empties-temporary-table`](bugs/outcome-repeat-empties-temporary-table.md). A repeat filled its temporary table from rows that had changed.
+- [`outcome-repeat-in-doubt-on-full-queue`](bugs/outcome-repeat-in-doubt-on-full-queue.md). A repeat got 40003 while the queue was full.
+- [`outcome-repeat-runs-copy-data-as-sql`](bugs/outcome-repeat-runs-copy-data-as-sql.md). A repeated COPY failed before it asked for its rows.
+- [`outcome-repeat-takes-another-course`](bugs/outcome-repeat-takes-another-course.md). A repeat that looked for its table was told 22023.
+- [`patch-added-column-fails-new-view`](bugs/patch-added-column-fails-new-view.md). ADD COLUMN failed a CREATE MATERIALIZED VIEW.
+- [`patch-fails-on-row-that-query-filters-out`](bugs/patch-fails-on-row-that-query-filters-out.md). A patch failed on a row that its query drops.
+- [`patch-new-view-misses-change-of-its-input`](bugs/patch-new-view-misses-change-of-its-input.md). A new materialized view followed a table that it never read.
+- [`patch-night-reads-view-before-its-refresh`](bugs/patch-night-reads-view-before-its-refresh.md). A job read a materialized view between its CREATE and its REFRESH.
+- [`patch-night-sees-through-materialized-view`](bugs/patch-night-sees-through-materialized-view.md). A reader of a materialized view was stale when a table below it changed.
+- [`patch-night-takes-patched-job-for-outdated`](bugs/patch-night-takes-patched-job-for-outdated.md). A patched job always seemed out of date.
+- [`patch-older-refresh-undoes-newer`](bugs/patch-older-refresh-undoes-newer.md). An older REFRESH undid a newer one.
+- [`patch-refresh-loses-order-by`](bugs/patch-refresh-loses-order-by.md). A materialized view lost its ORDER BY at its first REFRESH.
+- [`patch-shuffles-more-than-naive`](bugs/patch-shuffles-more-than-naive.md). A patch shuffled more than the naive plan.
+- [`patch-undropped-view-cannot-be-refreshed`](bugs/patch-undropped-view-cannot-be-refreshed.md). An undropped materialized view could never be refreshed.
+- [`plan-early-aggregate-shuffles-more-than-naive`](bugs/plan-early-aggregate-shuffles-more-than-naive.md). An early aggregate shuffled twice the bytes of the naive plan.
+- [`plan-extract-filter-stays-above-join`](bugs/plan-extract-filter-stays-above-join.md). A condition on extract() stayed above a join.
+- [`plan-numeric-keys-of-two-scales-run-naive`](bugs/plan-numeric-keys-of-two-scales-run-naive.md). A join on NUMERIC keys of two scales ran again with the naive plan.
+- [`session-commit-misses-retyped-column-of-view`](bugs/session-commit-misses-retyped-column-of-view.md). COMMIT missed that the column of a new view had another type.
+- [`session-copy-outlives-change-of-its-columns`](bugs/session-copy-outlives-change-of-its-columns.md). A COPY outlived a change of its columns.
+- [`session-drivers-misread-keys`](bugs/session-drivers-misread-keys.md). Drivers misread keys and parameters.
+- [`session-execute-arguments-differ-from-statement`](bugs/session-execute-arguments-differ-from-statement.md). EXECUTE gave a NUMERIC other digits than INSERT.
+- [`session-if-not-exists-hides-public-table`](bugs/session-if-not-exists-hides-public-table.md). IF NOT EXISTS and `import` hid a shared table.
+- [`session-null-parameter-loses-declared-type`](bugs/session-null-parameter-loses-declared-type.md). A NULL parameter lost its declared type.
+- [`session-parameter-loses-its-first-type`](bugs/session-parameter-loses-its-first-type.md). A parameter was read as its column's new type.
+- [`session-piped-script-runs-copy-rows-as-sql`](bugs/session-piped-script-runs-copy-rows-as-sql.md). A piped script's COPY rows were run as SQL.
+- [`session-restarted-insert-fills-other-columns`](bugs/session-restarted-insert-fills-other-columns.md). A restarted INSERT filled other columns.
+- [`session-sql-cuts-begin-atomic`](bugs/session-sql-cuts-begin-atomic.md). `stowage sql` cut the body of a function.
+- [`session-sql-garbles-binary-copy`](bugs/session-sql-garbles-binary-copy.md). `stowage sql` changed the bytes of a binary COPY.
+- [`session-sql-runs-command-before-earlier-file`](bugs/session-sql-runs-command-before-earlier-file.md). `stowage sql` ran a -c before an earlier -f.
+- [`session-substring-takes-integer-parameter-for-pattern`](bugs/session-substring-takes-integer-parameter-for-pattern.md). `substring` described a pattern as an integer.
+- [`sql-advised-layout-loses-tables-order`](bugs/sql-advised-layout-loses-tables-order.md). Advice lost a table's order, and overlooked views and the search path.
+- [`sql-catalog-query-garbles-arrays`](bugs/sql-catalog-query-garbles-arrays.md). A query of the catalogs garbled arrays.
+- [`sql-change-takes-unmatched-row-for-a-row`](bugs/sql-change-takes-unmatched-row-for-a-row.md). UPDATE, MERGE and DELETE took the padding of an outer join for a row.
+- [`sql-check-runs-in-its-creators-zone`](bugs/sql-check-runs-in-its-creators-zone.md). Stored SQL was read in the wrong time zone.
+- [`sql-collected-lists-do-not-line-up`](bugs/sql-collected-lists-do-not-line-up.md). Collected values lost the order of their rows.
+- [`sql-do-nothing-drops-rows-without-conflict`](bugs/sql-do-nothing-drops-rows-without-conflict.md). ON CONFLICT DO NOTHING left out rows that conflicted with no stored row.
+- [`sql-drop-function-ignores-argument-types`](bugs/sql-drop-function-ignores-argument-types.md). DROP FUNCTION dropped a function with other parameters.
+- [`sql-drop-index-removes-another-tables-key`](bugs/sql-drop-index-removes-another-tables-key.md). DROP INDEX of a plain index dropped another table's unique one.
+- [`sql-intersect-shows-other-sides-digits`](bugs/sql-intersect-shows-other-sides-digits.md). Three NUMERICs had other digits than PostgreSQL's.
+- [`sql-json-of-joined-uuid-internal-error`](bugs/sql-json-of-joined-uuid-internal-error.md). JSON of a joined UUID column failed if it had a NULL.
+- [`sql-jsonb-extracted-from-text-not-normalized`](bugs/sql-jsonb-extracted-from-text-not-normalized.md). A jsonb that was extracted from a TEXT was not normalized.
+- [`sql-plain-index-blocks-other-statements`](bugs/sql-plain-index-blocks-other-statements.md). The recorded name of a plain index failed other statements.
+- [`sql-recursive-with-reads-table-for-later-query`](bugs/sql-recursive-with-reads-table-for-later-query.md). WITH RECURSIVE read a table in place of a later query.
+- [`sql-search-path-ignores-information-schema`](bugs/sql-search-path-ignores-information-schema.md). The search path did not find the views of information_schema.
+- [`sql-series-draws-random-start-for-each-row`](bugs/sql-series-draws-random-start-for-each-row.md). A series with a random start drew it again for each row.
+- [`sql-skipped-with-query-fails`](bugs/sql-skipped-with-query-fails.md). A WITH query failed although nothing needed it.
+- [`sql-split-loses-tables-order`](bugs/sql-split-loses-tables-order.md). SPLIT PARTITION lost a table's order.
+- [`sql-try-cast-keeps-array-with-bad-element`](bugs/sql-try-cast-keeps-array-with-bad-element.md). TRY_CAST did not give NULL wherever CAST fails.
+- [`sql-unnest-fails-on-row-that-where-excludes`](bugs/sql-unnest-fails-on-row-that-where-excludes.md). A function in FROM failed on a row that WHERE excludes.
+- [`sql-upsert-reports-false-duplicate`](bugs/sql-upsert-reports-false-duplicate.md). ON CONFLICT DO UPDATE reported a duplicate that would never exist.
+- [`sql-valid-syntax-called-an-error`](bugs/sql-valid-syntax-called-an-error.md). Valid statements were told that their syntax is wrong.
+- [`sql-view-of-whole-row-keeps-old-columns`](bugs/sql-view-of-whole-row-keeps-old-columns.md). Stored SQL meant something else after a change of columns.
+- [`store-background-rewrite-gives-up-third-copy`](bugs/store-background-rewrite-gives-up-third-copy.md). A split or a REGROUP turned three copies into two.
+- [`store-damaged-copy-spool-changes-rows`](bugs/store-damaged-copy-spool-changes-rows.md). Damage on the coordinator's disk changed the rows of a COPY.
+- [`store-failed-sync-leaves-files-for-good`](bugs/store-failed-sync-leaves-files-for-good.md). One failed sync left the other files of its batch on disk for good.
+- [`store-full-disk-given-up-in-other-language`](bugs/store-full-disk-given-up-in-other-language.md). A full disk counted as a failed one on machines that speak German.
+- [`store-intact-copy-deleted-for-newer`](bugs/store-intact-copy-deleted-for-newer.md). A worker deleted the intact one of two copies on its disks.
+- [`store-open-cursor-blocks-repair`](bugs/store-open-cursor-blocks-repair.md). An open cursor kept damaged copies from being replaced.
+- [`test-scheduler-races-system-call`](bugs/test-scheduler-races-system-call.md). A test of the task scheduler raced its own task.
+- [`test-stream-aggregate-compares-digits`](bugs/test-stream-aggregate-compares-digits.md). A test of the stream aggregate failed in about one run of fifty.
 
 ### The 26 that were open at cbe1aa43
 [The known issues](../README.md#known-issues) lists what is open today.

@@ -1,0 +1,52 @@
+# Open: rank 3.
+"""Broken promise: while the disk of the catalog's leader is full, backups of both kinds keep failing, although the other members are sound.
+
+The log has room set aside, so that member goes on leading, and jobs succeed. It needs root, to mount small file systems.
+
+Promise: P54, the catalog goes on without a minority of its members, and docs/catalog.md: a member whose write fails stops taking part.
+Cause: CatalogBackupSource writes the image to the leader's own disk, and that failure does not make it step down.
+"""
+import contextlib
+import os
+import shutil
+import subprocess
+from collections.abc import Iterator
+
+import _raft
+import harness
+
+
+@contextlib.contextmanager
+def moved_to_small_disk(folder: str) -> Iterator[None]:
+    os.rename(folder, f'{folder}.old')
+    os.mkdir(folder)
+    subprocess.run(['mount', '-t', 'tmpfs', '-o', 'size=64m', 'tmpfs', folder], check=True)
+    try:
+        shutil.copytree(f'{folder}.old', folder, dirs_exist_ok=True)
+        yield
+    finally:
+        subprocess.run(['umount', '--lazy', folder], check=True)
+
+
+def reproduce() -> None:
+    with harness.cluster(workers=2, catalogs=3) as cluster, contextlib.ExitStack() as disks:
+        cluster.stowage('down')
+        for member in _raft.members(cluster):
+            disks.enter_context(moved_to_small_disk(f'{cluster.dir}/{member}'))
+        cluster.stowage('up')
+        cluster.session().run('CREATE TABLE t AS SELECT 1 AS a')
+        leader = _raft.wait_for(lambda: _raft.leader(cluster), 20)
+        follower = min(set(_raft.members(cluster)) - {leader})
+        for member, label in ((follower, "control: with a follower's disk full"), (leader, "with the leader's disk full")):
+            space, filler = os.statvfs(f'{cluster.dir}/{member}'), f'{cluster.dir}/{member}/other-program'
+            with open(filler, 'wb') as file:
+                os.posix_fallocate(file.fileno(), 0, space.f_bavail * space.f_frsize)
+            cluster.session().run('INSERT INTO t VALUES (2)')
+            for command, target in (('catalog backup', 'file'), ('backup', 'folder')):
+                tries = [cluster.stowage(command, f'{cluster.scratch}/{target}', check=False) for _ in range(3)]
+                harness.expect(f'{label}, one of three runs of `{command}` succeeds',
+                               any(each.returncode == 0 for each in tries), tries[-1].stderr.strip())
+            os.remove(filler)
+
+
+harness.main(reproduce)

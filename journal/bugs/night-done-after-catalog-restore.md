@@ -10,4 +10,4 @@
 
 **Fix.** A restored table's state matches no [receipt](../night-receipts.md), so it counts as changed by somebody else. A night from before the restore is stale, until `--ignore-changes` or `--rerun` says what is meant.
 
-**Test.** The script stays in `scripts/bugs`, because it needs a restored catalog.
+**Test.** The script. It wants the night mended, and not only refused, so it is still an expected failure.

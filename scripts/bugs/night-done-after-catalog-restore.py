@@ -1,10 +1,8 @@
-"""Wrong answer: after a catalog restore, `run --night` says `done` with old results, although its input was corrected before the backup.
+# Open: rank 3.
+"""Broken promise: after a catalog restore, a night whose input was corrected before the backup ends as `stale`, although its job could safely run again.
 
-Backing up and restoring is also the documented way to change the catalog's members.
-
-Promise: P130, a night that is run again repeats the jobs whose inputs have changed, and P59, "A backup restores the catalog as it was".
-Cause: the backup keeps the night's jobs but no history, and TableHistory.begin dates every table's rows by no job. NightRecords.versionsOf
-leaves such versions out. The backup could keep the entries of the current versions.
+Promise: P130, a night that is run again repeats the jobs whose inputs have changed.
+Cause: a night trusts no receipt from before a restore.
 """
 import _backup
 import harness
@@ -22,7 +20,7 @@ def reproduce() -> None:
             if night == 'restored':
                 cluster.stowage('catalog backup', f'{cluster.scratch}/backup')
                 _backup.restore_catalog(cluster, f'{cluster.scratch}/backup')
-            cluster.stowage('run', '--night', night, file)
+            cluster.stowage('run', '--night', night, file, check=False)
             harness.expect_equal(f'{label}, the mended night has the corrected total',
                                  cluster.session().rows(f'SELECT total FROM {night}_total'), [(20,)])
 

@@ -66,6 +66,7 @@ record HistoryCommandExecutor(NamespaceEditor editor, ObjLongConsumer<String> qu
   void requireCommittable() {
     CatalogTransaction own = names().transaction().orElseThrow(CatalogTransaction::lost);
     TableHistory history = objects().history();
+    history.pending().requireAllDropsRecorded(own.workspace().number);
     if (history
         .pending()
         .staleReadsOf(own.workspace().number)

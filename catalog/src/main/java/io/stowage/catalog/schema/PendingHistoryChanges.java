@@ -9,6 +9,8 @@ import io.stowage.catalog.paging.PagedSortedMap;
 import io.stowage.catalog.table.KeptVersionStore;
 import io.stowage.catalog.table.TableMetadataStore;
 import io.stowage.model.access.UserIdentity;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -23,6 +25,17 @@ final class PendingHistoryChanges {
 
   /** By table and transaction: the reads after which nobody has changed that table. */
   private static final PageKey VALID_READS = PageKey.section('Q').and("valid");
+
+  /** By transaction, table and size: the drops that count towards {@link #MOST_LARGE_BYTES}. */
+  private static final PageKey LARGE_DROPS = PageKey.section('Q').and("large");
+
+  /** By transaction: those with a drop for which there was no room. */
+  private static final PageKey OVERFLOWS = PageKey.section('Q').and("overflows");
+
+  private static final int MOST_SMALL_BYTES = 4 << 10;
+
+  /** For all transactions together, since each has its own copy of a table's comments. */
+  private static final long MOST_LARGE_BYTES = 4 << 20;
 
   private static final ProtoCodec<PendingDrop, ImageProto.PendingDrop> DROP =
       new ProtoCodec<>(PendingDrop.class, ImageProto.PendingDrop.getDefaultInstance());
@@ -54,8 +67,40 @@ final class PendingHistoryChanges {
     return tablesUnder(PURGES.and(transaction));
   }
 
+  /** Its command has begun to change the state, so a lack of room fails only the COMMIT. */
   void putDrop(long transaction, long table, PendingDrop drop) {
-    pages.put(DROPS.and(transaction).and(table), DROP.encode(drop));
+    byte[] record = DROP.encode(drop);
+    PageKey sizes = LARGE_DROPS.and(transaction).and(table);
+    if (record.length > MOST_SMALL_BYTES) {
+      long others = sizeUnder(LARGE_DROPS) - sizeUnder(sizes);
+      if (others + record.length > MOST_LARGE_BYTES) {
+        pages.add(OVERFLOWS.and(transaction));
+        if (dropOf(transaction, table).isEmpty()) {
+          release(drop);
+        }
+        return;
+      }
+      clear(sizes);
+      pages.add(sizes.and((long) record.length));
+    }
+    pages.put(DROPS.and(transaction).and(table), record);
+  }
+
+  void requireAllDropsRecorded(long transaction) {
+    if (pages.get(OVERFLOWS.and(transaction)).isPresent()) {
+      throw new StowageException(
+          SqlState.CONFIGURATION_LIMIT_EXCEEDED,
+          "open transactions have changed and dropped tables whose comments and grants take over %d MB; commit the changes first, and then drop the tables"
+              .formatted(MOST_LARGE_BYTES >> 20));
+    }
+  }
+
+  private long sizeUnder(PageKey prefix) {
+    return pages.under(prefix).mapToLong(entry -> entry.key().lastNumber()).sum();
+  }
+
+  private void release(PendingDrop drop) {
+    drop.erased.ifPresent(copy -> versions.release(copy.serial));
   }
 
   Optional<PendingDrop> dropOf(long transaction, long table) {
@@ -91,12 +136,12 @@ final class PendingHistoryChanges {
   }
 
   void forget(long transaction) {
-    dropsOf(transaction)
-        .values()
-        .forEach(drop -> drop.erased.ifPresent(copy -> versions.release(copy.serial)));
+    dropsOf(transaction).values().forEach(this::release);
+    pages.remove(OVERFLOWS.and(transaction));
     tablesUnder(READS.and(transaction))
         .forEach(table -> pages.remove(VALID_READS.and(table).and(transaction)));
-    Stream.of(PURGES, DROPS, READS).forEach(section -> clear(section.and(transaction)));
+    Stream.of(PURGES, DROPS, LARGE_DROPS, READS)
+        .forEach(section -> clear(section.and(transaction)));
   }
 
   private Stream<Long> tablesUnder(PageKey prefix) {

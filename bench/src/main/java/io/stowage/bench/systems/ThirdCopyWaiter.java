@@ -52,8 +52,9 @@ public record ThirdCopyWaiter(
         progress.accept("%d tables lack copies after %d s".formatted(left, waited.toSeconds()));
         nextReport = nextReport.plus(REPORT_INTERVAL);
       }
-      // A long wait is overstated by at most a hundredth.
-      Thread.sleep(Math.clamp(waited.toMillis() / 100, SHORTEST_POLL_MILLIS, LONGEST_POLL_MILLIS));
+      // Each poll is two jobs, whose traffic the measured links carry too. So polls are few, and a
+      // wait is overstated by up to a third, or a second.
+      Thread.sleep(Math.clamp(waited.toMillis() / 3, SHORTEST_POLL_MILLIS, LONGEST_POLL_MILLIS));
     }
     return true;
   }

@@ -378,6 +378,7 @@ public final class RaftReplica implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    RatisCacheEviction.of(division.getRaftLog()).close();
     server.close();
     machine.getStateMachineStorage().deleteScratchFiles();
   }

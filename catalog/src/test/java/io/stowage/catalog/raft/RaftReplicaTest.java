@@ -18,6 +18,7 @@ import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.rpc.RpcTransport;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -27,6 +28,8 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -36,7 +39,9 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.apache.ratis.util.MD5FileUtil;
@@ -111,6 +116,35 @@ class RaftReplicaTest {
       CodeInjectionForTesting.remove(hook);
     }
     assertThat(replica.logEnd()).isEqualTo(new RaftLogPosition(2, 1));
+  }
+
+  @Test
+  void aLogClosesWhileItsCacheIsDueForEviction() throws Exception {
+    // Each term has a segment of its own, and the cache is meant for six.
+    for (int term = 1; term <= 9; term++) {
+      append(term, term - 1, term - 1, term - 1);
+    }
+    Field division = RaftReplica.class.getDeclaredField("division");
+    division.setAccessible(true);
+    var log = (RaftLogBase) ((RaftServer.Division) division.get(replica)).getRaftLog();
+    Field field = RaftLogBase.class.getDeclaredField("lock");
+    field.setAccessible(true);
+    var lock = (ReentrantReadWriteLock) field.get(log);
+    var closing =
+        new FutureTask<>(
+            () -> {
+              replica.close();
+              return true;
+            });
+    try (var _ = log.readLock()) {
+      Thread.ofPlatform().daemon().start(closing);
+      while (!lock.hasQueuedThreads()) {
+        Thread.sleep(10);
+      }
+      RatisCacheEviction.of(log).signal();
+      Thread.sleep(200);
+    }
+    assertThat(closing.get(1, TimeUnit.MINUTES)).isTrue();
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.stowage.bench.systems.LocalClusterController.Node;
+import io.stowage.protocol.rpc.FreePortAllocator;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -178,8 +179,8 @@ final class ClusterLifecycleTest {
             ExternalProcessRun.run(ExternalProcessRun.STOWAGE, "init", "--secrets", secrets)
                 .failed())
         .contains("already exists");
-    int seed = freePort();
-    int sql = freePort();
+    int seed = FreePortAllocator.pick();
+    int sql = FreePortAllocator.pick();
     List<Process> nodes = new ArrayList<>();
     try {
       for (String role : List.of("worker", "worker", "coordinator", "catalog")) {
@@ -191,7 +192,7 @@ final class ClusterLifecycleTest {
                     "--role",
                     role,
                     "--listen",
-                    role.equals("catalog") ? seed : freePort(),
+                    role.equals("catalog") ? seed : FreePortAllocator.pick(),
                     "--seeds",
                     seed,
                     "--sql",
@@ -218,6 +219,11 @@ final class ClusterLifecycleTest {
       while (ExternalProcessRun.run(ExternalProcessRun.STOWAGE, "sql", "--url", url, "-c", CREATE)
               .exit()
           != 0) {
+        for (int node = 0; node < nodes.size(); node++) {
+          assertThat(nodes.get(node).isAlive())
+              .as("%s", Files.readString(folder.resolve("node" + node + ".log")))
+              .isTrue();
+        }
         assertThat(Instant.now()).as("waiting for the cluster").isBefore(deadline);
       }
       assertThat(
@@ -271,11 +277,5 @@ final class ClusterLifecycleTest {
 
   private static void empty(Node node) throws IOException {
     MoreFiles.deleteDirectoryContents(node.dir(), RecursiveDeleteOption.ALLOW_INSECURE);
-  }
-
-  private static int freePort() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0)) {
-      return socket.getLocalPort();
-    }
   }
 }

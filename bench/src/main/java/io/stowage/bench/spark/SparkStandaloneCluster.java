@@ -2,9 +2,9 @@ package io.stowage.bench.spark;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.stowage.bench.systems.SubprocessRunner;
+import io.stowage.protocol.rpc.FreePortAllocator;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -86,10 +86,7 @@ final class SparkStandaloneCluster implements AutoCloseable {
   }
 
   private String startMaster() throws IOException {
-    int port;
-    try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      port = free.getLocalPort();
-    }
+    int port = FreePortAllocator.pick();
     Process master =
         launch(
             "master",

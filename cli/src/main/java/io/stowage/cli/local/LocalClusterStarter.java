@@ -7,6 +7,7 @@ import io.stowage.cli.node.PortGuard;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.rpc.ClusterSecrets;
+import io.stowage.protocol.rpc.FreePortAllocator;
 import io.stowage.protocol.rpc.NodeAddress;
 import java.io.IOException;
 import java.nio.channels.FileChannel;

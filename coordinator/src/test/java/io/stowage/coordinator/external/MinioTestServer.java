@@ -4,10 +4,9 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.stowage.model.external.Location;
+import io.stowage.protocol.rpc.FreePortAllocator;
 import io.stowage.storage.objectstore.S3Clients;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -34,9 +33,7 @@ public final class MinioTestServer implements AutoCloseable {
     assumeTrue(
         Files.isExecutable(program) || Boolean.parseBoolean(System.getenv("CI")),
         "install conda-forge's minio-server, and set MINIO to its program, to run this test");
-    try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      this.endpoint = "127.0.0.1:" + free.getLocalPort();
-    }
+    this.endpoint = "127.0.0.1:" + FreePortAllocator.pick();
     Path data = Files.createDirectories(folder.resolve("data"));
     this.log = folder.resolve("minio.log");
     ProcessBuilder builder =

@@ -10,11 +10,11 @@ import io.stowage.coordinator.lifecycle.SessionTestClient;
 import io.stowage.coordinator.maintenance.SecondLayoutJobGenerator;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.protocol.rpc.ClusterSecrets;
+import io.stowage.protocol.rpc.FreePortAllocator;
 import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.worker.node.WorkerConfig;
 import io.stowage.worker.node.WorkerNode;
 import java.io.IOException;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -111,9 +111,7 @@ class CoordinatorNodeTest {
             secrets));
   }
 
-  private static NodeAddress freeAddress() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0)) {
-      return NodeAddress.loopback(socket.getLocalPort());
-    }
+  private static NodeAddress freeAddress() {
+    return NodeAddress.loopback(FreePortAllocator.pick());
   }
 }

@@ -4,10 +4,9 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.io.Resources;
 import io.stowage.bench.reference.TemporaryFolder;
+import io.stowage.protocol.rpc.FreePortAllocator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.URL;
 import java.nio.charset.StandardCharsets;
@@ -60,7 +59,7 @@ public final class PostgresServer implements AutoCloseable {
   private final Path data = scratch.folder().resolve("data");
   private final boolean isRoot = System.getProperty("user.name").equals("root");
   private final String password = UUID.randomUUID().toString();
-  private final int port = freePort();
+  private final int port = FreePortAllocator.pick();
   private final Thread stopOnExit = new Thread(this::stop);
 
   public PostgresServer(Path programs) throws IOException, SQLException {
@@ -161,12 +160,6 @@ public final class PostgresServer implements AutoCloseable {
     List<String> output = process.inputReader().lines().toList();
     if (process.onExit().join().exitValue() != 0) {
       throw new IOException("%s failed: %s".formatted(command, output));
-    }
-  }
-
-  private static int freePort() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
     }
   }
 }

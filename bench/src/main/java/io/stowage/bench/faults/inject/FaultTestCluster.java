@@ -5,9 +5,8 @@ import io.stowage.bench.faults.history.FaultHistoryEvent;
 import io.stowage.bench.faults.history.HistoryRecorder;
 import io.stowage.bench.systems.LocalClusterController;
 import io.stowage.bench.systems.SubprocessRunner;
+import io.stowage.protocol.rpc.FreePortAllocator;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -126,10 +125,7 @@ public final class FaultTestCluster implements AutoCloseable {
             .filter(each -> each.role().equalsIgnoreCase(FaultTargetRole.CATALOG.name()))
             .map(LocalClusterController.Node::address)
             .collect(Collectors.joining(","));
-    int port;
-    try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      port = free.getLocalPort();
-    }
+    int port = FreePortAllocator.pick();
     return new ProcessBuilder(
             launcher.toAbsolutePath().toString(),
             "node",

@@ -1,4 +1,4 @@
-package io.stowage.cli.local;
+package io.stowage.protocol.rpc;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -7,7 +7,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.protocol.rpc.NodeAddress;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.nio.ByteBuffer;
@@ -41,6 +40,10 @@ public final class FreePortAllocator implements IntSupplier {
     this.taken = taken.boxed().collect(Collectors.toCollection(HashSet::new));
   }
 
+  public static int pick() {
+    return new FreePortAllocator(IntStream.empty()).getAsInt();
+  }
+
   @Override
   public int getAsInt() {
     return IntStream.generate(FreePortAllocator::next)
@@ -55,7 +58,7 @@ public final class FreePortAllocator implements IntSupplier {
   }
 
   /** The counter starts at a random port. Without a usable counter, every port is drawn so. */
-  private static int next() {
+  private static synchronized int next() {
     int random = ThreadLocalRandom.current().nextInt(LOWEST, HIGHEST);
     try (FileChannel counter = FileChannel.open(COUNTER, CREATE, READ, WRITE, NOFOLLOW_LINKS);
         FileLock _ = counter.lock()) {
@@ -71,7 +74,7 @@ public final class FreePortAllocator implements IntSupplier {
     }
   }
 
-  static boolean isFree(NodeAddress address) {
+  public static boolean isFree(NodeAddress address) {
     try (ServerSocket socket = new ServerSocket()) {
       socket.setReuseAddress(true);
       socket.bind(address.resolve());

@@ -1,4 +1,4 @@
-package io.stowage.cli.local;
+package io.stowage.protocol.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

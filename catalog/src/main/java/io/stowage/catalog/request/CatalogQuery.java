@@ -86,6 +86,9 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
    */
   record ListLiveFiles(Optional<FileId> after) implements CatalogQuery<List<DataFile>> {}
 
+  /** The present holders of each of these files. None for one that is not live. */
+  record FindHolders(List<FileId> files) implements CatalogQuery<List<List<WorkerId>>> {}
+
   /** Those of these files that belong to a second layout. */
   record FindSecondLayoutFiles(List<FileId> files) implements CatalogQuery<List<FileId>> {}
 

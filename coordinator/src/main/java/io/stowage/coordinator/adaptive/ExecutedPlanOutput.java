@@ -10,7 +10,11 @@ import java.util.List;
 public sealed interface ExecutedPlanOutput {
   /** A query's result, still on the workers. Its rows are in the order of the task outputs. */
   record Rows(List<Field> fields, List<TaskOutput> taskOutputs, Recovery recovery)
-      implements ExecutedPlanOutput {}
+      implements ExecutedPlanOutput {
+    public long count() {
+      return taskOutputs.stream().mapToLong(output -> output.measure().rows()).sum();
+    }
+  }
 
   /** Computes the outputs of a result again, for as long as its attempt is open. */
   interface Recovery {

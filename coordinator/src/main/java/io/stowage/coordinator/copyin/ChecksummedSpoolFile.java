@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -17,7 +19,7 @@ import java.util.zip.CRC32C;
  * in memory, so a read gives the bytes that were written, or fails. It uses streams, since a
  * channel would close itself when a cancellation interrupts its thread.
  */
-final class ChecksummedSpoolFile {
+public final class ChecksummedSpoolFile {
   private static final int BLOCK_BYTES = 256 << 10;
 
   private final File file;
@@ -31,11 +33,17 @@ final class ChecksummedSpoolFile {
     this.out = new FileOutputStream(file);
   }
 
-  long usableSpace() {
+  /** A new file, which {@link CopyInputSpool#deleteLeftovers} would find. */
+  public static ChecksummedSpoolFile createIn(Path folder) throws IOException {
+    return new ChecksummedSpoolFile(
+        Files.createTempFile(Files.createDirectories(folder), "copy-", ".spool").toFile());
+  }
+
+  public long usableSpace() {
     return file.getUsableSpace();
   }
 
-  void append(byte[] bytes) throws IOException {
+  public void append(byte[] bytes) throws IOException {
     for (int from = 0; from < bytes.length; ) {
       int length = Math.min(bytes.length - from, unwritten.remaining());
       unwritten.put(bytes, from, length);
@@ -60,7 +68,7 @@ final class ChecksummedSpoolFile {
     unwritten.clear();
   }
 
-  byte[] read(long offset, int length) throws IOException {
+  public byte[] read(long offset, int length) throws IOException {
     ByteBuffer range = ByteBuffer.allocate(length);
     byte[] block = new byte[(int) Math.min(BLOCK_BYTES, size)];
     try (RandomAccessFile in = new RandomAccessFile(file, "r")) {
@@ -81,7 +89,7 @@ final class ChecksummedSpoolFile {
     return range.array();
   }
 
-  void delete() {
+  public void delete() {
     try {
       out.close();
     } catch (IOException _) {
@@ -99,6 +107,6 @@ final class ChecksummedSpoolFile {
   private static StowageException damaged() {
     return new StowageException(
         SqlState.DATA_CORRUPTED,
-        "the input of COPY was damaged on the coordinator's disk; have that disk checked, and send the COPY again");
+        "a temporary file was damaged on the coordinator's disk; have that disk checked, and send the statement again");
   }
 }

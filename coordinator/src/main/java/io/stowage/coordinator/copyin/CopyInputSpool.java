@@ -61,9 +61,7 @@ public final class CopyInputSpool implements AutoCloseable {
         isBinary && !isOnlyHashed ? Optional.of(new PgTupleTranscoder(columns)) : Optional.empty();
     this.splitter = CopyInputSplitter.of(options, CHUNK_BYTES);
     try {
-      file =
-          new ChecksummedSpoolFile(
-              Files.createTempFile(Files.createDirectories(folder), "copy-", ".spool").toFile());
+      file = ChecksummedSpoolFile.createIn(folder);
     } catch (IOException e) {
       throw failure(e);
     }

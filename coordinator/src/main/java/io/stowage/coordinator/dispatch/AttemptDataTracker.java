@@ -41,6 +41,7 @@ public final class AttemptDataTracker implements DataLocations {
   private static final int WORKERS_FOR_EACH_AVOIDED = 4;
 
   private final Map<String, TableManifest> manifests;
+  private final LaterHolders laterHolders;
   private final ExternalData external;
   private final ColocationGroup group;
   private final Map<Scan, List<ExternalFile>> externalFiles = new HashMap<>();
@@ -63,7 +64,7 @@ public final class AttemptDataTracker implements DataLocations {
 
   public AttemptDataTracker(
       Map<String, TableManifest> manifests, Supplier<ClusterTopology> topologies) {
-    this(manifests, ExternalData.NONE, ColocationGroup.CLUSTER, topologies);
+    this(manifests, ExternalData.NONE, ColocationGroup.CLUSTER, topologies, LaterHolders.none());
   }
 
   /**
@@ -73,7 +74,9 @@ public final class AttemptDataTracker implements DataLocations {
       Map<String, TableManifest> manifests,
       ExternalData external,
       ColocationGroup group,
-      Supplier<ClusterTopology> topologies) {
+      Supplier<ClusterTopology> topologies,
+      LaterHolders laterHolders) {
+    this.laterHolders = laterHolders;
     this.group = group;
     this.manifests = new HashMap<>(manifests);
     this.external = external;
@@ -143,9 +146,14 @@ public final class AttemptDataTracker implements DataLocations {
   }
 
   @Override
+  public List<WorkerId> holdersOf(DataFile file) {
+    return laterHolders.allOf(file);
+  }
+
+  @Override
   public boolean holds(WorkerId worker, DataFile file) {
     return isUsable(worker)
-        && file.holders().contains(worker)
+        && holdersOf(file).contains(worker)
         && (damaged.isEmpty() || !damaged.contains(new FileReplica(file.id(), worker)))
         && (file.deletionVector().isEmpty() || holds(worker, file.deletionVector().get()));
   }
@@ -270,6 +278,17 @@ public final class AttemptDataTracker implements DataLocations {
       }
     }
     findUsable();
+  }
+
+  /**
+   * Asks where the pinned files are now, and forgets which replicas were damaged, since repair may
+   * have replaced them. Returns whether that gives any task a new chance.
+   */
+  boolean relocateFiles() {
+    boolean isNew = laterHolders.refresh() || !damaged.isEmpty();
+    damaged.clear();
+    refresh();
+    return isNew;
   }
 
   private void findUsable() {

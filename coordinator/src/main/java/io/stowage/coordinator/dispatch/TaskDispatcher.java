@@ -3,6 +3,7 @@ package io.stowage.coordinator.dispatch;
 import io.stowage.coordinator.taskplanning.ExchangeRelayPlan;
 import io.stowage.coordinator.taskplanning.SliceLeaders;
 import io.stowage.coordinator.taskplanning.TaskPlacement;
+import io.stowage.coordinator.taskplanning.WorkersUnavailableException;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.PhysicalPlan;
@@ -230,7 +231,22 @@ public final class TaskDispatcher {
     if (producer.isAvailable(data) && producer.output().equals(undelivered)) {
       faults.giveUp(undelivered.worker());
     }
-    complete(stage.runs().subList(from, stage.runs().size()), run -> run.isAvailable(data));
+    List<TaskExecution> unread = stage.runs().subList(from, stage.runs().size());
+    try {
+      recomputeForReader(unread);
+    } catch (WorkersUnavailableException e) {
+      // Only now, so that a reader needs the catalog only if its files have moved.
+      if (!data.relocateFiles()) {
+        throw e;
+      }
+      recomputeForReader(unread);
+    }
+  }
+
+  /** A cursor may outlive any number of faults, so the launches of earlier ones do not count. */
+  private void recomputeForReader(List<TaskExecution> runs) throws InterruptedException {
+    data.stages().forEach(stage -> stage.runs().forEach(TaskExecution::renewLaunches));
+    complete(runs, run -> run.isAvailable(data));
   }
 
   /** Frees a stage's output. If a later stage's output is lost, this one is recomputed too. */

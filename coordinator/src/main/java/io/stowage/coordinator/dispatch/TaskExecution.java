@@ -45,6 +45,7 @@ final class TaskExecution {
   private @Nullable TaskReport report;
   private @Nullable TaskOutput output;
   private int launches;
+  private int forgivenLaunches;
   private boolean released;
   private boolean retired;
 
@@ -76,7 +77,11 @@ final class TaskExecution {
 
   /** A launch that found a broken link does not count, since no later one uses that link. */
   boolean hasLaunchesLeft() {
-    return launches - brokenLinks.size() < MOST_LAUNCHES;
+    return launches - brokenLinks.size() - forgivenLaunches < MOST_LAUNCHES;
+  }
+
+  void renewLaunches() {
+    forgivenLaunches = launches - brokenLinks.size();
   }
 
   void metBrokenLink(WorkerId reader, WorkerId holder) {

@@ -35,6 +35,7 @@ import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.protocol.engine.ExecutionEngine;
 import io.stowage.sql.analyzer.BindingEnvironment;
 import io.stowage.sql.statement.SqlStatement;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -57,6 +58,7 @@ record CoordinatorContext(
     WorkloadProfileUpdater workload,
     ClusterActivity activity,
     JobEventLog log,
+    Path spools,
     Duration patience,
     Duration planningTime) {
   JobCatalogClient newJobClient(JobSubmission submission) {
@@ -162,7 +164,7 @@ record CoordinatorContext(
       Map<String, TableManifest> inputs,
       JobMetricsCollector metrics) {
     return new AttemptContext(
-        attempt, inputs, engine, clusterView::topology, exchangeRequests, metrics);
+        attempt, inputs, catalog, engine, clusterView::topology, exchangeRequests, metrics);
   }
 
   /** See {@link SessionWorkspaces#sourcesOf}. */

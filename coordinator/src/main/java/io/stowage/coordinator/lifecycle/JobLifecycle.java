@@ -409,6 +409,7 @@ final class JobLifecycle {
             answer,
             attemptContext,
             cancellation,
+            context.spools(),
             sent -> delivered(sent, kept.flatMap(own -> own.resultOf(request))));
     return new AttemptOutcome.Delivering(
         () -> {

@@ -137,6 +137,7 @@ public final class JobService implements StatementExecutor, AutoCloseable {
             new WorkloadProfileUpdater(this.catalog),
             activity,
             JobEventLog.toSystemLog(),
+            options.spools(),
             options.patience(),
             options.planningTime());
     this.spools = options.spools();

@@ -1,6 +1,9 @@
 package io.stowage.coordinator.lifecycle;
 
-import io.stowage.coordinator.adaptive.ResultPartReader;
+import com.google.common.collect.Iterators;
+import io.stowage.coordinator.adaptive.ExecutedPlanOutput;
+import io.stowage.coordinator.delivery.ResultPageReader;
+import io.stowage.coordinator.delivery.ResumableResultReader;
 import io.stowage.coordinator.reply.ResultFormat;
 import io.stowage.coordinator.reply.ResultRowStream;
 import io.stowage.coordinator.reply.RowPageCodec;
@@ -10,21 +13,17 @@ import io.stowage.coordinator.statement.AttemptContext;
 import io.stowage.coordinator.statement.StatementRows;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.model.stage.TaskOutput;
 import io.stowage.model.table.Field;
-import io.stowage.model.type.DataSize;
 import io.stowage.protocol.engine.EncodedResultRows;
-import io.stowage.protocol.engine.ResultRowFormat;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.nio.file.Path;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
+import java.util.function.Function;
 
 /**
  * Streams a query's result from the workers to the client. It ends exactly once: when it is read to
@@ -35,25 +34,8 @@ final class QueryResultStreamer implements ResultRowStream {
   record DeliveryOutcome(
       long rows, long bytes, boolean isWhole, Optional<StowageException> failure) {}
 
-  /**
-   * Each part (one task's output) fetches its first page when it is opened, so small parts arrive
-   * in parallel.
-   */
-  private static final int MOST_PARTS_AHEAD = 16;
-
-  /** The most bytes that those first pages may take together. */
-  private static final long BYTES_AHEAD = 1 << 20;
-
-  /** About the size at which workers end a page. */
-  private static final long PAGE_BYTES = 1 << 18;
-
-  /** The page being sent, and those that its part fetches meanwhile. */
-  private static final int PAGES_OF_ONE_PART = 5;
-
   private final List<Field> fields;
-  private final Iterator<Supplier<Stream<EncodedResultRows>>> parts;
-  private final Deque<Stream<EncodedResultRows>> opened = new ArrayDeque<>();
-  private final long partsAhead;
+  private final Optional<ResumableResultReader> resumable;
   private final long bufferBytes;
   private final long heldBytes;
   private final AttemptContext attemptContext;
@@ -62,7 +44,7 @@ final class QueryResultStreamer implements ResultRowStream {
   private final AtomicBoolean ended = new AtomicBoolean();
   private final AtomicLong rows = new AtomicLong();
   private final AtomicLong bytes = new AtomicLong();
-  private Iterator<EncodedResultRows> pages;
+  private final Iterator<EncodedResultRows> pages;
   private volatile boolean exhausted;
 
   /** The delivery closes the attempt's context when it ends. */
@@ -71,22 +53,32 @@ final class QueryResultStreamer implements ResultRowStream {
       StatementRows answer,
       AttemptContext attemptContext,
       StatementCancellation cancellation,
+      Path spools,
       Consumer<DeliveryOutcome> onEnd) {
     this.fields = answer.fields();
     ResultFormat format =
         request.jobSettings().timeZone().apply(() -> ResultFormat.of(request.statement(), fields));
-    this.pages = format.header().stream().iterator();
-    this.parts = parts(answer, attemptContext, format.form()).iterator();
-    List<DataSize> sizes =
-        answer instanceof StatementRows.OnWorkers onWorkers
-            ? onWorkers.result().taskOutputs().stream().map(TaskOutput::measure).toList()
-            : List.of();
-    long page = sizes.stream().mapToLong(QueryResultStreamer::pageBytes).max().orElse(0);
-    this.partsAhead = Math.clamp(BYTES_AHEAD / Math.max(page, 1), 1, MOST_PARTS_AHEAD);
+    Function<ExecutedPlanOutput.Rows, Iterator<EncodedResultRows>> opener =
+        result -> new ResultPageReader(result, attemptContext.execution(), format.form());
+    Iterator<EncodedResultRows> body =
+        switch (answer) {
+          case StatementRows.None _ -> Collections.emptyIterator();
+          case StatementRows.InMemory own ->
+              RowPageCodec.encode(own.fields(), own.rows(), format.form()).iterator();
+          case StatementRows.OnWorkers(var result, var rerun)
+              when rerun.isPresent() && result.count() <= ResumableResultReader.MOST_ROWS ->
+              new ResumableResultReader(
+                  result, format.form(), opener, () -> run(rerun.get(), cancellation), spools);
+          case StatementRows.OnWorkers onWorkers -> opener.apply(onWorkers.result());
+        };
+    this.pages = Iterators.concat(format.header().stream().iterator(), body);
+    this.resumable =
+        body instanceof ResumableResultReader reader ? Optional.of(reader) : Optional.empty();
     this.bufferBytes =
-        Math.min(
-            sizes.stream().mapToLong(DataSize::bytes).sum(),
-            page * (partsAhead + PAGES_OF_ONE_PART));
+        answer instanceof StatementRows.OnWorkers(var result, _)
+            ? ResultPageReader.bufferBytesFor(result)
+                + (resumable.isPresent() ? ResumableResultReader.bufferBytesFor(result.count()) : 0)
+            : 0;
     this.heldBytes =
         inMemoryRows(answer).map(own -> RowPageCodec.heapBytesOf(own.rows())).orElse(0L);
     this.attemptContext = attemptContext;
@@ -98,20 +90,15 @@ final class QueryResultStreamer implements ResultRowStream {
     return answer instanceof StatementRows.InMemory rows ? Optional.of(rows) : Optional.empty();
   }
 
-  private static long pageBytes(DataSize output) {
-    long row = output.bytes() / Math.max(output.rows(), 1);
-    return Math.min(output.bytes(), Math.max(PAGE_BYTES, row));
-  }
-
-  private static List<Supplier<Stream<EncodedResultRows>>> parts(
-      StatementRows answer, AttemptContext attemptContext, ResultRowFormat form) {
-    return switch (answer) {
-      case StatementRows.None _ -> List.of();
-      case StatementRows.InMemory own ->
-          List.of(() -> RowPageCodec.encode(own.fields(), own.rows(), form));
-      case StatementRows.OnWorkers onWorkers ->
-          ResultPartReader.partsOf(onWorkers.result(), attemptContext.execution(), form);
-    };
+  private static ExecutedPlanOutput.Rows run(
+      StatementRows.Rerun rerun, StatementCancellation cancellation) {
+    cancellation.check();
+    try {
+      return rerun.run();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new StowageException(SqlState.QUERY_CANCELED, "the job was cancelled", e);
+    }
   }
 
   @Override
@@ -141,7 +128,7 @@ final class QueryResultStreamer implements ResultRowStream {
     }
     Optional<EncodedResultRows> page;
     try {
-      page = cancellation.during(this::read);
+      page = cancellation.polled(() -> cancellation.during(this::read));
     } catch (StowageException e) {
       StowageException broken = JobLifecycle.asDefiniteFailure(e);
       end(Optional.of(broken));
@@ -159,14 +146,8 @@ final class QueryResultStreamer implements ResultRowStream {
       throw new StowageException(
           SqlState.QUERY_CANCELED, "the result was closed before it had been read");
     }
-    while (!pages.hasNext()) {
-      while (opened.size() < partsAhead && parts.hasNext()) {
-        opened.add(parts.next().get());
-      }
-      if (opened.isEmpty()) {
-        return Optional.empty();
-      }
-      pages = opened.remove().iterator();
+    if (!pages.hasNext()) {
+      return Optional.empty();
     }
     EncodedResultRows page = pages.next();
     rows.addAndGet(page.rows());

@@ -121,6 +121,7 @@ record SystemTableQuery(
               cancellation.during(() -> planned.body().run(attemptContext)).answer(),
               attemptContext,
               cancellation,
+              context.spools(),
               _ -> {});
       return new AttemptOutcome.Delivering(() -> rows);
     } catch (RuntimeException e) {

@@ -1,9 +1,11 @@
 package io.stowage.coordinator.statement;
 
+import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.JobAttempt;
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.table.MetadataSize;
 import io.stowage.coordinator.adaptive.AdaptivePlanRunner;
 import io.stowage.coordinator.adaptive.ExecutedPlan;
@@ -16,6 +18,7 @@ import io.stowage.coordinator.dispatch.AttemptDataTracker;
 import io.stowage.coordinator.dispatch.DispatchClock;
 import io.stowage.coordinator.dispatch.ExchangeRequestBudget;
 import io.stowage.coordinator.dispatch.InheritedTasks;
+import io.stowage.coordinator.dispatch.LaterHolders;
 import io.stowage.coordinator.dispatch.StageExecution;
 import io.stowage.coordinator.dispatch.TaskDispatcher;
 import io.stowage.coordinator.external.ExternalSink;
@@ -71,6 +74,7 @@ public final class AttemptContext implements AutoCloseable {
   private Optional<JobAttempt> orphaned = Optional.empty();
   private final long attempt;
   private final Map<String, TableManifest> inputs;
+  private final LaterHolders holders;
   private final ExecutionEngine engine;
   private final AttemptExecution execution;
   private final Supplier<ClusterTopology> topologies;
@@ -84,12 +88,16 @@ public final class AttemptContext implements AutoCloseable {
   public AttemptContext(
       long attempt,
       Map<String, TableManifest> inputs,
+      Catalog catalog,
       ExecutionEngine engine,
       Supplier<ClusterTopology> topologies,
       ExchangeRequestBudget requests,
       JobMetricsCollector metrics) {
     this.attempt = attempt;
     this.inputs = inputs;
+    this.holders =
+        new LaterHolders(
+            inputs.values(), files -> catalog.call(new CatalogQuery.FindHolders(files)));
     this.engine = engine;
     this.execution = engine.open(attempt);
     this.topologies = topologies;
@@ -160,6 +168,10 @@ public final class AttemptContext implements AutoCloseable {
             .sum();
   }
 
+  List<TableManifest> inputs() {
+    return List.copyOf(inputs.values());
+  }
+
   TableManifest input(String table) {
     return Objects.requireNonNull(inputs.get(table), () -> "table " + table + " is not pinned");
   }
@@ -184,6 +196,13 @@ public final class AttemptContext implements AutoCloseable {
   /** Runs a plan over the pinned tables. */
   ExecutedPlan run(PlanWithReplanSettings plan) throws InterruptedException {
     return run(plan, inputs, attempt, execution, 0, FinishedStageListener.NONE);
+  }
+
+  /** Runs a plan in place of one that may have run long ago, wherever the files are by now. */
+  ExecutedPlan runInstead(PlanWithReplanSettings plan) throws InterruptedException {
+    var _ = holders.refresh();
+    return run(
+        plan, List.of(), (MOST_TURNS_ADOPTED + 1) * TASK_IDS_PER_TURN, FinishedStageListener.NONE);
   }
 
   /** Likewise, with {@code input} in place of the pinned table of its name. */
@@ -293,7 +312,7 @@ public final class AttemptContext implements AutoCloseable {
       FinishedStageListener listener)
       throws InterruptedException {
     AttemptDataTracker data =
-        new AttemptDataTracker(manifests, plan.external(), plan.group(), topologies);
+        new AttemptDataTracker(manifests, plan.external(), plan.group(), topologies, holders);
     sink = plan.external().sink();
     int firstId = firstTask;
     if (orphaned.isPresent() && number == attempt && firstTask == 0) {

@@ -36,9 +36,7 @@ import io.stowage.sql.analyzer.RandomValuePlanner;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /** Plans any statement that is a job, or that reads system tables, for one attempt. */
@@ -49,6 +47,13 @@ public final class StatementPlanner {
     Origin NONE = (rows, _) -> rows;
 
     TableChange.TableContents addTo(TableChange.TableContents rows, AttemptContext context);
+  }
+
+  /** What a statement returns, once its plan has run. */
+  private interface Answer {
+    Answer NONE = (_, _, _) -> StatementRows.NONE;
+
+    StatementRows of(ExecutedPlan executed, CheckedPlan planned, AttemptContext context);
   }
 
   private final Catalog catalog;
@@ -254,9 +259,10 @@ public final class StatementPlanner {
                     statement,
                     query,
                     Origin.NONE,
-                    (executed, _) ->
+                    (executed, _, context) ->
                         executed.output() instanceof ExecutedPlanOutput.Rows rows
-                            ? new StatementRows.OnWorkers(rows)
+                            ? new StatementRows.OnWorkers(
+                                rows, PinnedQueryRerun.of(snapshot, query, settings, context))
                             : StatementRows.NONE));
   }
 
@@ -267,8 +273,7 @@ public final class StatementPlanner {
     return patches
         .patch()
         .map(patch -> patch.planStatement(_ -> StatementRows.NONE))
-        .orElseGet(
-            () -> run(create, query, originOf(create, patches), (_, _) -> StatementRows.NONE));
+        .orElseGet(() -> run(create, query, originOf(create, patches), Answer.NONE));
   }
 
   private Origin originOf(SqlStatement.CreateTableAs create, PatchPlanner patches) {
@@ -292,12 +297,7 @@ public final class StatementPlanner {
     List<Field> fields = ((LogicalWrite) query.root().operator()).fields();
     ExternalSink sink = CopyToLocationPlanner.sink(copy, fields, job, snapshot.external());
     snapshot.requireWorker();
-    return run(
-        copy,
-        query,
-        optimize(copy, query).writingTo(sink),
-        Origin.NONE,
-        (_, _) -> StatementRows.NONE);
+    return run(copy, query, optimize(copy, query).writingTo(sink), Origin.NONE, Answer.NONE);
   }
 
   private PlannedStatement explain(
@@ -344,7 +344,8 @@ public final class StatementPlanner {
           explain.statement(),
           query,
           origin,
-          (_, report) -> explained(explain, report.get(), note));
+          (_, checked, context) ->
+              explained(explain, context.report(checked, snapshot.tables()), note));
     }
     CheckedPlan checked = optimize(explain.statement(), query).checked();
     return PlannedStatement.withKnownResult(
@@ -379,10 +380,7 @@ public final class StatementPlanner {
   }
 
   private PlannedStatement run(
-      SqlStatement.Planned statement,
-      LogicalQuery query,
-      Origin origin,
-      BiFunction<ExecutedPlan, Supplier<PlanReport>, StatementRows> answer) {
+      SqlStatement.Planned statement, LogicalQuery query, Origin origin, Answer answer) {
     targets.check(statement);
     statement.writes().ifPresentOrElse(snapshot::requireTwoMachines, snapshot::requireWorker);
     return run(statement, query, optimize(statement, query), origin, answer);
@@ -399,7 +397,7 @@ public final class StatementPlanner {
       LogicalQuery query,
       PlanWithReplanSettings plan,
       Origin origin,
-      BiFunction<ExecutedPlan, Supplier<PlanReport>, StatementRows> answer) {
+      Answer answer) {
     List<TableVersionAssumption> inputs = plan.checked().assumptions();
     boolean mayInheritBounds =
         query.root().operator() instanceof LogicalWrite write
@@ -432,8 +430,7 @@ public final class StatementPlanner {
                   executed,
                   attemptContext,
                   rows -> origin.addTo(rows, attemptContext)),
-              answer.apply(
-                  executed, () -> attemptContext.report(plan.checked(), snapshot.tables())));
+              answer.of(executed, plan.checked(), attemptContext));
         });
   }
 

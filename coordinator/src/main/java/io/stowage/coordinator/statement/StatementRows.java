@@ -5,6 +5,7 @@ import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import java.util.List;
+import java.util.Optional;
 
 /** The rows that a statement returns to its client. */
 public sealed interface StatementRows {
@@ -26,8 +27,18 @@ public sealed interface StatementRows {
   /** Rows that are in the coordinator's memory. */
   record InMemory(List<Field> fields, List<List<Value>> rows) implements StatementRows {}
 
-  /** Rows that are still on the attempt's workers. */
-  record OnWorkers(ExecutedPlanOutput.Rows result) implements StatementRows {
+  /** Runs a query again on the same snapshot, but reads no second layout. */
+  interface Rerun {
+    ExecutedPlanOutput.Rows run() throws InterruptedException;
+  }
+
+  /**
+   * Rows that are still on the attempt's workers.
+   *
+   * @param withoutSecondLayouts present if they were computed from any
+   */
+  record OnWorkers(ExecutedPlanOutput.Rows result, Optional<Rerun> withoutSecondLayouts)
+      implements StatementRows {
     @Override
     public List<Field> fields() {
       return result.fields();

@@ -124,7 +124,7 @@ public sealed interface AssignedInput {
   /** The holders of each file or task output that must be read where it is. */
   private Stream<List<WorkerId>> places(DataLocations locations) {
     return switch (this) {
-      case Files files -> files.files().stream().map(DataFile::readers);
+      case Files files -> files.files().stream().map(locations::holdersOf);
       case LocalOutputs(int stageId, List<Integer> outputs) ->
           outputs.stream().map(i -> List.of(locations.taskOutputs(stageId).get(i).worker()));
       case AlignedOutputs _, AllSenders _, SomeSenders _, GeneratedRange _, External _ ->

@@ -53,6 +53,9 @@ public interface DataLocations {
    */
   boolean holds(WorkerId worker, DataFile file);
 
+  /** The workers that may have a replica of the file. {@link #holds} says which of them serve. */
+  List<WorkerId> holdersOf(DataFile file);
+
   /** The outputs of a finished stage, one for each of its tasks. */
   List<TaskOutput> taskOutputs(int stageId);
 }

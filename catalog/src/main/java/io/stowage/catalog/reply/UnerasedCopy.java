@@ -3,6 +3,6 @@ package io.stowage.catalog.reply;
 /**
  * Something that may still hold rows which a table has erased.
  *
- * @param kind "clone", "dropped table" or "backup"
+ * @param kind "clone", "dropped table", "kept version", "backup" or "absent worker"
  */
 public record UnerasedCopy(String table, String kind, String holder) {}

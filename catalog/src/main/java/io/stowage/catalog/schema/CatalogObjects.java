@@ -41,6 +41,11 @@ public record CatalogObjects(
     return clusterVersion.getAsInt() >= SoftwareRelease.COMMIT_CONFLICTS_VERSION;
   }
 
+  /** See {@link SoftwareRelease#SAFE_CLONES_VERSION}. */
+  boolean hasSafeClones() {
+    return clusterVersion.getAsInt() >= SoftwareRelease.SAFE_CLONES_VERSION;
+  }
+
   /** See {@link SoftwareRelease#DATED_GRANTS_VERSION}. */
   public boolean hasDatedGrants() {
     return clusterVersion.getAsInt() >= SoftwareRelease.DATED_GRANTS_VERSION;

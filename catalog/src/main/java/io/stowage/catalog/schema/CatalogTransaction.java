@@ -173,8 +173,13 @@ public record CatalogTransaction(
                 ? draft.origin().map(origin -> origin.plus(rows))
                 : Optional.empty()));
     if (change.isPatch()) {
-      workspace.put(draftOf(name).withPatched(true));
+      noteKeptFiles(name);
     }
+  }
+
+  /** Notes that the copy's old files, too, are the transaction's output. */
+  void noteKeptFiles(String name) {
+    workspace.put(draftOf(name).withPatched(true));
   }
 
   void noteDrop(String name) {
@@ -270,7 +275,10 @@ public record CatalogTransaction(
     return workspace.number;
   }
 
-  /** The files that only the transaction's tables have, and those that its patches have kept. */
+  /**
+   * The files that only the transaction's tables have, and those that its patches and clones have
+   * kept.
+   */
   Stream<DataFile> writtenFiles() {
     TableMetadataStore tables = objects.tables();
     return names().stream()

@@ -14,7 +14,8 @@ import java.util.Optional;
  * @param origin present while the copy is a published table with, at most, rows appended. Such a
  *     copy can be made again from a later version of that table, so other writers do not conflict.
  * @param ancestor present only in logs of cluster version 5
- * @param patched whether a patch has kept old files in the copy, as a part of its own output
+ * @param patched whether a patch, a CLONE or a RESTORE has kept old files in the copy, as a part of
+ *     its own output
  */
 public record Draft(
     String name,

@@ -21,6 +21,7 @@ import io.stowage.model.schema.PastTableName;
 import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
+import io.stowage.model.table.WorkerId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -97,6 +98,22 @@ record HistoryCommandExecutor(NamespaceEditor editor, ObjLongConsumer<String> qu
         .forEach((owner, ids) -> limits().requireRoomToGuarantee(owner, ids, quota));
   }
 
+  /**
+   * The different holders of the files that a CLONE or a RESTORE would publish. An UNDROP has none,
+   * since making it wait could let the dropped table expire.
+   */
+  List<List<WorkerId>> holdersOfSource(SchemaCommand command) {
+    if (command instanceof SchemaCommand.CloneTable clone
+        && (clone.orReplace() || !names().has(clone.name()))) {
+      return objects().tables().holderListsOf(read(clone.source()).version());
+    }
+    if (command instanceof SchemaCommand.RestoreTable(String name, String source, _)
+        && names().has(name)) {
+      return objects().tables().holderListsOf(read(source).version());
+    }
+    return List.of();
+  }
+
   private void cloneTable(SchemaCommand.CloneTable clone) {
     String name = clone.name();
     if (names().has(name) && clone.orReplace()) {
@@ -109,6 +126,7 @@ record HistoryCommandExecutor(NamespaceEditor editor, ObjLongConsumer<String> qu
       objects().history().beforeChange(key);
       access().setOwner(key, editor.user().name());
       publish(name, source, false);
+      noteKeptFiles(name);
       editor.noteNamed(name);
     } else if (objects().hasDatedGrants() && access().isSuperuser(editor.user().name())) {
       editor.requireUnclaimed(name, Optional.empty());
@@ -126,6 +144,7 @@ record HistoryCommandExecutor(NamespaceEditor editor, ObjLongConsumer<String> qu
     objects().history().beforeChange(names().keyForChange(name));
     Map<String, Optional<String>> renames = columnRenamesBackTo(name, source);
     publish(name, source, withLayouts);
+    noteKeptFiles(name);
     ColumnChangePropagation.rename(names(), name, renames);
   }
 
@@ -366,6 +385,12 @@ record HistoryCommandExecutor(NamespaceEditor editor, ObjLongConsumer<String> qu
               own.noteDrop(name);
               own.noteRights(name, editor.user());
             });
+  }
+
+  private void noteKeptFiles(String name) {
+    if (objects().hasSafeClones()) {
+      names().transaction().ifPresent(own -> own.noteKeptFiles(name));
+    }
   }
 
   private void changeSettings(String key, UnaryOperator<HistorySettings> change) {

@@ -13,6 +13,7 @@ import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.View;
+import io.stowage.model.table.WorkerId;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.ObjLongConsumer;
@@ -36,6 +37,22 @@ public final class SchemaCommandExecutor {
     this.objects = names.objects();
     this.editor = new NamespaceEditor(names, user);
     this.actor = objects.accessControl().requireUser(user);
+  }
+
+  /**
+   * The different holders of the existing files that a command would publish as its output. None if
+   * it would fail, which {@link #execute} then reports.
+   */
+  public static List<List<WorkerId>> holdersOfSource(
+      Namespace names, UserIdentity user, SchemaCommand command) {
+    try {
+      return names.objects().hasSafeClones()
+          ? new HistoryCommandExecutor(new NamespaceEditor(names, user), (_, _) -> {})
+              .holdersOfSource(command)
+          : List.of();
+    } catch (StowageException _) {
+      return List.of();
+    }
   }
 
   public void execute(SchemaCommand command) {

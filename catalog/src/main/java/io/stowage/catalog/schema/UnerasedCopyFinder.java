@@ -5,6 +5,7 @@ import com.google.common.collect.Streams;
 import com.google.common.collect.TreeMultimap;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.naming.StorageKeys;
+import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.reply.BackupSummary;
 import io.stowage.catalog.reply.HistoryEntry;
 import io.stowage.catalog.reply.UnerasedCopy;
@@ -49,7 +50,7 @@ public final class UnerasedCopyFinder {
   }
 
   /** For one table or all, as far as the user owns them and they have been erased. */
-  public List<UnerasedCopy> find(Optional<String> table) {
+  public List<UnerasedCopy> find(Optional<String> table, ClusterTopology topology) {
     return table
         .map(name -> Stream.of(objects.keyOf(name)))
         .orElseGet(() -> objects.tables().versionSets().keySet().stream())
@@ -65,9 +66,26 @@ public final class UnerasedCopyFinder {
         .flatMap(
             key ->
                 Streams.concat(
-                    keptVersionsOf(key), tablesBeside(key), privateClonesOf(key), backupsOf(key)))
+                    keptVersionsOf(key),
+                    tablesBeside(key),
+                    privateClonesOf(key),
+                    backupsOf(key),
+                    absentWorkers(key, topology)))
         .distinct()
         .toList();
+  }
+
+  /**
+   * The catalog forgets who held a file that it has given up, so any worker that is away may have
+   * one. It deletes those when it returns, which a drained worker is not expected to do.
+   */
+  private Stream<UnerasedCopy> absentWorkers(String key, ClusterTopology topology) {
+    return topology.workers().values().stream()
+        .filter(worker -> !worker.serves() && !worker.leaving())
+        .map(
+            worker ->
+                new UnerasedCopy(
+                    objects.directory().nameOf(key), "absent worker", worker.id().name()));
   }
 
   /** Those that were replaced before the erasure had rewritten their files. */

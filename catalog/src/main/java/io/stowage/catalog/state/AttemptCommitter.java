@@ -29,6 +29,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
+import io.stowage.model.table.Table;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.version.SoftwareRelease;
 import java.util.List;
@@ -158,7 +159,12 @@ final class AttemptCommitter {
       history.noteRewrite(key, !job.submission().principal().equals(UserIdentity.SYSTEM));
     }
     accessControl.recordChange(job.submission().user(), key, command.change());
+    Optional<Table> before = tables.table(key);
     next.ifPresentOrElse(versions -> tables.publishChange(key, versions), () -> tables.drop(key));
+    if (change instanceof TableChange.Rewrite && isUnobtrusive(job)) {
+      tables.carryStoredJoinsOver(
+          before.orElseThrow(), tables.table(key).orElseThrow(), sequence::next);
+    }
     updateDependents.run();
     if (next.isPresent() && nodes.clusterVersion() >= SoftwareRelease.STRICT_RIGHTS_VERSION) {
       accessControl.recordBounds(
@@ -188,6 +194,12 @@ final class AttemptCommitter {
                         && rival.readsTarget())
                     || goesBefore(other, job.id()))
         .isPresent();
+  }
+
+  /** See {@link SoftwareRelease#UNOBTRUSIVE_REWRITES_VERSION}. */
+  private boolean isUnobtrusive(JobRecord job) {
+    return job.submission().principal().equals(UserIdentity.SYSTEM)
+        && nodes.clusterVersion() >= SoftwareRelease.UNOBTRUSIVE_REWRITES_VERSION;
   }
 
   private static boolean goesBefore(JobRecord other, long job) {
@@ -289,7 +301,7 @@ final class AttemptCommitter {
             .mapToInt(copies::neededFor)
             .max()
             .orElse(Copyset.SAFE_COPIES);
-    return change instanceof TableChange.Rewrite
+    return !(change instanceof TableChange.Compact)
             && !job.submission().principal().equals(UserIdentity.SYSTEM)
         ? Math.clamp(copies.possible(), Copyset.SAFE_COPIES, needed)
         : needed;
@@ -299,9 +311,10 @@ final class AttemptCommitter {
     if (change instanceof TableChange.Compact compact && compact.secondLayout().isEmpty()) {
       return compact.replaced().stream().map(file -> tables.holders(file).orElseThrow());
     }
-    if (change instanceof TableChange.Rewrite rewrite
+    if ((change instanceof TableChange.Rewrite || change instanceof TableChange.ConvertFields)
         && nodes.clusterVersion() >= SoftwareRelease.REWRITES_KEEP_COPIES_VERSION) {
-      Set<FileId> kept = Set.copyOf(rewrite.kept());
+      Set<FileId> kept =
+          change instanceof TableChange.Rewrite rewrite ? Set.copyOf(rewrite.kept()) : Set.of();
       return tables.manifest(target).orElseThrow().files().stream()
           .filter(file -> !kept.contains(file.id()))
           .map(DataFile::holders);

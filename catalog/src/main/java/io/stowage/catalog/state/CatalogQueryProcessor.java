@@ -166,7 +166,8 @@ final class CatalogQueryProcessor {
         replicas
             .backups()
             .forEach(each -> backups.put(each.summary(), Set.copyOf(each.versions())));
-        yield ready(new UnerasedCopyFinder(names.objects(), user, backups).find(table));
+        yield ready(
+            new UnerasedCopyFinder(names.objects(), user, backups).find(table, nodes.topology()));
       }
       case CatalogQuery.ReadObjectState(String name) ->
           ready(new ReceiptWriter(names).stateOf(name));

@@ -11,7 +11,6 @@ import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.job.JobSubmission;
 import io.stowage.catalog.job.KeyHolder;
-import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.Copyset;
 import io.stowage.catalog.replay.VersionFiveKeys;
 import io.stowage.catalog.reply.BeginReply;
@@ -34,6 +33,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.SchemaCommand;
+import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.version.SoftwareRelease;
 import java.util.List;
 import java.util.Optional;
@@ -78,15 +78,13 @@ final class JobIntake {
       claims.fenceOthers(submission, now);
     }
     requireFreshNames(newJob, now);
+    requireSafeSource(newJob, now);
     if (!(newJob instanceof JobCatalogCommand.RunSchemaCommand run
         && run.schemaCommand() instanceof SchemaCommand.CommitTransaction)) {
       return admitAndStart(newJob, now);
     }
     var committer = new TransactionCommitter(workspaces.namespaceOf(run.submission()));
-    ClusterTopology topology = nodes.topology();
-    if (committer.writtenHolders().stream()
-            .anyMatch(holders -> topology.liveMachines(holders).size() < Copyset.SAFE_COPIES)
-        && holderOfKey(run.submission(), now).isEmpty()) {
+    if (lacksCopies(committer.writtenHolders()) && holderOfKey(run.submission(), now).isEmpty()) {
       throw TransactionCommitter.tooFewReplicas();
     }
     Optional<JobRecord> awaited = commits.awaitedBy(committer, run.submission());
@@ -110,6 +108,26 @@ final class JobIntake {
       committer.close();
     }
     return reply;
+  }
+
+  /** Rejects a CLONE or a RESTORE before it is recorded, so that it can wait for repair. */
+  private void requireSafeSource(JobCatalogCommand.NewJob newJob, CatalogTime now) {
+    JobSubmission job = newJob.submission();
+    if (newJob instanceof JobCatalogCommand.RunSchemaCommand run
+        && jobStore.madeBy(job).isEmpty()
+        && lacksCopies(
+            SchemaCommandExecutor.holdersOfSource(
+                workspaces.namespaceOf(job), job.principal(), run.schemaCommand()))
+        && holderOfKey(job, now).isEmpty()) {
+      throw new StowageException(
+          SqlState.INSUFFICIENT_RESOURCES,
+          "the rows to be cloned or restored are not on two live machines; try again when more workers are up");
+    }
+  }
+
+  private boolean lacksCopies(List<List<WorkerId>> holderLists) {
+    return holderLists.stream()
+        .anyMatch(holders -> nodes.topology().liveMachines(holders).size() < Copyset.SAFE_COPIES);
   }
 
   /** To be called whenever workspaces may have been closed. */

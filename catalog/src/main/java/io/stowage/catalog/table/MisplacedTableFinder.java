@@ -10,7 +10,6 @@ import io.stowage.model.layout.ColocationGroup;
 import io.stowage.model.layout.GroupWidthPolicy;
 import io.stowage.model.layout.IcebergBucketHash;
 import io.stowage.model.layout.Scheme;
-import io.stowage.model.table.NamedStoredJoin;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.WorkerId;
 import java.util.ArrayList;
@@ -61,9 +60,6 @@ public final class MisplacedTableFinder {
 
   private final Map<String, Member> byName = new HashMap<>();
 
-  /** Both tables of every stored join that a user has added. */
-  private final Set<String> inStoredJoins;
-
   private record Member(Table table, Scheme slices, long groupId, int width, double bytes) {
     boolean liesWith(Member other) {
       return slices.liesIn(other.slices.group(), other.width);
@@ -77,13 +73,6 @@ public final class MisplacedTableFinder {
       List<TableVersionSet> published, ClusterTopology topology, UnaryOperator<String> ownerOf) {
     this.topology = topology;
     this.widths = topology.groupWidths();
-    this.inStoredJoins =
-        published.stream()
-            .flatMap(versions -> versions.current().stream())
-            .flatMap(version -> NamedStoredJoin.allOf(version.table()))
-            .filter(stored -> !stored.layout().automatic())
-            .flatMap(stored -> Stream.of(stored.table().name(), stored.partnerName()))
-            .collect(Collectors.toSet());
     published.stream()
         .flatMap(
             versions ->
@@ -143,9 +132,7 @@ public final class MisplacedTableFinder {
         steps.add(MisplacedTable.resizing(name, widths.widthFor(member.bytes())));
         break;
       }
-      if (!member.liesWith(leader.get())
-          && !isWideEnough(member, leader.get(), group)
-          && !staysForStoredJoin(member, leader.get())) {
+      if (!member.liesWith(leader.get()) && !isWideEnough(member, leader.get(), group)) {
         steps.add(MisplacedTable.joining(name, leader.get().table().name()));
         continue;
       }
@@ -169,15 +156,6 @@ public final class MisplacedTableFinder {
     return member.slices().group().hasClustersSlices()
         && leader.slices().group().hasClustersSlices()
         && !widths.isTooNarrow(member.width(), group.getFirst().bytes());
-  }
-
-  /** Following would make the join stale, and on a small cluster all widths join in place. */
-  private boolean staysForStoredJoin(Member member, Member leader) {
-    return inStoredJoins.contains(member.table().name())
-        && widths.isSmall()
-        && widths.spansCluster(member.width())
-        && widths.spansCluster(leader.width())
-        && !widths.isTooNarrow(member.width(), member.bytes());
   }
 
   /** The largest table of each width. Old tables span the cluster only if they are large enough. */

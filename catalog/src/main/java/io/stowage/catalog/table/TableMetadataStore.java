@@ -18,6 +18,7 @@ import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.version.SoftwareRelease;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -178,6 +179,16 @@ public final class TableMetadataStore {
         .flatMap(files -> versionSet.files(files.after(number)));
   }
 
+  /** The different lists of workers that hold the own files of a current or kept version. */
+  public List<List<WorkerId>> holderListsOf(TableVersion version) {
+    return TableVersionSet.EMPTY
+        .with(liveFiles.groupsOf(version))
+        .files(version.ownFiles())
+        .map(DataFile::holders)
+        .distinct()
+        .toList();
+  }
+
   /** Returns the version of a table that an attempt has pinned, with all its second layouts. */
   public TableManifest pinnedManifest(String name, long attempt) {
     return versionsOf(name).manifest(versionsOf(name).pinnedBy(attempt));
@@ -322,7 +333,11 @@ public final class TableMetadataStore {
    * @param sequence gives the new versions their numbers
    */
   public void emptyLostLayouts(Predicate<WorkerId> mayServe, LongSupplier sequence) {
-    for (String key : keysWithSecondLayouts()) {
+    List<String> keys = new ArrayList<>(keysWithSecondLayouts(versionSets));
+    if (clusterVersion.getAsInt() >= SoftwareRelease.PRIVATE_LAYOUT_LOSS_VERSION) {
+      keys.addAll(keysWithSecondLayouts(privateVersionSets));
+    }
+    for (String key : keys) {
       TableVersionSet versionSet = versionsOf(key);
       TableVersion version = versionSet.current().orElseThrow();
       for (SecondLayout layout : version.table().secondLayouts()) {
@@ -335,13 +350,31 @@ public final class TableMetadataStore {
     }
   }
 
-  /** The tables whose current version has second layouts, in the order of their names. */
-  public List<TableVersionSet> withSecondLayouts() {
-    return keysWithSecondLayouts().stream().map(this::versionsOf).toList();
+  /** Keeps the stored joins of a table current, which has just got the same rows in other files. */
+  public void carryStoredJoinsOver(Table before, Table after, LongSupplier sequence) {
+    for (String key : keysWithSecondLayouts(versionSets)) {
+      TableVersion version = versionsOf(key).current().orElseThrow();
+      List<SecondLayout> layouts =
+          version.table().secondLayouts().stream()
+              .map(layout -> layout.carriedOver(before, after))
+              .toList();
+      if (!layouts.equals(version.table().secondLayouts())) {
+        TableManifest old = manifest(key).orElseThrow();
+        publish(
+            key,
+            new TableManifest(old.table().withSecondLayouts(layouts), old.files(), old.layouts()),
+            sequence.getAsLong());
+      }
+    }
   }
 
-  private List<String> keysWithSecondLayouts() {
-    return versionSets.entrySet().stream()
+  /** The tables whose current version has second layouts, in the order of their names. */
+  public List<TableVersionSet> withSecondLayouts() {
+    return keysWithSecondLayouts(versionSets).stream().map(this::versionsOf).toList();
+  }
+
+  private List<String> keysWithSecondLayouts(Map<String, TableVersionSet> among) {
+    return among.entrySet().stream()
         .filter(each -> each.getValue().current().filter(it -> !it.layouts().isEmpty()).isPresent())
         .map(Map.Entry::getKey)
         .sorted(Comparator.comparing(nameOf))

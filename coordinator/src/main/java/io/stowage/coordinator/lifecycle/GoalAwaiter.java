@@ -48,7 +48,8 @@ record GoalAwaiter(Catalog catalog, Consumer<StatementRequest> jobs) {
               new CommandTag(tag.command(), tag.rows(), Optional.of(noticeOf(left))));
         }
       } catch (StowageException e) {
-        throw request.jobSettings().key().isPresent() ? unfinished(e) : e;
+        JobSettings settings = request.jobSettings();
+        throw settings.key().isEmpty() && settings.scope().transaction() != 0 ? e : unfinished(e);
       }
     }
     return reply;
@@ -83,11 +84,11 @@ record GoalAwaiter(Catalog catalog, Consumer<StatementRequest> jobs) {
     }
   }
 
-  /** The key has succeeded, so a definite error would give it a second outcome. */
+  /** The first job has ended kept versions, so a definite error would be untrue. */
   private static StowageException unfinished(StowageException error) {
     return new StowageException(
         SqlState.STATEMENT_COMPLETION_UNKNOWN,
-        "the job with this key has been committed, but deleted rows may be left, since a later step failed with %s: %s; send it again to erase them"
+        "the COMPACT has been committed and has ended the versions that had deleted rows, but some of those may be left, since a later step failed with %s: %s; send it again to erase them"
             .formatted(error.state().code(), error.getMessage()),
         error);
   }

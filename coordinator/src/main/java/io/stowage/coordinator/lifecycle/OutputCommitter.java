@@ -122,11 +122,13 @@ record OutputCommitter(
 
   /**
    * Most outputs are published as soon as they have two replicas. A compaction or a change of
-   * layout waits for all of them, because the files that it replaces have all theirs. A replicated
-   * table waits a little, so that the next job finds it on every worker.
+   * layout or of a type waits for all of them, because the files that it replaces have all theirs.
+   * A replicated table waits a little, so that the next job finds it on every worker.
    */
   private TableChange awaitReplicas(TableChange change) {
-    if (change instanceof TableChange.Compact || change instanceof TableChange.Rewrite) {
+    if (change instanceof TableChange.Compact
+        || change instanceof TableChange.Rewrite
+        || change instanceof TableChange.ConvertFields) {
       return awaitAllReplicas(change, REWRITE_COPY_TIME);
     }
     boolean replicated =

@@ -19,9 +19,11 @@ import io.stowage.coordinator.membership.ClusterView;
 import io.stowage.coordinator.request.JobSettings;
 import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.coordinator.request.StatementExecutor;
+import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.coordinator.session.ClientSession;
 import io.stowage.coordinator.statement.AttemptContext;
 import io.stowage.model.access.BuiltInUsers;
+import io.stowage.model.access.UserIdentity;
 import io.stowage.model.stage.TaskOutput;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
@@ -33,6 +35,7 @@ import io.stowage.protocol.engine.EncodedResultRows;
 import io.stowage.protocol.engine.ResultRowFormat;
 import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.version.SoftwareRelease;
+import io.stowage.sql.statement.StatementParser;
 import io.stowage.worker.core.OperatorObserverFactory;
 import io.stowage.worker.local.InProcessEngine;
 import java.io.IOException;
@@ -134,6 +137,18 @@ public final class InMemoryTestCluster implements AutoCloseable {
       return new SessionTestClient(
           new ClientSession(
               catalog.call(new CatalogQuery.ReadUser(user)).orElseThrow().principal(), jobs));
+    }
+
+    /** Runs a statement as a background job. */
+    void runAsSystem(String sql) {
+      var _ =
+          jobs.execute(
+              new StatementRequest(
+                  JobSettings.defaultsFor(UserIdentity.SYSTEM),
+                  StatementParser.parseOne(sql),
+                  List.of(),
+                  Duration.ZERO),
+              new StatementCancellation());
     }
 
     void tick() {

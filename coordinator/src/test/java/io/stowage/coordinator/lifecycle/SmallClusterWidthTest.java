@@ -2,7 +2,6 @@ package io.stowage.coordinator.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stowage.catalog.reply.MisplacedTable;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.model.access.BuiltInUsers;
 import java.nio.file.Path;
@@ -41,15 +40,23 @@ class SmallClusterWidthTest {
   }
 
   @Test
-  void theTablesOfAStoredJoinDoNotFollowAWiderOne() {
+  void aStoredJoinStaysCurrentWhileItsTablesFollowAWiderOne() {
     try (var cluster = InMemoryTestCluster.withCores(folder, 4, 4)) {
       var admin = cluster.first().connect(BuiltInUsers.ADMIN);
       List.of("a", "b", "other", "wide").forEach(name -> admin.run(LOAD.formatted(name)));
       admin.run("ALTER TABLE a ADD LAYOUT j (k) JOIN b USING (k) PARTITIONED BY HASH (k)");
       admin.run("ALTER TABLE wide REGROUP SLICES 16");
 
+      admin.run("ALTER TABLE other ADD LAYOUT old (k) JOIN b USING (k) PARTITIONED BY HASH (k)");
+      admin.run("INSERT INTO other VALUES (1)");
+
+      for (String table : List.of("a", "b", "other")) {
+        cluster.first().runAsSystem("ALTER TABLE %s REGROUP WITH wide".formatted(table));
+      }
+
+      assertThat(admin.run("SELECT name FROM system.layouts WHERE rows_behind = 0")).isEqualTo("j");
       assertThat(cluster.first().call(new CatalogQuery.FindMisplacedTables(List.of(), List.of())))
-          .containsExactly(MisplacedTable.joining("other", "wide"));
+          .isEmpty();
     }
   }
 

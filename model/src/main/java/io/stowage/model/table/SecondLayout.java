@@ -174,6 +174,25 @@ public record SecondLayout(
         otherJoin);
   }
 
+  /**
+   * The same layout. If it joins {@code before}, it now joins {@code after}, which has the same
+   * rows.
+   */
+  public SecondLayout carriedOver(Table before, Table after) {
+    return new SecondLayout(
+        name,
+        fields,
+        layout,
+        version,
+        statistics,
+        omittedKeys,
+        remainderRows,
+        remainderFiles,
+        automatic,
+        storedIds,
+        join.map(stored -> stored.carriedOver(before, after)));
+  }
+
   SecondLayout withoutValuesInStatistics() {
     return new SecondLayout(
         name,

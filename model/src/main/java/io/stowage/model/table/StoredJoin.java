@@ -1,6 +1,7 @@
 package io.stowage.model.table;
 
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * What makes a {@link SecondLayout} hold the rows of a join, and not those of its table alone. Such
@@ -31,5 +32,11 @@ public record StoredJoin(
   /** Whether it was built from exactly these versions of its two tables. */
   public boolean wasBuiltFrom(Table table, Table partnerTable) {
     return own.equals(SourceVersion.of(table)) && partner.equals(SourceVersion.of(partnerTable));
+  }
+
+  StoredJoin carriedOver(Table before, Table after) {
+    UnaryOperator<SourceVersion> next =
+        read -> read.equals(SourceVersion.of(before)) ? SourceVersion.of(after) : read;
+    return new StoredJoin(join, fields, next.apply(own), next.apply(partner));
   }
 }

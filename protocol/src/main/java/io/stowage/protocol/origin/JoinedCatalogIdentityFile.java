@@ -9,9 +9,11 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
 /** The origin of the catalog that a worker or a coordinator first joined, kept in its folder. */
@@ -22,6 +24,9 @@ public final class JoinedCatalogIdentityFile {
   private volatile Optional<HighWaterMarkFile> witnessed = Optional.empty();
 
   private List<JoinedCatalogIdentityFile> otherDisks = List.of();
+
+  /** The first of the disks that had the origin. */
+  private volatile JoinedCatalogIdentityFile keeper = this;
 
   private JoinedCatalogIdentityFile(Path folder, UUID cluster) {
     this.folder = folder;
@@ -60,12 +65,31 @@ public final class JoinedCatalogIdentityFile {
 
   /** Empty until the node has joined a catalog. */
   public Optional<CatalogOrigin> origin() {
-    return origin;
+    return keeper.origin;
   }
 
-  /** Returns once the origin is synced. Only the first one counts. */
+  /**
+   * Returns once the origin is synced on every disk that takes it, and throws if none does. A full
+   * one gets it at a later call. Only the first origin counts.
+   */
   public void remember(CatalogOrigin joined) {
-    otherDisks.forEach(file -> file.remember(joined));
+    List<JoinedCatalogIdentityFile> disks =
+        Stream.concat(Stream.of(this), otherDisks.stream()).toList();
+    List<StowageException> failures = new ArrayList<>();
+    for (JoinedCatalogIdentityFile disk : disks) {
+      try {
+        disk.store(origin().orElse(joined));
+        keeper = keeper.origin.isPresent() ? keeper : disk;
+      } catch (StowageException e) {
+        failures.add(e);
+      }
+    }
+    if (failures.size() == disks.size()) {
+      throw failures.getFirst();
+    }
+  }
+
+  private void store(CatalogOrigin joined) {
     if (origin.isPresent()) {
       return;
     }
@@ -83,7 +107,7 @@ public final class JoinedCatalogIdentityFile {
 
   /** The highest number of its sequence that the joined catalog has shown to this node. */
   public Optional<HighWaterMarkFile> witnessed() {
-    return witnessed;
+    return keeper.witnessed;
   }
 
   private void adopt(CatalogOrigin joined) throws IOException {

@@ -72,6 +72,18 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
   /** The cluster version from which a change of layout keeps the number of a table's copies. */
   public static final int REWRITES_KEEP_COPIES_VERSION = 7;
 
+  /** The cluster version from which CLONE and RESTORE need their rows on two live machines. */
+  public static final int SAFE_CLONES_VERSION = 7;
+
+  /** The cluster version from which private tables, too, lose the layouts whose files are lost. */
+  public static final int PRIVATE_LAYOUT_LOSS_VERSION = 7;
+
+  /**
+   * The cluster version from which the system's changes of layout keep stored joins current, and
+   * make writers wait only when they ask for that.
+   */
+  public static final int UNOBTRUSIVE_REWRITES_VERSION = 7;
+
   /** The cluster version from which running jobs are taken over before waiting ones. */
   public static final int RUNNING_FIRST_VERSION = 7;
 

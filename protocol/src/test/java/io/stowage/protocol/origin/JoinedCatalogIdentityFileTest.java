@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,5 +36,24 @@ final class JoinedCatalogIdentityFileTest {
       Files.write(folder.resolve("origin"), damaged);
       assertThat(JoinedCatalogIdentityFile.in(folder, CLUSTER).origin()).isEmpty();
     }
+  }
+
+  @Test
+  void oneDiskThatTakesTheOriginIsEnoughAndTheOtherGetsItLater() throws IOException {
+    Path obstacle = Files.createDirectories(folder.resolve("full/origin.new"));
+    var full = JoinedCatalogIdentityFile.in(folder.resolve("full"), CLUSTER);
+    assertThatThrownBy(() -> full.remember(FIRST)).hasMessageContaining("cannot use");
+    var both =
+        JoinedCatalogIdentityFile.mirrored(
+            List.of(full, JoinedCatalogIdentityFile.in(folder.resolve("sound"), CLUSTER)));
+
+    both.remember(FIRST);
+
+    assertThat(both.origin()).contains(FIRST);
+    assertThat(both.witnessed()).isPresent();
+    Files.delete(obstacle);
+    both.remember(new CatalogOrigin(2, "second"));
+    assertThat(JoinedCatalogIdentityFile.in(folder.resolve("full"), CLUSTER).origin())
+        .contains(FIRST);
   }
 }

@@ -52,6 +52,10 @@ public final class SimulationRunner {
     return runAlone(REGROUPING, seed, false);
   }
 
+  static SimulationResult runHousekeeping(long seed) {
+    return runAlone(load("HousekeepingScenario"), seed, false);
+  }
+
   static SimulationResult runMaintenance(long seed) {
     return runAlone(MAINTENANCE, seed, false);
   }
@@ -77,9 +81,10 @@ public final class SimulationRunner {
   public static void main(String[] arguments) {
     long first = Long.parseLong(arguments[0]);
     long end = Long.parseLong(arguments[1]);
+    var scenario = load(System.getProperty("scenario", "Simulation") + "Scenario");
     SortedMap<String, Long> counts = new TreeMap<>();
     for (long seed = first; seed < end; seed += Long.parseLong(arguments[2])) {
-      SimulationResult result = run(seed, end == first + 1);
+      SimulationResult result = runAlone(scenario, seed, end == first + 1);
       result.counts().forEach((what, count) -> counts.merge(what, count, Long::sum));
       counts.merge(result.violation().isPresent() ? "seeds failed" : "seeds passed", 1L, Long::sum);
       System.out.printf(

@@ -154,7 +154,7 @@ public final class SimulatedDisk {
   }
 
   public void onDelete(Consumer<String> observer) {
-    onDelete = observer;
+    onDelete = onDelete.andThen(observer);
   }
 
   /** Registers a fault that is injected once, in the middle of the next sync. */

@@ -26,6 +26,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Sends statements through any coordinator. Its calls block. */
@@ -117,6 +119,42 @@ final class SimulatedSqlClient {
     return await(send(Optional.empty(), sql), since, Set.of());
   }
 
+  /**
+   * Runs a statement in a transaction, and leaves that and any cursor open until the time has come.
+   * It then reads the rows, and rolls back.
+   */
+  SimulatedClientAnswer keepOpen(String sql, BooleanSupplier hasTimeCome) {
+    long since = simulation.nanos();
+    return await(
+        send(Optional.empty(), sql, coordinator -> keepOpen(coordinator, sql, hasTimeCome)),
+        since,
+        Set.of());
+  }
+
+  private SimulatedClientAnswer keepOpen(
+      CoordinatorNode coordinator, String sql, BooleanSupplier hasTimeCome) {
+    try (ClientSession session = coordinator.session(principal())) {
+      StatementReply reply = null;
+      for (SqlStatement statement : session.parse("BEGIN; " + sql)) {
+        session.expect(statement, List::of);
+        reply = session.execute(statement, List.of());
+      }
+      while (!hasTimeCome.getAsBoolean()) {
+        pause();
+      }
+      return new SimulatedClientAnswer.Done(
+          reply instanceof StatementReply.Rows(ResultRowStream rows) ? read(rows) : List.of());
+    } catch (StowageException e) {
+      return SimulatedClientAnswer.of(e);
+    } catch (InterruptedException e) {
+      throw new AssertionError("nothing interrupts a session", e);
+    }
+  }
+
+  private UserIdentity principal() {
+    return cluster.catalog.peek(new CatalogQuery.ReadUser(user)).orElseThrow().principal();
+  }
+
   /** Sends a transaction whose key comes after its first statement, and so must be refused. */
   void sendKeyLate(String start) throws InterruptedException {
     long since = simulation.nanos();
@@ -173,6 +211,11 @@ final class SimulatedSqlClient {
   }
 
   private CompletableFuture<SimulatedClientAnswer> send(Optional<String> key, String sql) {
+    return send(key, sql, coordinator -> execute(coordinator, key, sql));
+  }
+
+  private CompletableFuture<SimulatedClientAnswer> send(
+      Optional<String> key, String sql, Function<CoordinatorNode, SimulatedClientAnswer> session) {
     SimulatedCluster.CoordinatorProcess target =
         cluster.coordinator(simulation.anyOf(cluster.coordinators));
     simulation.note(
@@ -184,7 +227,7 @@ final class SimulatedSqlClient {
         .node()
         .start(
             () -> {
-              answer.complete(execute(target.coordinator().join(), key, sql));
+              answer.complete(session.apply(target.coordinator().join()));
               stopWatching.run();
             });
     return answer;
@@ -192,9 +235,7 @@ final class SimulatedSqlClient {
 
   private SimulatedClientAnswer execute(
       CoordinatorNode coordinator, Optional<String> key, String sql) {
-    UserIdentity principal =
-        cluster.catalog.peek(new CatalogQuery.ReadUser(user)).orElseThrow().principal();
-    try (ClientSession session = coordinator.session(principal)) {
+    try (ClientSession session = coordinator.session(principal())) {
       if (isBatch(sql)) {
         session.set("job_key_scope", "batch");
       }

@@ -348,7 +348,7 @@ final class SimulationInvariantChecker implements SimulatedCatalogGroup.CommandO
                     .orElseThrow());
   }
 
-  private Stream<TableManifest> tableManifests() {
+  Stream<TableManifest> tableManifests() {
     return cluster.catalog.peek(new CatalogQuery.ListTables("", CatalogQuery.MAX_PAGE)).stream()
         .flatMap(
             summary ->
@@ -366,7 +366,7 @@ final class SimulationInvariantChecker implements SimulatedCatalogGroup.CommandO
     return cluster.catalog.peek(new CatalogQuery.ReadJob(id)).orElseThrow();
   }
 
-  private static String nameOf(DataFile file) {
+  static String nameOf(DataFile file) {
     return file.id() + ".parquet";
   }
 }

@@ -8,6 +8,6 @@
 
 **Cause.** A restored catalog has the night's jobs but no history of tables, which was taken for no change.
 
-**Fix.** A restored table's state matches no [receipt](../night-receipts.md), so it counts as changed by somebody else. A night from before the restore is stale, until `--ignore-changes` or `--rerun` says what is meant.
+**Fix.** At first a restored table's state matched no [receipt](../night-receipts.md), so the night was stale. Now a backup keeps, for each table, the job that last changed its rows, and the restored history starts from that. States are the same as before the backup, which is about 30 bytes a table larger.
 
-**Test.** The script. It wants the night mended, and not only refused, so it is still an expected failure.
+**Test.** `BackupAndRestoreTest.aRestoredTableKeepsTheStateThatReceiptsName`

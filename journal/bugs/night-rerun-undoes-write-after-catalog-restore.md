@@ -8,6 +8,6 @@
 
 **Cause.** A restored catalog has the night's jobs but no history of tables, which was taken for no change.
 
-**Fix.** A restored table's state matches no [receipt](../night-receipts.md), so it counts as changed by somebody else. A night from before the restore is stale, until `--ignore-changes` or `--rerun` says what is meant.
+**Fix.** A restored table [keeps its state](night-done-after-catalog-restore.md), so the write shows as a gap in the chain of [receipts](../night-receipts.md).
 
 **Test.** The script stays in `scripts/bugs`, because it needs a restored catalog.

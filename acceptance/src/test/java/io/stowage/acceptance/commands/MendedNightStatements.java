@@ -47,9 +47,7 @@ record MendedNightStatements(Random random) {
       case 16 ->
           "ALTER TABLE %s %s"
               .formatted(table, pick("RENAME TO " + pick(TABLES), "SET SCHEMA " + pick(SCHEMAS)));
-      case 17 ->
-          "CREATE %s v AS %s"
-              .formatted(pick("VIEW", "OR REPLACE VIEW"), query().replace("stage", "source"));
+      case 17 -> "CREATE %s v AS %s".formatted(pick("VIEW", "OR REPLACE VIEW"), query());
       case 18 ->
           "CREATE MATERIALIZED VIEW %s m AS %s".formatted(pick("", "IF NOT EXISTS"), query());
       case 19 -> pick("REFRESH MATERIALIZED VIEW m", "DROP VIEW v");

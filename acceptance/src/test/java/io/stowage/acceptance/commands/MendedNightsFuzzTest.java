@@ -10,9 +10,11 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,13 +27,17 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Mends a random night several times, between late inputs, corrections, other users' writes and
  * other nights. The exit code 0 must mean the tables that one session gets from the same
  * statements, and no other user's row may go. {@code -Dnights=N -DfirstNight=SEED} runs others.
- * Each prints how its runs have ended.
+ * Each prints how its runs have ended, and with {@code -Dstories} all that happened.
  */
 final class MendedNightsFuzzTest {
   private static final int RUNS = 5;
   private static final int[] ONCE_FAILED = {
     76, 198, 201, 250, 507, 541, 967, 1091, 1228, 1602, 1785, 2342
   };
+
+  /** From this seed on, writes are also added to the files, and loads moved to other days. */
+  private static final int FIRST_REWRITTEN = 3000;
+
   private static final String NIGHT = "night";
   private static final String REFERENCE = "reference";
 
@@ -44,11 +50,13 @@ final class MendedNightsFuzzTest {
   private final Map<String, String> tablesByOthersKey = new TreeMap<>();
   private final StringBuilder story = new StringBuilder();
   private int source = 1;
+  private boolean isEdited;
 
   static IntStream seeds() {
     int first = Integer.getInteger("firstNight", 0);
     return IntStream.concat(
-        IntStream.of(ONCE_FAILED),
+        IntStream.concat(
+            IntStream.of(ONCE_FAILED), IntStream.range(FIRST_REWRITTEN, FIRST_REWRITTEN + 6)),
         IntStream.range(first, first + Integer.getInteger("nights", 20)));
   }
 
@@ -74,6 +82,9 @@ final class MendedNightsFuzzTest {
           .isTrue();
       endings.add(ending);
       disturb(endings.contains("done"));
+      if (seed >= FIRST_REWRITTEN && random.nextInt(6) == 0) {
+        rewrite();
+      }
       if (isLate && (run > 0 || random.nextBoolean())) {
         isLate = false;
         deliverFile();
@@ -81,6 +92,9 @@ final class MendedNightsFuzzTest {
       }
     }
     System.out.printf("night %d: %s%n", seed, String.join(" ", endings));
+    if (Boolean.getBoolean("stories")) {
+      System.out.println(story);
+    }
   }
 
   /** The first run of a statement may remove anybody's rows, so others write only after that. */
@@ -92,6 +106,7 @@ final class MendedNightsFuzzTest {
         List<String> file = files.get(random.nextInt(files.size()));
         int line = random.nextInt(file.size());
         String mark = MendedNightStatements.CORRECTABLE;
+        isEdited |= file.get(line).contains(mark);
         file.set(line, file.get(line).replace(mark, mark + "1"));
         story.append("\ncorrected: ").append(file.get(line));
       }
@@ -115,6 +130,25 @@ final class MendedNightsFuzzTest {
     }
   }
 
+  private void rewrite() {
+    List<String> file = files.get(random.nextInt(files.size()));
+    List<String> before = List.copyOf(file);
+    file.replaceAll(job -> job.replace("(0) AS SELECT k, 0", "(2) AS SELECT k, 2"));
+    if (file.equals(before)) {
+      file.add(
+          1 + random.nextInt(file.size()),
+          statements
+              .pick(
+                  List.of(
+                      "INSERT INTO #1.days VALUES (%d, 0)",
+                      "INSERT INTO #1.days VALUES (%d, 3)",
+                      "CREATE OR REPLACE TABLE #1.added%d AS TABLE #1.source"))
+              .formatted(1 + random.nextInt(999)));
+    }
+    isEdited = true;
+    story.append("\nrewritten:\n").append(String.join("\n", file));
+  }
+
   private String runAndCheck() throws Exception {
     List<Object> command = new ArrayList<>(List.of("run", "--night=monday", "--order=given"));
     for (int file = 0; file < files.size(); file++) {
@@ -129,6 +163,7 @@ final class MendedNightsFuzzTest {
       assertThat(rowsOf("SELECT k FROM " + row.getValue())).as("%s", story).contains(row.getKey());
     }
     if (run.err().contains("must run before")) {
+      assertThat(isEdited).as("only a corrected or added write is refused: %s", story).isTrue();
       assertThat(run.exit()).as("%s", story).isEqualTo(1);
       assertThat(contents(NIGHT)).as("%s", story).isEqualTo(before);
       return "refused";
@@ -209,10 +244,11 @@ final class MendedNightsFuzzTest {
 
   /**
    * Leaves out the late table and the staging table, which belongs to the last night that has used
-   * it.
+   * it. Of the views that read that table, it has only the names.
    */
   private Map<String, List<String>> contents(String prefix) throws Exception {
     Map<String, List<String>> contents = new TreeMap<>();
+    Set<String> ofStage = viewsOf(prefix + "1.stage");
     List<String> names =
         cluster.column("SELECT name FROM system.tables UNION SELECT name FROM system.views");
     for (String name :
@@ -222,9 +258,26 @@ final class MendedNightsFuzzTest {
                     .map(it -> it.replace(prefix, "#")),
                 Stream.of("read_parquet('@/#.parquet')"))
             .toList()) {
-      contents.put(name, rowsOf(spell("SELECT k FROM %s WHERE k > 0".formatted(name), prefix)));
+      contents.put(
+          name,
+          ofStage.contains(spell(name, prefix))
+              ? List.of()
+              : rowsOf(spell("SELECT k FROM %s WHERE k > 0".formatted(name), prefix)));
     }
     return contents;
+  }
+
+  /** Those that read a table, also through each other. Materialized ones do not count. */
+  private Set<String> viewsOf(String table) throws SQLException {
+    Set<String> views = new HashSet<>();
+    for (String view :
+        cluster.column(
+            "SELECT view_name FROM system.view_inputs JOIN system.views ON name = view_name WHERE input = '%s'"
+                .formatted(table))) {
+      views.add(view);
+      views.addAll(viewsOf(view));
+    }
+    return views;
   }
 
   private List<String> rowsOf(String query) {

@@ -2,6 +2,7 @@ package io.stowage.acceptance.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
 import io.stowage.acceptance.cluster.ExternalProcessRun;
 import io.stowage.cli.client.CoordinatorConnector;
 import io.stowage.cli.night.FileOrder;
@@ -372,6 +373,146 @@ final class NightReceiptsTest {
     assertThat(keysOf("r")).containsExactly("2");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"%s", "BEGIN; %s; COMMIT"})
+  void aLoadThatIsMovedToAnotherSubpartitionIsNotStoredTwice(String job) throws Exception {
+    String night = job.formatted("ALTER TABLE t REPLACE SUBPARTITION (%2$d) AS SELECT %1$d, %2$d");
+    run("monday", night.formatted(10, 1)).succeeded();
+    run("monday", night.formatted(20, 1)).succeeded();
+
+    assertStale(run("monday", night.formatted(30, 2)), "no longer in its files");
+    assertThat(keysOf("t")).containsExactly("20");
+
+    run("monday", "ALTER TABLE t DROP SUBPARTITION (1);" + night.formatted(30, 2)).succeeded();
+    assertThat(keysOf("t")).containsExactly("30");
+  }
+
+  @Test
+  void norIsAnAppendThatBecomesSuchALoad() throws Exception {
+    run("monday", "INSERT INTO t VALUES (10, 1)").succeeded();
+    String night = "ALTER TABLE t REPLACE SUBPARTITION (2) AS SELECT 20, 2";
+    assertStale(run("monday", night), "no longer in its files");
+
+    cluster.execute("DELETE FROM t");
+    run("monday", night, "--rerun=t").succeeded();
+    run("monday", night).succeeded();
+    assertThat(keysOf("t")).containsExactly("20");
+  }
+
+  @Test
+  void aMovedLoadIsMendedWhereTheNightEmptiesItsTable() throws Exception {
+    String night = "TRUNCATE t; ALTER TABLE t REPLACE SUBPARTITION (%1$d) AS SELECT %1$d, %1$d";
+    run("monday", night.formatted(1)).succeeded();
+    run("monday", night.formatted(2)).succeeded();
+
+    assertThat(keysOf("t")).containsExactly("2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          DELETE FROM source WHERE k < 0; CREATE OR REPLACE TABLE r AS TABLE source | 1
+          CREATE OR REPLACE TABLE r AS TABLE source; INSERT INTO source VALUES (7, 5) | 1
+          UPDATE source SET day = 6; TABLE source; CREATE TABLE r AS SELECT 1 AS k | 0
+          """)
+  void aTransactionsTargetIsAnInputOfItsOtherWrites(String statements, int exit) throws Exception {
+    String night = "BEGIN; %s; COMMIT".formatted(statements);
+    run("monday", night).succeeded();
+    run("monday", night).succeeded();
+    correctSource();
+
+    ExternalProcessRun mended = run("monday", night);
+    assertThat(mended.exit()).isEqualTo(exit);
+    assertThat(mended.out())
+        .containsPattern(exit == 0 ? "in an earlier run" : "] stale .*has changed source");
+  }
+
+  static Stream<String> exports() {
+    return Stream.of("COPY (%s) TO '@/out/k.parquet'", "COPY (%s) TO '@/out' (OVERWRITE)");
+  }
+
+  @ParameterizedTest
+  @MethodSource("exports")
+  void aRerunReplacesOnlyTheNightsOwnFiles(String export) throws Exception {
+    String night = export.formatted("TABLE source");
+    run("monday", night).succeeded();
+    correctSource();
+    run("monday", night).succeeded();
+    MoreFiles.deleteRecursively(folder.resolve("out"));
+    correctSource();
+    run("monday", night).succeeded();
+    assertThat(exportedKeys()).containsExactly("3");
+    cluster.execute(anotherExportLike(export));
+    correctSource();
+
+    assertStale(run("monday", night), "what others have written to");
+    assertStale(run("monday", export.formatted("SELECT 7 AS k")), "what others have written to");
+    assertThat(exportedKeys()).containsExactly("99");
+
+    run("monday", night, "--rerun=monday.sql").succeeded();
+    assertThat(exportedKeys()).containsExactly("4");
+  }
+
+  @ParameterizedTest
+  @MethodSource("exports")
+  void norFilesThatAppearAfterItWasPlanned(String export) throws Exception {
+    String night = inFolder(export.formatted("TABLE source"));
+    assertThat(runAs(cluster.url(), night, "SELECT 1")).containsOnly(JobEndState.DONE);
+    correctSource();
+
+    assertThat(runAs(cluster.url(), night, anotherExportLike(export)))
+        .containsOnly(JobEndState.STALE);
+    assertThat(exportedKeys()).containsExactly("99");
+  }
+
+  @ParameterizedTest
+  @MethodSource("exports")
+  void theCorrectionOfAnExportCanBeTakenBack(String export) throws Exception {
+    for (String value : List.of("10", "20", "10")) {
+      run("monday", export.formatted("SELECT " + value + " AS k")).succeeded();
+      assertThat(exportedKeys()).containsExactly(value);
+    }
+  }
+
+  @Test
+  void aCorrectedJobDoesNotReadFilesThatTheNightHasSinceReplaced() throws Exception {
+    cluster.execute(inFolder("COPY source TO '@/k.parquet'"));
+    String night =
+        "CREATE OR REPLACE TABLE r AS SELECT k + %d AS k FROM read_parquet('@/k.parquet'); COPY (SELECT 50 AS k) TO '@/k.parquet'";
+    run("monday", night.formatted(1)).succeeded();
+
+    assertStale(run("monday", night.formatted(2)), "goes on to replace");
+    assertThat(keysOf("r")).containsExactly("2");
+  }
+
+  @Test
+  void theDaysOfABackfillTakeTurnsWithAFile() throws Exception {
+    String night =
+        """
+        COPY (SELECT extract(day FROM DATE '${DAY}')::int AS k) TO '@/k.parquet';
+        CREATE OR REPLACE TABLE "${DAY}" AS SELECT f.k * s.k AS k FROM read_parquet('@/k.parquet') f, source s""";
+    run("january", night, "--backfill=DAY=2027-01-03..2027-01-04").succeeded();
+    correctSource();
+    run("january", night, "--backfill=DAY=2027-01-03..2027-01-04").succeeded();
+
+    assertThat(keysOf("\"2027-01-03\"")).containsExactly("6");
+    assertThat(keysOf("\"2027-01-04\"")).containsExactly("8");
+  }
+
+  private String anotherExportLike(String export) throws IOException {
+    return inFolder(export.formatted("SELECT 99 AS k"));
+  }
+
+  private List<String> exportedKeys() throws Exception {
+    return keysOf(inFolder("read_parquet('@/out/*.parquet')"));
+  }
+
+  private String inFolder(String text) throws IOException {
+    return text.replace("@", folder.toRealPath().toString());
+  }
+
   private void correctSource() throws SQLException {
     cluster.execute("UPDATE source SET k = k + 1");
   }
@@ -386,9 +527,7 @@ final class NightReceiptsTest {
   }
 
   private ExternalProcessRun run(String name, String night, String... options) throws IOException {
-    Path file =
-        Files.writeString(
-            folder.resolve(name + ".sql"), night.replace("@", folder.toRealPath().toString()));
+    Path file = Files.writeString(folder.resolve(name + ".sql"), inFolder(night));
     return cluster.stowage(
         Stream.concat(Stream.of("run", "--night", name, file.toString()), Stream.of(options))
             .toArray());

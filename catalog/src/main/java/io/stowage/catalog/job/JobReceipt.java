@@ -29,6 +29,24 @@ public record JobReceipt(
   /** What stands before the name of an Iceberg table, whose states the catalog does not know. */
   public static final String OUTSIDE = "iceberg:";
 
+  /** The state of an object that cannot be looked at. No write leaves it. */
+  public static final String UNKNOWN = "unknown";
+
+  /**
+   * What stands before the URL of a COPY's target, whose states the coordinators take. No table's
+   * name starts with a dot.
+   */
+  public static final String EXPORT = ".export:";
+
+  public static boolean isExport(String name) {
+    return name.startsWith(EXPORT);
+  }
+
+  /** The name of a COPY's target. */
+  public static String nameOfExport(String url, boolean isSingleFile) {
+    return EXPORT + url + (isSingleFile ? "" : "/");
+  }
+
   /** The states of a name just before and just after the job was published. */
   public record Write(String name, String before, String after) {}
 

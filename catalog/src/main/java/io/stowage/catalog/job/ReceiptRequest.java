@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import java.util.List;
 import java.util.Optional;
 
@@ -40,11 +42,19 @@ public record ReceiptRequest(List<String> discardable, String label, String nigh
     return Optional.ofNullable(job.settings().get(SETTING)).flatMap(ReceiptRequest::parse);
   }
 
-  public boolean mayDiscard(String name, String state) {
-    return state.equals(JobReceipt.ABSENT)
-        || discardable.contains(ANY_STATE)
-        || discardable.contains(state)
-        || discardable.contains(anyStateOf(name));
+  public boolean mayDiscardAnyStateOf(String name) {
+    return discardable.contains(ANY_STATE) || discardable.contains(anyStateOf(name));
+  }
+
+  public void requireDiscardable(String name, String state) {
+    if (!state.equals(JobReceipt.ABSENT)
+        && !discardable.contains(state)
+        && !mayDiscardAnyStateOf(name)) {
+      throw new StowageException(
+          SqlState.RERUN_OVERTAKEN,
+          "somebody else has changed \"%s\" since this rerun was planned, so it was left as it is"
+              .formatted(name));
+    }
   }
 
   @Override

@@ -12,7 +12,8 @@ import java.util.Optional;
  * @param version the table's data version
  * @param jobId the job that began it, or 0 if that was before the history
  * @param bytes of one replica of its data files and deletion vectors
- * @param rowsFrom present if it differs from the version before only in its layout
+ * @param rowsFrom present if it differs from the version before only in its layout, or comes from a
+ *     backup of the catalog
  * @param ending empty while it is current
  * @param doubt the bounds of {@code publishedAt}, if the members' clocks disagreed
  */

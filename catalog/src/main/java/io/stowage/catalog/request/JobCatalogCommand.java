@@ -132,11 +132,17 @@ public sealed interface JobCatalogCommand<R> extends CatalogCommand<R> {
    * with the job in its resulting state.
    *
    * @param result the rows of a keyed query, to be kept with its key
+   * @param exported the state in which a COPY has left its target, for its receipt
    */
-  record Finish(long job, CoordinatorId owner, JobMetrics metrics, Optional<KeptResult> result)
+  record Finish(
+      long job,
+      CoordinatorId owner,
+      JobMetrics metrics,
+      Optional<KeptResult> result,
+      Optional<String> exported)
       implements JobCatalogCommand<JobRecord> {
     public Finish(long job, CoordinatorId owner, JobMetrics metrics) {
-      this(job, owner, metrics, Optional.empty());
+      this(job, owner, metrics, Optional.empty(), Optional.empty());
     }
   }
 

@@ -1,5 +1,6 @@
 package io.stowage.catalog.schema;
 
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.stowage.catalog.codec.ImageProto;
@@ -39,6 +40,9 @@ final class HistoryIndex {
 
   /** By table and version, for the versions after which a table's column ids changed. */
   private static final PageKey COLUMN_IDS = PageKey.section('Y').and("columns");
+
+  /** By table, in a backup, which has no entries. */
+  private static final PageKey LAST_ROW_CHANGES = PageKey.section('Y').and("changed");
 
   private static final PageKey ENTRIES = PageKey.section('E');
   private static final PageKey BY_NAME = PageKey.section('N');
@@ -130,6 +134,34 @@ final class HistoryIndex {
     keysOf(entry).forEach(pages::remove);
     pages.remove(ENTRIES.and(entry.serial()));
     pages.remove(COLUMN_IDS.and(entry.tableId()).and(entry.version()));
+  }
+
+  void putLastRowChange(long table, HistoryEntry.RowChange change) {
+    pages.put(
+        LAST_ROW_CHANGES.and(table),
+        Bytes.concat(Longs.toByteArray(change.at()), Longs.toByteArray(change.jobId())));
+  }
+
+  /** That of its newest entry, or else the one that a backup has kept. */
+  Optional<HistoryEntry.RowChange> lastRowChangeOf(long table) {
+    return newestFirst(table)
+        .findFirst()
+        .map(HistoryEntry::lastRowChange)
+        .or(() -> backedUpRowChangeOf(table));
+  }
+
+  /** Removes and returns the one that a backup has kept. */
+  Optional<HistoryEntry.RowChange> takeBackedUpRowChange(long table) {
+    Optional<HistoryEntry.RowChange> change = backedUpRowChangeOf(table);
+    change.ifPresent(_ -> pages.remove(LAST_ROW_CHANGES.and(table)));
+    return change;
+  }
+
+  private Optional<HistoryEntry.RowChange> backedUpRowChangeOf(long table) {
+    return pages
+        .get(LAST_ROW_CHANGES.and(table))
+        .map(ByteString::asReadOnlyByteBuffer)
+        .map(bytes -> new HistoryEntry.RowChange(bytes.getLong(), bytes.getLong()));
   }
 
   void putColumnIds(HistoryEntry entry, ColumnIds ids) {

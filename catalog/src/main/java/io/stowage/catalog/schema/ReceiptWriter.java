@@ -4,10 +4,9 @@ import com.google.common.collect.Maps;
 import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.catalog.job.JobReceipt;
 import io.stowage.catalog.job.JobRecord;
+import io.stowage.catalog.job.Publication;
 import io.stowage.catalog.job.ReceiptRequest;
 import io.stowage.catalog.reply.HistoryEntry;
-import io.stowage.model.error.SqlState;
-import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.PastTableName;
 import io.stowage.model.schema.SchemaCommand;
@@ -98,6 +97,23 @@ public record ReceiptWriter(Namespace names) {
         changed);
   }
 
+  /** Notes the state in which a COPY has left its target. */
+  public static JobRecord exported(JobRecord job, String state) {
+    if (job.receipt().isEmpty() || job.publication().isEmpty()) {
+      return job;
+    }
+    JobReceipt begun = job.receipt().get();
+    Publication target = job.publication().get();
+    String name = JobReceipt.nameOfExport(target.url(), target instanceof Publication.SingleFile);
+    return job.with(
+        new JobReceipt(
+            begun.readAt(),
+            begun.reads(),
+            0,
+            WriteExtent.ALL_ROWS.toString(),
+            List.of(new JobReceipt.Write(name, JobReceipt.ABSENT, state))));
+  }
+
   /** Completes the receipt, once the tables' history has the job's changes. */
   public JobRecord published(JobRecord job) {
     return job.receipt()
@@ -110,7 +126,12 @@ public record ReceiptWriter(Namespace names) {
                     names.objects().sequence().getAsLong(),
                     open.extent(),
                     open.writes().stream()
-                        .map(it -> new JobReceipt.Write(it.name(), it.before(), stateOf(it.name())))
+                        .map(
+                            it ->
+                                JobReceipt.isExport(it.name())
+                                    ? it
+                                    : new JobReceipt.Write(
+                                        it.name(), it.before(), stateOf(it.name())))
                         .toList()))
         .map(job::with)
         .orElse(job);
@@ -120,12 +141,8 @@ public record ReceiptWriter(Namespace names) {
     ReceiptRequest request = ReceiptRequest.of(job.submission()).orElseThrow();
     List<JobReceipt.Write> writes = unchanged(changed);
     for (JobReceipt.Write write : writes) {
-      if (discards(begun.extent(), write.name())
-          && !request.mayDiscard(write.name(), write.before())) {
-        throw new StowageException(
-            SqlState.RERUN_OVERTAKEN,
-            "somebody else has changed \"%s\" since this rerun was planned, so it was left as it is"
-                .formatted(write.name()));
+      if (discards(begun.extent(), write.name())) {
+        request.requireDiscardable(write.name(), write.before());
       }
     }
     return job.with(new JobReceipt(begun.readAt(), begun.reads(), 0, begun.extent(), writes));

@@ -6,9 +6,11 @@ import io.stowage.catalog.access.TableGrant;
 import io.stowage.catalog.job.TableGoals;
 import io.stowage.catalog.naming.ObjectDirectory;
 import io.stowage.catalog.naming.StorageKeys;
+import io.stowage.catalog.paging.PagedSortedMap;
 import io.stowage.catalog.reply.HistoryEntry;
 import io.stowage.catalog.schema.PendingHistoryChanges.ErasedCopy;
 import io.stowage.catalog.schema.PendingHistoryChanges.PendingDrop;
+import io.stowage.catalog.table.HistoryImage;
 import io.stowage.catalog.table.TableMetadataStore;
 import io.stowage.catalog.table.TableVersion;
 import io.stowage.catalog.table.TableVersionSet;
@@ -16,6 +18,7 @@ import io.stowage.catalog.time.CatalogTime;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.table.Table;
 import io.stowage.protocol.version.SoftwareRelease;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -201,6 +204,23 @@ public final class TableHistory {
    */
   public void noteRewrite(String key, boolean keepsOldLayout) {
     StorageKeys.publishedId(key).ifPresent(id -> rewritten.put(id, keepsOldLayout));
+  }
+
+  /**
+   * What a backup keeps of a history: who last changed the rows under each key, as receipts name
+   * that.
+   */
+  public static HistoryImage backupOf(HistoryImage history, Collection<String> keys) {
+    var whole = new HistoryIndex(history.pages().copy());
+    var pages = new PagedSortedMap();
+    var kept = new HistoryIndex(pages);
+    for (String key : keys) {
+      StorageKeys.publishedId(key)
+          .ifPresent(
+              id ->
+                  whole.lastRowChangeOf(id).ifPresent(change -> kept.putLastRowChange(id, change)));
+    }
+    return new HistoryImage(pages.copy(), HistoryImage.EMPTY.holdings());
   }
 
   /** Starts the history of the tables that have none, after an upgrade or a restore. */
@@ -438,7 +458,10 @@ public final class TableHistory {
             table.statistics().rows(),
             previousEntry.map(HistoryEntry::bytes).orElse(0L)
                 + tables.keptVersions().growth(previous, version),
-            previousEntry.filter(_ -> rewritten.containsKey(id)).map(HistoryEntry::lastRowChange),
+            previousEntry
+                .filter(_ -> rewritten.containsKey(id))
+                .map(HistoryEntry::lastRowChange)
+                .or(() -> index.takeBackedUpRowChange(id)),
             Optional.empty(),
             doubtOf(now));
     index.put(entry);

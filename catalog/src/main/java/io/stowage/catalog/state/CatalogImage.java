@@ -17,6 +17,7 @@ import io.stowage.catalog.node.RegisteredCoordinator;
 import io.stowage.catalog.node.WorkerState;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.schema.ObjectDefinition;
+import io.stowage.catalog.schema.TableHistory;
 import io.stowage.catalog.schema.Workspace;
 import io.stowage.catalog.table.HistoryImage;
 import io.stowage.catalog.table.TableVersionSet;
@@ -219,14 +220,19 @@ public final class CatalogImage {
         List.of(),
         history,
         lineages,
-        HistoryImage.EMPTY,
+        lastRowChanges(),
         schemas);
   }
 
   /** A backup keeps the files of current versions only, so the history would be of no use in it. */
   CatalogImage withoutTableHistory() {
     return new CatalogImage(
-        head, unfinished, stagedFiles, history, lineages, HistoryImage.EMPTY, schemas);
+        head, unfinished, stagedFiles, history, lineages, lastRowChanges(), schemas);
+  }
+
+  private HistoryImage lastRowChanges() {
+    return TableHistory.backupOf(
+        tableHistory, Maps.filterValues(lineages, table -> table.current().isPresent()).keySet());
   }
 
   public void writeTo(OutputStream stream) throws IOException {

@@ -8,6 +8,7 @@ import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.job.Publication;
 import io.stowage.catalog.replay.VersionFiveKeys;
 import io.stowage.catalog.request.JobCatalogCommand;
+import io.stowage.catalog.schema.ReceiptWriter;
 import io.stowage.catalog.schema.WorkspaceRegistry;
 import io.stowage.catalog.time.CatalogTime;
 import io.stowage.model.access.UserIdentity;
@@ -121,7 +122,9 @@ final class JobCommandProcessor {
       return job;
     }
     ender.keepResults(job, command.result().stream().toList(), now);
-    return ender.end(job, JobState.DONE, Optional.empty(), command.metrics(), now);
+    JobRecord noted =
+        command.exported().map(state -> ReceiptWriter.exported(job, state)).orElse(job);
+    return ender.end(noted, JobState.DONE, Optional.empty(), command.metrics(), now);
   }
 
   private JobRecord abort(JobCatalogCommand.Abort command, CatalogTime now) {

@@ -49,6 +49,16 @@ class BackupAndRestoreTest {
   }
 
   @Test
+  void aRestoredTableKeepsTheStateThatReceiptsName() {
+    var question = new CatalogQuery.ReadObjectState("t");
+    String state = catalog.call(question);
+    for (long backup = 1; backup <= 2; backup++) {
+      catalog.state = new CatalogState(backUp(backup, "nightly", false).restoredAt(catalog.now));
+      assertThat(catalog.call(question)).isEqualTo(state);
+    }
+  }
+
+  @Test
   void aRestoredCatalogKnowsItsBackupsNameAndTheCopiesElsewhere() {
     backUp(1, URL, true);
     catalog.call(new ReplicaCatalogCommand.NameBackup(1, URL, false));

@@ -1,5 +1,6 @@
 package io.stowage.cli.night;
 
+import io.stowage.catalog.job.JobReceipt;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -63,14 +64,13 @@ final class ExternalChanges {
     return ExternalInputs.unreadableIn(fingerprintOf(job)) > ExternalInputs.unreadableIn(then);
   }
 
-  /** Whether an Iceberg table that the job writes is as the night has left it. */
-  boolean isAsLeft(int job, String name) throws SQLException {
-    String now = cluster.fingerprintOf(night.job(job), ExternalInputs.targetsOf(night.job(job)));
-    return night.ledger().recordedWrites(name).reversed().stream()
-        .limit(1)
-        .flatMap(last -> last.receipt().stream())
+  /** Whether another night has replaced the files that a job has written. */
+  boolean wasExportTaken(int job) {
+    return night.receipt(job).stream()
+        .flatMap(receipt -> receipt.writes().keySet().stream())
         .anyMatch(
-            last -> night.ledger().history().has(NightHistory.outputNoteKey(last.key(), now)));
+            name ->
+                JobReceipt.isExport(name) && night.wasTakenByAnotherNight(name, Long.MAX_VALUE));
   }
 
   private String fingerprintOf(int job) throws SQLException {

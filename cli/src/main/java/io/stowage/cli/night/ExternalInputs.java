@@ -41,14 +41,6 @@ final class ExternalInputs {
     return inputs;
   }
 
-  /** Likewise for the Iceberg table that it writes. */
-  static List<String> targetsOf(ScriptJob job) {
-    return job.statements().stream()
-        .flatMap(statement -> IcebergIdentities.targetOf(statement).stream())
-        .map(ExternalInputs::callFor)
-        .toList();
-  }
-
   private static String callFor(IcebergTableReference table) {
     return new ExternalTableName(
             ExternalTableName.READ_ICEBERG, List.of(table.location(), table.path()), Map.of())

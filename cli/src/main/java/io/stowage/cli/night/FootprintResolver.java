@@ -148,6 +148,8 @@ final class FootprintResolver {
           StatementEffect.of(statement) == StatementEffect.CREATES
               ? WriteExtent.DEFINITION
               : extent);
+    } else if (statement instanceof SqlStatement.CopyToLocation copy) {
+      write(JobReceipt.nameOfExport(copy.url(), copy.isSingleFile()), WriteExtent.ALL_ROWS);
     } else if (rename.isPresent()) {
       if (!rename.get().ifExists() || existing.contains(rename.get().name())) {
         rename(rename.get().name(), rename.get().newName());

@@ -136,10 +136,6 @@ public final class NightHistory {
     return keysAfter(name + "/").isEmpty();
   }
 
-  boolean has(String key) {
-    return states.containsKey(key);
-  }
-
   /**
    * The key for this run. Unless the job is to run {@code again}, one that is done keeps its key.
    */
@@ -166,11 +162,6 @@ public final class NightHistory {
 
   Optional<EarlierJob> lastDone(ScriptJob job) {
     return sendingsOf(job).descendingMap().values().stream().filter(EarlierJob::isDone).findFirst();
-  }
-
-  /** The key of a note of the fingerprint that a job has left its Iceberg table with. */
-  static String outputNoteKey(String key, String fingerprint) {
-    return key + "#" + fingerprint;
   }
 
   private String firstKeyOf(ScriptJob job) {

@@ -59,7 +59,8 @@ record NightJobSender(
               planned.context(),
               submitter.fingerprintOf(job, planned.watchedInputs()),
               ExternalInputs.digestOf(key),
-              notes.firstRun());
+              notes.firstRun(),
+              job.subpartitionDigests());
       var receipt =
           new ReceiptRequest(states.discardableBy(planned.guard()), label.toString(), plan.name());
       long rows = submitter.submit(job, key, receipt);
@@ -90,15 +91,6 @@ record NightJobSender(
     try {
       if (states.follows(planned.guard())) {
         states.add(planned.guard(), submitter.writesUnder(planned.key()));
-      }
-      String left =
-          submitter.fingerprintOf(planned.sending(), ExternalInputs.targetsOf(planned.sending()));
-      if (!left.isEmpty() && planned.sending().key().isEmpty()) {
-        var _ =
-            submitter.note(
-                NightHistory.outputNoteKey(planned.key(), left),
-                "a job of this night has written an Iceberg table",
-                Optional.empty());
       }
     } catch (SQLException _) {
       // The job is done all the same. One that would discard its output ends as stale.

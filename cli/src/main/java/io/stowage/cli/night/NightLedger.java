@@ -32,9 +32,6 @@ import java.util.function.Predicate;
  * </pre>
  */
 final class NightLedger {
-  /** The state of an object that exists, and that no receipt names. */
-  static final String UNKNOWN = "unknown";
-
   private static final int MOST_READINGS = 5;
 
   /** One link of a chain. Without a receipt, it stands for any number of writes. */
@@ -162,7 +159,8 @@ final class NightLedger {
   }
 
   String stateOf(String name) {
-    return present.getOrDefault(name, existing.contains(name) ? UNKNOWN : JobReceipt.ABSENT);
+    return present.getOrDefault(
+        name, existing.contains(name) ? JobReceipt.UNKNOWN : JobReceipt.ABSENT);
   }
 
   boolean exists(String name) {
@@ -231,7 +229,10 @@ final class NightLedger {
     String reached = state;
     for (Change change : changes.get(name)) {
       if (change.at() > at) {
-        gap(name, reached, change.write().before()).ifPresent(chain::add);
+        // A COPY leaves nothing of what it finds, and does not record that.
+        if (!JobReceipt.isExport(name)) {
+          gap(name, reached, change.write().before()).ifPresent(chain::add);
+        }
         chain.add(change);
         reached = change.write().after();
       }

@@ -1,6 +1,8 @@
 package io.stowage.cli.night;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Multimaps;
+import com.google.common.collect.SetMultimap;
 import io.stowage.catalog.job.JobReceipt;
 import io.stowage.cli.night.NightRecords.ReceiptRow;
 import java.util.ArrayList;
@@ -22,8 +24,13 @@ record NightReceipt(
     SendingLabel label,
     Map<String, Read> reads,
     Map<String, Write> writes) {
-  /** {@code at} is a place in the catalog's sequence. */
-  record Read(long at, String state) {}
+  /**
+   * The job's first look at an object.
+   *
+   * @param at a place in the catalog's sequence
+   * @param feedsOthers whether a statement read it to write something else
+   */
+  record Read(long at, String state, boolean feedsOthers) {}
 
   record Write(long at, String before, String after, WriteEffect effect) {}
 
@@ -57,6 +64,10 @@ record NightReceipt(
   private static NightReceipt merge(List<ReceiptRow> rows) {
     Map<String, Read> reads = new TreeMap<>();
     Map<String, Write> writes = new TreeMap<>();
+    SetMultimap<Long, String> targets = HashMultimap.create();
+    rows.stream()
+        .filter(row -> !row.kind().equals(HEADING) && !row.kind().equals(READ))
+        .forEach(row -> targets.put(row.job(), row.name()));
     for (ReceiptRow row : rows) {
       WriteEffect soFar =
           Optional.ofNullable(writes.get(row.name())).map(Write::effect).orElse(WriteEffect.NONE);
@@ -64,7 +75,12 @@ record NightReceipt(
         case HEADING -> {}
         case READ -> {
           if (!soFar.resets()) {
-            reads.putIfAbsent(row.name(), new Read(row.at(), row.before()));
+            boolean feedsOthers =
+                targets.containsKey(row.job()) && !targets.containsEntry(row.job(), row.name());
+            reads.merge(
+                row.name(),
+                new Read(row.at(), row.before(), feedsOthers),
+                (first, _) -> new Read(first.at, first.state, first.feedsOthers || feedsOthers));
           }
         }
         default -> {

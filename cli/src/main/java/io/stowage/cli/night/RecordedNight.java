@@ -158,6 +158,18 @@ final class RecordedNight {
     return isOrphan(change) && isFromSameFile(change);
   }
 
+  /** Whether the files still name all the subpartitions that the change's job has replaced. */
+  boolean replacesSubpartitionsOf(Change change) {
+    NightReceipt receipt = change.receipt().orElseThrow();
+    List<String> replaced = receipt.label().subpartitions();
+    return !replaced.isEmpty()
+        && receipt.writes().keySet().stream()
+            .flatMap(name -> writersBefore(size(), name))
+            .flatMap(writer -> job(writer).subpartitionDigests().stream())
+            .toList()
+            .containsAll(replaced);
+  }
+
   Stream<Integer> usersAfter(int job, String name) {
     return users.get(name).stream().filter(other -> other > job);
   }

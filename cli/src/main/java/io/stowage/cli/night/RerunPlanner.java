@@ -86,7 +86,7 @@ final class RerunPlanner {
         new TreeMap<>(Maps.toMap(trial().guardedBy(job), night.ledger()::stateOf));
     Map<String, WriteEffect> writes = night.footprint(job).writes;
     boolean isGuarded = night.isDone(job) || !states.isEmpty();
-    if (forced.contains(job) && states.containsValue(NightLedger.UNKNOWN)) {
+    if (forced.contains(job) && states.containsValue(JobReceipt.UNKNOWN)) {
       return new DiscardGuard(false, Map.of(), writes);
     }
     return new DiscardGuard(isGuarded, states, writes);
@@ -186,6 +186,9 @@ final class RerunPlanner {
   }
 
   private static boolean isCalled(String object, String name) {
+    if (JobReceipt.isExport(object)) {
+      return false;
+    }
     return name.equalsIgnoreCase(ObjectNames.localName(object))
         || object.equalsIgnoreCase(JobReceipt.OUTSIDE + name)
         || name.equalsIgnoreCase(

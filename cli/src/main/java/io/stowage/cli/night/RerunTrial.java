@@ -133,7 +133,9 @@ final class RerunTrial {
     for (String name : own.writes.keySet()) {
       // Whoever else has refreshed a materialized view, another REFRESH loses nothing.
       boolean isOnlyRefreshed = own.refreshes.contains(name) && !own.leaves.containsKey(name);
+      // No statement removes rows from an Iceberg table.
       if (!isOnlyRefreshed
+          && !name.startsWith(JobReceipt.OUTSIDE)
           && own.effectOn(name).discards()
           && (discards.appliesTo(job, name)
               || (own.creates.containsValue(name) && isLeftOver(job, name)))) {
@@ -189,7 +191,7 @@ final class RerunTrial {
             .anyMatch(it -> night.jobOf(it).isPresent() || night.isWithdrawn(it));
   }
 
-  private void check(int job) throws ObstacleException, SQLException {
+  private void check(int job) throws ObstacleException {
     requireRepeatable(job);
     String why = "it depends on " + title(job);
     dependentsOf(job).forEach(dependent -> add(dependent, why));
@@ -197,9 +199,14 @@ final class RerunTrial {
       return;
     }
     checkNames(job);
+    external
+        .writersFor(job)
+        .filter(external::wasExportTaken)
+        .forEach(writer -> add(writer, title(job) + " needs its files written anew"));
     JobFootprint own = night.footprint(job);
     for (String name : Sets.union(own.writes.keySet(), own.reads)) {
       checkContents(job, name);
+      checkMovedLoad(job, name);
     }
     for (String name : guardedBy(job)) {
       checkDiscard(job, name);
@@ -212,6 +219,10 @@ final class RerunTrial {
         && night.step(job).needs().stream().anyMatch(need -> runs(need) && night.isDone(need))) {
       throw new ObstacleException(title(job) + " is still running; wait for it, or cancel it");
     }
+    if ((night.isDone(job) || replacesOrphan(job))
+        && external.overwritersOf(job).anyMatch(it -> night.isDone(it) || replacesOrphan(it))) {
+      throw new ObstacleException(title(job) + " reads files that the night goes on to replace");
+    }
     if (!night.isDone(job)) {
       return;
     }
@@ -223,9 +234,6 @@ final class RerunTrial {
     }
     if (own.statements().stream().anyMatch(StatementEffect::goesBackInHistory)) {
       throw new ObstacleException(title(job) + " would bring back other rows than it did");
-    }
-    if (external.overwritersOf(job).anyMatch(night::isDone)) {
-      throw new ObstacleException(title(job) + " reads files that the night goes on to replace");
     }
   }
 
@@ -328,6 +336,37 @@ final class RerunTrial {
     }
   }
 
+  /** The correction of a load must not leave the earlier rows in another subpartition. */
+  private void checkMovedLoad(int job, String name) throws ObstacleException {
+    if (!effectOf(job, name).isOnly(WriteExtent.SUBPARTITION)
+        || ledger.history().latest(night.job(job)).isPresent()) {
+      return;
+    }
+    Optional<Change> left =
+        ledger.standingWrites(name).stream()
+            .filter(it -> night.isWithdrawn(it) && it.changesContents())
+            .filter(
+                it ->
+                    it.effect().has(WriteExtent.APPEND)
+                        || (it.effect().has(WriteExtent.SUBPARTITION)
+                            && !night.replacesSubpartitionsOf(it)))
+            .findFirst();
+    if (left.isEmpty()) {
+      return;
+    }
+    Optional<Integer> maker = night.makerOf(job, name);
+    if (maker.isEmpty() && !forced.contains(job)) {
+      throw new ObstacleException(
+          "%s may not replace all that job %d of this night, which is no longer in its files, put into %s; remove those rows, and add --rerun %s"
+              .formatted(
+                  title(job),
+                  left.get().receipt().orElseThrow().job(),
+                  name,
+                  night.job(job).origin()));
+    }
+    maker.ifPresent(it -> takeAlong(it, job));
+  }
+
   /** Whether an IF NOT EXISTS would leave out rows that a first run stores, and that are used. */
   private boolean wouldBeSkipped(int job, String name) {
     JobFootprint own = night.footprint(job);
@@ -414,7 +453,7 @@ final class RerunTrial {
     return carried;
   }
 
-  private void checkDiscard(int job, String name) throws ObstacleException, SQLException {
+  private void checkDiscard(int job, String name) throws ObstacleException {
     if (forced.contains(job) || night.makerOf(job, name).filter(this::isSent).isPresent()) {
       return;
     }
@@ -422,10 +461,7 @@ final class RerunTrial {
         night.footprint(job).writes.containsKey(name)
             ? effectOf(job, name)
             : WriteEffect.of(WriteExtent.OBJECT);
-    Optional<String> lost =
-        name.startsWith(JobReceipt.OUTSIDE) && !external.isAsLeft(job, name)
-            ? Optional.of("what others may have written to %s since".formatted(name))
-            : discards.objection(job, name, effect);
+    Optional<String> lost = discards.objection(job, name, effect);
     if (lost.isPresent()) {
       throw new ObstacleException(
           "%s would replace %s; if it may, add --rerun %s"

@@ -44,14 +44,19 @@ record RerunTriggers(RecordedNight night, ExternalChanges external, boolean foll
     return reason.isPresent() ? reason : external.changeOfInputs(job, receipt.label());
   }
 
-  /** Whoever changes a job's own target afterwards builds on its output, and corrects no input. */
+  /**
+   * Whoever changes a job's own target afterwards builds on its output, and corrects no input,
+   * unless the job is a transaction that has made something else of that target too.
+   */
   private Map<String, NightReceipt.Read> inputsOf(int job, NightReceipt receipt) {
-    return Maps.filterKeys(
+    return Maps.filterEntries(
         receipt.reads(),
-        name -> {
-          NightReceipt.Write write = receipt.writes().get(name);
+        read -> {
+          NightReceipt.Write write = receipt.writes().get(read.getKey());
           return write == null
-              || (write.effect().keepsContents() && night.footprint(job).reads.contains(name));
+              || read.getValue().feedsOthers()
+              || (write.effect().keepsContents()
+                  && night.footprint(job).reads.contains(read.getKey()));
         });
   }
 

@@ -1,5 +1,8 @@
 package io.stowage.cli.night;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.sql.pgcatalog.PgCatalogDatabase;
 import io.stowage.sql.statement.SqlStatement;
@@ -65,6 +68,20 @@ public record ScriptJob(
   ScriptJob numbered(int number) {
     return new ScriptJob(
         file, fileDigest, line, digest() + "-" + number, statements, settings, key);
+  }
+
+  /** Of the table and the value, as they are spelled, of each subpartition that it replaces. */
+  List<String> subpartitionDigests() {
+    return statements.stream()
+        .filter(SqlStatement.ReplaceSubpartition.class::isInstance)
+        .map(SqlStatement.ReplaceSubpartition.class::cast)
+        .map(
+            it ->
+                Hashing.murmur3_32_fixed()
+                    .hashString(it.table() + it.value().text().map("="::concat).orElse(""), UTF_8)
+                    .toString())
+        .distinct()
+        .toList();
   }
 
   boolean writesOutside() {

@@ -1,29 +1,48 @@
 package io.stowage.cli.night;
 
 import com.google.common.base.Splitter;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
- * What the command has a job's receipt keep for it. All but the last are digests.
+ * What the command has a job's receipt keep for it. All but {@code firstRun} are digests.
  *
  * @param file the real path of the job's file
  * @param context the settings that give its words their meaning
  * @param inputs its external files
  * @param key tells the statements of its transaction from those of others
  * @param firstRun the first run that left its graph, or empty
+ * @param subpartitions as {@link ScriptJob#subpartitionDigests}; none are kept if they are too many
  */
-record SendingLabel(String file, String context, String inputs, String key, String firstRun) {
-  static final SendingLabel NONE = new SendingLabel("", "", "", "", "");
+record SendingLabel(
+    String file,
+    String context,
+    String inputs,
+    String key,
+    String firstRun,
+    List<String> subpartitions) {
+  static final SendingLabel NONE = new SendingLabel("", "", "", "", "", List.of());
+  private static final int MOST_SUBPARTITIONS = 200;
 
   static SendingLabel parse(String text) {
     List<String> parts = Splitter.on('/').splitToList(text);
-    return parts.size() == 5
-        ? new SendingLabel(parts.get(0), parts.get(1), parts.get(2), parts.get(3), parts.get(4))
+    return parts.size() >= 5
+        ? new SendingLabel(
+            parts.get(0),
+            parts.get(1),
+            parts.get(2),
+            parts.get(3),
+            parts.get(4),
+            parts.subList(5, parts.size()))
         : NONE;
   }
 
   @Override
   public String toString() {
-    return String.join("/", file, context, inputs, key, firstRun);
+    List<String> parts = new ArrayList<>(List.of(file, context, inputs, key, firstRun));
+    if (subpartitions.size() <= MOST_SUBPARTITIONS) {
+      parts.addAll(subpartitions);
+    }
+    return String.join("/", parts);
   }
 }

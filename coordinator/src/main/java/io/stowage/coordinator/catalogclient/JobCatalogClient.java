@@ -14,6 +14,7 @@ import io.stowage.catalog.job.JobSubmission;
 import io.stowage.catalog.job.KeptResult;
 import io.stowage.catalog.job.KeyHolder;
 import io.stowage.catalog.job.Publication;
+import io.stowage.catalog.job.ReceiptRequest;
 import io.stowage.catalog.job.SubmissionFingerprint;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.node.CoordinatorId;
@@ -298,7 +299,19 @@ public final class JobCatalogClient {
   }
 
   public JobRecord finish(JobMetrics jobMetrics, Optional<KeptResult> result) {
-    return catalog.call(new JobCatalogCommand.Finish(id.orElseThrow(), owner, jobMetrics, result));
+    return catalog.call(
+        new JobCatalogCommand.Finish(
+            id.orElseThrow(), owner, jobMetrics, result, Optional.empty()));
+  }
+
+  public boolean wantsReceipt() {
+    return ReceiptRequest.of(submission).isPresent();
+  }
+
+  /** {@code state} is as in {@link JobCatalogCommand.Finish#exported}. */
+  public JobRecord finishExport(JobMetrics jobMetrics, Optional<String> state) {
+    return catalog.call(
+        new JobCatalogCommand.Finish(id.orElseThrow(), owner, jobMetrics, Optional.empty(), state));
   }
 
   /**

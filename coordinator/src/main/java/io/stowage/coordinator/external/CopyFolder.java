@@ -73,6 +73,16 @@ record CopyFolder(ObjectStore store, String url) {
     return paths;
   }
 
+  /** The ids in the names of the files that COPYs have written, in order. */
+  List<String> partIds() {
+    return files().stream()
+        .filter(FolderMarkers::isPartOfCopy)
+        .map(name -> name.split("-", 3)[1])
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
   /** Throws unless a COPY may replace all that is in the folder. */
   void requireReplaceable(boolean mayReplace) {
     if (store.find(url).filter(store::occupiesName).isPresent()) {

@@ -2,6 +2,7 @@ package io.stowage.coordinator.external;
 
 import com.google.common.collect.Iterables;
 import io.stowage.catalog.job.Publication;
+import io.stowage.catalog.job.ReceiptRequest;
 import io.stowage.columns.vector.Batch;
 import io.stowage.model.external.ExternalColumn;
 import io.stowage.model.external.ExternalFileFormat;
@@ -29,6 +30,7 @@ public final class CopyToSink implements ExternalSink {
   private final SqlStatement.CopyToLocation copy;
   private final String firstLine;
   private final String job;
+  private final Optional<ReceiptRequest> receipt;
   private final ObjectStore store;
   private final CopyFolder folder;
 
@@ -48,7 +50,12 @@ public final class CopyToSink implements ExternalSink {
    * @param job a text that all attempts of the job share
    */
   public CopyToSink(
-      SqlStatement.CopyToLocation copy, ExternalSource target, String firstLine, String job) {
+      SqlStatement.CopyToLocation copy,
+      ExternalSource target,
+      String firstLine,
+      String job,
+      Optional<ReceiptRequest> receipt) {
+    this.receipt = receipt;
     this.copy = copy;
     this.target = target;
     this.firstLine = firstLine;
@@ -111,6 +118,7 @@ public final class CopyToSink implements ExternalSink {
     if (files.isEmpty()) {
       files = written.isEmpty() ? emptyFile() : written;
     }
+    receipt.ifPresent(request -> ExportStates.requireDiscardable(store, copy, request));
     if (!copy.isSingleFile()) {
       return Optional.of(ofFolder());
     }

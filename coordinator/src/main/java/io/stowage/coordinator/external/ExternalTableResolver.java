@@ -183,17 +183,22 @@ public final class ExternalTableResolver {
 
   /** The innermost location that has a canonical URL under it, and grants the privilege. */
   public Location location(String url, Privilege privilege) {
-    return locations.get().stream()
-        .filter(usable -> usable.allows(privilege))
-        .map(UsableLocation::location)
-        .filter(location -> location.contains(url))
-        .max(Comparator.comparingInt(location -> location.url().length()))
+    return locationAmong(locations.get(), url, privilege)
         .orElseThrow(
             () ->
                 new StowageException(
                     SqlState.INSUFFICIENT_PRIVILEGE,
                     "permission denied for %s; ask a superuser to CREATE LOCATION for it, and to GRANT %s ON LOCATION"
                         .formatted(url, privilege)));
+  }
+
+  static Optional<Location> locationAmong(
+      List<UsableLocation> locations, String url, Privilege privilege) {
+    return locations.stream()
+        .filter(usable -> usable.allows(privilege))
+        .map(UsableLocation::location)
+        .filter(location -> location.contains(url))
+        .max(Comparator.comparingInt(location -> location.url().length()));
   }
 
   private ExternalTable open(ExternalTableName call) {

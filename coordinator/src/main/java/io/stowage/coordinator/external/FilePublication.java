@@ -77,7 +77,7 @@ record FilePublication(Publication.SingleFile file, ObjectStore store)
     return asVersion(store.findPending(file.url(), file.token()));
   }
 
-  private static String readVersion(ObjectStore store, String url) {
+  static String readVersion(ObjectStore store, String url) {
     return asVersion(store.find(url));
   }
 

@@ -10,6 +10,7 @@ import io.stowage.coordinator.catalogclient.CatalogUnreachableException;
 import io.stowage.coordinator.catalogclient.JobCatalogClient;
 import io.stowage.coordinator.catalogclient.JobCatalogClient.PublishingPermission;
 import io.stowage.coordinator.external.CancellableIo;
+import io.stowage.coordinator.external.ExportStates;
 import io.stowage.coordinator.external.ExternalSink;
 import io.stowage.coordinator.external.StartedPublication;
 import io.stowage.coordinator.external.StartedPublication.Outcome;
@@ -18,6 +19,7 @@ import io.stowage.coordinator.statement.AttemptContext;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.external.Location;
 import io.stowage.model.stage.TaskCounters;
 import java.time.Duration;
 import java.util.Optional;
@@ -238,12 +240,16 @@ final class OutsidePublisher {
   }
 
   /** With the location's newest credentials, and whatever the user's rights are by now. */
-  private Optional<StartedPublication> started() {
-    Publication publication = jobClient.unsettledPublication().orElseThrow();
+  private Optional<Location> locationOf(Publication publication) {
     return context.catalog().call(new CatalogQuery.ListLocations(UserIdentity.ADMIN)).stream()
         .map(UsableLocation::location)
         .filter(it -> it.name().equals(publication.location()) && it.contains(publication.url()))
-        .findAny()
+        .findAny();
+  }
+
+  private Optional<StartedPublication> started() {
+    Publication publication = jobClient.unsettledPublication().orElseThrow();
+    return locationOf(publication)
         .map(
             it ->
                 StartedPublication.of(
@@ -254,11 +260,19 @@ final class OutsidePublisher {
                     jobClient::noteOutputAppeared));
   }
 
+  /** For the job's receipt. Until the job ends, no other of this cluster publishes at its URL. */
+  private Optional<String> stateLeft() {
+    return jobClient
+        .unsettledPublication()
+        .filter(_ -> jobClient.wantsReceipt())
+        .flatMap(publication -> ExportStates.leftBy(publication, () -> locationOf(publication)));
+  }
+
   private JobRecord end(Outcome outcome, JobMetrics metrics) {
     JobRecord job =
         outcome instanceof Outcome.Unknowable(StowageException reason)
             ? jobClient.abort(reason, metrics)
-            : jobClient.finish(metrics);
+            : jobClient.finishExport(metrics, stateLeft());
     if (job.ended()) {
       try {
         started().ifPresent(StartedPublication::forget);

@@ -2,6 +2,7 @@ package io.stowage.coordinator.statement;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.stowage.catalog.job.ReceiptRequest;
 import io.stowage.coordinator.external.CancellableIo;
 import io.stowage.coordinator.external.CopyToSink;
 import io.stowage.coordinator.external.ExternalSink;
@@ -16,6 +17,7 @@ import io.stowage.model.table.Field;
 import io.stowage.sql.statement.CopyOptions;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.List;
+import java.util.Optional;
 
 /** Chooses where and how a {@code COPY ... TO 'url'} writes, and checks that its user may. */
 final class CopyToLocationPlanner {
@@ -25,6 +27,7 @@ final class CopyToLocationPlanner {
       SqlStatement.CopyToLocation copy,
       List<Field> fields,
       JobIdentity job,
+      Optional<ReceiptRequest> receipt,
       ExternalTableResolver resolver) {
     Location location = resolver.location(copy.url(), Privilege.INSERT);
     CopyOptions options = copy.options();
@@ -44,7 +47,11 @@ final class CopyToLocationPlanner {
     return CancellableIo.call(
         () ->
             new CopyToSink(
-                copy, new ExternalSource(location, format, columns), firstLine, job.token()));
+                copy,
+                new ExternalSource(location, format, columns),
+                firstLine,
+                job.token(),
+                receipt));
   }
 
   private static String firstLine(SqlStatement.CopyToLocation copy, List<Field> fields) {

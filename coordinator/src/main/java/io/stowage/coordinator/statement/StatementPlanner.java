@@ -295,7 +295,9 @@ public final class StatementPlanner {
       SqlStatement.CopyToLocation copy, StatementRequest request, JobIdentity job) {
     LogicalQuery query = bind(copy, request);
     List<Field> fields = ((LogicalWrite) query.root().operator()).fields();
-    ExternalSink sink = CopyToLocationPlanner.sink(copy, fields, job, snapshot.external());
+    ExternalSink sink =
+        CopyToLocationPlanner.sink(
+            copy, fields, job, request.jobSettings().receipt(), snapshot.external());
     snapshot.requireWorker();
     return run(copy, query, optimize(copy, query).writingTo(sink), Origin.NONE, Answer.NONE);
   }

@@ -4,12 +4,14 @@ import static io.stowage.coordinator.systemtables.SystemTable.bigint;
 import static io.stowage.coordinator.systemtables.SystemTable.text;
 
 import io.stowage.catalog.access.SystemTableVisibility;
+import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.JobFilter;
 import io.stowage.catalog.job.JobReceipt;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.job.ReceiptRequest;
 import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.coordinator.external.ExportStates;
 import io.stowage.coordinator.request.JobSubmissionCodec;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -46,7 +48,10 @@ final class ReceiptsSystemTable {
     /** Of an object that the reader may not use, it tells only whether that has changed. */
     private String present() {
       String now = use.name.isEmpty() ? JobReceipt.ABSENT : states.apply(use.name);
-      return now.equals(use.after) || now.equals(JobReceipt.ABSENT) || reader.includes(use.name)
+      return now.equals(use.after)
+              || now.equals(JobReceipt.ABSENT)
+              || JobReceipt.isExport(use.name)
+              || reader.includes(use.name)
           ? now
           : "changed";
     }
@@ -77,7 +82,7 @@ final class ReceiptsSystemTable {
     UnaryOperator<String> states =
         name ->
             known.computeIfAbsent(
-                name, _ -> sources.catalog().call(new CatalogQuery.ReadObjectState(name)));
+                name, _ -> stateOf(name, sources.catalog(), pushdown.visibility()));
     var filter =
         new JobFilter(
             new JobFilter.Range(pushdown.atLeast("job_id"), pushdown.atMost("job_id")),
@@ -100,6 +105,13 @@ final class ReceiptsSystemTable {
                             usesOf(job, reader).stream()
                                 .map(use -> new ReceiptRow(job, request, use, reader, states))))
         .filter(row -> nights.isEmpty() || nights.contains(row.night()));
+  }
+
+  private static String stateOf(String name, Catalog catalog, SystemTableVisibility reader) {
+    return JobReceipt.isExport(name)
+        ? ExportStates.of(
+            name, catalog.call(new CatalogQuery.ListLocations(reader.user().principal())))
+        : catalog.call(new CatalogQuery.ReadObjectState(name));
   }
 
   private static List<Use> usesOf(JobRecord job, SystemTableVisibility reader) {

@@ -258,6 +258,18 @@ class IcebergWriteTest extends IcebergClusterTestBase {
     assertThat(client.run("SELECT count(*), sum(v) FROM own")).isEqualTo("100|140");
     assertThat(client.error("DELETE FROM lake.db.t")).startsWith("0A000");
     assertThat(client.error("DROP TABLE lake.db.t")).startsWith("0A000");
+    // The mending of a night relies on there being no way to remove rows.
+    for (String removal :
+        List.of(
+            "TRUNCATE lake.db.t",
+            "UPDATE lake.db.t SET k = 0",
+            "CREATE OR REPLACE TABLE lake.db.t AS TABLE own",
+            "CREATE OR REPLACE TABLE lake.db.t CLONE own",
+            "ALTER TABLE lake.db.t DROP SUBPARTITION (1)",
+            "MERGE INTO lake.db.t USING own ON own.k = t.k WHEN MATCHED THEN DELETE",
+            "INSERT INTO lake.db.t (k) VALUES (1) ON CONFLICT (k) DO UPDATE SET k = 0")) {
+      assertThat(client.error(removal)).as(removal).startsWith("0A000");
+    }
   }
 
   @Test

@@ -240,7 +240,8 @@ public final class CoordinatorNode implements AutoCloseable {
             () -> {
               new ViewRebinder(catalog).run();
               viewsAreBound.countDown();
-              return Duration.ofDays(1);
+              // A catalog that is restored from an older backup migrates while this node runs.
+              return HISTORY_INTERVAL;
             }));
     MaintenanceRunner maintenance =
         new MaintenanceRunner(

@@ -99,7 +99,7 @@ public final class FunctionHistory {
                     && pattern.matcher(text).matches());
   }
 
-  private static boolean anyCall(Expr expr, Predicate<FunctionCall> test) {
+  public static boolean anyCall(Expr expr, Predicate<FunctionCall> test) {
     return expr instanceof FunctionCall call
         && (test.test(call) || call.arguments().stream().anyMatch(part -> anyCall(part, test)));
   }

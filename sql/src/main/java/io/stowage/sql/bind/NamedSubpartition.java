@@ -1,5 +1,7 @@
 package io.stowage.sql.bind;
 
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
@@ -25,10 +27,13 @@ import java.util.List;
 public record NamedSubpartition(Literal value) {
   public static NamedSubpartition of(
       UntypedConstant written, Subpartitioning by, List<Field> fields, ClusterShape cluster) {
-    DataType type =
-        by.type().isText()
-            ? new SubpartitioningBinder(fields, cluster).declaredTypeOf(by).unmodified()
-            : by.type();
+    var binder = new SubpartitioningBinder(fields, cluster);
+    if (binder.computesFormerDigits(by)) {
+      throw new StowageException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "the table's subpartitions were declared by an earlier release, which gave a NUMERIC of theirs other digits; use DELETE, or declare them again with ALTER TABLE ... SET SUBPARTITIONED BY");
+    }
+    DataType type = by.type().isText() ? binder.declaredTypeOf(by).unmodified() : by.type();
     return new NamedSubpartition(
         new Literal(
             written.exactlyAs(by.type().heldAs()),

@@ -9,6 +9,7 @@ import io.stowage.model.expr.Expr;
 import io.stowage.model.layout.ClusterShape;
 import io.stowage.model.layout.FunctionHistory;
 import io.stowage.model.layout.Subpartitioning;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.Project;
 import io.stowage.model.plan.ResultSink;
@@ -106,12 +107,9 @@ record SubpartitioningBinder(List<Field> fields, ClusterShape cluster) {
 
   /** SQL's type of a stored expression, which itself has the type that this one is held as. */
   DataType declaredTypeOf(Subpartitioning stored) {
-    String text = "SELECT " + stored.sql(field -> SqlIdentifiers.quote(fields.get(field).name()));
     try {
-      List<SqlToken> tokens =
-          ((SqlStatement.Select) StatementParser.parseOne(text)).query().tokens();
       return AnalyzedQuery.of(
-              query(tokens.subList(1, tokens.size())).syntax(),
+              query(tokensOf(stored)).syntax(),
               new BindingEnvironment(tables(), List.of(), Instant.EPOCH, BuiltInUsers.ADMIN),
               List.of())
           .fields()
@@ -122,6 +120,24 @@ record SubpartitioningBinder(List<Field> fields, ClusterShape cluster) {
       // Only an older release accepted this expression.
       return stored.type();
     }
+  }
+
+  /** See {@link FormerNumericDigits}. */
+  boolean computesFormerDigits(Subpartitioning stored) {
+    try {
+      return FormerNumericDigits.mayDiffer(
+          stored.expression(), bind(tokensOf(stored)).expression());
+    } catch (StowageException e) {
+      // No WHERE of this release has this expression.
+      RowSizeAndCancellationGuard.checkCancelled();
+      return false;
+    }
+  }
+
+  private List<SqlToken> tokensOf(Subpartitioning stored) {
+    String text = "SELECT " + stored.sql(field -> SqlIdentifiers.quote(fields.get(field).name()));
+    List<SqlToken> tokens = ((SqlStatement.Select) StatementParser.parseOne(text)).query().tokens();
+    return tokens.subList(1, tokens.size());
   }
 
   private static LazilyParsedQuery query(List<SqlToken> written) {

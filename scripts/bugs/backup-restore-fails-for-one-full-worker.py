@@ -1,4 +1,3 @@
-# Open: rank 3.
 """Broken promise: `stowage restore` fails every time if one worker of four has a full disk, although the other three have ample room.
 
 It needs root, to mount a small file system.

@@ -74,6 +74,26 @@ class ClusterBackupTest {
   }
 
   @Test
+  void aBackupThatFailsIsNotListedAsTaken(@TempDir Path folder) throws Exception {
+    Path target = Files.createDirectory(folder.toRealPath().resolve("backups"));
+    String takenAt = "SELECT taken_at FROM system.backups WHERE taken_at IS NOT NULL";
+    try (var cluster = new MultiProcessTestCluster("--workers", "2", "--catalogs", "1")) {
+      cluster.execute("CREATE TABLE t AS SELECT 1 AS k");
+      Path obstacle = Files.createFile(target.resolve("files"));
+      assertThat(cluster.stowage("backup", target.toString()).failed()).isNotEmpty();
+      assertThat(cluster.rows(takenAt)).isEmpty();
+
+      Files.delete(obstacle);
+      assertThat(cluster.stowage("backup", target.toString()).succeeded()).contains("Wrote");
+      List<String> whole = cluster.rows(takenAt);
+      Files.move(obstacle, folder.resolve("aside"));
+      Files.createFile(obstacle);
+      assertThat(cluster.stowage("backup", target.toString()).failed()).isNotEmpty();
+      assertThat(cluster.rows(takenAt)).hasSize(1).isEqualTo(whole);
+    }
+  }
+
+  @Test
   void aBackupUnderLoadRestoresEveryRowIntoAClusterOfAnotherSize(@TempDir Path folder)
       throws Exception {
     try (MinioTestServer store = new MinioTestServer(folder)) {

@@ -65,9 +65,14 @@ public sealed interface ReplicaCatalogCommand extends CatalogCommand<Integer> {
    * pinned.
    *
    * @param keepsFiles false once its files have been copied out of the cluster
+   * @param lastWholeAt present if the copy has failed: the time of the last whole one, or 0
    */
-  record NameBackup(long backup, String name, boolean keepsFiles)
-      implements ReplicaCatalogCommand {}
+  record NameBackup(long backup, String name, boolean keepsFiles, OptionalLong lastWholeAt)
+      implements ReplicaCatalogCommand {
+    public NameBackup(long backup, String name, boolean keepsFiles) {
+      this(backup, name, keepsFiles, OptionalLong.empty());
+    }
+  }
 
   /** Unpins and forgets the backup of this name, if there is one. */
   record ReleaseNamedBackup(String name) implements ReplicaCatalogCommand {}

@@ -65,6 +65,15 @@ public record CatalogTransaction(
     return objects.directory().hasKey(StorageKeys.of(workspace.number, id));
   }
 
+  /** The ids of the published tables that the transaction has dropped. */
+  Stream<Long> droppedTables() {
+    return names().stream()
+        .map(this::committedKeyOf)
+        .filter(key -> objects.tables().table(key).isPresent())
+        .flatMap(key -> StorageKeys.publishedId(key).stream().boxed())
+        .filter(id -> !hasCopyOf(id));
+  }
+
   /** Takes a name over, unless it has been already, and returns the scoped name of the copy. */
   String draft(String name) {
     if (!names().contains(name)) {

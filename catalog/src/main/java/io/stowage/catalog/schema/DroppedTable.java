@@ -10,26 +10,37 @@ import java.util.function.Predicate;
  * What UNDROP gives back to a table, beside its last version.
  *
  * @param grantees as they were then, since a later user of the same name gets nothing
+ * @param schema the id of its schema, which may be renamed afterwards, or none for public
  */
 record DroppedTable(
     UserIdentity owner,
     boolean claimed,
     List<TableGrant> grants,
     List<UserIdentity> grantees,
-    ObjectDefinition definition) {
+    ObjectDefinition definition,
+    long schema) {
   long recordBytes() {
     return definition.heapBytes() + (long) MetadataSize.ENTRY * grants.size();
   }
 
   DroppedTable without(Predicate<TableGrant> revoked) {
     return new DroppedTable(
-        owner, claimed, grants.stream().filter(revoked.negate()).toList(), grantees, definition);
+        owner,
+        claimed,
+        grants.stream().filter(revoked.negate()).toList(),
+        grantees,
+        definition,
+        schema);
   }
 
   /** The same rights and retention, with all else of another definition. */
   DroppedTable definedAs(ObjectDefinition other) {
     var settings =
         new HistorySettings(definition.history().retentionMillis(), other.history().origins());
-    return new DroppedTable(owner, claimed, grants, grantees, other.withHistory(settings));
+    return new DroppedTable(owner, claimed, grants, grantees, other.withHistory(settings), schema);
+  }
+
+  DroppedTable inSchema(long other) {
+    return new DroppedTable(owner, claimed, grants, grantees, definition, other);
   }
 }

@@ -32,6 +32,7 @@ import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Executes CLONE, RESTORE, UNDROP, SET RETENTION and DROP ... PURGE with one user's rights. The
@@ -57,7 +58,9 @@ record HistoryCommandExecutor(NamespaceEditor editor, ObjLongConsumer<String> qu
       }
       case SchemaCommand.PurgeTables purge -> purge(purge);
       case SchemaCommand.PurgeDropped(String name) ->
-          reader().droppedAs(name).map(HistoryEntry::tableId).forEach(this::endHistory);
+          Stream.concat(
+                  reader().droppedAs(name).map(HistoryEntry::tableId), droppedByTransactionAs(name))
+              .forEach(this::endHistory);
     }
   }
 
@@ -311,6 +314,22 @@ record HistoryCommandExecutor(NamespaceEditor editor, ObjLongConsumer<String> qu
     }
     editor.dropAll(purge.names().stream().filter(names()::has).toList(), purge.cascade());
     ids.forEach(this::endHistory);
+  }
+
+  /** The owner of a schema may drop the tables of others, but not purge them. */
+  private Stream<Long> droppedByTransactionAs(String name) {
+    TableHistory history = objects().history();
+    long id = names().published().idOf(name);
+    return names().transaction().stream()
+        .filter(own -> history.followsOwners() && own.droppedTables().anyMatch(each -> each == id))
+        .filter(
+            own ->
+                access().isSuperuser(editor.user().name())
+                    || history
+                        .attributesAtCommit(own.workspace().number, id)
+                        .owner()
+                        .equals(editor.user()))
+        .map(_ -> id);
   }
 
   private void endHistory(long id) {

@@ -55,6 +55,12 @@ public final class ObjectDefinitionStore {
     return retyped.isPresent();
   }
 
+  public void setDialects(View.Dialect dialect) {
+    for (ObjectDefinition old : List.copyOf(definitions.values())) {
+      old.view().ifPresent(view -> put(old.withView(view.in(dialect), old.inputIds())));
+    }
+  }
+
   public ObjectDefinition of(String key) {
     return Objects.requireNonNullElseGet(definitions.get(key), () -> ObjectDefinition.empty(key));
   }

@@ -130,6 +130,16 @@ final class PendingHistoryChanges {
     clear(VALID_READS.and(table));
   }
 
+  /** Likewise for a change that this transaction makes at once, and so knows of. */
+  void noteChangedBy(long transaction, long table) {
+    PageKey own = VALID_READS.and(table).and(transaction);
+    boolean wasValid = pages.get(own).isPresent();
+    noteChanged(table);
+    if (wasValid) {
+      pages.add(own);
+    }
+  }
+
   Stream<Long> staleReadsOf(long transaction) {
     return tablesUnder(READS.and(transaction))
         .filter(table -> pages.get(VALID_READS.and(table).and(transaction)).isEmpty());

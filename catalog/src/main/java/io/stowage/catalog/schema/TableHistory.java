@@ -16,6 +16,8 @@ import io.stowage.catalog.table.TableVersion;
 import io.stowage.catalog.table.TableVersionSet;
 import io.stowage.catalog.time.CatalogTime;
 import io.stowage.model.access.UserIdentity;
+import io.stowage.model.schema.ObjectIds;
+import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.Table;
 import io.stowage.protocol.version.SoftwareRelease;
 import java.util.Collection;
@@ -29,6 +31,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 
 /**
  * Records what commands do to published tables, and keeps the versions that they replace.
@@ -193,7 +196,13 @@ public final class TableHistory {
         .forEach(
             kept -> {
               Optional<DroppedTable> dropped = index.dropped(kept.tableId());
-              dropped.ifPresent(table -> index.putDropped(kept.tableId(), table));
+              dropped.ifPresent(
+                  table ->
+                      index.putDropped(
+                          kept.tableId(),
+                          table.inSchema(
+                              schemaOf(
+                                  index.newestKeptOf(kept.tableId()).orElseThrow().name(), 0))));
               retention.recharge(
                   kept, dropped.orElseGet(() -> attributesOf(StorageKeys.of(0, kept.tableId()))));
             });
@@ -277,6 +286,15 @@ public final class TableHistory {
                     version, versions.goals(), attributesOf(key), access.borrowerOfBounds(key)));
   }
 
+  /** Those with which a table is dropped, if this transaction commits without a copy of it. */
+  DroppedTable attributesAtCommit(long transaction, long id) {
+    return pending
+        .dropOf(transaction, id)
+        .map(PendingDrop::attributes)
+        .or(() -> index.dropped(id))
+        .orElseGet(() -> attributesOf(StorageKeys.of(0, id)));
+  }
+
   DroppedTable attributesOf(String key) {
     List<TableGrant> grants = access.grantsOf(key);
     return new DroppedTable(
@@ -288,7 +306,19 @@ public final class TableHistory {
             .map(CatalogUser::principal)
             .distinct()
             .toList(),
-        definitions.of(key));
+        definitions.of(key),
+        followsOwners()
+            ? schemaOf(directory.nameOf(key), StorageKeys.workspaceOf(key))
+            : ObjectIds.NONE);
+  }
+
+  private long schemaOf(String table, long workspace) {
+    return ObjectNames.requiredSchema(table).stream()
+        .flatMap(schema -> Stream.of(StorageKeys.inWorkspace(workspace, schema), schema))
+        .filter(directory::has)
+        .mapToLong(directory::idOf)
+        .findFirst()
+        .orElse(ObjectIds.NONE);
   }
 
   private UserIdentity ownerOf(String key) {

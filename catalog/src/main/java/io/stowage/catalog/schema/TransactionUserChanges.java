@@ -42,12 +42,17 @@ public record TransactionUserChanges(Namespace names) implements UserCompanions 
   }
 
   /**
-   * Runs a command. A DROP USER takes that user's grants from the published objects and from their
-   * copies alike, and its own transaction must not take that for the work of another session.
+   * Runs a command. A DROP USER, or a REVOKE on all tables of public, takes grants from the
+   * published objects and from their copies alike. Its own transaction must not take that for the
+   * work of another session.
    */
   public void withoutOwnConflict(AccessCommand command, Runnable execute) {
+    boolean revokesEverywhere =
+        command instanceof AccessCommand.RevokePrivileges(AccessCommand.Privileges revoked)
+            ? revoked.tables().isEmpty() && names.objects().history().followsOwners()
+            : command instanceof AccessCommand.DropUser && names.objects().findsAllConflicts();
     List<String> unchanged =
-        command instanceof AccessCommand.DropUser && names.objects().findsAllConflicts()
+        revokesEverywhere
             ? names.transaction().map(CatalogTransaction::namesWithSameAttributes).orElse(List.of())
             : List.of();
     execute.run();

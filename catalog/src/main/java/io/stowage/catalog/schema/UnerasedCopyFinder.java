@@ -6,7 +6,6 @@ import com.google.common.collect.TreeMultimap;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.placement.ClusterTopology;
-import io.stowage.catalog.reply.BackupSummary;
 import io.stowage.catalog.reply.HistoryEntry;
 import io.stowage.catalog.reply.UnerasedCopy;
 import io.stowage.catalog.table.TableVersion;
@@ -15,7 +14,6 @@ import io.stowage.model.access.UserIdentity;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -26,15 +24,19 @@ import java.util.stream.Stream;
  * that had its name before, and backups.
  */
 public final class UnerasedCopyFinder {
+  /**
+   * The files of a backup. It has the versions with these numbers. It may also have any rows of the
+   * tables with ids up to {@code lastTable}, apart from those erased by data version {@code since}.
+   */
+  public record KeptFiles(String holder, Set<Long> versions, long since, long lastTable) {}
+
   private final CatalogObjects objects;
   private final UserIdentity user;
-  private final Map<BackupSummary, Set<Long>> backups;
+  private final List<KeptFiles> backups;
   private final SetMultimap<Long, Long> clonesByOrigin = TreeMultimap.create();
   private final List<ObjectDefinition> privateClones = new ArrayList<>();
 
-  /** {@code backups} has the numbers of the versions that each pins. */
-  public UnerasedCopyFinder(
-      CatalogObjects objects, UserIdentity user, Map<BackupSummary, Set<Long>> backups) {
+  public UnerasedCopyFinder(CatalogObjects objects, UserIdentity user, List<KeptFiles> backups) {
     this.objects = objects;
     this.user = user;
     this.backups = backups;
@@ -141,7 +143,6 @@ public final class UnerasedCopyFinder {
                         : "one of another user"));
   }
 
-  /** The catalog does not know which older copies a location still has. */
   private Stream<UnerasedCopy> backupsOf(String key) {
     TableVersionSet table = objects.tables().versionsOf(key);
     Stream<TableVersion> own =
@@ -154,16 +155,14 @@ public final class UnerasedCopyFinder {
         relativesOf(key)
             .flatMap(id -> objects.tables().versionsOf(StorageKeys.of(0, id)).versions().stream());
     List<Long> unerased = Stream.concat(own, others).map(TableVersion::number).toList();
-    return backups.entrySet().stream()
+    long oldest = relativesOf(key).reduce(StorageKeys.publishedId(key).orElseThrow(), Math::min);
+    return backups.stream()
         .filter(
             backup ->
-                !backup.getKey().keepsFiles() || !Collections.disjoint(backup.getValue(), unerased))
+                (oldest <= backup.lastTable() && table.goals().erasedThrough() > backup.since())
+                    || !Collections.disjoint(backup.versions(), unerased))
         .map(
-            backup ->
-                new UnerasedCopy(
-                    objects.directory().nameOf(key),
-                    "backup",
-                    backup.getKey().name().orElse("the latest")));
+            backup -> new UnerasedCopy(objects.directory().nameOf(key), "backup", backup.holder()));
   }
 
   /** Temporary clones, and those that open transactions have made, have no entry in the history. */

@@ -11,10 +11,12 @@ import io.stowage.catalog.table.TableRelocator;
 import io.stowage.catalog.table.TableVersionSet;
 import io.stowage.model.external.Location;
 import io.stowage.model.table.DataFile;
+import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.origin.CatalogOrigin;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
@@ -69,8 +71,9 @@ public record BackedUpCluster(CatalogImage image) {
   /**
    * Its tables with holders in another cluster, only some of its locations, and none of its jobs.
    */
-  public BackedUpCluster movedTo(ClusterTopology topology, Predicate<Location> usable) {
-    var relocator = new TableRelocator(topology);
+  public BackedUpCluster movedTo(
+      ClusterTopology topology, Set<WorkerId> avoided, Predicate<Location> usable) {
+    var relocator = new TableRelocator(topology, avoided);
     return new BackedUpCluster(
         new CatalogImage(
             image.head.with(

@@ -2,6 +2,7 @@ package io.stowage.catalog.state;
 
 import io.stowage.catalog.reply.BackupSummary;
 import io.stowage.catalog.request.ReplicaCatalogCommand;
+import io.stowage.catalog.schema.UnerasedCopyFinder.KeptFiles;
 import io.stowage.catalog.table.TableMetadataStore;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 
 /**
  * Keeps the versions of tables that backups name. A backup holds no rows, so restoring it needs
@@ -27,6 +29,15 @@ final class BackupPins {
   record PinnedBackup(long backup, List<Long> versions, Optional<String> name, long takenAt) {
     BackupSummary summary() {
       return new BackupSummary(name, takenAt, !versions.isEmpty());
+    }
+
+    /** The catalog does not know which older copies a location still has. */
+    KeptFiles keptFiles() {
+      return new KeptFiles(
+          name.orElse("the latest"),
+          Set.copyOf(versions),
+          0,
+          versions.isEmpty() ? Long.MAX_VALUE : 0);
     }
 
     boolean isCopyElsewhere() {
@@ -113,7 +124,7 @@ final class BackupPins {
             old.backup,
             command.keepsFiles() ? old.versions : List.of(),
             Optional.of(command.name()),
-            old.takenAt));
+            command.lastWholeAt().orElse(old.takenAt)));
     if (!command.keepsFiles()) {
       tables.unpinVersions(old.versions);
     }

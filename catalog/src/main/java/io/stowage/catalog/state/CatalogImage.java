@@ -157,7 +157,7 @@ public final class CatalogImage {
    */
   public CatalogImage restoredAt(long now) {
     CatalogState state = new CatalogState(withoutNodes(now));
-    state.beginHistory(CatalogTime.exactly(now));
+    state.settleAfterRestore(CatalogTime.exactly(now));
     // Running one again could replace newer output, or publish what has since been cancelled.
     unfinished.stream()
         .map(
@@ -198,7 +198,8 @@ public final class CatalogImage {
             Map.of(),
             BackupPins.afterRestoring(head.replicas().backups()),
             0,
-            Optional.empty());
+            head.replicas().upgrade(),
+            skipped);
     return new CatalogImage(
         new ImageHeader(
             head.originState().restored(),

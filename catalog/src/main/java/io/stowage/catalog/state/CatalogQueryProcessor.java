@@ -9,7 +9,6 @@ import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobSubmission;
 import io.stowage.catalog.paging.PagedSortedMap;
 import io.stowage.catalog.placement.ClusterTopology;
-import io.stowage.catalog.reply.BackupSummary;
 import io.stowage.catalog.reply.HistoryPage;
 import io.stowage.catalog.reply.LiveAttempts;
 import io.stowage.catalog.reply.ManifestPage;
@@ -47,11 +46,9 @@ import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.origin.CatalogOrigin;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.locks.Lock;
@@ -161,14 +158,10 @@ final class CatalogQueryProcessor {
           ready(tables.keptVersions().manifest(serial));
       case CatalogQuery.ListBackups() ->
           ready(replicas.backups().stream().map(BackupPins.PinnedBackup::summary).toList());
-      case CatalogQuery.FindUnerasedCopies(UserIdentity user, Optional<String> table) -> {
-        Map<BackupSummary, Set<Long>> backups = new LinkedHashMap<>();
-        replicas
-            .backups()
-            .forEach(each -> backups.put(each.summary(), Set.copyOf(each.versions())));
-        yield ready(
-            new UnerasedCopyFinder(names.objects(), user, backups).find(table, nodes.topology()));
-      }
+      case CatalogQuery.FindUnerasedCopies(UserIdentity user, Optional<String> table) ->
+          ready(
+              new UnerasedCopyFinder(names.objects(), user, replicas.keptFiles())
+                  .find(table, nodes.topology()));
       case CatalogQuery.ReadObjectState(String name) ->
           ready(new ReceiptWriter(names).stateOf(name));
       case CatalogQuery.ReadJob(long id) -> jobStore.show(id);

@@ -426,7 +426,9 @@ public final class CatalogState {
     };
   }
 
-  synchronized void beginHistory(CatalogTime now) {
+  /** Forgets the versions that only other backups had pinned, and starts a new history. */
+  synchronized void settleAfterRestore(CatalogTime now) {
+    tables.unpinVersions(List.of());
     objects.history().begin(now);
   }
 

@@ -3,8 +3,10 @@ package io.stowage.catalog.state;
 import io.stowage.catalog.replay.TrackingByName;
 import io.stowage.catalog.schema.CatalogObjects;
 import io.stowage.catalog.schema.IdMigration;
+import io.stowage.catalog.schema.KeptColumnIdsMigration;
 import io.stowage.catalog.schema.WorkspaceRegistry;
 import io.stowage.catalog.time.CatalogTime;
+import io.stowage.model.table.View;
 
 /**
  * Takes the catalog's state from one cluster version to a later one, within one command. The steps
@@ -32,6 +34,9 @@ record ClusterMigration(
     if (stored < 7 && target >= 7) {
       toVersion7();
     }
+    if (stored < 6 && target >= 7) {
+      objects.definitions().setDialects(View.Dialect.UP_TO_VERSION_5);
+    }
     return nodes.clusterVersion();
   }
 
@@ -42,7 +47,7 @@ record ClusterMigration(
   }
 
   private void toVersion6() {
-    replicas.keepFilesForUpgrade();
+    replicas.keepFilesForUpgrade(objects.directory().image().lastId());
     nodes.setUnboundViews(true);
     nodes.askForPlacement();
     objects.tables().assumeGoals();
@@ -52,7 +57,8 @@ record ClusterMigration(
 
   private void toVersion7() {
     objects.history().chargeToOwners();
-    replicas.keepFilesForUpgrade();
+    new KeptColumnIdsMigration(objects).apply();
+    replicas.keepFilesForUpgrade(objects.directory().image().lastId());
     nodes.setUnboundViews(true);
   }
 }

@@ -74,7 +74,7 @@ record ClusterRestorer(CatalogStores stores, ReplicaTracker replicas, Consumer<S
     stores.sequence().adoptUpTo(begin.lastNumber(), now.millis());
     stores.directory().reserveIdsUpTo(begin.lastObjectId() + 1);
     stores.jobStore().reserveIdsUpTo(begin.lastJob());
-    replicas.apply(new ReplicaCatalogCommand.SuspendGarbageCollection(true), now.millis());
+    replicas.keepFilesForRestore(begin.lastNumber());
   }
 
   /** A restore that broke off has reserved ids, and has left files of its own origin on workers. */
@@ -158,7 +158,7 @@ record ClusterRestorer(CatalogStores stores, ReplicaTracker replicas, Consumer<S
 
   /** Workers that may collect garbage again may have deleted the files. */
   private void requireRunning(long restore) {
-    if (!has(RUNNING.and(restore)) || !replicas.isSuspended()) {
+    if (!has(RUNNING.and(restore)) || !replicas.keepsFilesForRestore()) {
       throw new StowageException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "another restore, or `catalog resume`, has come in between; restore again");

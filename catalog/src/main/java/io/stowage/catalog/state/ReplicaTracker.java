@@ -2,6 +2,7 @@ package io.stowage.catalog.state;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Streams;
 import io.stowage.catalog.job.JobAttempt;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.placement.ClusterTopology;
@@ -9,6 +10,7 @@ import io.stowage.catalog.placement.Copyset;
 import io.stowage.catalog.reply.GarbageFileList;
 import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.catalog.request.ReplicaReport;
+import io.stowage.catalog.schema.UnerasedCopyFinder.KeptFiles;
 import io.stowage.catalog.table.TableMetadataStore;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
@@ -62,8 +64,10 @@ final class ReplicaTracker {
    * The files of the catalog as it was before a migration. The pinned versions are repaired and
    * moved. The files of all attempts up to {@code keptUpTo} stay too, since a member's saved log
    * may end in a commit that was never confirmed.
+   *
+   * @param lastObjectId no table with a higher id existed then
    */
-  record UpgradeBackup(List<Long> versions, long keptUpTo) {}
+  record UpgradeBackup(List<Long> versions, long keptUpTo, long lastObjectId) {}
 
   /** This class's state in a snapshot. */
   record Image(
@@ -72,9 +76,10 @@ final class ReplicaTracker {
       Map<WorkerId, Long> lastDiscard,
       List<BackupPins.PinnedBackup> backups,
       long keptUpTo,
-      Optional<UpgradeBackup> upgrade) {
+      Optional<UpgradeBackup> upgrade,
+      long restoredUpTo) {
     static final Image EMPTY =
-        new Image(false, List.of(), Map.of(), List.of(), 0, Optional.empty());
+        new Image(false, List.of(), Map.of(), List.of(), 0, Optional.empty(), 0);
   }
 
   private final CatalogSequence sequence;
@@ -91,6 +96,12 @@ final class ReplicaTracker {
 
   private Optional<UpgradeBackup> upgrade;
 
+  /**
+   * The last attempt whose files stay although the catalog may not know them, or 0. A restore of
+   * either kind sets it, and it lasts until collection is resumed.
+   */
+  private long restoredUpTo;
+
   ReplicaTracker(
       Image image,
       CatalogSequence sequence,
@@ -106,6 +117,7 @@ final class ReplicaTracker {
     backups = new BackupPins(image.backups(), tables);
     suspended = image.suspended();
     keptUpTo = image.keptUpTo();
+    restoredUpTo = image.restoredUpTo();
     upgrade = image.upgrade();
     upgrade.ifPresent(kept -> tables.pinVersions(kept.versions()));
   }
@@ -117,12 +129,13 @@ final class ReplicaTracker {
         new TreeMap<>(lastDiscard),
         backups.image(),
         keptUpTo,
-        upgrade);
+        upgrade,
+        restoredUpTo);
   }
 
   /** The operator's own backups stay as they are. */
-  void keepFilesForUpgrade() {
-    var kept = new UpgradeBackup(tables.currentVersions(), sequence.last());
+  void keepFilesForUpgrade(long lastObjectId) {
+    var kept = new UpgradeBackup(tables.currentVersions(), sequence.last(), lastObjectId);
     tables.pinVersions(kept.versions());
     releaseFilesOfUpgrade();
     upgrade = Optional.of(kept);
@@ -136,8 +149,39 @@ final class ReplicaTracker {
     backups.noteCopyAt(url, backup, takenAt);
   }
 
-  boolean isSuspended() {
-    return suspended;
+  /** All that keeps files which an erasure would have deleted. */
+  List<KeptFiles> keptFiles() {
+    return Streams.concat(
+            backups().stream().map(BackupPins.PinnedBackup::keptFiles),
+            upgrade.stream()
+                .map(
+                    kept ->
+                        new KeptFiles(
+                            "the files from before the upgrade",
+                            Set.copyOf(kept.versions()),
+                            kept.keptUpTo(),
+                            kept.lastObjectId())),
+            Stream.of(
+                    new KeptFiles(
+                        "the files that wait for catalog resume",
+                        Set.of(),
+                        restoredUpTo,
+                        Long.MAX_VALUE))
+                .filter(_ -> suspended))
+        .toList();
+  }
+
+  /** Keeps the files that workers fetch from a backup whose catalog had reached this number. */
+  void keepFilesForRestore(long lastNumber) {
+    restoredUpTo = Math.max(restoredUpTo, lastNumber);
+    if (nodes.clusterVersion() < SoftwareRelease.RESTORE_KEEPS_OWN_FILES_VERSION) {
+      suspended = true;
+      keptUpTo = 0;
+    }
+  }
+
+  boolean keepsFilesForRestore() {
+    return suspended || restoredUpTo > 0;
   }
 
   boolean keepsFilesForUpgrade() {
@@ -151,10 +195,11 @@ final class ReplicaTracker {
 
   /**
    * Before cluster version 5, a backup keeps its files by suspending all collection. From now on
-   * only the files that exist already stay, until that backup is released as any other is.
+   * only the files that exist already stay, until that backup is released as any other is. The
+   * suspension by a restore goes on.
    */
   void startPinningBackups() {
-    if (suspended) {
+    if (suspended && restoredUpTo == 0) {
       suspended = false;
       keptUpTo = sequence.last();
     }
@@ -193,6 +238,7 @@ final class ReplicaTracker {
       }
       case ReplicaCatalogCommand.SuspendGarbageCollection(boolean suspend) -> {
         suspended = suspend;
+        restoredUpTo = 0;
         keptUpTo = 0;
         yield 0;
       }
@@ -223,6 +269,7 @@ final class ReplicaTracker {
             .filter(
                 file ->
                     !suspended
+                        && file.attempt() > restoredUpTo
                         && file.attempt()
                             > Math.max(keptUpTo, upgrade.map(UpgradeBackup::keptUpTo).orElse(0L))
                         && sequence.hasIssued(file.attempt())

@@ -15,6 +15,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -23,11 +25,14 @@ import java.util.stream.Stream;
  */
 public final class TableRelocator {
   private final ClusterTopology topology;
+  private final Set<WorkerId> avoided;
 
   /** Clones share files, which must have the same holders in each. */
   private final Map<FileId, List<WorkerId>> chosen = new HashMap<>();
 
-  public TableRelocator(ClusterTopology topology) {
+  /** The workers that are not avoided must be on two machines. */
+  public TableRelocator(ClusterTopology topology, Set<WorkerId> avoided) {
+    this.avoided = avoided;
     this.topology = topology;
   }
 
@@ -80,10 +85,15 @@ public final class TableRelocator {
               placement.homeOfPartition(table.name(), file.partition(), partitions);
           case TablePartitioning.Replicated _ -> placement.homeOfPartition(table.name(), 0, 1);
         };
+    Predicate<WorkerId> eligible = worker -> !avoided.contains(worker);
     List<WorkerId> holders =
         new ArrayList<>(
-            home.members().stream().filter(topology::serves).limit(Copyset.SAFE_COPIES).toList());
-    holders.addAll(topology.spares(holders, Copyset.SAFE_COPIES - holders.size()));
+            home.members().stream()
+                .filter(topology::serves)
+                .filter(eligible)
+                .limit(Copyset.SAFE_COPIES)
+                .toList());
+    holders.addAll(topology.spares(holders, Copyset.SAFE_COPIES - holders.size(), eligible));
     return MetadataInterner.holders(holders);
   }
 }

@@ -11,12 +11,15 @@ import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.catalog.request.RestoreCatalogCommand;
+import io.stowage.model.schema.ObjectKind;
+import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** What the catalog remembers of backups, before and after either kind of restore. */
@@ -90,7 +93,7 @@ class BackupAndRestoreTest {
     var newer = new BackedUpCluster(backUp(2, URL, true));
     fresh.catalog.call(newer.beginning(3, "newer"));
     ByteString.Output image = ByteString.newOutput();
-    newer.movedTo(fresh.catalog.topology(), _ -> true).image().writeTo(image);
+    newer.movedTo(fresh.catalog.topology(), Set.of(), _ -> true).image().writeTo(image);
     fresh.catalog.call(new RestoreCatalogCommand.StageRestore(3, 0, image.toByteString()));
     fresh.catalog.call(
         new RestoreCatalogCommand.FinishRestore(3, Optional.of(URL), Optional.of("newer")));
@@ -106,6 +109,34 @@ class BackupAndRestoreTest {
     fresh.write("own", w(0), w(1));
     assertThatThrownBy(() -> fresh.catalog.call(backup.beginning(2, "newer")))
         .hasMessageContaining("a new cluster");
+  }
+
+  @Test
+  void theFilesOfABackupThatARestoreForgetsGoOnceItIsResumed() {
+    backUp(1, "monday", false);
+    s.run(new SchemaCommand.DropObjects(ObjectKind.TABLE, List.of("t"), false, false));
+    FileId second = s.write("u", w(0), w(1));
+    catalog.state = new CatalogState(backUp(2, "tuesday", false).restoredAt(catalog.now));
+    var question = new CatalogQuery.FindGarbage(w(0), 0, List.of(first, second));
+    assertThat(catalog.call(question).dead()).isEmpty();
+    catalog.call(new ReplicaCatalogCommand.SuspendGarbageCollection(false));
+    assertThat(catalog.call(question).dead()).containsExactly(first);
+  }
+
+  @Test
+  void aRestoreThatBrokeOffKeepsOnlyTheBackupsFiles() {
+    fresh.catalog.call(new BackedUpCluster(backUp(1, URL, true)).beginning(1, "older"));
+    FileId replaced = fresh.write("own", w(0), w(1));
+    fresh.write("own", w(0), w(1));
+    fresh.catalog.call(new ReplicaCatalogCommand.ReleaseBackups(OptionalLong.empty()));
+    var question = new CatalogQuery.FindGarbage(w(0), 0, List.of(first, replaced));
+    assertThat(CatalogTestDriver.withoutHistory(fresh.catalog).call(question).dead())
+        .containsExactly(replaced);
+
+    fresh.catalog.call(new ReplicaCatalogCommand.SuspendGarbageCollection(false));
+    assertThat(fresh.catalog.call(question).dead()).containsExactly(first, replaced);
+    var part = new RestoreCatalogCommand.StageRestore(1, 0, ByteString.EMPTY);
+    assertThatThrownBy(() -> fresh.catalog.call(part)).hasMessageContaining("restore again");
   }
 
   private CatalogImage backUp(long number, String name, boolean replacesNamesakes) {

@@ -5,15 +5,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.catalog.client.CatalogTestDriver;
+import io.stowage.catalog.client.SchemaListing;
+import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.node.WorkerSpec;
+import io.stowage.catalog.reply.UnerasedCopy;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.catalog.request.ReplicaCatalogCommand;
+import io.stowage.model.access.UserIdentity;
+import io.stowage.model.schema.SchemaCommand;
+import io.stowage.model.table.Field;
 import io.stowage.model.table.FileId;
+import io.stowage.model.table.View;
 import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.version.SoftwareRelease;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
@@ -101,6 +109,96 @@ class ClusterVersionTest {
 
     s.catalog.call(new ReplicaCatalogCommand.ReleaseBackups(OptionalLong.empty()));
     assertThat(dead(s, saved)).containsExactly(saved);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5, 6})
+  void filesThatARestoreHasForgottenStayUntilItIsResumed(int version) {
+    var s =
+        new CatalogTestDriver(new ReplayCheckingCatalog(), 2, new SoftwareRelease("", 1, version));
+    CatalogImage backup = ((ReplayCheckingCatalog) s.catalog).state.image();
+    FileId newer = s.write("t", w(0), w(1));
+    restore(s, backup);
+    s.catalog.call(MIGRATE);
+    s.catalog.call(new MembershipCatalogCommand.FinalizeUpgrade());
+    s.catalog.call(new ReplicaCatalogCommand.ReleaseBackups(OptionalLong.empty()));
+    assertThat(dead(s, newer)).isEmpty();
+
+    s.catalog.call(new ReplicaCatalogCommand.SuspendGarbageCollection(false));
+    assertThat(dead(s, newer)).containsExactly(newer);
+  }
+
+  @Test
+  void aRestoreDoesNotFinalizeAnUpgrade() {
+    var s = new CatalogTestDriver(new ReplayCheckingCatalog(), 2, NEW);
+    FileId saved = s.write("t", w(0), w(1));
+    s.catalog.call(MIGRATE);
+    s.write("t", w(0), w(1));
+    restore(s, ((ReplayCheckingCatalog) s.catalog).state.image());
+    s.catalog.call(new ReplicaCatalogCommand.SuspendGarbageCollection(false));
+    assertThat(dead(s, saved)).isEmpty();
+
+    s.catalog.call(new MembershipCatalogCommand.FinalizeUpgrade());
+    assertThat(dead(s, saved)).containsExactly(saved);
+  }
+
+  @Test
+  void anErasureNamesTheFilesThatAnUpgradeOrARestoreKeeps() {
+    var s = new CatalogTestDriver(new ReplayCheckingCatalog(), 2, NEW);
+    s.write("old", w(0), w(1));
+    s.catalog.call(MIGRATE);
+    s.write("new", w(0), w(1));
+    assertThat(holdersAfterErasing(s, "old")).containsExactly("the files from before the upgrade");
+    assertThat(holdersAfterErasing(s, "new")).isEmpty();
+    s.catalog.call(new MembershipCatalogCommand.FinalizeUpgrade());
+    assertThat(holdersAfterErasing(s, "old")).isEmpty();
+
+    restore(s, ((ReplayCheckingCatalog) s.catalog).state.image());
+    assertThat(holdersAfterErasing(new CatalogTestDriver(s.catalog, 2), "later"))
+        .containsExactly("the files that wait for catalog resume");
+  }
+
+  @Test
+  void aViewFollowsARestorePastARenameOfVersion6() {
+    var s = new CatalogTestDriver(new ReplayCheckingCatalog(), 2, new SoftwareRelease("", 1, 6));
+    s.write("t", w(0), w(1));
+    String before = s.asOfNow("t");
+    Field id = CatalogTestDriver.FIELDS.getFirst();
+    var input =
+        new View.Input("t", "t", List.of(new View.InputColumn(id, Optional.of("id"), true)));
+    s.run(
+        new SchemaCommand.CreateView(
+            new View("v", "TABLE t", "UTC", List.of(id), List.of(input), 0), false));
+    for (String name : List.of("second", "third")) {
+      Field renamed = id.withName(name).withIdentity(Optional.of(id.identityAt(0)));
+      s.commit(
+          s.start("t", "t"),
+          new TableChange.AlterFields(s.table("t").layoutVersion(), List.of(renamed), false));
+    }
+    s.catalog.call(MIGRATE);
+
+    s.run(new SchemaCommand.RestoreTable("t", before, false));
+
+    View view = SchemaListing.read(s.catalog).views().getFirst().view().orElseThrow();
+    assertThat(view.usedColumnsOf("t")).containsExactly("id");
+  }
+
+  private static List<String> holdersAfterErasing(CatalogTestDriver s, String table) {
+    s.write(table, w(0), w(1));
+    s.commit(
+        s.start(table, table),
+        new TableChange.Compact(Optional.empty(), List.of(), List.of(), true, false));
+    return s
+        .catalog
+        .call(new CatalogQuery.FindUnerasedCopies(UserIdentity.ADMIN, Optional.of(table)))
+        .stream()
+        .map(UnerasedCopy::holder)
+        .toList();
+  }
+
+  private static void restore(CatalogTestDriver s, CatalogImage backup) {
+    var restored = (ReplayCheckingCatalog) s.catalog;
+    restored.state = new CatalogState(backup.restoredAt(restored.now));
   }
 
   private static List<FileId> dead(CatalogTestDriver s, FileId... files) {

@@ -91,6 +91,7 @@ record BackupUpload(
                     worker.upload(
                         folder,
                         Lists.transform(some, file -> new BackupFile(file, urlOf.apply(file))))))
+        .byFile()
         .forEach((file, failure) -> failures.put(file, unheld.getOrDefault(file, failure)));
     return failures;
   }

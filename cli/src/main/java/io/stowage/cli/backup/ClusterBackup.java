@@ -2,6 +2,7 @@ package io.stowage.cli.backup;
 
 import io.stowage.catalog.client.RemoteCatalog;
 import io.stowage.catalog.disk.CatalogImageFile;
+import io.stowage.catalog.reply.BackupSummary;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.catalog.state.BackedUpCluster;
@@ -16,9 +17,12 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -39,9 +43,19 @@ public record ClusterBackup(
   public void run(OptionalInt keep) throws IOException, InterruptedException {
     folder.closeToOthers(catalog);
     BackupFileListing earlierFiles = folder.files();
-    boolean isKnown =
+    List<BackupSummary> known =
         catalog.call(new CatalogQuery.ListBackups()).stream()
-            .anyMatch(backup -> backup.name().equals(Optional.of(url())));
+            .filter(backup -> backup.name().equals(Optional.of(url())))
+            .toList();
+    boolean isKnown = !known.isEmpty();
+    // One that still keeps its files has not ended.
+    long lastWholeAt =
+        known.stream()
+            .filter(backup -> !backup.keepsFiles())
+            .mapToLong(BackupSummary::takenAt)
+            .max()
+            .orElse(0);
+    var ifFailed = new AtomicReference<>(OptionalLong.of(lastWholeAt));
 
     try (ScratchFile image = ScratchFile.create()) {
       Instant takenAt = Instant.now();
@@ -55,12 +69,16 @@ public record ClusterBackup(
                       new StowageException(
                           SqlState.CANNOT_CONNECT_NOW,
                           "no node has joined this cluster, so it has nothing to back up"));
-      try (Closeable _ = () -> confirm(pin, false)) {
+      try (Closeable _ =
+          () ->
+              catalog.call(
+                  new ReplicaCatalogCommand.NameBackup(
+                      pin, url(), false, Objects.requireNonNull(ifFailed.get())))) {
         List<String> earlier = folder.names();
         Optional<String> latest = folder.generationAfter(earlier);
         Set<FileId> reusable = filesToContinue(earlier, cluster, isKnown);
         String name = BackupNames.after(latest, takenAt, pin);
-        var pruner = new BackupPruner(folder, earlierFiles, () -> confirm(pin, true), progress);
+        var pruner = new BackupPruner(folder, earlierFiles, () -> confirm(pin), progress);
         BackupFileListing before = folder.files();
         String sent;
         try {
@@ -72,6 +90,7 @@ public record ClusterBackup(
           sent = upload(cluster.files(), before, latest, reusable);
         }
         publish(image.path(), name, earlier, cluster);
+        ifFailed.set(OptionalLong.empty());
         progress.accept(
             "Wrote backup %s of %,d tables. %s".formatted(name, cluster.tables(), sent));
         if (keep.isPresent()) {
@@ -169,7 +188,7 @@ public record ClusterBackup(
   }
 
   private void requireUndisturbed(Set<String> checked, BackedUpCluster cluster) throws IOException {
-    confirm(cluster.pin().orElseThrow(), true);
+    confirm(cluster.pin().orElseThrow());
     for (String name : folder.names()) {
       if (!checked.contains(name)) {
         folder.readIfWhole(name).ifPresent(other -> requireSameCluster(name, other, cluster));
@@ -190,8 +209,8 @@ public record ClusterBackup(
             .formatted(url(), contents));
   }
 
-  private void confirm(long pin, boolean keepsFiles) {
-    catalog.call(new ReplicaCatalogCommand.NameBackup(pin, url(), keepsFiles));
+  private void confirm(long pin) {
+    catalog.call(new ReplicaCatalogCommand.NameBackup(pin, url(), true));
   }
 
   private String url() {

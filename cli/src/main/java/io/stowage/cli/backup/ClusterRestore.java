@@ -1,5 +1,8 @@
 package io.stowage.cli.backup;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.stowage.catalog.client.RemoteCatalog;
 import io.stowage.catalog.placement.ClusterTopology;
@@ -25,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -89,10 +93,14 @@ public record ClusterRestore(
                         .formatted(location)));
   }
 
-  /** A worker that has restarted meanwhile may have lost its disk, and so is asked again. */
+  /**
+   * A worker that has restarted meanwhile may have lost its disk, and so is asked again. One that
+   * fails twice gets a stand-in, as long as two machines are left.
+   */
   private BackedUpCluster download(
       BackedUpCluster stored, BackupFileListing copies, Predicate<Location> usable)
       throws InterruptedException {
+    Multiset<WorkerId> failedRounds = HashMultiset.create();
     for (int round = 1; ; round++) {
       ClusterTopology topology = catalog.topology();
       if (topology.liveMachines(topology.placement().members()).size() < Copyset.SAFE_COPIES) {
@@ -100,7 +108,7 @@ public record ClusterRestore(
             SqlState.INSUFFICIENT_RESOURCES,
             "a restore needs workers on two machines; start more and run it again");
       }
-      BackedUpCluster moved = stored.movedTo(topology, usable);
+      BackedUpCluster moved = stored.movedTo(topology, avoided(topology, failedRounds), usable);
       Map<WorkerId, List<DataFile>> byWorker = new HashMap<>();
       moved
           .files()
@@ -111,18 +119,17 @@ public record ClusterRestore(
                           holder ->
                               byWorker.computeIfAbsent(holder, _ -> new ArrayList<>()).add(file)));
       int turn = round - 1;
-      Optional<StowageException> failure =
+      WorkerTransfers.Failures failures =
           new WorkerTransfers(transport, progress)
-                  .run(
-                      topology,
-                      byWorker,
-                      (worker, some) ->
-                          worker.download(
-                              folder.location(),
-                              some.stream().map(file -> copyOf(file, copies, turn)).toList()))
-                  .values()
-                  .stream()
-                  .findFirst();
+              .run(
+                  topology,
+                  byWorker,
+                  (worker, some) ->
+                      worker.download(
+                          folder.location(),
+                          some.stream().map(file -> copyOf(file, copies, turn)).toList()));
+      failedRounds.addAll(failures.workers());
+      Optional<StowageException> failure = failures.byFile().values().stream().findFirst();
       if (failure.isEmpty() && catalog.topology().up().containsAll(topology.up())) {
         return moved;
       }
@@ -135,6 +142,14 @@ public record ClusterRestore(
       }
       Thread.sleep(BETWEEN_ROUNDS.multipliedBy(round));
     }
+  }
+
+  private static Set<WorkerId> avoided(ClusterTopology topology, Multiset<WorkerId> failedRounds) {
+    Set<WorkerId> failing =
+        Set.copyOf(
+            Sets.filter(failedRounds.elementSet(), worker -> failedRounds.count(worker) > 1));
+    List<WorkerId> others = List.copyOf(Sets.difference(topology.placement().members(), failing));
+    return topology.liveMachines(others).size() < Copyset.SAFE_COPIES ? Set.of() : failing;
   }
 
   /** If the folder has several copies of a file, each round tries another. */

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
@@ -29,13 +30,19 @@ record WorkerTransfers(RpcTransport transport, Consumer<String> progress) {
   private static final int FILES_PER_CALL = 16;
   private static final Duration BETWEEN_REPORTS = Duration.ofSeconds(10);
 
-  /** Returns the error of each file that was not moved. A stream ends when its worker is silent. */
-  Map<FileId, StowageException> run(
+  /**
+   * @param byFile the error of each file that was not moved
+   * @param workers those that failed for another reason than a bad file
+   */
+  record Failures(Map<FileId, StowageException> byFile, Set<WorkerId> workers) {}
+
+  /** A stream ends when its worker is silent. */
+  Failures run(
       ClusterTopology topology,
       Map<WorkerId, List<DataFile>> byWorker,
       BiConsumer<BackupTransferApi, List<DataFile>> move)
       throws InterruptedException {
-    Map<FileId, StowageException> failures = new ConcurrentHashMap<>();
+    var failures = new Failures(new ConcurrentHashMap<>(), ConcurrentHashMap.newKeySet());
     LongAdder moved = new LongAdder();
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       byWorker.forEach(
@@ -52,6 +59,7 @@ record WorkerTransfers(RpcTransport transport, Consumer<String> progress) {
               threads.execute(
                   () ->
                       drain(
+                          worker,
                           calls,
                           some -> {
                             move.accept(api, some);
@@ -67,7 +75,7 @@ record WorkerTransfers(RpcTransport transport, Consumer<String> progress) {
                 .formatted(moved.sum(), byWorker.values().stream().mapToLong(List::size).sum()));
       }
     }
-    if (failures.isEmpty()
+    if (failures.byFile().isEmpty()
         && moved.sum() != byWorker.values().stream().mapToLong(List::size).sum()) {
       throw new StowageException(
           SqlState.INTERNAL_ERROR,
@@ -77,22 +85,24 @@ record WorkerTransfers(RpcTransport transport, Consumer<String> progress) {
   }
 
   private static void drain(
+      WorkerId worker,
       Queue<List<DataFile>> calls,
       Consumer<List<DataFile>> move,
-      Map<FileId, StowageException> failures) {
+      Failures failures) {
     for (List<DataFile> files = calls.poll(); files != null; files = calls.poll()) {
       try {
         move.accept(files);
       } catch (StowageException e) {
-        if (files.size() > 1
-            && (e.state() == SqlState.DATA_CORRUPTED || e.state() == SqlState.UNDEFINED_FILE)) {
+        if (e.state() != SqlState.DATA_CORRUPTED && e.state() != SqlState.UNDEFINED_FILE) {
+          failures.workers().add(worker);
+        } else if (files.size() > 1) {
           calls.addAll(Lists.partition(files, 1));
           continue;
         }
         for (;
             files != null;
             files = e.state() == SqlState.CONNECTION_FAILURE ? calls.poll() : null) {
-          files.forEach(file -> failures.put(file.id(), e));
+          files.forEach(file -> failures.byFile().put(file.id(), e));
         }
       }
     }

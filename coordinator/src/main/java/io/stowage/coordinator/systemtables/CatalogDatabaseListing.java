@@ -21,6 +21,7 @@ import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableConstraint;
 import io.stowage.model.table.View;
+import io.stowage.sql.parser.StoredViewText;
 import io.stowage.sql.pgcatalog.DatabaseListing;
 import io.stowage.sql.pgcatalog.ListedFunction;
 import io.stowage.sql.pgcatalog.ListedRelation;
@@ -197,7 +198,7 @@ public final class CatalogDatabaseListing implements DatabaseListing {
 
   private static ListedRelation.Computed definitionOf(View view) {
     return new ListedRelation.Computed(
-        Optional.of(view.query()),
+        Optional.of(new StoredViewText(view).text()),
         view.inputs().stream().map(input -> qualified(input.relation())).distinct().toList());
   }
 

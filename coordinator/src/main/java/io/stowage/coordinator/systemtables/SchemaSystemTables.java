@@ -11,6 +11,7 @@ import io.stowage.catalog.reply.SchemaObject;
 import io.stowage.model.access.BuiltInUsers;
 import io.stowage.model.schema.ObjectIds;
 import io.stowage.model.schema.ObjectNames;
+import io.stowage.sql.parser.StoredViewText;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,7 +39,7 @@ final class SchemaSystemTables {
           List.of(
               text("name", SchemaObject::name),
               text("owner", SchemaObject::owner),
-              text("query", view -> view.view().orElseThrow().query())),
+              text("query", view -> new StoredViewText(view.view().orElseThrow()).text())),
           SchemaSystemTables::views);
 
   static final SystemTable<Map.Entry<String, String>> VIEW_INPUTS =

@@ -9,6 +9,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Kept versions follow a table's final owner, grants, retention and erasure, by any route. */
@@ -91,6 +92,11 @@ class HistoryFollowsTableTest extends InMemoryClusterTestBase {
       strings = {
         "REVOKE SELECT ON t FROM eve; DROP TABLE t",
         "DROP TABLE t / REVOKE ALL ON ALL TABLES FROM eve",
+        "DROP TABLE t; REVOKE ALL ON ALL TABLES FROM eve",
+        "DELETE FROM t WHERE k = 1; REVOKE ALL ON ALL TABLES FROM eve / DROP TABLE t",
+        RETAIN + "; DROP TABLE t; REVOKE ALL ON ALL TABLES FROM eve",
+        "DROP TABLE t / UNDROP TABLE t; REVOKE ALL ON ALL TABLES FROM eve / DROP TABLE t",
+        "DROP TABLE t / UNDROP TABLE t; DROP TABLE t; REVOKE ALL ON ALL TABLES FROM eve",
         "DROP TABLE t / UNDROP TABLE t; REVOKE SELECT ON t FROM eve; DROP TABLE t"
       })
   void undropUndoesNoRevoke(String messages) {
@@ -167,6 +173,49 @@ class HistoryFollowsTableTest extends InMemoryClusterTestBase {
         client,
         "CREATE TABLE c CLONE t / DROP TABLE t PURGE / DELETE FROM c WHERE k = 1 / ALTER TABLE c COMPACT");
     assertThat(client.run("TABLE system.unerased_copies")).isEqualTo("c|backup|weekly");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {" / ", "; "})
+  void aRevokeOnARenamedSchemaReachesItsDroppedTables(String separator) {
+    admin.run("CREATE SCHEMA s; ALTER TABLE t SET SCHEMA s");
+    send(
+        admin,
+        String.join(
+            separator,
+            "DROP TABLE s.t",
+            "ALTER SCHEMA s RENAME TO r",
+            "REVOKE ALL ON ALL TABLES IN SCHEMA r FROM eve"));
+    send(admin, "ALTER SCHEMA r RENAME TO s / UNDROP TABLE s.t");
+    assertThat(admin.run("SELECT count(*) FROM system.grants WHERE table_name = 's.t'"))
+        .isEqualTo("0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"COMMIT, 0", "ROLLBACK, 1"})
+  void aRevokeOnASchemaReachesWhatItsTransactionHasDropped(String end, String grants) {
+    admin.run("CREATE SCHEMA s; ALTER TABLE t SET SCHEMA s");
+    admin.run("BEGIN; DROP TABLE s.t; REVOKE ALL ON ALL TABLES IN SCHEMA s FROM eve; " + end);
+    send(admin, "DROP TABLE IF EXISTS s.t / UNDROP TABLE s.t");
+    assertThat(admin.run("SELECT count(*) FROM system.grants WHERE table_name = 's.t'"))
+        .isEqualTo(grants);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DROP TABLE t; PURGE TABLE t",
+        RETAIN + "; DROP TABLE t; PURGE TABLE t",
+        "DROP TABLE t; CREATE TABLE t (k int); PURGE TABLE t",
+        "DELETE FROM t WHERE k = 1; ALTER TABLE t COMPACT; DROP TABLE t; PURGE TABLE t"
+      })
+  void aPurgeReachesWhatItsTransactionHasDropped(String statements) {
+    String versions = "SELECT count(*) FROM system.table_history WHERE row_count > 0";
+    client.run("BEGIN; " + statements + "; ROLLBACK");
+    send(client, "COMMENT ON TABLE t IS 'kept'; PURGE TABLE t");
+    assertThat(client.run(versions)).isEqualTo("1");
+    send(client, statements);
+    assertThat(client.run(versions)).isEqualTo("0");
   }
 
   /** Leaves the owner of {@code t} room for half as much again. */

@@ -36,7 +36,16 @@ public record View(
     List<Input> inputs,
     long version,
     boolean isFunction,
-    Optional<Materialization> materialization) {
+    Optional<Materialization> materialization,
+    Dialect dialect) {
+  /** The SQL in which the text was accepted, by cluster version. */
+  public enum Dialect {
+    /** Version 6 has stored it, and may have taken it over from an earlier one. */
+    UNRECORDED,
+    UP_TO_VERSION_5,
+    FROM_VERSION_7
+  }
+
   public View(
       String name,
       String query,
@@ -44,7 +53,16 @@ public record View(
       List<Field> fields,
       List<Input> inputs,
       long version) {
-    this(name, query, timeZone, fields, inputs, version, false, Optional.empty());
+    this(
+        name,
+        query,
+        timeZone,
+        fields,
+        inputs,
+        version,
+        false,
+        Optional.empty(),
+        Dialect.FROM_VERSION_7);
   }
 
   /**
@@ -92,7 +110,8 @@ public record View(
   public record Materialization(String layout, boolean populated) {}
 
   public View materialized(Materialization how) {
-    return new View(name, query, timeZone, fields, inputs, version, isFunction, Optional.of(how));
+    return new View(
+        name, query, timeZone, fields, inputs, version, isFunction, Optional.of(how), dialect);
   }
 
   public boolean reads(String relation) {
@@ -107,15 +126,23 @@ public record View(
   }
 
   public View named(String other) {
-    return new View(other, query, timeZone, fields, inputs, version, isFunction, materialization);
+    return new View(
+        other, query, timeZone, fields, inputs, version, isFunction, materialization, dialect);
   }
 
   public View withFields(List<Field> others) {
-    return new View(name, query, timeZone, others, inputs, version, isFunction, materialization);
+    return new View(
+        name, query, timeZone, others, inputs, version, isFunction, materialization, dialect);
+  }
+
+  public View in(Dialect other) {
+    return new View(
+        name, query, timeZone, fields, inputs, version, isFunction, materialization, other);
   }
 
   public View atVersion(long other) {
-    return new View(name, query, timeZone, fields, inputs, other, isFunction, materialization);
+    return new View(
+        name, query, timeZone, fields, inputs, other, isFunction, materialization, dialect);
   }
 
   /** The present names of the columns of an input that the view's rows depend on. */
@@ -132,6 +159,7 @@ public record View(
   }
 
   public View withInputs(List<Input> others) {
-    return new View(name, query, timeZone, fields, others, version, isFunction, materialization);
+    return new View(
+        name, query, timeZone, fields, others, version, isFunction, materialization, dialect);
   }
 }

@@ -100,6 +100,9 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
    */
   public static final int DATED_GRANTS_VERSION = 7;
 
+  /** The cluster version from which restoring a folder lets workers delete all other files. */
+  public static final int RESTORE_KEEPS_OWN_FILES_VERSION = 7;
+
   private static final int VERSION = 7;
 
   public static final SoftwareRelease CURRENT =

@@ -20,6 +20,7 @@ import io.stowage.sql.lexer.SqlTextException;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.parser.ParsedQuery;
+import io.stowage.sql.parser.StoredViewText;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
 import io.stowage.sql.planbuilder.RelationPlan;
 import io.stowage.sql.planbuilder.WindowPlanner;
@@ -170,7 +171,7 @@ record RelationBinder(StatementBindingContext context) {
     }
     context.expanding.push(view);
     try {
-      List<SqlToken> tokens = TokenCursor.of(view.query()).takeUntil(_ -> false);
+      List<SqlToken> tokens = new StoredViewText(view).tokens();
       context.ids.budget().spendOnView(view.query().length(), tokens.size());
       ParsedQuery parsed = ParsedQuery.parseStored(tokens);
       return forReader

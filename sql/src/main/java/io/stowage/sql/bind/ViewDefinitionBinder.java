@@ -118,7 +118,8 @@ public record ViewDefinitionBinder(StatementBinder binder) {
                 .toList(),
             0,
             true,
-            Optional.empty());
+            Optional.empty(),
+            View.Dialect.FROM_VERSION_7);
     requireStorable(create, Stream.empty());
     SqlFunctionBinder.check(
         function, new BindingEnvironment(binder.tables(), List.of(), binder.now(), binder.user()));

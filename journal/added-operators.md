@@ -30,4 +30,24 @@ Those times were not measured, and neither were recurring nights.
 
 ## Why it was undone
 Without `SplitJoinOnOr`, a join on OR tests every pair, which the manual rules out. A job that takes hours for that is worse than one that moves twice its bytes.
-It also gave up every early aggregate, including those for which the bound can be shown. The bug is open. Each rule needs its own proof or its own guard, starting with the second and the fourth option.
+It also gave up every early aggregate, including those for which the bound can be shown.
+
+## What was built
+We had guessed that each rule needs its own proof. One guard serves all, because it compares two plans and never asks how they differ ([the manual](../docs/execution.md#transformed-plans)).
+- **An upper bound on the rest of the transformed plan**, against a lower bound on the naive plan. An early aggregate makes its keys unique, so the join above cannot multiply the other input.
+- **A way back that stays open after bytes have moved.** The first option above overlooked that most plain plans do have slack, and that it can be proven before they run.
+  To be sure of it, the subtrees that save it run first and are not planned again. Their broadcasts count at their upper bound.
+- **A count of a key's repeats.** A small MERGE into a table without a known key passed neither test, and moved 15 MB. One aggregate in place now shows how many rows the semi join can keep.
+
+The four rules that only move operators are guarded too, so the bound is simply that of `planner = naive`, with or without `transformations = off`.
+The fuzzer then found a job (seed 7153) in which rejected proposals had used up the search's budget and changed the join order. Such a job is now searched again without rules.
+
+| Scale 0.2, 4 workers | Shuffled MB before | With the rules off | With the guard | Who lost |
+|---|---|---|---|---|
+| Night, 200 jobs | 288.7 | 303.3 | 289.8 | `billing_audit`, 21.6 to 22.8 |
+| TPC-H, 110 jobs | 63.4 | 111.7 | 70.1 | Query 22, 6.9 to 13.6 |
+
+It also costs a second search for a job that has proposals, the counting of rows, and the first stages of a plan that gives way. `naive_bytes` is lower for a transformed job,
+since the results of the plain plan's joins are never measured: 1,940 MB for the night, and not 2,234.
+`SplitLargeWindow`, `SplitJoinOnOr` and `SpreadKeylessJoin` pass only in a job that saves bytes elsewhere, or with `transformations = unbounded`.
+The reason for undoing the first attempt was partly wrong: without its rule a join on OR runs in one task, but `JoinBoundsSearch` still keeps it from testing every pair.

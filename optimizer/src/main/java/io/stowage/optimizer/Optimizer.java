@@ -12,6 +12,7 @@ import io.stowage.optimizer.check.PlanChecker;
 import io.stowage.optimizer.check.StoredJoinEquivalenceVerifier;
 import io.stowage.optimizer.search.KeptSearchChoices;
 import io.stowage.optimizer.search.SearchBudget;
+import io.stowage.optimizer.transform.TransformationMode;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -64,11 +65,35 @@ public final class Optimizer {
   }
 
   /**
+   * Plans a job. A transformed plan comes with the plain one, whose byte bound it must keep. It is
+   * dropped at once if even its estimates say that it cannot.
+   */
+  public CheckedPlan plan(LogicalQuery query) {
+    if (settings.transformations() != TransformationMode.ON) {
+      return cheapestPlan(query);
+    }
+    if (settings.planner() == PlannerMode.NAIVE) {
+      return withoutTransformations().cheapestPlan(query);
+    }
+    CheckedPlan best = cheapestPlan(query);
+    CheckedPlan plain =
+        best.transformations().isEmpty() ? best : withoutTransformations().cheapestPlan(query);
+    return best.transformations().isEmpty()
+            || best.shuffledBytes(cluster.workers()) > plain.naiveBytes()
+        ? plain
+        : best.boundedBy(plain);
+  }
+
+  private Optimizer withoutTransformations() {
+    return new Optimizer(tables, cluster, settings.with(TransformationMode.OFF), kept);
+  }
+
+  /**
    * Chooses the logical plan, and then the physical plan for it. One search does both if it can. It
    * cannot if a transformed plan or a stored join wins, because it planned the operators above that
    * with what it knew of the original's columns, some of which may no longer exist.
    */
-  public CheckedPlan plan(LogicalQuery query) {
+  private CheckedPlan cheapestPlan(LogicalQuery query) {
     SearchBudget budget = budget();
     DraftJobPlan draft = DraftJobPlan.of(query);
     OptimizerSettings ordering = settingsForJoinOrder();
@@ -77,11 +102,16 @@ public final class Optimizer {
     if (ordering.equals(settings) && !draft.hasUndecidedLayouts()) {
       OptimizerSearchPass.Outcome outcome = first.build(true);
       chosen = first.logicalPlanOf(outcome);
-      if (first.transformations().isEmpty() && first.storedJoinsIn(chosen).isEmpty()) {
+      if (first.transformations().isEmpty()
+          && first.storedJoinsIn(chosen).isEmpty()
+          && !mayMissPlainOrder(first, draft)) {
         return checked(query, outcome, List.of(), budget);
       }
     } else {
       chosen = first.chooseSharedLayouts(true);
+    }
+    if (mayMissPlainOrder(first, draft)) {
+      return withoutTransformations().cheapestPlan(query);
     }
     chosen = first.withRereadSubplansShared(settleStoredJoins(chosen, first.storedJoinsIn(chosen)));
     return checked(
@@ -91,8 +121,18 @@ public final class Optimizer {
         budget);
   }
 
+  /** A plan without transformations must have the join order of the naive plan. */
+  private boolean mayMissPlainOrder(OptimizerSearchPass pass, DraftJobPlan draft) {
+    return settings.transformations() == TransformationMode.ON
+        && pass.hasRejectedAllProposals()
+        && draft.nodes().filter(LogicalPlan::isInnerJoin).count() > 1;
+  }
+
   /** Chooses only the logical plan: the one that the naive plan runs. */
   public LogicalQuery logicalPlanOf(LogicalQuery query) {
+    if (settings.transformations() == TransformationMode.ON) {
+      return withoutTransformations().logicalPlanOf(query);
+    }
     OptimizerSearchPass first =
         planning(DraftJobPlan.of(query), settingsForJoinOrder(), RuntimeFeedback.NONE, budget());
     DraftJobPlan chosen = first.chooseSharedLayouts(true);
@@ -192,7 +232,8 @@ public final class Optimizer {
         transformations,
         outcome.cost(),
         budget.spent(),
-        budget.isExhausted());
+        budget.isExhausted(),
+        Optional.empty());
   }
 
   private SearchBudget budget() {

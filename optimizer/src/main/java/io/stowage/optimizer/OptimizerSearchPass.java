@@ -178,6 +178,11 @@ final class OptimizerSearchPass {
     return List.copyOf(transformations);
   }
 
+  /** Whether proposals were costed in vain. They took a share of the search for the join order. */
+  boolean hasRejectedAllProposals() {
+    return explorer.hasProposals() && transformations.isEmpty();
+  }
+
   /** The logical plan that was chosen for a job without shared subplans. */
   DraftJobPlan logicalPlanOf(Outcome outcome) {
     return DraftJobPlan.of(LogicalQuery.of(logical(outcome.plan().root())));

@@ -149,7 +149,8 @@ final class SearchTest {
 
   /** For each join, the columns that it returns. */
   private static Set<Set<Column>> joins(LogicalQuery query, OptimizerSettings settings) {
-    return PhysicalToLogical.of(PlannerTestTables.optimizer(settings).plan(query).plan().root())
+    CheckedPlan checked = PlannerTestTables.optimizer(settings).plan(query);
+    return PhysicalToLogical.of(checked.plain().orElse(checked).plan().root())
         .nodes()
         .filter(node -> node.operator() instanceof Join)
         .map(node -> Set.copyOf(node.columns()))

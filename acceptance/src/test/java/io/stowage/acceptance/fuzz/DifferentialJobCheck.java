@@ -16,6 +16,7 @@ import io.stowage.model.notation.PlanPrinter;
 import io.stowage.model.plan.JobPlan;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.table.TableManifest;
+import io.stowage.optimizer.CheckedPlan;
 import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.optimizer.PlannerMode;
 import io.stowage.optimizer.transform.TransformationMode;
@@ -45,15 +46,17 @@ record DifferentialJobCheck(
             run(query, conditions, aware, Optional.of(naive)),
             run(query, conditions, aware.withBroadcast(false), Optional.of(naive)),
             run(query, conditions, aware.with(PlannerMode.BLIND), Optional.empty()));
-    runTransformed(query, conditions.with(aware.with(TransformationMode.ALWAYS), Optional.empty()));
+    runTransformed(
+        query, conditions.with(aware.with(TransformationMode.ALWAYS), Optional.empty()), naive);
     return outcomes;
   }
 
   /**
    * Transformations seldom pay on such small tables, so a job that allows any is run with them
-   * forced.
+   * forced. It is also held to the bound of its plain plan, which most of them would break.
    */
-  private void runTransformed(LogicalQuery query, JobRunConditions conditions)
+  private void runTransformed(
+      LogicalQuery query, JobRunConditions conditions, FuzzJobOutcome plainNaive)
       throws InterruptedException {
     List<String> rules =
         new TestbedJobRunner(testbed).checkedPlan(query, conditions).transformations();
@@ -62,6 +65,13 @@ record DifferentialJobCheck(
       FuzzJobOutcome bound = run(query, conditions.with(naive, Optional.empty()), Optional.empty());
       run(query, conditions, Optional.of(bound));
       coverage.countTransformations(rules);
+      JobPlan plain =
+          new TestbedJobRunner(testbed)
+              .plan(
+                  query,
+                  conditions.with(
+                      conditions.settings().with(TransformationMode.OFF), Optional.empty()));
+      run(query, conditions, Optional.of(plainNaive), Optional.of(plain));
     }
   }
 
@@ -77,13 +87,24 @@ record DifferentialJobCheck(
   private FuzzJobOutcome run(
       LogicalQuery query, JobRunConditions conditions, Optional<FuzzJobOutcome> bound)
       throws InterruptedException {
+    return run(query, conditions, bound, Optional.empty());
+  }
+
+  private FuzzJobOutcome run(
+      LogicalQuery query,
+      JobRunConditions conditions,
+      Optional<FuzzJobOutcome> bound,
+      Optional<JobPlan> forcedPlain)
+      throws InterruptedException {
     TestbedJobRunner jobs = new TestbedJobRunner(testbed);
     Supplier<String> progress = () -> "logical plan:\n" + PlanPrinter.tree(query);
     try {
-      JobPlan plan = jobs.plan(query, conditions);
+      CheckedPlan checked = jobs.checkedPlan(query, conditions);
+      JobPlan plan = checked.plan();
+      Optional<JobPlan> plain = forcedPlain.or(() -> checked.plain().map(CheckedPlan::plan));
       progress = () -> "first plan:\n" + PlanPrinter.tree(plan);
       DeliveredPropertyVerifier properties = new DeliveredPropertyVerifier();
-      FuzzJobOutcome outcome = jobs.run(plan, conditions, properties);
+      FuzzJobOutcome outcome = jobs.run(plan, plain, conditions, properties);
       progress = () -> "plan as executed:\n" + PlanPrinter.tree(outcome.run().plan());
       properties.verifyTasks();
       if (outcome.ranWithoutFaults()) {

@@ -33,6 +33,8 @@ final class FuzzCoverageCounts {
   static final String DEPENDENT_KEYS = "plans with dependent keys";
   static final String NARROWED_SCANS = "runs that narrowed a scan to another table's keys";
   static final String PICKED_ROWS = "plans that pick rows in place of a sort";
+  static final String GAVE_WAY = "transformed plans that gave way";
+  static final String GAVE_WAY_LATE = "transformed plans that gave way after moving rows";
 
   static final String LAYOUTS_READ = "runs that read a second layout";
   static final String LAGGING_LAYOUTS_READ = "runs that read a second layout and its remainder";
@@ -70,6 +72,8 @@ final class FuzzCoverageCounts {
 
   void count(FuzzJobOutcome outcome) {
     add("runs", true);
+    add(GAVE_WAY, outcome.run().bytesGivenUp().isPresent());
+    add(GAVE_WAY_LATE, outcome.run().bytesGivenUp().orElse(0) > 0);
     add(WITH_ROWS, outcome.run().metrics().outputRows() > 0);
     add(TASKS_REPEATED, outcome.crashed() && outcome.run().metrics().retries() > 0);
     add(NEW_ATTEMPTS, outcome.attempts() > 1);

@@ -28,6 +28,7 @@ class LayoutFuzzTest {
                 FuzzCoverageCounts.NEW_ATTEMPTS,
                 FuzzCoverageCounts.DEPENDENT_KEYS,
                 FuzzCoverageCounts.PICKED_ROWS,
+                FuzzCoverageCounts.GAVE_WAY,
                 FuzzCoverageCounts.NARROWED_SCANS));
     for (PlanAdaptationKind adaptation : PlanAdaptationKind.values()) {
       events.add(FuzzCoverageCounts.nameOf(adaptation, false));

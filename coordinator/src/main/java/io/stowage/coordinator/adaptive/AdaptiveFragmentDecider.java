@@ -15,7 +15,6 @@ import io.stowage.model.expr.Column;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.ExchangeKind;
-import io.stowage.model.plan.HashAggregate;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.Sort;
@@ -200,7 +199,7 @@ record AdaptiveFragmentDecider(
               .unrestricted(input)
               .filter(
                   it ->
-                      streams(it)
+                      NaiveExchangePointFinder.streams(it)
                           && !budget.measured().containsKey(it)
                           && expectedExtraProof(it) >= shortfall);
       if (whole.isPresent()) {
@@ -223,12 +222,14 @@ record AdaptiveFragmentDecider(
     PhysicalPlan input =
         unproven.stream()
             .max(
-                Comparator.comparing(AdaptiveFragmentDecider::movesNothing)
+                Comparator.comparing(NaiveExchangePointFinder::movesNothing)
                     .thenComparingLong(this::expectedExtraProof))
             .orElseThrow();
     long needed = budget.provenBytes(input) + shortfall;
     boolean counted = budget.measured().containsKey(input);
-    return !counted && streams(input) && needed < input.estimate().bytes() / COUNT_AT_MOST_ONE_IN
+    return !counted
+            && NaiveExchangePointFinder.streams(input)
+            && needed < input.estimate().bytes() / COUNT_AT_MOST_ONE_IN
         ? new FragmentDecision.CountRows(input, needed)
         : runFirst(input, subtree, stage);
   }
@@ -249,7 +250,7 @@ record AdaptiveFragmentDecider(
     return planTasks(original, original, Optional.empty());
   }
 
-  private int costliestBroadcast(PhysicalPlan stage, List<TaskAssignment> assignments) {
+  int costliestBroadcast(PhysicalPlan stage, List<TaskAssignment> assignments) {
     List<PhysicalPlan> nodes = stage.nodes().toList();
     return IntStream.range(0, nodes.size())
         .filter(
@@ -270,22 +271,6 @@ record AdaptiveFragmentDecider(
   /** How many more bytes measuring this input is expected to prove. */
   private long expectedExtraProof(PhysicalPlan input) {
     return input.estimate().bytes() - budget.provenBytes(input);
-  }
-
-  private static boolean movesNothing(PhysicalPlan input) {
-    return input.nodes().noneMatch(node -> node.operator() instanceof Exchange);
-  }
-
-  /**
-   * Whether an input produces its first rows cheaply, without an exchange or a blocking operator.
-   */
-  private static boolean streams(PhysicalPlan input) {
-    return movesNothing(input)
-        && input
-            .nodes()
-            .noneMatch(
-                node ->
-                    node.operator() instanceof Sort || node.operator() instanceof HashAggregate);
   }
 
   private boolean isMeasured(PhysicalPlan input) {

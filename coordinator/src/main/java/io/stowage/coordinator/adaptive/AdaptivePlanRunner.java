@@ -1,5 +1,6 @@
 package io.stowage.coordinator.adaptive;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.stowage.catalog.job.JobMetrics;
@@ -10,9 +11,6 @@ import io.stowage.coordinator.dispatch.ExchangeRequestBudget;
 import io.stowage.coordinator.dispatch.StageExecution;
 import io.stowage.coordinator.dispatch.TaskDispatcher;
 import io.stowage.coordinator.progress.PlanProgress;
-import io.stowage.coordinator.taskplanning.TaskAssignment;
-import io.stowage.coordinator.taskplanning.TaskPlanner;
-import io.stowage.coordinator.taskplanning.TaskPlanningResult;
 import io.stowage.coordinator.taskplanning.UndeclaredPartitions;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -21,7 +19,6 @@ import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.JobPlan;
-import io.stowage.model.plan.PartialLimit;
 import io.stowage.model.plan.PhysicalOperator;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.RecursiveRows;
@@ -33,17 +30,20 @@ import io.stowage.model.stage.TaskOutput;
 import io.stowage.model.stage.TaskReport;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Field;
-import io.stowage.model.type.DataSize;
 import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.optimizer.PlannerMode;
 import io.stowage.protocol.engine.AttemptExecution;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Runs the plan of one attempt, in waves. A wave runs every stage whose inputs are ready, and
@@ -68,11 +68,21 @@ public final class AdaptivePlanRunner {
   private final OptimizerSettings settings;
   private final AdaptiveThresholds thresholds;
   private final TaskDispatcher dispatcher;
-  private final ShuffleBudget budget;
+  private final InPlaceRowCounter counter;
+  private ShuffleBudget budget;
   private final ClusterShape cluster;
   private final DispatchClock clock;
   private final FinishedStageListener listener;
-  private final MidQueryReplanner ofJob;
+  private MidQueryReplanner ofJob;
+
+  /** Present while the job runs a transformed plan. */
+  private Optional<TransformedPlanGuard> guard;
+
+  /** The finished stages of which the listener must not hear yet, since the plan may give way. */
+  private final List<StageExecution> unannounced = new ArrayList<>();
+
+  /** The subplans that must run first and unchanged, to save what a transformed plan has moved. */
+  private final Set<Integer> repaying = new HashSet<>();
 
   /** That of the job, or of the round of a recursion that is running. */
   private MidQueryReplanner replanner;
@@ -81,6 +91,7 @@ public final class AdaptivePlanRunner {
   private TaskCounters counters = TaskCounters.ZERO;
   private final List<StageExecution> running = new ArrayList<>();
   private long excessBytes;
+  private OptionalLong bytesGivenUp = OptionalLong.empty();
   private int nextOtherId = FIRST_OTHER_ID;
 
   /**
@@ -88,6 +99,7 @@ public final class AdaptivePlanRunner {
    *
    * @param data the inputs that Begin pinned
    * @param firstTask the lowest task id that the attempt has not used yet
+   * @param plain for a transformed plan, the one whose byte bound it must keep
    */
   public record Context(
       long attempt,
@@ -98,7 +110,8 @@ public final class AdaptivePlanRunner {
       ExchangeRequestBudget requests,
       DispatchClock clock,
       int firstTask,
-      ExtraOperators extras) {}
+      ExtraOperators extras,
+      Optional<JobPlan> plain) {}
 
   private AdaptivePlanRunner(
       JobPlan plan, Context context, FinishedStageListener listener, PlanProgress progress) {
@@ -117,6 +130,9 @@ public final class AdaptivePlanRunner {
             context.clock(),
             context.firstTask(),
             progress);
+    counter =
+        new InPlaceRowCounter(
+            data, dispatcher, thresholds.relayLimits(), () -> nextOtherId++, this::count);
     budget = new ShuffleBudget(data, context.extras());
     ClusterShape group = data.topology().cluster(1, data.group());
     cluster =
@@ -128,7 +144,14 @@ public final class AdaptivePlanRunner {
             group.widths());
     clock = context.clock();
     ofJob = new MidQueryReplanner(plan, data, cluster, settings, clock);
+    ofJob.narrowScans();
     replanner = ofJob;
+    guard =
+        context
+            .plain()
+            .map(
+                plain ->
+                    new TransformedPlanGuard(plain, data, dispatcher.taskPlacement(), counter));
   }
 
   /**
@@ -142,10 +165,7 @@ public final class AdaptivePlanRunner {
       throws InterruptedException {
     var runner = new AdaptivePlanRunner(plan, context, listener, progress);
     try {
-      return runner.finish(
-          runner.runUntil(
-              stage -> ReadyFragmentFinder.isSame(stage.plan(), runner.replanner.plan().root()),
-              Set.of()));
+      return runner.finish(runner.runJob());
     } finally {
       runner.dispatcher.stop();
     }
@@ -160,6 +180,25 @@ public final class AdaptivePlanRunner {
         new PlanProgress(plan, context.data().tables(), _ -> {}));
   }
 
+  /** Leaves a transformed plan, also from within the round of a recursion. */
+  private static final class PlainPlanNeeded extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  private StageExecution runJob() throws InterruptedException {
+    Predicate<StageExecution> isLast = stage -> isRoot(stage.plan());
+    try {
+      return runUntil(isLast, Set.of());
+    } catch (PlainPlanNeeded e) {
+      giveWay();
+      return runUntil(isLast, Set.of());
+    }
+  }
+
+  private boolean isRoot(PhysicalPlan stage) {
+    return ReadyFragmentFinder.isSame(stage, ofJob.plan().root());
+  }
+
   /** Runs waves up to a last stage. {@code kept} are outputs that only later plans will read. */
   private StageExecution runUntil(Predicate<StageExecution> isLast, Set<Integer> kept)
       throws InterruptedException {
@@ -169,38 +208,46 @@ public final class AdaptivePlanRunner {
         runRecursion();
         continue;
       }
-      List<StageExecution> next = nextWave(ready);
-      if (next.isEmpty() && (!ready.isEmpty() || running.isEmpty())) {
+      Optional<List<StageExecution>> launched = nextWave(ready);
+      if (launched.isEmpty()) {
         continue;
       }
+      List<StageExecution> next = launched.get();
       running.addAll(next);
       progress.waveStarted(ofJob.plan(), running.size());
       if (!budget.extras().isPatch()) {
-        next.forEach(stage -> stage.payFrom(bytes -> budget.tryGrant(stage.plan(), bytes)));
+        next.forEach(stage -> stage.payFrom(bytes -> tryGrant(stage, bytes)));
       } else if (next.stream()
           .anyMatch(stage -> budget.moved(stage.plan(), stage.assignments()) > 0)) {
         budget
             .extras()
             .requireSureToFinish(
-                ReadyFragmentFinder.notStarted(replanner.plan(), replanner.finished(), running));
+                ReadyFragmentFinder.notStarted(
+                    replanner.plan(),
+                    replanner.finished(),
+                    Lists.transform(running, StageExecution::plan)));
       }
+      announceStages();
       dispatcher.start(next, thresholds.relayLimits());
       List<StageExecution> wave = dispatcher.awaitStages();
       running.removeAll(wave);
       excessBytes += budget.charge(wave);
-      for (StageExecution stage : wave) {
-        count(stage);
-        listener.finished(stage, dispatcher, data, thresholds);
-      }
+      wave.forEach(this::count);
+      guard.ifPresent(it -> it.learnFrom(budget.measured()));
+      unannounced.addAll(wave);
+      announceStages();
       progress.waveFinished(
           wave,
           budget.measured(),
-          counters.withShuffledBytes(budget.shuffledBytes()),
-          budget.naiveBytes());
+          counters.withShuffledBytes(
+              repaying.isEmpty() ? budget.shuffledBytes() : progress.counters().shuffledBytes()),
+          repaying.isEmpty() ? naiveBytes() : progress.naiveBytes());
       if (isLast.test(wave.getLast())) {
         return wave.getLast();
       }
-      replanner.advance(wave, running, thresholds.replanning());
+      settleIfRepaid(wave);
+      replanner.advance(
+          wave, running, repaying.isEmpty() ? thresholds.replanning() : Duration.ZERO);
       dispatcher.retireAllBut(
           Sets.union(kept, ReadyFragmentFinder.stillRead(replanner.plan(), replanner.finished())),
           thresholds.workerMemory() / LINGERING_OUTPUTS);
@@ -208,6 +255,51 @@ public final class AdaptivePlanRunner {
     throw new StowageException(
         SqlState.INTERNAL_ERROR,
         "the job was re-planned %d times without coming to an end".formatted(MOST_STEPS));
+  }
+
+  private boolean tryGrant(StageExecution stage, long bytes) {
+    if (guard.filter(it -> bytes > it.spareBytes()).isPresent()
+        || !repaying.isEmpty()
+        || !budget.tryGrant(stage.plan(), bytes)) {
+      return false;
+    }
+    guard.ifPresent(it -> it.grant(bytes));
+    return true;
+  }
+
+  private long naiveBytes() {
+    return guard.map(TransformedPlanGuard::naiveBytes).orElseGet(budget::naiveBytes);
+  }
+
+  private void announceStages() throws InterruptedException {
+    while (!unannounced.isEmpty() && guard.map(TransformedPlanGuard::isSureToFinish).orElse(true)) {
+      listener.finished(unannounced.removeFirst(), dispatcher, data, thresholds);
+    }
+  }
+
+  /** Drops the transformed plan and all that it has computed, and starts the plain plan. */
+  private void giveWay() {
+    TransformedPlanGuard.Takeover plain = guard.orElseThrow().giveWay();
+    guard = Optional.empty();
+    unannounced.clear();
+    dispatcher.discardStages();
+    budget = plain.budget();
+    bytesGivenUp = OptionalLong.of(budget.shuffledBytes());
+    repaying.addAll(plain.repaying());
+    ofJob = ofJob.restartedWith(plain.plan());
+    if (repaying.isEmpty()) {
+      // This makes new nodes, and savings are proven only for the old ones.
+      ofJob.narrowScans();
+    }
+    replanner = ofJob;
+    progress.transformationsGivenUp();
+  }
+
+  private void settleIfRepaid(List<StageExecution> wave) {
+    if (!repaying.isEmpty()) {
+      wave.forEach(stage -> repaying.remove(stage.id()));
+      excessBytes += repaying.isEmpty() ? budget.settle() : 0;
+    }
   }
 
   /** Nothing else can run, so all that the first unfinished recursion reads has finished. */
@@ -241,6 +333,7 @@ public final class AdaptivePlanRunner {
         throws InterruptedException {
       Set<Integer> last = ReadyFragmentFinder.materializedInputs(plan.root());
       replanner = new MidQueryReplanner(plan, data, cluster, settings, clock);
+      replanner.narrowScans();
       replanner.supply(Maps.filterKeys(plan.materialized(), finished::contains), !isPlanned);
       var _ =
           runUntil(
@@ -263,14 +356,22 @@ public final class AdaptivePlanRunner {
         .stream()
         .filter(
             fragment ->
+                repaying.isEmpty()
+                    || repaying.stream()
+                        .flatMap(id -> replanner.plan().materialized(id).nodes())
+                        .anyMatch(node -> ReadyFragmentFinder.isSame(node, fragment.plan())))
+        .filter(
+            fragment ->
                 running.stream()
                     .flatMap(stage -> stage.plan().nodes())
                     .noneMatch(node -> ReadyFragmentFinder.isSame(node, fragment.plan())))
         .toList();
   }
 
-  /** The stages that may run now; none if the plan had to change first. */
-  private List<StageExecution> nextWave(List<ReadyFragmentFinder.Fragment> ready)
+  /**
+   * The stages that may run now beside the running ones; absent if the plan had to change first.
+   */
+  private Optional<List<StageExecution>> nextWave(List<ReadyFragmentFinder.Fragment> ready)
       throws InterruptedException {
     dispatcher.recomputeLostOutputs(
         ready.stream()
@@ -285,8 +386,17 @@ public final class AdaptivePlanRunner {
               ? newAdapter().skip(fragment)
               : newAdapter().decide(fragment);
       while (decision instanceof FragmentDecision.CountRows(PhysicalPlan input, long bytes)) {
-        countFirstRows(input, bytes);
+        budget.recordLowerBound(input, counter.firstRows(input, bytes));
         decision = newAdapter().decide(fragment);
+      }
+      if (decision instanceof FragmentDecision.Launch launch && !passesGuard(launch, wave)) {
+        if (!guard.orElseThrow().isSureToFinish()) {
+          // What other stages measure may yet allow it.
+          continue;
+        }
+        decision =
+            new FragmentDecision.RefuseBroadcast(
+                newAdapter().costliestBroadcast(launch.stage(), launch.assignments()));
       }
       if (decision instanceof FragmentDecision.Launch launch) {
         replanner.adopt(launch);
@@ -299,10 +409,25 @@ public final class AdaptivePlanRunner {
                 launch.assignments()));
       } else if (wave.isEmpty() && decision instanceof FragmentDecision.Replan replan) {
         replanner.apply(replan, thresholds.replanning());
-        break;
+        return Optional.empty();
       }
     }
-    return wave;
+    if (wave.isEmpty() && running.isEmpty()) {
+      throw new PlainPlanNeeded();
+    }
+    return Optional.of(wave);
+  }
+
+  private boolean passesGuard(FragmentDecision.Launch launch, List<StageExecution> wave)
+      throws InterruptedException {
+    return guard.isEmpty()
+        || guard
+            .get()
+            .admit(
+                launch,
+                budget.moved(launch.stage(), launch.assignments()),
+                ofJob,
+                Stream.concat(running.stream(), wave.stream()).map(StageExecution::plan).toList());
   }
 
   /** The naive plan runs everything, or the byte bound would depend on the order of its stages. */
@@ -318,39 +443,10 @@ public final class AdaptivePlanRunner {
     boolean mayBroadcast =
         settings.broadcast()
             && settings.planner() != PlannerMode.NAIVE
-            && !budget.extras().isPatch();
+            && !budget.extras().isPatch()
+            && repaying.isEmpty();
     return new AdaptiveFragmentDecider(
         data, budget, dispatcher.taskPlacement(), thresholds, mayBroadcast);
-  }
-
-  /**
-   * Reads the first rows of an input in place, until about {@code bytes} are proven. No rows move.
-   */
-  private void countFirstRows(PhysicalPlan input, long bytes) throws InterruptedException {
-    DataSize shown = DataSize.ZERO;
-    PhysicalPlan any = limited(input, 1);
-    if (TaskPlanner.plan(any, data, dispatcher.taskPlacement(), Long.MAX_VALUE)
-            instanceof TaskPlanningResult.Planned(List<TaskAssignment> assignments)
-        && !assignments.isEmpty()) {
-      double rowBytes = (double) input.estimate().bytes() / input.estimate().rows();
-      long rowsPerTask = 1 + (long) (2 * bytes / rowBytes / assignments.size());
-      StageExecution stage =
-          new StageExecution(
-              nextOtherId++, limited(input, rowsPerTask), Optional.empty(), assignments);
-      dispatcher.run(List.of(stage), thresholds.relayLimits());
-      dispatcher.release(stage);
-      count(stage);
-      shown =
-          stage.reports().stream()
-              .map(report -> report.nodes().get(1))
-              .reduce(DataSize.ZERO, DataSize::plus);
-    }
-    budget.recordLowerBound(input, shown);
-  }
-
-  private static PhysicalPlan limited(PhysicalPlan input, long rows) {
-    return new PhysicalPlan(
-        new PartialLimit(rows), List.of(input), input.delivered(), input.estimate());
   }
 
   private void count(StageExecution stage) {
@@ -369,7 +465,8 @@ public final class AdaptivePlanRunner {
     } else {
       output = rows(last);
     }
-    return new ExecutedPlan(output, replanner.plan(), budget.measured(), jobMetrics(last));
+    return new ExecutedPlan(
+        output, replanner.plan(), budget.measured(), jobMetrics(last), bytesGivenUp);
   }
 
   private ExecutedPlanOutput.Rows rows(StageExecution last) throws InterruptedException {
@@ -417,7 +514,7 @@ public final class AdaptivePlanRunner {
         replanner.time().toMillis(),
         0,
         counters.plus(dispatcher.relayed()).withShuffledBytes(budget.shuffledBytes()),
-        budget.naiveBytes(),
+        naiveBytes(),
         excessBytes + dispatcher.repeatedBytes(),
         0,
         (int) operators.stream().filter(Exchange.class::isInstance).count(),

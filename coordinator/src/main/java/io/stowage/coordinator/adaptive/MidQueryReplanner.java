@@ -60,8 +60,7 @@ final class MidQueryReplanner {
       OptimizerSettings settings,
       DispatchClock clock) {
     this.data = data;
-    this.plan =
-        settings.planner() == PlannerMode.NAIVE ? plan : JoinKeyRangePushdown.apply(plan, tables());
+    this.plan = plan;
     this.cluster = cluster;
     this.settings = settings;
     this.clock = clock;
@@ -69,6 +68,22 @@ final class MidQueryReplanner {
 
   JobPlan plan() {
     return plan;
+  }
+
+  /** Narrows the scans of a plan that has not started, by the ranges of their partners' keys. */
+  void narrowScans() {
+    if (settings.planner() != PlannerMode.NAIVE) {
+      plan = JoinKeyRangePushdown.apply(plan, tables());
+    }
+  }
+
+  /** Starts again with another plan for the same job, which counts as a change. */
+  MidQueryReplanner restartedWith(JobPlan other) {
+    PlanChecker.checkPinned(other, tables());
+    var next = new MidQueryReplanner(other, data, cluster, settings, clock);
+    next.changes = changes + 1;
+    next.nanos = nanos;
+    return next;
   }
 
   Set<Integer> finished() {

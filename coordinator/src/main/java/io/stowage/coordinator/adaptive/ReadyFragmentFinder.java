@@ -1,7 +1,6 @@
 package io.stowage.coordinator.adaptive;
 
 import com.google.common.collect.Sets;
-import io.stowage.coordinator.dispatch.StageExecution;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.Filter;
@@ -65,16 +64,16 @@ final class ReadyFragmentFinder {
 
   /** The nodes that are in no finished or running stage. */
   static List<PhysicalPlan> notStarted(
-      JobPlan plan, Set<Integer> finished, List<StageExecution> running) {
+      JobPlan plan, Set<Integer> finished, List<PhysicalPlan> running) {
     Set<PhysicalPlan> started = Sets.newIdentityHashSet();
-    running.forEach(stage -> stage.plan().nodes().forEach(started::add));
+    running.forEach(stage -> stage.nodes().forEach(started::add));
     return unfinished(plan, finished)
         .flatMap(PhysicalPlan::nodes)
         .filter(node -> !started.contains(node))
         .toList();
   }
 
-  private static Stream<PhysicalPlan> unfinished(JobPlan plan, Set<Integer> finished) {
+  static Stream<PhysicalPlan> unfinished(JobPlan plan, Set<Integer> finished) {
     return Stream.concat(
         plan.materialized().entrySet().stream()
             .filter(materialized -> !finished.contains(materialized.getKey()))

@@ -12,6 +12,7 @@ import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.PlanWalk;
+import io.stowage.model.stage.NaiveShuffleMeteringPoints;
 import io.stowage.model.stage.TaskReport;
 import io.stowage.model.type.DataSize;
 import java.util.Collections;
@@ -56,6 +57,9 @@ final class ShuffleBudget {
   private long naiveBytes;
   private long shuffledBytes;
 
+  /** What was moved for a plan that has given way to this one, and is still to be saved. */
+  private long borrowedBytes;
+
   /** The least that each running stage will save; negative if it spends earlier savings. */
   private final IdentityHashMap<PhysicalPlan, Long> reservedSavings = new IdentityHashMap<>();
 
@@ -76,7 +80,29 @@ final class ShuffleBudget {
    * may run.
    */
   long shortfall(PhysicalPlan stage, List<TaskAssignment> assignments) {
-    return -(balance() + saving(stage, assignments));
+    return borrowedBytes > 0 ? 0 : -(balance() + saving(stage, assignments));
+  }
+
+  /**
+   * Starts with bytes that have been moved already. Until {@link #settle}, only stages may be run
+   * that are together {@linkplain SureSavings sure to save} as many.
+   */
+  void borrow(long bytes) {
+    borrowedBytes = bytes;
+    shuffledBytes += bytes;
+  }
+
+  /**
+   * Is called once those stages have finished. They save less only if a fault has meanwhile taken
+   * away a worker that held their inputs.
+   *
+   * @return the bytes that were lost to such a fault
+   */
+  long settle() {
+    long lost = Math.max(0, -balance());
+    shuffledBytes -= lost;
+    borrowedBytes = 0;
+    return lost;
   }
 
   void reserve(PhysicalPlan stage, List<TaskAssignment> assignments) {
@@ -131,7 +157,7 @@ final class ShuffleBudget {
 
   /** Records that a node produces at least this much. */
   void recordLowerBound(PhysicalPlan node, DataSize atLeast) {
-    measured.put(node, atLeast);
+    measured.merge(node, atLeast, ShuffleBudget::larger);
   }
 
   long naiveBytes() {
@@ -157,7 +183,7 @@ final class ShuffleBudget {
 
   private long prove(PhysicalPlan input, PlanWalk<PhysicalPlan, Long> walk) {
     long derived;
-    if (NaiveExchangePointFinder.onlyPrepares(input.operator())
+    if (NaiveShuffleMeteringPoints.onlyPrepares(input.operator())
         || input.operator() instanceof Exchange) {
       derived = input.inputs().stream().mapToLong(below -> provenBytes(below, walk)).sum();
     } else if (input.operator() instanceof MaterializedScan scan && isWhole(scan)) {

@@ -238,6 +238,10 @@ public final class AttemptDataTracker implements DataLocations {
     return stages.values();
   }
 
+  void forgetStages() {
+    stages.clear();
+  }
+
   void add(StageExecution stage) {
     stages.put(stage.id(), stage);
   }

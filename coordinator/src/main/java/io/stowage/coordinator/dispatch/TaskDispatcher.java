@@ -84,6 +84,7 @@ public final class TaskDispatcher {
   private TaskCounters relayed = TaskCounters.ZERO;
   private final Set<WorkerId> usedWorkers = new HashSet<>();
   private long repeatedBytes;
+  private int retriesOfDiscardedStages;
   private final SliceLeaders leaders;
 
   /** A dispatcher that numbers its tasks from {@code firstTask}. */
@@ -259,6 +260,14 @@ public final class TaskDispatcher {
     stage.runs().forEach(TaskExecution::release);
   }
 
+  /** Frees the outputs of all stages, and their ids. None may be running. */
+  public void discardStages() {
+    stop();
+    retriesOfDiscardedStages = retries() - data.inherited().wastedTasks();
+    retireAllBut(Set.of(), 0);
+    data.forgetStages();
+  }
+
   /**
    * Retires the outputs that are not {@code needed}, if some worker holds over {@code bytes} of
    * one. Smaller ones are not worth the messages, and simply stay until the attempt ends.
@@ -289,6 +298,7 @@ public final class TaskDispatcher {
             .flatMap(stage -> stage.runs().stream())
             .mapToInt(run -> Math.max(0, run.launches() - 1))
             .sum()
+        + retriesOfDiscardedStages
         + data.inherited().wastedTasks();
   }
 

@@ -35,6 +35,7 @@ public final class PlanProgress implements DispatchListener {
   private TaskCounters finishedCounters = TaskCounters.ZERO;
   private long naiveBytes;
   private int percentShown;
+  private boolean gaveUpTransformations;
 
   public PlanProgress(JobPlan plan, TableLookup tables, Consumer<String> log) {
     this.plan = plan;
@@ -45,6 +46,14 @@ public final class PlanProgress implements DispatchListener {
   public synchronized void waveStarted(JobPlan current, int stages) {
     plan = current;
     runningStages = stages;
+  }
+
+  /** The job goes on with its plain plan. */
+  public void transformationsGivenUp() {
+    log.accept("runs without its transformations, which might shuffle more than the naive plan");
+    synchronized (this) {
+      gaveUpTransformations = true;
+    }
   }
 
   @Override
@@ -122,6 +131,6 @@ public final class PlanProgress implements DispatchListener {
         tables,
         new IdentityHashMap<>(actuals),
         Optional.empty(),
-        Optional.of(new PlanReport.Totals(counters(), naiveBytes)));
+        Optional.of(new PlanReport.Totals(counters(), naiveBytes, gaveUpTransformations)));
   }
 }

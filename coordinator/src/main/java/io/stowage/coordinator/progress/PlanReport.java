@@ -18,7 +18,7 @@ import java.util.StringJoiner;
  */
 public final class PlanReport {
   /** The sums over a whole run. */
-  record Totals(TaskCounters counters, long naiveBytes) {}
+  record Totals(TaskCounters counters, long naiveBytes, boolean gaveUpTransformations) {}
 
   private final JobPlan plan;
   private final TableLookup tables;
@@ -48,7 +48,9 @@ public final class PlanReport {
 
   /** The same, with what is known only from the planning of the statement. */
   public PlanReport plannedAs(CheckedPlan checked, TableLookup allTables) {
-    return new PlanReport(plan, allTables, actuals, Optional.of(checked), totals);
+    CheckedPlan ran =
+        totals.filter(Totals::gaveUpTransformations).flatMap(_ -> checked.plain()).orElse(checked);
+    return new PlanReport(plan, allTables, actuals, Optional.of(ran), totals);
   }
 
   public long operators() {

@@ -42,7 +42,8 @@ record SettingDefinition(
   // "always" applies the rules also where they do not pay, as on tiny tables: it reached even the
   // rarest rule in 167 of 4,000 fuzzed jobs. It is off because it ignores costs, so turn it on only
   // in tests. See journal/transformation-rules.md.
-  static final SettingDefinition TRANSFORMATIONS = oneOf("transformations", "on", "off", "always");
+  static final SettingDefinition TRANSFORMATIONS =
+      oneOf("transformations", "on", "off", "unbounded", "always");
   // "always" patches an output also where a full run costs less, so that tests reach patches on
   // tiny
   // tables. It gains no speed, so turn it on only there. See journal/patched-outputs.md.

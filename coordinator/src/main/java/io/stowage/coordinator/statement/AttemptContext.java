@@ -333,7 +333,8 @@ public final class AttemptContext implements AutoCloseable {
                   requests,
                   DispatchClock.REAL,
                   firstId,
-                  plan.extras()),
+                  plan.extras(),
+                  plan.checked().plain().map(CheckedPlan::plan)),
               listener,
               metrics.startRun(plan.checked().plan(), data.tables()));
       metrics.ran(executed.metrics());

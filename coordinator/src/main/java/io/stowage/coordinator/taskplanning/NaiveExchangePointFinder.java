@@ -1,9 +1,9 @@
 package io.stowage.coordinator.taskplanning;
 
-import io.stowage.model.plan.PhysicalOperator;
+import io.stowage.model.plan.Exchange;
+import io.stowage.model.plan.HashAggregate;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.Sort;
-import io.stowage.model.plan.UnionAll;
 import io.stowage.model.property.Distribution;
 import io.stowage.model.stage.NaiveShuffleMeteringPoints;
 import java.util.stream.Stream;
@@ -23,10 +23,20 @@ public final class NaiveExchangePointFinder {
     return twin.inputs().stream().flatMap(NaiveExchangePointFinder::beneath);
   }
 
-  public static boolean onlyPrepares(PhysicalOperator operator) {
-    return operator instanceof Sort
-        || operator instanceof UnionAll
-        || NaiveShuffleMeteringPoints.shrinks(operator);
+  public static boolean movesNothing(PhysicalPlan input) {
+    return input.nodes().noneMatch(node -> node.operator() instanceof Exchange);
+  }
+
+  /**
+   * Whether an input produces its first rows cheaply, without an exchange or a blocking operator.
+   */
+  public static boolean streams(PhysicalPlan input) {
+    return movesNothing(input)
+        && input
+            .nodes()
+            .noneMatch(
+                node ->
+                    node.operator() instanceof Sort || node.operator() instanceof HashAggregate);
   }
 
   public static boolean isReplicated(PhysicalPlan node) {
@@ -34,13 +44,13 @@ public final class NaiveExchangePointFinder {
   }
 
   /** Whether this is a join that needs nothing of one input, because every worker has the other. */
-  static boolean joinsReplicatedInput(PhysicalPlan node) {
+  public static boolean joinsReplicatedInput(PhysicalPlan node) {
     return !isReplicated(node)
         && node.inputs().stream().anyMatch(NaiveExchangePointFinder::isReplicated);
   }
 
   private static Stream<PhysicalPlan> beneath(PhysicalPlan node) {
-    return onlyPrepares(node.operator())
+    return NaiveShuffleMeteringPoints.onlyPrepares(node.operator())
         ? node.inputs().stream().flatMap(NaiveExchangePointFinder::beneath)
         : Stream.of(node);
   }

@@ -95,7 +95,7 @@ final class AdaptiveExecutionTest {
     List<PhysicalOperator> stages = Collections.synchronizedList(new ArrayList<>());
     fixture.interceptor =
         (stage, _, send) -> {
-          stages.add(stage.plan().operator());
+          stage.plan().nodes().forEach(node -> stages.add(node.operator()));
           return send.get();
         };
     PlanRunnerFixture.FinishedJob finished =

@@ -30,6 +30,7 @@ import io.stowage.model.table.WorkerId;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
+import io.stowage.optimizer.CheckedPlan;
 import io.stowage.optimizer.Optimizer;
 import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.optimizer.PlannerMode;
@@ -143,10 +144,9 @@ final class PlanRunnerFixture implements AutoCloseable {
     LogicalQuery query =
         new StatementBinder(tables, topology.cluster(1, ColocationGroup.CLUSTER), Instant.EPOCH)
             .bind((SqlStatement.Planned) StatementParser.parseOne(sql));
-    JobPlan plan =
-        new Optimizer(tables, topology.cluster(1, ColocationGroup.CLUSTER), settings)
-            .plan(query)
-            .plan();
+    CheckedPlan checked =
+        new Optimizer(tables, topology.cluster(1, ColocationGroup.CLUSTER), settings).plan(query);
+    JobPlan plan = checked.plan();
     try (AttemptExecution execution = intercepted(engine.open(++attempts))) {
       var data = new AttemptDataTracker(manifests, () -> topology);
       if (orphaned.isPresent()) {
@@ -164,7 +164,8 @@ final class PlanRunnerFixture implements AutoCloseable {
                   requests,
                   clock,
                   orphaned.isPresent() ? 1 << 24 : 0,
-                  ExtraOperators.none()));
+                  ExtraOperators.none(),
+                  checked.plain().map(CheckedPlan::plan)));
       return switch (executed.output()) {
         case ExecutedPlanOutput.Rows rows -> new FinishedJob(plan, executed, read(rows, execution));
         case ExecutedPlanOutput.ExternalFiles _ -> throw new AssertionError("no sink was given");

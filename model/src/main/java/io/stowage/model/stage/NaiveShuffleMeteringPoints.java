@@ -13,6 +13,7 @@ import io.stowage.model.plan.MergeJoin;
 import io.stowage.model.plan.PartialAggregate;
 import io.stowage.model.plan.PartialLimit;
 import io.stowage.model.plan.PhysicalOperator;
+import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.Project;
 import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.ResultSink;
@@ -26,6 +27,7 @@ import io.stowage.model.plan.UnionAll;
 import io.stowage.model.plan.Unnest;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
+import java.util.stream.Stream;
 
 /**
  * Says at which operators the naive plan would move rows. Tasks count bytes at those operators, so
@@ -55,6 +57,21 @@ public final class NaiveShuffleMeteringPoints {
           false;
       case PartialAggregate _, TopNPerGroup _, TopN _, PartialLimit _, Sort _, Exchange _ -> false;
     };
+  }
+
+  /** The nodes whose rows the naive plan moves for an operator that has a naive twin. */
+  public static Stream<PhysicalPlan> movedInputs(PhysicalPlan twin) {
+    return twin.inputs().stream()
+        .flatMap(
+            input ->
+                onlyPrepares(input.operator()) || input.operator() instanceof Exchange
+                    ? movedInputs(input)
+                    : Stream.of(input));
+  }
+
+  /** Whether this operator only prepares the rows of its inputs for one that has a naive twin. */
+  public static boolean onlyPrepares(PhysicalOperator operator) {
+    return operator instanceof Sort || operator instanceof UnionAll || shrinks(operator);
   }
 
   /**

@@ -22,6 +22,14 @@ public record TableVersionAssumption(
     this(table, layoutVersion, dataVersion, Map.of());
   }
 
+  /** All that two plans rely on, which were made for the same state of the table. */
+  public TableVersionAssumption and(TableVersionAssumption other) {
+    Map<String, Long> layouts = new TreeMap<>(secondLayouts);
+    layouts.putAll(other.secondLayouts);
+    return new TableVersionAssumption(
+        table, layoutVersion, dataVersion.isPresent() ? dataVersion : other.dataVersion, layouts);
+  }
+
   public boolean holdsFor(Table current) {
     return current.layoutVersion() == layoutVersion
         && dataVersion.orElse(current.dataVersion()) == current.dataVersion()

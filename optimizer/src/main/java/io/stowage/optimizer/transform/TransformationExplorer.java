@@ -66,6 +66,11 @@ public final class TransformationExplorer implements EquivalentGroupLookup {
     return group;
   }
 
+  /** Whether any rule has proposed an alternative. */
+  public boolean hasProposals() {
+    return !alternatives.isEmpty();
+  }
+
   @Override
   public List<Transformed> of(MemoGroup group) {
     return alternatives.getOrDefault(group, List.of());

@@ -2,8 +2,16 @@ package io.stowage.optimizer.transform;
 
 /** The values of the setting {@code transformations}. */
 public enum TransformationMode {
-  /** A transformed plan is used if it costs less. */
+  /** A transformed plan is used if it costs less, and while it is proven to keep the byte bound. */
   ON,
+
+  /**
+   * A transformed plan is used if it costs less, and the naive plan has its operators too. That
+   * lets many tasks share a large window or a join without keys. It is not the default, since the
+   * job may move more than the naive plan of its query. Use it for a job that is measured to gain.
+   * See journal/added-operators.md.
+   */
+  UNBOUNDED,
 
   OFF,
 

@@ -1,5 +1,6 @@
 package io.stowage.acceptance.fuzz.check;
 
+import com.google.common.base.Equivalence;
 import io.stowage.columns.vector.Batch;
 import io.stowage.coordinator.taskplanning.NaiveExchangePointFinder;
 import io.stowage.execution.task.OperatorOutputObserver;
@@ -41,7 +42,9 @@ public final class DeliveredPropertyVerifier implements OperatorObserverFactory 
   private final AtomicReference<@Nullable String> firstViolation = new AtomicReference<>();
   private final Queue<OperatorRowChecker> observers = new ConcurrentLinkedQueue<>();
 
-  private record StageOperatorId(long attempt, int stage, int node) {}
+  /** A plan that takes another's place uses the same ids for its own stages. */
+  private record StageOperatorId(
+      long attempt, int stage, Equivalence.Wrapper<PhysicalPlan> plan, int node) {}
 
   @Override
   public OperatorOutputObserver of(Stage stage, Task task) {
@@ -72,7 +75,11 @@ public final class DeliveredPropertyVerifier implements OperatorObserverFactory 
     for (OperatorRowChecker observer : observers) {
       OperatorRowChecker first =
           firsts.putIfAbsent(
-              new StageOperatorId(observer.stage.attempt(), observer.stage.id(), observer.node),
+              new StageOperatorId(
+                  observer.stage.attempt(),
+                  observer.stage.id(),
+                  Equivalence.identity().wrap(observer.stage.plan()),
+                  observer.node),
               observer);
       if (first != null) {
         observer.compareWith(first);

@@ -96,7 +96,9 @@ public final class PlanAdaptationDetector {
       case ROWS_COUNTED ->
           stages(
               task ->
-                  task.stage().plan().operator() instanceof PartialLimit
+                  task.stage().plan().columns().isEmpty()
+                      && task.stage().plan().inputs().stream()
+                          .anyMatch(input -> input.operator() instanceof PartialLimit)
                       && !executed.materialized().containsKey(task.stage().id()));
       case WIDTH_CHANGED -> {
         Map<LogicalPlanPosition, Integer> before = widths(planned);

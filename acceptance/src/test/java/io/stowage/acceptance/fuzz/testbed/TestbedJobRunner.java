@@ -62,22 +62,26 @@ public record TestbedJobRunner(FuzzClusterTestbed testbed) {
    * that the workers have released all memory and spill files.
    */
   public FuzzJobOutcome run(
-      JobPlan plan, JobRunConditions conditions, OperatorObserverFactory observers)
+      JobPlan plan,
+      Optional<JobPlan> plain,
+      JobRunConditions conditions,
+      OperatorObserverFactory observers)
       throws InterruptedException {
     testbed.engine().observe(new EvictingObservers(observers));
-    FuzzJobOutcome outcome = attempt(plan, conditions, 1);
+    FuzzJobOutcome outcome = attempt(plan, plain, conditions, 1);
     testbed.engine().observe(OperatorObserverFactory.NONE);
     awaitRelease();
     return outcome;
   }
 
-  private FuzzJobOutcome attempt(JobPlan plan, JobRunConditions conditions, int count)
+  private FuzzJobOutcome attempt(
+      JobPlan plan, Optional<JobPlan> plain, JobRunConditions conditions, int count)
       throws InterruptedException {
     long attempt = testbed.next();
     CrashInjectingExecution crashInjectingExecution =
         new CrashInjectingExecution(testbed, testbed.engine().open(attempt), conditions.crash());
     try (crashInjectingExecution) {
-      ExecutedPlan executed = start(plan, conditions, attempt, crashInjectingExecution, 0);
+      ExecutedPlan executed = start(plan, plain, conditions, attempt, crashInjectingExecution, 0);
       List<List<Value>> rows = rows(executed, crashInjectingExecution);
       return new FuzzJobOutcome(
           plan,
@@ -99,11 +103,13 @@ public record TestbedJobRunner(FuzzClusterTestbed testbed) {
           .map(InjectedWorkerCrash::worker)
           .ifPresent(testbed::restart);
     }
-    return attempt(plan, conditions.with(conditions.settings(), Optional.empty()), count + 1);
+    return attempt(
+        plan, plain, conditions.with(conditions.settings(), Optional.empty()), count + 1);
   }
 
   ExecutedPlan start(
       JobPlan plan,
+      Optional<JobPlan> plain,
       JobRunConditions conditions,
       long attempt,
       AttemptExecution execution,
@@ -121,7 +127,8 @@ public record TestbedJobRunner(FuzzClusterTestbed testbed) {
             new ExchangeRequestBudget(),
             new TimeLimitedPacer(),
             firstTask,
-            ExtraOperators.none()));
+            ExtraOperators.none(),
+            plain));
   }
 
   private static List<List<Value>> rows(ExecutedPlan executed, AttemptExecution execution) {

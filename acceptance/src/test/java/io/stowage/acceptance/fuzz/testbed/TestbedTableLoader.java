@@ -28,6 +28,7 @@ import io.stowage.worker.core.OperatorObserverFactory;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /** Creates and changes the testbed's tables through the production write path. */
@@ -79,7 +80,8 @@ public record TestbedTableLoader(FuzzClusterTestbed testbed) {
               conditions);
       append(
           table,
-          TestbedJobRunner.written(jobs.start(plan, conditions, attempt, execution, 1), execution)
+          TestbedJobRunner.written(
+                  jobs.start(plan, Optional.empty(), conditions, attempt, execution, 1), execution)
               .orElseThrow());
     }
   }
@@ -127,7 +129,9 @@ public record TestbedTableLoader(FuzzClusterTestbed testbed) {
     JobPlan plan =
         jobs.plan(LogicalQuery.of(new LogicalPlan(write, copy.root().inputs())), conditions);
     TableChange.TableContents written =
-        jobs.run(plan, conditions, OperatorObserverFactory.NONE).written().orElseThrow();
+        jobs.run(plan, Optional.empty(), conditions, OperatorObserverFactory.NONE)
+            .written()
+            .orElseThrow();
     TableChange change =
         new TableChange.Rewrite(
             table.layoutVersion(),

@@ -1,0 +1,107 @@
+package io.stowage.coordinator.adaptive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.coordinator.adaptive.PlanRunnerFixture.FinishedJob;
+import io.stowage.optimizer.OptimizerSettings;
+import io.stowage.optimizer.PlannerMode;
+import io.stowage.optimizer.transform.TransformationMode;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The byte bound is that of the query as written, whatever a transformation might add to it. */
+class TransformedPlanGuardTest {
+  private static final String TOTALS =
+      "SELECT customer, sum(kg), min(kg), max(kg), count(*) FROM weighings JOIN %s USING (pallet) %s GROUP BY customer";
+
+  /** The optimizer expects most weighings to pass this, and one of each pallet does. */
+  private static final String FINAL_ONLY = "WHERE note NOT LIKE '%trial%'";
+
+  private PlanRunnerFixture fixture;
+
+  @BeforeEach
+  void createTables(@TempDir Path folder) throws InterruptedException {
+    fixture = new PlanRunnerFixture(folder, 4, 1);
+    fixture.run(
+        "CREATE TABLE weighings PARTITIONED BY HASH (id) AS SELECT i AS id, i % 2000 AS pallet, i % 97 AS kg, CASE WHEN i < 2000 THEN 'final' ELSE 'trial ' || i END AS note FROM generate_series(0, 199999) g(i)");
+    fixture.run(
+        "CREATE TABLE parcels PARTITIONED BY HASH (barcode) AS SELECT 7 * i AS barcode, i % 2000 AS pallet, i AS customer FROM generate_series(0, 19999) g(i)");
+  }
+
+  @AfterEach
+  void close() {
+    fixture.close();
+  }
+
+  private FinishedJob plain(PlannerMode planner, String sql) throws InterruptedException {
+    fixture.settings = OptimizerSettings.DEFAULT.with(planner).with(TransformationMode.OFF);
+    return fixture.run(sql);
+  }
+
+  private FinishedJob withinBound(String sql) throws InterruptedException {
+    FinishedJob naive = plain(PlannerMode.NAIVE, sql);
+    fixture.settings = OptimizerSettings.DEFAULT;
+    FinishedJob job = fixture.run(sql);
+    assertThat(job.shuffled()).as(sql).isLessThanOrEqualTo(naive.shuffled());
+    assertThat(job.executed().metrics().naiveBytes())
+        .as(sql)
+        .isBetween(job.shuffled(), naive.shuffled());
+    assertThat(job.rows().stream().sorted().toList())
+        .isEqualTo(naive.rows().stream().sorted().toList());
+    return job;
+  }
+
+  @Test
+  void anEarlyAggregateThatMergesNothingGivesWayBeforeAnyRowMoves() throws InterruptedException {
+    assertThat(withinBound(TOTALS.formatted("parcels", FINAL_ONLY)).executed().bytesGivenUp())
+        .hasValue(0);
+  }
+
+  @Test
+  void thePlainPlanSavesWhatWasMovedBeforeItTookOver() throws InterruptedException {
+    fixture.run(
+        "CREATE TABLE checks PARTITIONED BY HASH (id) AS SELECT i AS id FROM generate_series(0, 59999) g(i)");
+
+    assertThat(
+            withinBound(TOTALS.formatted("checks USING (id) JOIN parcels", FINAL_ONLY))
+                .executed()
+                .bytesGivenUp()
+                .orElse(0))
+        .isPositive();
+  }
+
+  @Test
+  void aTransformationThatIsProvenToPayIsKept() throws InterruptedException {
+    for (String condition : List.of("", "WHERE kg > 3")) {
+      String sql = TOTALS.formatted("parcels", condition);
+      FinishedJob job = withinBound(sql);
+
+      assertThat(job.executed().bytesGivenUp()).isEmpty();
+      assertThat(job.shuffled()).isLessThan(plain(PlannerMode.AWARE, sql).shuffled());
+    }
+  }
+
+  @Test
+  void otherRulesEarnNothingEither() throws InterruptedException {
+    for (String sql :
+        List.of(
+            "SELECT count(*) FROM weighings w JOIN parcels p ON w.kg + 0.5 = p.customer OR w.note = p.barcode::text",
+            "SELECT kg, pallet % 7, count(*) FROM weighings GROUP BY kg, ROLLUP (pallet % 7)",
+            "SELECT count(*) FROM parcels WHERE customer IN (SELECT pallet FROM weighings %s)"
+                .formatted(FINAL_ONLY))) {
+      withinBound(sql);
+    }
+  }
+
+  @Test
+  void aJobThatAsksForItMayExceedTheBound() throws InterruptedException {
+    String sql = TOTALS.formatted("parcels", FINAL_ONLY);
+    fixture.settings = OptimizerSettings.DEFAULT.with(TransformationMode.UNBOUNDED);
+
+    assertThat(fixture.run(sql).shuffled()).isGreaterThan(plain(PlannerMode.NAIVE, sql).shuffled());
+  }
+}

@@ -16,3 +16,8 @@ SET search_path = public, information_schema;
 SELECT own FROM views;
 SELECT count(*) FROM columns WHERE table_name = 'scans_2025';
 DROP TABLE views;
+SELECT set_config('own.last', nspname, false) FROM pg_namespace WHERE nspname IN ('public', 'pg_catalog') ORDER BY nspname LIMIT 1;
+SELECT current_setting('own.last');
+SELECT set_config('own.last', nspname, false) FROM pg_namespace WHERE nspname IN ('public', 'pg_catalog') ORDER BY nspname DESC LIMIT 1;
+SELECT current_setting('own.last');
+SELECT quote_ident('between'), quote_ident('time'), quote_ident('depot') FROM pg_namespace WHERE nspname = 'public';

@@ -71,3 +71,4 @@ REFRESH MATERIALIZED VIEW depots_by_rank WITH NO DATA;
 REFRESH MATERIALIZED VIEW depots_by_rank;
 SELECT * FROM ranking LIMIT 10;
 SELECT * FROM depots_by_rank;
+SELECT count(*) FROM information_schema.columns WHERE table_name = 'depots_by_rank';

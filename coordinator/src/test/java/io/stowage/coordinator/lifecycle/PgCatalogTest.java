@@ -326,4 +326,10 @@ class PgCatalogTest extends InMemoryClusterTestBase {
     client.run("REVOKE EXECUTE ON FUNCTION fee FROM PUBLIC");
     assertThat(eve.run(mayCall)).isEqualTo("0");
   }
+
+  @Test
+  void bracketsAfterASliceAreNotTakenForAnElement() {
+    assertThat(client.error("SELECT (ARRAY[1, 2, 3])[2:][1]")).startsWith("0A000");
+    assertThat(client.run("SELECT ((ARRAY[1, 2, 3])[2:])[1]")).isEqualTo("2");
+  }
 }

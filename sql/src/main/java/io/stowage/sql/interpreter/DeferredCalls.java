@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -136,6 +137,34 @@ final class DeferredCalls {
     return sets.isEmpty() ? loop : expanded(loop);
   }
 
+  /** A loop over only the first rows in the order of some keys. */
+  RowLoop first(
+      RowLoop rows,
+      List<InterpretedExpression> keys,
+      Comparator<List<Value>> order,
+      LongSupplier count) {
+    InterpreterContext.MemoryAccount memory = context.newAccount();
+    return body -> {
+      memory.reset();
+      List<RankedRow> all = new ArrayList<>();
+      rows.forEach(() -> all.add(currentRow(keys, memory)));
+      all.stream()
+          .sorted(Comparator.comparing(RankedRow::keys, order))
+          .limit(count.getAsLong())
+          .forEachOrdered(
+              row -> {
+                row.restore().run();
+                body.run();
+              });
+    };
+  }
+
+  private RankedRow currentRow(
+      List<InterpretedExpression> keys, InterpreterContext.MemoryAccount memory) {
+    return new RankedRow(
+        RowVariable.capture(variables), memory.hold(InterpretedExpression.values(keys)));
+  }
+
   private void addRow(Group group, InterpreterContext.MemoryAccount memory) {
     aggregates.forEach(
         (result, aggregate) -> {
@@ -179,10 +208,7 @@ final class DeferredCalls {
                         memory.hold(key);
                         return new ArrayList<>();
                       })
-                  .add(
-                      new RankedRow(
-                          RowVariable.capture(variables),
-                          memory.hold(InterpretedExpression.values(ranking.keys())))));
+                  .add(currentRow(ranking.keys(), memory)));
       for (List<RankedRow> partition : partitions.values()) {
         partition.sort(Comparator.comparing(RankedRow::keys, ranking.order()));
         long rank = 0;

@@ -3,6 +3,7 @@ package io.stowage.sql.interpreter;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.math.LongMath;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.type.Value;
@@ -59,15 +60,18 @@ record QueryExpressionInterpreter(InterpreterContext context) {
       ColumnScope before = scope;
       scope = scope.with(with.name().value(), context.tracking(() -> withQuery(with, before)));
     }
-    VirtualTable all =
-        query.body() instanceof QueryBody.Select select
-            ? new SelectInterpreter(select, expressions(scope)).compile(query.orderBy())
-            : sorted(body(query.body(), scope), query, scope);
-    if (query.limit().isEmpty() && query.offset().isEmpty()) {
-      return all;
-    }
+    boolean isCut = query.limit().isPresent() || query.offset().isPresent();
     LongSupplier offset = count(query.offset(), scope, 0);
     LongSupplier limit = count(query.limit(), scope, Long.MAX_VALUE);
+    Optional<LongSupplier> needed =
+        query.limit().map(_ -> () -> LongMath.saturatedAdd(offset.getAsLong(), limit.getAsLong()));
+    VirtualTable all =
+        query.body() instanceof QueryBody.Select select
+            ? new SelectInterpreter(select, expressions(scope)).compile(query.orderBy(), needed)
+            : sorted(body(query.body(), scope), query, scope);
+    if (!isCut) {
+      return all;
+    }
     return new VirtualTable(
         all.columns(),
         () -> all.rows().get().stream().skip(offset.getAsLong()).limit(limit.getAsLong()).toList());

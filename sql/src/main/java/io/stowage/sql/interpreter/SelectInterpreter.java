@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -42,6 +43,11 @@ final class SelectInterpreter {
 
   /** Columns that are quoted strings or NULL keep their unknown type, which a UNION may decide. */
   VirtualTable compile(List<OrderByItem> orderBy) {
+    return compile(orderBy, Optional.empty());
+  }
+
+  /** Likewise, if only so many of the first rows are needed. */
+  VirtualTable compile(List<OrderByItem> orderBy, Optional<LongSupplier> needed) {
     select.groupBy().ifPresent(groupBy -> groupBy.keys().forEach(key -> noteKey(key.value())));
     deferred.grouping().start();
     select.items().forEach(this::addOutput);
@@ -56,8 +62,20 @@ final class SelectInterpreter {
     if (isGrouped) {
       deferred.grouping().check();
     }
-    RowLoop loop =
+    RowLoop candidates =
         deferred.rankedAndExpanded(isGrouped ? grouped(filtered()).filter(having) : filtered());
+    // An output may have an effect, as pg_terminate_backend has.
+    RowLoop loop =
+        needed
+            .filter(_ -> !select.distinct() && distinctOn.isEmpty())
+            .map(
+                count ->
+                    deferred.first(
+                        candidates,
+                        sortKeys,
+                        RowOrder.of(orderBy, 0, RowOrder.typesOf(sortKeys)),
+                        count))
+            .orElse(candidates);
 
     int width = outputs.size();
     List<InterpretedExpression> all =

@@ -287,10 +287,20 @@ record ExpressionAstBuilder(
               case SubscriptContext subscript ->
                   new ExpressionSyntax.Subscript(
                       tokens.at(subscript.bracket),
-                      of(subscript.operand()),
+                      subscripted(subscript.operand()),
                       of(subscript.expression()));
               default -> throw tokens.first(operand).syntaxError();
             });
+  }
+
+  /** To PostgreSQL, brackets straight after a slice are of a second dimension. */
+  private ExpressionSyntax subscripted(OperandContext array) {
+    if (array instanceof SliceContext slice) {
+      throw tokens
+          .at(slice.bracket)
+          .unsupported("a slice of several dimensions", "put the first slice in parentheses");
+    }
+    return of(array);
   }
 
   private ExpressionSyntax slice(SliceContext slice) {
@@ -301,7 +311,7 @@ record ExpressionAstBuilder(
         at,
         "[:]",
         List.of(
-            of(slice.operand()),
+            subscripted(slice.operand()),
             optional(slice.lower).orElse(index.apply(1)),
             optional(slice.upper).orElse(index.apply(Integer.MAX_VALUE))));
   }

@@ -39,7 +39,7 @@ record InformationSchemaTables(PgObjectDirectory objects) {
 
   private CatalogRows<ListedRelation> tables() {
     return named(
-            objects.tablesAndViews().filter(relation -> !relation.kind().equals("m")),
+            objects.tablesAndViews().filter(relation -> !isMaterialized(relation)),
             relation -> relation)
         .with(
             "table_type",
@@ -64,7 +64,10 @@ record InformationSchemaTables(PgObjectDirectory objects) {
 
   private CatalogRows<Attribute> columns() {
     return named(
-            objects.attributes().filter(each -> !each.relation().isIndex()), Attribute::relation)
+            objects
+                .attributes()
+                .filter(each -> !each.relation().isIndex() && !isMaterialized(each.relation())),
+            Attribute::relation)
         .with("column_name", attribute -> attribute.column().name())
         .with("ordinal_position", Attribute::number)
         .with("column_default", attribute -> attribute.column().byDefault())
@@ -113,6 +116,10 @@ record InformationSchemaTables(PgObjectDirectory objects) {
         .constant("table_catalog", ObjectNames.DATABASE)
         .with("table_schema", relation.andThen(ListedRelation::schema))
         .with("table_name", relation.andThen(ListedRelation::name));
+  }
+
+  private static boolean isMaterialized(ListedRelation relation) {
+    return relation.kind().equals("m");
   }
 
   private static Optional<Integer> length(PgType type) {

@@ -20,12 +20,23 @@ final class PgQuoting {
               + " select session_user similar some symmetric table tablesample then to trailing true"
               + " union unique user using variadic verbose when where window with");
 
+  /** Those that it allows there, but not as the name of a function or a type. */
+  private static final Set<String> COLUMN_WORDS =
+      SqlToken.words(
+          "between bigint bit boolean char character coalesce dec decimal exists extract float"
+              + " greatest grouping inout int integer interval least national nchar none normalize"
+              + " nullif numeric out overlay position precision real row setof smallint substring time"
+              + " timestamp treat trim values varchar xmlattributes xmlconcat xmlelement xmlexists"
+              + " xmlforest xmlnamespaces xmlparse xmlpi xmlroot xmlserialize xmltable");
+
   private static final Pattern PLAIN_NAME = Pattern.compile("[a-z_][a-z0-9_]*");
 
   private PgQuoting() {}
 
   static String name(String name) {
-    return PLAIN_NAME.matcher(name).matches() && !RESERVED_WORDS.contains(name)
+    return PLAIN_NAME.matcher(name).matches()
+            && !RESERVED_WORDS.contains(name)
+            && !COLUMN_WORDS.contains(name)
         ? name
         : SqlIdentifiers.quote(name);
   }

@@ -1,0 +1,14 @@
+# Leads about SQL and rights
+
+**Found by.** Models that tested SQL and rights, and had no time for these. Each was tried on a cluster.
+
+| Lead | Outcome | Test |
+|---|---|---|
+| A query of the catalogs called `set_config` or `pg_terminate_backend` for rows beyond its LIMIT | Fixed. Outputs were computed for all rows; now the rows are sorted and cut first. | `catalog-queries.sql` |
+| `a[2:][1]` gave an element | Refused. In PostgreSQL it is a slice of two dimensions, which arrays lack here. | `PgCatalogTest` |
+| `quote_ident('between')` was not quoted | Fixed. Only reserved words were. | `catalog-queries.sql` |
+| `information_schema.columns` listed materialized views | Fixed. | `materialized-views.sql` |
+| `exp(1)` and `ln(3)` differ in their last bit | Kept, and stated. StrictMath gives a retried task the same bits, and a change would move rows between subpartitions. | |
+| A view calls a function that its reader may not execute | Kept, and stated. Its owner chose to show those results, as with a table. | `BoundNamesRightsTest` |
+| `DROP FUNCTION IF EXISTS f(xml)` | A clear 0A000, as for any use of that type. | |
+| `percentile_cont` of `array_fill`, `to_jsonb` of a row with `[1e1500]`, the code of FOR UPDATE, a nested `approx_count_distinct` | No longer show. | |

@@ -1,13 +1,20 @@
-# An erasure did not name the catalog
+# Erased values stayed in the catalog, and nothing said so
 
 **Scripts.** `access-erased-values-stay-in-catalog`
 
 **Found by.** A model that tested rights.
 
-**How it showed.** Erased keys stayed in range bounds, in the members' files and in later backups, and no notice said so.
+**How it showed.** After COMPACT a later grantee read erased keys in `system.tables.layout`. The statistics in the catalog's files and in later backups had others.
 
-**Cause.** COMPACT rewrites only the workers' files.
+**Cause.** An erasure rewrote the workers' files, and left the table's definition alone.
 
-**Fix.** None yet. We had every COMPACT give a notice that named the catalog. That satisfied this script, and by accident another, but the values stayed and a range table's readers still saw its bounds. So it was undone. To remove the values would take new bounds, which other tables share, and a purge of every member's log.
+**Fix.** An erasure of a table that has lost rows clears the values in its statistics, and hides its range bounds as borrowed ones are hidden. The bounds themselves stay, since other tables may share them, and are named among the unerased copies.
+The log cannot be reached: Ratis purges only closed segments, and closes one only when it is full or the term changes. The notice names it, and the records of jobs.
 
-**Test.** The script, as an expected failure.
+At first we only added that notice. It satisfied the script while every value stayed where it was, so it was undone.
+
+A table whose statistics were counted anew between the removal and COMPACT, by TRUNCATE and INSERT or a change of type, keeps showing its bounds. They are named all the same.
+
+**Test.** `HistoryRightsTest.anErasureClearsTheStatisticsAndHidesAndNamesTheBounds`.
+
+**Cost.** Such a table is planned without its ranges and frequent values, and other users' new tables no longer take over its bounds.

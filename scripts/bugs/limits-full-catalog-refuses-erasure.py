@@ -1,9 +1,8 @@
 # Open: rank 3.
-"""Broken promise: a full catalog refuses COMPACT of a table that a stored join holds, so its deleted rows cannot be erased, and a TRUNCATE of three large definitions.
+"""Broken promise: a full catalog refuses a TRUNCATE of three tables whose definitions have megabytes, though not of each in turn.
 
 Promise: docs/catalog.md: a change that needs more room "fails with 53400; dropping, truncating, deleting and compacting still work".
-Cause (read from the code): COMPACT empties a stale stored join by a BuildLayout (CompactStatementPlanner.emptying), which CatalogMemoryLimit.onlyRemoves
-takes for growth. TRUNCATE of several tables is a transaction, whose copies get only the reserve of CatalogMemoryLimit.requireReserveToCopy.
+Cause (read from the code): TRUNCATE of several tables is a transaction, whose copies get only the reserve of CatalogMemoryLimit.requireReserveToCopy.
 """
 import itertools
 

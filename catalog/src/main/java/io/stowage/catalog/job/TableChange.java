@@ -1,5 +1,6 @@
 package io.stowage.catalog.job;
 
+import com.google.common.collect.Streams;
 import io.stowage.model.access.Privilege;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.table.DataFile;
@@ -9,6 +10,7 @@ import io.stowage.model.table.FileId;
 import io.stowage.model.table.Recipe;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.StoredJoin;
+import io.stowage.model.table.Table;
 import io.stowage.model.table.TableConstraint;
 import io.stowage.model.table.TablePart;
 import io.stowage.model.table.TableStatistics;
@@ -87,6 +89,11 @@ public sealed interface TableChange {
   /** Whether it has the effect of a {@link Replace}, but keeps the rows that would be the same. */
   default boolean isPatch() {
     return this instanceof ChangeRows rows && rows.recipe().isPresent();
+  }
+
+  /** Whether it makes it the table's goal to erase what has been removed so far. */
+  default boolean erases() {
+    return false;
   }
 
   /** The query of the materialized view that the change creates or refreshes in full. */
@@ -228,12 +235,38 @@ public sealed interface TableChange {
    * @param cascade whether to drop the views that use a dropped field, which are otherwise an error
    * @param constraints all of the target's from now on. If the attempt has read the target to check
    *     them, its rows must not have changed since.
+   * @param formerIndexes must still be its {@link Table#plainIndexes}
    */
   record AlterFields(
-      long layoutVersion, List<Field> fields, boolean cascade, List<TableConstraint> constraints)
+      long layoutVersion,
+      List<Field> fields,
+      boolean cascade,
+      List<TableConstraint> constraints,
+      List<TableConstraint> formerIndexes)
       implements TableChange {
     public AlterFields(long layoutVersion, List<Field> fields, boolean cascade) {
-      this(layoutVersion, fields, cascade, List.of());
+      this(layoutVersion, fields, cascade, List.of(), List.of());
+    }
+
+    public boolean wasPlannedFor(Table table) {
+      return table.layoutVersion() == layoutVersion && table.plainIndexes().equals(formerIndexes);
+    }
+
+    public boolean changesOnlyPlainIndexesOf(Table table) {
+      Table after = table.withConstraints(constraints);
+      return !after.plainIndexes().equals(table.plainIndexes())
+          && otherConstraintsOf(after).equals(otherConstraintsOf(table))
+          && fields.equals(
+              Streams.mapWithIndex(
+                      table.fields().stream(),
+                      (field, at) -> field.withIdentity(Optional.of(field.identityAt((int) at))))
+                  .toList());
+    }
+
+    private static List<TableConstraint> otherConstraintsOf(Table table) {
+      return table.constraints().stream()
+          .filter(each -> each.kind() != TableConstraint.Kind.INDEX)
+          .toList();
     }
 
     @Override

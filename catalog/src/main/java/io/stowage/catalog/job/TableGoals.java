@@ -57,9 +57,7 @@ public record TableGoals(long columnsDroppedAt, long erasedThrough, boolean eras
     if (change.alteration().isPresent() && dropsColumn(old.orElseThrow(), next)) {
       return new TableGoals(next.dataVersion(), erasedThrough, erasing);
     }
-    return change instanceof TableChange.Compact compact && compact.erases()
-        ? erasingThrough(next.dataVersion())
-        : this;
+    return change.erases() ? erasingThrough(next.dataVersion()) : this;
   }
 
   /** For a transaction's copy, which may bring back files that the published table had erased. */

@@ -12,6 +12,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
+import io.stowage.protocol.version.SoftwareRelease;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -224,13 +225,17 @@ public final class CatalogMemoryLimit {
   }
 
   /** Such a change may add a little, as a deletion vector does, but not again and again. */
-  private static boolean onlyRemoves(TableChange change, Table table) {
+  private boolean onlyRemoves(TableChange change, Table table) {
     return switch (change) {
       case TableChange.Drop _,
           TableChange.Truncate _,
           TableChange.DropLayout _,
           TableChange.Compact _ ->
           true;
+      case TableChange.BuildLayout build ->
+          build.replaces().isPresent()
+              && build.files().isEmpty()
+              && objects.clusterVersion().getAsInt() >= SoftwareRelease.CATALOG_ERASURE_VERSION;
       case TableChange.ChangeRows rows -> rows.added().files().isEmpty();
       case TableChange.AlterFields alter ->
           alter.fields().size() < table.fields().size()
@@ -240,7 +245,6 @@ public final class CatalogMemoryLimit {
           TableChange.Append _,
           TableChange.Rewrite _,
           TableChange.ConvertFields _,
-          TableChange.BuildLayout _,
           TableChange.ExtendLayout _ ->
           false;
     };

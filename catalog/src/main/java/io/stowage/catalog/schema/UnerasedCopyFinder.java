@@ -11,6 +11,7 @@ import io.stowage.catalog.reply.UnerasedCopy;
 import io.stowage.catalog.table.TableVersion;
 import io.stowage.catalog.table.TableVersionSet;
 import io.stowage.model.access.UserIdentity;
+import io.stowage.model.table.Table;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -72,6 +73,7 @@ public final class UnerasedCopyFinder {
                     tablesBeside(key),
                     privateClonesOf(key),
                     backupsOf(key),
+                    boundsOf(key),
                     absentWorkers(key, topology)))
         .distinct()
         .toList();
@@ -88,6 +90,13 @@ public final class UnerasedCopyFinder {
             worker ->
                 new UnerasedCopy(
                     objects.directory().nameOf(key), "absent worker", worker.id().name()));
+  }
+
+  private Stream<UnerasedCopy> boundsOf(String key) {
+    String name = objects.directory().nameOf(key);
+    return objects.tables().table(key).stream()
+        .filter(Table::hasRangeBounds)
+        .map(_ -> new UnerasedCopy(name, "range bounds", name));
   }
 
   /** Those that were replaced before the erasure had rewritten their files. */

@@ -174,6 +174,9 @@ final class AttemptCommitter {
           tables.table(key).orElseThrow(),
           attempt.purpose() == JobPurpose.BORROWING_BOUNDS);
     }
+    if (change.erases() && nodes.clusterVersion() >= SoftwareRelease.CATALOG_ERASURE_VERSION) {
+      accessControl.hideErasedBounds(key, tables.table(key).orElseThrow());
+    }
     return new CommitReply.Published(
         ender.end(receipted, JobState.DONE, Optional.empty(), command.metrics(), now));
   }

@@ -168,7 +168,19 @@ record UserQuotaChecker(
             .table(published)
             .filter(old -> old.layoutVersion() != copy.get().layoutVersion())
             .isPresent();
-    return replaces ? Math.clamp(tables.bytes(key) - tables.bytes(published), 0, written) : written;
+    long growth = tables.bytes(key) - tables.bytes(published);
+    long counted = replaces ? Math.clamp(growth, 0, written) : written;
+    if (clusterVersion.getAsInt() < SoftwareRelease.OWNED_HISTORY_VERSION) {
+      return counted;
+    }
+    // CLONE, RESTORE and UNDROP give a table files without writing any. A rename gives it none.
+    String original = StorageKeys.of(0, directory.idOf(directory.scopedNameOf(key)));
+    return tables
+            .table(original)
+            .filter(old -> old.layoutVersion() == copy.get().layoutVersion())
+            .isPresent()
+        ? counted
+        : Math.max(counted, Math.min(growth, tables.bytes(key) - tables.bytes(original)));
   }
 
   /** As older logs were applied: of all the tables and copies of one name, the largest counts. */

@@ -70,10 +70,9 @@ public final class CommitConflictDetector {
               && table.dataVersion() == rewrite.dataVersion()
               && (!attempt.readsTarget() || stillHasAll());
       case TableChange.AlterFields alter ->
-          table.layoutVersion() == alter.layoutVersion()
-              && (!attempt.readsTarget() || hasSameRows(table));
+          alter.wasPlannedFor(table) && (!attempt.readsTarget() || hasSameRows(table));
       case TableChange.ConvertFields convert ->
-          table.layoutVersion() == convert.fields().layoutVersion()
+          convert.fields().wasPlannedFor(table)
               && table.dataVersion() == convert.dataVersion()
               && retypesAllLayouts(table, convert);
       case TableChange.ChangeRows rows ->

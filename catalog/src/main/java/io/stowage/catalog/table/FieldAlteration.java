@@ -60,7 +60,7 @@ final class FieldAlteration {
     }
   }
 
-  TableManifest apply() {
+  TableManifest apply(long layoutVersion) {
     Table table = before.table();
     List<SecondLayout> layouts =
         table.secondLayouts().stream().flatMap(layout -> remaining(layout).stream()).toList();
@@ -69,7 +69,7 @@ final class FieldAlteration {
             table.name(),
             fields,
             table.layout().withOnly(this::isKept).renumbered(this::newPosition),
-            version,
+            layoutVersion,
             version,
             table.uniqueKeys().stream().filter(this::areKept).map(this::renumbered).toList(),
             withFields(table.statistics(), fieldStatistics()),

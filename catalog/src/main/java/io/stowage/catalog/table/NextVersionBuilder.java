@@ -85,7 +85,16 @@ public final class NextVersionBuilder {
             () -> tables.pinnedManifest(key, attempt),
             change,
             number)
-        .map(manifest -> withPublished(key, manifest, number));
+        .map(manifest -> withPublished(key, withoutErasedValues(manifest, change), number));
+  }
+
+  /** Nobody knows whether the least, greatest and most frequent values were of deleted rows. */
+  private TableManifest withoutErasedValues(TableManifest next, TableChange change) {
+    return change.erases()
+            && next.table().statistics().areEstimated()
+            && clusterVersion.getAsInt() >= SoftwareRelease.CATALOG_ERASURE_VERSION
+        ? new TableManifest(next.table().withoutValuesInStatistics(), next.files(), next.layouts())
+        : next;
   }
 
   private TableVersionSet withSmallChange(
@@ -101,6 +110,7 @@ public final class NextVersionBuilder {
                 () -> TableExcerpt.forChange(base, read.get(), change).manifest(),
                 change,
                 number)
+            .map(manifest -> withoutErasedValues(manifest, change))
             .orElseThrow();
     List<AttemptFileGroup> written = newGroupsOfAllParts(changed);
     TableVersionSet known = withGroupsOf(from, changed, written);

@@ -44,8 +44,12 @@ public final class TableChangeApplier {
                       current.get(),
                       TableManifestBuilder.rewritten(current.get(), rewrite, version),
                       version);
+              case TableChange.AlterFields alter
+                  when alter.changesOnlyPlainIndexesOf(current.get().table()) ->
+                  new FieldAlteration(current.get(), alter.fields(), version)
+                      .apply(alter.layoutVersion());
               case TableChange.AlterFields alter ->
-                  new FieldAlteration(current.get(), alter.fields(), version).apply();
+                  new FieldAlteration(current.get(), alter.fields(), version).apply(version);
               case TableChange.ConvertFields convert -> converted(current.get(), convert, version);
               case TableChange.Compact compact when compact.secondLayout().isPresent() ->
                   SecondLayoutChanges.compacted(
@@ -128,6 +132,8 @@ public final class TableChangeApplier {
         name,
         "converting it changed the number of its rows");
     return SecondLayoutChanges.afterRewrite(
-        new FieldAlteration(before, convert.fields().fields(), version).apply(), after, version);
+        new FieldAlteration(before, convert.fields().fields(), version).apply(version),
+        after,
+        version);
   }
 }

@@ -314,6 +314,22 @@ class CatalogMemoryLimitTest {
   }
 
   @Test
+  void aFullCatalogLetsALayoutBeEmptied() {
+    createWide("admin", "t", MB);
+    Layout larger = CatalogTestDriver.partitioned(ranges(DataType.BIGINT, 8, 0, Value.Whole::new));
+    OptionalLong replaced = OptionalLong.empty();
+    for (Layout layout : List.of(LOOSE, larger)) {
+      var contents = TableChange.TableContents.empty(CatalogTestDriver.FIELDS, layout);
+      var build =
+          new TableChange.BuildLayout(
+              "second", replaced, List.of(0), List.of(), false, contents, Optional.empty());
+      assertThat(s.commit(s.start("t", "t"), build)).isInstanceOf(CommitReply.Published.class);
+      replaced = OptionalLong.of(catalog.allSecondLayouts().iterator().next().layout().version());
+      capacity = state.usedBytes();
+    }
+  }
+
+  @Test
   void secondLayoutsAreListedInPages() {
     capacity = 1000L * MB;
     var contents = TableChange.TableContents.empty(CatalogTestDriver.FIELDS, LOOSE);

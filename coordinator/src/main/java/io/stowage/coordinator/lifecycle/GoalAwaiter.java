@@ -30,6 +30,10 @@ import java.util.stream.Collectors;
 record GoalAwaiter(Catalog catalog, Consumer<StatementRequest> jobs) {
   private static final int MOST_NAMED = 10;
 
+  /** Ratis cannot cut the segment that it is writing, so no erasure reaches the log. */
+  private static final String IN_CATALOG =
+      "single values may stay in the catalog's log until it is cut, and in its records of jobs";
+
   /** The work may have been dropped since it was listed. */
   private static final Set<SqlState> GONE =
       Set.of(SqlState.UNDEFINED_OBJECT, SqlState.UNDEFINED_TABLE, SqlState.INVALID_SCHEMA_NAME);
@@ -43,7 +47,7 @@ record GoalAwaiter(Catalog catalog, Consumer<StatementRequest> jobs) {
         List<UnerasedCopy> left =
             catalog.call(
                 new CatalogQuery.FindUnerasedCopies(own.user(), Optional.of(compact.table())));
-        if (!left.isEmpty() && reply instanceof StatementReply.Done(CommandTag tag)) {
+        if (reply instanceof StatementReply.Done(CommandTag tag)) {
           return new StatementReply.Done(
               new CommandTag(tag.command(), tag.rows(), Optional.of(noticeOf(left))));
         }
@@ -56,6 +60,9 @@ record GoalAwaiter(Catalog catalog, Consumer<StatementRequest> jobs) {
   }
 
   private static String noticeOf(List<UnerasedCopy> left) {
+    if (left.isEmpty()) {
+      return IN_CATALOG;
+    }
     return left.stream()
         .limit(MOST_NAMED)
         .map(copy -> "%s (%s)".formatted(copy.holder(), copy.kind()))
@@ -63,7 +70,7 @@ record GoalAwaiter(Catalog catalog, Consumer<StatementRequest> jobs) {
             Collectors.joining(
                 ", ",
                 "the erased rows may still be in ",
-                "; system.unerased_copies lists all such places"));
+                "; system.unerased_copies lists all such places; " + IN_CATALOG));
   }
 
   private void meetGoals(String table, JobSettings own) {

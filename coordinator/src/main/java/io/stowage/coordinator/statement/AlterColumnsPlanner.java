@@ -50,7 +50,11 @@ record AlterColumnsPlanner(
                 action -> !(action instanceof ColumnAction.DropColumn drop) || drop.cascade());
     var alteration =
         new TableChange.AlterFields(
-            table.layoutVersion(), definition.fields(), cascade, definition.constraints());
+            table.layoutVersion(),
+            definition.fields(),
+            cascade,
+            definition.constraints(),
+            table.plainIndexes());
     var rewrite = new ColumnRewrite(snapshot.binder(), table, statement.actions(), definition);
     return rewrite.isNeeded()
         ? converting(rewrite, alteration)

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stowage.coordinator.reply.StatementReply;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -143,5 +144,25 @@ final class HistoryRightsTest extends InMemoryClusterTestBase {
 
     assertThat(erased.tag().notice().orElseThrow()).contains("uncommitted table (clone)");
     assertThat(client.run("SELECT kind FROM system.unerased_copies")).isEqualTo("clone");
+  }
+
+  @Test
+  void anErasureClearsTheStatisticsAndHidesAndNamesTheBounds() {
+    client.run(
+        """
+        CREATE TABLE r PARTITIONED BY RANGE (mail) PARTITIONS 8 AS
+        SELECT CASE WHEN k <= 900 THEN 'gone' ELSE 'kept' END || k AS mail FROM t;
+        GRANT SELECT ON r TO eve""");
+    String layout = "SELECT layout FROM system.tables WHERE name = 'r'";
+    client.run("ALTER TABLE r COMPACT");
+    assertThat(eve.run(layout)).as("while nothing has been deleted").contains("gone");
+    assertThat(cluster.manifest("r").table().statistics().toString()).contains("gone");
+
+    client.run("DELETE FROM r WHERE mail LIKE 'gone%'");
+    client.run("ALTER TABLE r COMPACT");
+    assertThat(eve.run(layout)).contains("RANGE").doesNotContain("gone");
+    assertThat(cluster.manifest("r").table().statistics().toString()).doesNotContain("gone");
+    assertThat(client.run("SELECT kind FROM system.unerased_copies")).isEqualTo("range bounds");
+    assertThat(eve.run("SELECT count(*) FROM r WHERE mail > 'h'")).isEqualTo("100");
   }
 }

@@ -114,4 +114,14 @@ class RightsInTransactionsTest extends InMemoryClusterTestBase {
     third.run("CREATE TABLE fresh AS " + rows + "; DROP TABLE fresh");
     eve.run("ROLLBACK; BEGIN; ALTER TABLE grown RENAME TO other; CREATE TABLE fresh AS " + rows);
   }
+
+  @Test
+  void theClonesOfAnOpenTransactionCountAgainstTheLimit() {
+    eve.run("CREATE TABLE own AS SELECT md5(i::text) AS a FROM generate_series(1, 2000) g(i)");
+    long bytes = Long.parseLong(eve.run("SELECT bytes FROM system.tables WHERE name = 'own'"));
+    admin.run("ALTER USER eve SET max_stored_bytes = " + (bytes * 7 / 2));
+
+    eve.run("BEGIN; CREATE TABLE c1 CLONE own; CREATE TABLE c2 CLONE own");
+    assertThat(eve.error("CREATE TABLE c3 CLONE own")).startsWith("53400");
+  }
 }

@@ -235,6 +235,16 @@ public record Table(
         recipe);
   }
 
+  /** The indexes that are not unique. No write depends on them, so the layout version does not. */
+  public List<TableConstraint> plainIndexes() {
+    return constraints.stream().filter(each -> each.kind() == TableConstraint.Kind.INDEX).toList();
+  }
+
+  /** Whether one of its layouts has range bounds, which may be keys of its rows. */
+  public boolean hasRangeBounds() {
+    return rangeLayouts().anyMatch(ranges -> !ranges.cuts().bounds().isEmpty());
+  }
+
   /** Those of its layouts, the second ones included, that are partitioned by range. */
   public Stream<TablePartitioning.Partitioned> rangeLayouts() {
     return Stream.concat(Stream.of(layout), secondLayouts.stream().map(SecondLayout::layout))

@@ -30,6 +30,11 @@ public record TableStatistics(
         : fields.get(field);
   }
 
+  /** Whether rows have been deleted since these were counted. */
+  public boolean areEstimated() {
+    return fields.stream().anyMatch(FieldStatistics::estimated);
+  }
+
   TableStatistics withoutValues() {
     return new TableStatistics(
         rows,

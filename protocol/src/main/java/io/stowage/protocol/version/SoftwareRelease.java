@@ -103,6 +103,12 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
   /** The cluster version from which restoring a folder lets workers delete all other files. */
   public static final int RESTORE_KEEPS_OWN_FILES_VERSION = 7;
 
+  /**
+   * The cluster version from which an erasure clears statistics, hides range bounds, and empties a
+   * stored join even in a full catalog.
+   */
+  public static final int CATALOG_ERASURE_VERSION = 7;
+
   private static final int VERSION = 7;
 
   public static final SoftwareRelease CURRENT =

@@ -218,6 +218,7 @@ public final class IcebergTestCatalog implements AutoCloseable {
         response.reset();
         response.setStatus(statusOfFailedCommit);
         response.setHeader("Retry-After", "1");
+        response.setHeader("Location", request.getRequestURI());
       }
     }
 

@@ -121,6 +121,8 @@ final class CatalogConnection implements AutoCloseable {
     return failure instanceof UnsupportedOperationException
         || (last / 100 == 4 && !PASSING_STATUSES.contains(last))
         || last == HttpStatus.SC_NOT_IMPLEMENTED
+        || last == HttpStatus.SC_MOVED_PERMANENTLY
+        || last == HttpStatus.SC_MOVED_TEMPORARILY
         || Throwables.getCausalChain(failure).stream()
             .anyMatch(cause -> cause instanceof SQLException sql && isRefusal(sql));
   }

@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import io.stowage.model.external.ExternalColumn;
 import io.stowage.model.layout.SortField;
 import io.stowage.model.table.Field;
+import io.stowage.model.type.CharacterType;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.SortDirection;
 import io.stowage.model.type.Value;
@@ -84,10 +85,15 @@ final class IcebergColumns {
     return columns.stream().map(column -> external(column, column.initialDefault())).toList();
   }
 
-  /** As queries see them. */
+  /** As queries see them. Other engines know nothing of the limit of a VARCHAR. */
   List<Field> fields() {
     return columns.stream()
         .map(column -> ColumnTypeComment.applyTo(external(column, null).field(), column))
+        .map(
+            field ->
+                field.type().unmodified().equals(CharacterType.VARCHAR)
+                    ? field.withType(CharacterType.VARCHAR)
+                    : field)
         .toList();
   }
 

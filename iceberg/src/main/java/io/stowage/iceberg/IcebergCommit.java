@@ -226,7 +226,7 @@ public record IcebergCommit(
       if (!idOf(current).equals(tableId)) {
         throw replaced();
       }
-      ManifestListCheck.requireWhole(current.currentSnapshot(), current.io());
+      ManifestCheck.requireWhole(current.currentSnapshot(), current.io());
       transaction = current.newTransaction();
     }
     boolean merges = mayMergeManifests(transaction.table());

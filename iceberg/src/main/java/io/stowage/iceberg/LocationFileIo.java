@@ -39,13 +39,10 @@ final class LocationFileIo implements FileIO {
     return new Input(path);
   }
 
-  /** Avro would take an early end of the file for its end. */
   @Override
   public InputFile newInputFile(ManifestFile manifest) {
     InputFile file = FileIO.super.newInputFile(manifest);
-    if (file.getLength() < manifest.length()) {
-      throw cutOff(manifest.path());
-    }
+    ManifestCheck.requireWhole(manifest, file);
     return file;
   }
 

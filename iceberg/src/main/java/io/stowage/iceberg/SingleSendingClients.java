@@ -9,12 +9,15 @@ import java.util.Map;
 import java.util.Set;
 import org.apache.hc.client5.http.config.ConnectionConfig;
 import org.apache.hc.client5.http.impl.DefaultHttpRequestRetryStrategy;
+import org.apache.hc.client5.http.impl.DefaultRedirectStrategy;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
 import org.apache.hc.client5.http.impl.classic.HttpClients;
 import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
+import org.apache.hc.core5.http.HttpRequest;
 import org.apache.hc.core5.http.HttpResponse;
 import org.apache.hc.core5.http.HttpStatus;
 import org.apache.hc.core5.http.Method;
+import org.apache.hc.core5.http.ProtocolException;
 import org.apache.hc.core5.http.protocol.HttpContext;
 import org.apache.hc.core5.http.protocol.HttpCoreContext;
 import org.apache.hc.core5.util.TimeValue;
@@ -34,6 +37,9 @@ final class SingleSendingClients {
   private static final int TIMEOUT_SECONDS = 60;
   private static final Set<Integer> PASSING_FAULTS = Set.of(408, 500, 502, 503, 504);
   private static final int MOST_RETRIES = 2;
+
+  /** Other redirections turn a commit into a GET, whose answer looks like a commit's. */
+  private static final Set<Integer> KEEP_METHOD = Set.of(307, 308);
 
   private SingleSendingClients() {}
 
@@ -80,6 +86,17 @@ final class SingleSendingClients {
                         .setSocketTimeout(timeout)
                         .build())
                 .build())
+        .setRedirectStrategy(
+            new DefaultRedirectStrategy() {
+              @Override
+              public boolean isRedirected(
+                  HttpRequest request, HttpResponse answer, HttpContext context)
+                  throws ProtocolException {
+                return (Method.isSafe(request.getMethod())
+                        || KEEP_METHOD.contains(answer.getCode()))
+                    && super.isRedirected(request, answer, context);
+              }
+            })
         .setRetryStrategy(
             new DefaultHttpRequestRetryStrategy(MOST_RETRIES, TimeValue.ofSeconds(1)) {
               @Override

@@ -130,15 +130,19 @@ record FilePublication(Publication.SingleFile file, ObjectStore store)
   /** The file that has the name may be this one, whose first request went unanswered. */
   private Outcome outcomeOnceTaken(Runnable requireOwner) {
     requireOwner.run();
+    String version = readVersion(store, file.url());
     if (!store.isPending(file.url(), file.token())) {
       return outcomeOnceGone(NONE_ALLOWED, DELETED);
     }
-    boolean isOwn =
-        !file.ownVersion().isEmpty() && file.ownVersion().equals(readVersion(store, file.url()));
+    boolean isOwn = !version.isEmpty() && file.ownVersion().equals(version);
     store.discard(file.url(), file.token());
     if (isOwn || (!file.witness().isEmpty() && store.isMarked(file.url(), file.witness()))) {
       store.sync(file.url());
       return Outcome.PUBLISHED;
+    }
+    // S3 also refuses a request while another for that name is under way.
+    if (version.isEmpty() && hasAppearedSince(version, readVersion(store, file.url()))) {
+      return unknowable(SqlState.DUPLICATE_OBJECT, "it was given up just as a file took that name");
     }
     forget();
     return new Outcome.NotPublished(taken(file.url()));

@@ -226,12 +226,20 @@ final class TransactionBlock {
       return told;
     }
     Optional<String> published = writes.changes().firstPublished();
+    // After a definite error the client may send those rows again, which only a key makes safe.
+    SqlState code =
+        writes.changes().hasPublishedRows()
+                && !isKeySent
+                && writes.givenKey().isEmpty()
+                && !told.state().leavesOutcomeUnknown()
+            ? SqlState.STATEMENT_COMPLETION_UNKNOWN
+            : told.state();
     end(false);
     return published
         .map(
             change ->
                 new StowageException(
-                    told.state(),
+                    code,
                     "%s; %s was published when it returned, and stays"
                         .formatted(told.getMessage(), change),
                     told))

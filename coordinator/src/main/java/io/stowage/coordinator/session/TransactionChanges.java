@@ -34,6 +34,11 @@ final class TransactionChanges {
   private final List<Savepoint> savepoints = new ArrayList<>();
   private long changes;
   private Optional<String> firstPublished = Optional.empty();
+  private boolean hasPublishedRows;
+
+  boolean hasPublishedRows() {
+    return hasPublishedRows;
+  }
 
   /** Describes the first change that was published at once, and so cannot be rolled back. */
   Optional<String> firstPublished() {
@@ -66,6 +71,7 @@ final class TransactionChanges {
         () -> {
           changes += change.isPresent() ? 1 : 0;
           firstPublished = firstPublished.or(() -> change);
+          hasPublishedRows |= change.isPresent() && !(statement instanceof SqlStatement.Administer);
         });
   }
 

@@ -16,6 +16,15 @@ class CsvTwoReadingsTest extends CsvFilesTestBase {
   private static final String DECLARED = "id BIGINT, kg NUMERIC(8, 3)";
 
   @Test
+  void theMultiplesOfAnAccidentalSumAreNoFurtherSign() throws IOException {
+    assertThat(
+            read(
+                "load,pallets,price\na,2,39.98\nb,1,19.99\nc,2,39.98\nd,5,99.95\ne,3,59.97\nf,1,19.99\ng,1,19.99\nh,6,119.94\n"))
+        .contains("99.95", "59.97")
+        .doesNotContain("line");
+  }
+
+  @Test
   void aRowWithTheSumsOfOthersIsATotalInAnyLanguage() throws IOException {
     for (String label : List.of("Total 2026", "Overall Total", "Total (3 cities)", "Toplam", "")) {
       assertThat(read(CITIES + label + ",7,70\n")).contains("line 5", "skip_footer => 1");

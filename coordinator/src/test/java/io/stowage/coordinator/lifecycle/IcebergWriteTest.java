@@ -1,9 +1,11 @@
 package io.stowage.coordinator.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.iceberg.IcebergTestCatalog;
+import io.stowage.model.error.StowageException;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -16,6 +18,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.expressions.Expressions;
@@ -627,7 +630,7 @@ class IcebergWriteTest extends IcebergClusterTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {403, 405, 406, 419, 422, 501})
+  @ValueSource(ints = {301, 302, 403, 405, 406, 419, 422, 501})
   void aRefusedCommitEndsItsJob(int status) throws IOException {
     client.run(CREATE);
     lake.statusOfFailedCommit = status;
@@ -672,6 +675,41 @@ class IcebergWriteTest extends IcebergClusterTestBase {
     client.run(CREATE);
     assertThat(client.run("SELECT count(*) FROM lake.db.u")).isEqualTo("100");
     assertThat(lake.tablesIn("db")).containsExactly("u");
+  }
+
+  @Test
+  void aLongerTextOfAnotherEngineIsCutByACast() {
+    client.run("CREATE TABLE lake.db.t AS SELECT 'HAM'::varchar(3) AS depot");
+    client.run("CREATE TABLE lake.db.u AS SELECT 'HAMBURG'::text AS depot");
+    lake.borrowFiles("db.t", "db.u", _ -> {});
+    assertThat(client.run("SELECT DISTINCT depot::varchar(3) FROM lake.db.t")).isEqualTo("HAM");
+    assertThat(client.run("CREATE TABLE copied AS TABLE lake.db.t")).isEqualTo("SELECT 2");
+  }
+
+  @Test
+  void aWholeManifestMayBeShorterThanItsListSays() throws IOException {
+    client.run(CREATE);
+    var table = lake.table("db.t");
+    var manifest = table.currentSnapshot().allManifests(table.io()).getFirst();
+    var files = lake.files("db.t");
+    Path file = Path.of(URI.create(manifest.path()));
+    Files.delete(file);
+    try (var shorter =
+        ManifestFiles.write(2, table.spec(), table.io().newOutputFile(manifest.path()), null)) {
+      files.forEach(each -> shorter.add(each.copyWithoutStats()));
+    }
+    assertThat(Files.size(file)).isLessThan(manifest.length());
+    assertThat(client.run(COUNT)).startsWith("100");
+  }
+
+  @Test
+  void aMessageThatFailsAfterAnAppendGetsNoDefiniteError() throws IOException {
+    client.run(CREATE);
+    assertThatThrownBy(() -> client.message(APPEND + "; SELECT 1 / 0"))
+        .isInstanceOfSatisfying(
+            StowageException.class, error -> assertThat(error.state().code()).isEqualTo("40003"))
+        .hasMessageContaining("division by zero");
+    assertTableHas(150, 2);
   }
 
   @Test

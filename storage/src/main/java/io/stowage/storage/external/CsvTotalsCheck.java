@@ -4,6 +4,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.external.CsvReadOptions;
 import io.stowage.model.external.ValueConvention;
+import io.stowage.storage.external.CsvTotalsRow.Place;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -17,6 +18,9 @@ import java.util.stream.IntStream;
  * a total, it has the job planned again with whole files.
  */
 final class CsvTotalsCheck {
+  /** So many rows, such as a mean and a count, may follow a total. */
+  private static final int FOOTER_ROWS = 3;
+
   private final String url;
   private final CsvReadOptions options;
   private final boolean startsFile;
@@ -37,6 +41,12 @@ final class CsvTotalsCheck {
   private long rows;
   private boolean isSubtotal;
   private boolean endsGroup;
+
+  /** The latest row that is a total if the file ends soon, and its line. */
+  private long doubtedRow = Long.MIN_VALUE;
+
+  private long doubtedLine;
+
   private boolean followsSums;
 
   private CsvTotalsCheck(
@@ -89,15 +99,17 @@ final class CsvTotalsCheck {
   /** A total is reported only once it is known whether rows follow it. */
   private void checkRow() {
     boolean hasSum = above.hasSumIn(row) || group.hasSumIn(row) || belowFirst.hasSumIn(row);
-    isSubtotal = hasSum && isTotal(false);
+    isSubtotal = hasSum && isTotal(Place.WITHIN);
+    if (hasSum && isTotal(Place.NEAR_AN_END)) {
+      doubtedRow = rows;
+      doubtedLine = row.line();
+    }
     endsGroup = hasSum && new CsvTotalsRow(row, group).holdsSums(isNamed(row));
   }
 
   private void leaveRow() {
     if (isSubtotal) {
-      throw error(
-          row,
-          "it looks like the totals of the rows above it, and more lines follow; if the table ends there, leave out the last lines, as with skip_footer => 2, and otherwise delete the subtotals, or keep all rows with skip_footer => 0");
+      throw followedTotals(row.line());
     }
     if (rows == 0) {
       return;
@@ -132,6 +144,9 @@ final class CsvTotalsCheck {
             || new CsvTotalsRow(row, above).mayBeBalance())) {
       throw needsWholeFile();
     }
+    if (endsFile && doubtedRow >= rows - FOOTER_ROWS) {
+      throw followedTotals(doubtedLine);
+    }
     leaveRow();
     if (!startsFile || options.skipAfterHeader().equals(Optional.of(0))) {
       return;
@@ -139,7 +154,8 @@ final class CsvTotalsCheck {
     if (!endsFile && (belowFirst.isDwarfedBy(first) || isNamed(first))) {
       throw needsWholeFile();
     }
-    if (endsFile && new CsvTotalsRow(first, belowFirst).isTotal(isNamed(first), false, false)) {
+    if (endsFile
+        && new CsvTotalsRow(first, belowFirst).isTotal(isNamed(first), Place.NEAR_AN_END, false)) {
       throw error(
           first,
           "it looks like the totals of the rows below it; leave it out with skip_after_header => %d, or keep it with skip_after_header => 0"
@@ -148,16 +164,16 @@ final class CsvTotalsCheck {
   }
 
   private boolean endsWithTotals() {
-    return isTotal(true)
+    return isTotal(Place.LAST)
         || (options.skipFooter().isEmpty() && new CsvTotalsRow(row, above).isCalledTotal());
   }
 
-  private boolean isTotal(boolean isLast) {
+  private boolean isTotal(Place place) {
     boolean isNamed = isNamed(row);
     return startsFile
-        && (new CsvTotalsRow(row, above).isTotal(isNamed, isLast, false)
-            || new CsvTotalsRow(row, group).isTotal(isNamed, isLast, followsSums)
-            || (isNamed && new CsvTotalsRow(row, belowFirst).isTotal(true, isLast, false)));
+        && (new CsvTotalsRow(row, above).isTotal(isNamed, place, false)
+            || new CsvTotalsRow(row, group).isTotal(isNamed, place, followsSums)
+            || (isNamed && new CsvTotalsRow(row, belowFirst).isTotal(true, place, false)));
   }
 
   private boolean mayHoldTotals() {
@@ -170,6 +186,13 @@ final class CsvTotalsCheck {
 
   private static IntStream namedColumns(CsvRowNumbers one) {
     return IntStream.range(0, one.width()).filter(c -> CsvTotalsRow.hasWordForTotal(one.text(c)));
+  }
+
+  private StowageException followedTotals(long line) {
+    return CsvErrors.format(
+        url,
+        line,
+        "it looks like the totals of the rows above it, and more lines follow; if the table ends there, leave out the last lines, as with skip_footer => 2, and otherwise delete the subtotals, or keep all rows with skip_footer => 0");
   }
 
   private StowageException needsWholeFile() {

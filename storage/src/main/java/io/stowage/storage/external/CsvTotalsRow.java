@@ -28,6 +28,13 @@ final class CsvTotalsRow {
   /** A number is hardly ever by chance as large as so many others together. */
   private static final int TERMS_BEYOND_CHANCE = 1000;
 
+  /** Where a row is in its file. */
+  enum Place {
+    WITHIN,
+    NEAR_AN_END,
+    LAST
+  }
+
   private final CsvRowNumbers row;
   private final CsvColumnSums others;
   private final List<Kind> kinds;
@@ -81,21 +88,26 @@ final class CsvTotalsRow {
    *
    * @param followsSums whether an earlier row held sums too
    */
-  boolean isTotal(boolean isNamed, boolean isLast, boolean followsSums) {
+  boolean isTotal(boolean isNamed, Place place, boolean followsSums) {
+    boolean isLast = place == Place.LAST;
     if (isNamed && isLast && holdsRoundedSums()) {
       return true;
     }
     if (!holdsSums(isNamed)) {
       return false;
     }
-    boolean isDistinctive =
+    List<Integer> telling =
         summed.stream()
+            .filter(c -> isNamed || place != Place.WITHIN || !followsSmallSum(c))
+            .toList();
+    boolean isDistinctive =
+        telling.stream()
                     .filter(c -> isNamed || !countsToThree(c))
                     .map(row::number)
                     .distinct()
                     .count()
                 > 1
-            || summed.stream().anyMatch(this::hasManyDigits)
+            || telling.stream().anyMatch(this::hasManyDigits)
             || summed.stream().anyMatch(this::reachesLongSum);
     if (summed.stream().allMatch(c -> others.terms(c) == 1)) {
       return hasNewGap() || followsSums || isDistinctive;
@@ -143,6 +155,20 @@ final class CsvTotalsRow {
         && others.terms(c) >= TERMS_BEYOND_CHANCE
         && Math.abs(row.number(c)) > others.largest(c)
         && Math.abs(row.number(c)) >= Math.abs(others.sum(c));
+  }
+
+  /** If quantities add up by chance, so do the prices and weights that are multiples of them. */
+  private boolean followsSmallSum(int column) {
+    return others.terms(column) > 1
+        && summed.stream()
+            .filter(c -> !hasManyDigits(c) && Math.abs(growthOf(c) - growthOf(column)) < 1e-9)
+            .findFirst()
+            .filter(small -> small != column)
+            .isPresent();
+  }
+
+  private double growthOf(int column) {
+    return row.number(column) / others.largest(column);
   }
 
   private boolean isTrivial(int column) {

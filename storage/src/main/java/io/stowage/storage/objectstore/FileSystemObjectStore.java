@@ -275,7 +275,7 @@ final class FileSystemObjectStore implements ObjectStore {
         url,
         folder -> {
           try {
-            linkOrMove(folder.resolve(token), folder.resolve(ExternalUrls.nameOf(url)));
+            moveToFreeName(folder.resolve(token), folder.resolve(ExternalUrls.nameOf(url)));
           } catch (FileAlreadyExistsException _) {
             return false;
           }
@@ -284,8 +284,14 @@ final class FileSystemObjectStore implements ObjectStore {
         });
   }
 
-  /** Only a link is atomic in refusing a name that is taken, but some file systems have none. */
-  private static void linkOrMove(Path file, Path name) throws IOException {
+  /**
+   * A link is atomic too in refusing a name that is taken, but leaves the file pending. Some file
+   * systems can do neither.
+   */
+  private static void moveToFreeName(Path file, Path name) throws IOException {
+    if (PathHandle.renamesToFreeName(file, name)) {
+      return;
+    }
     try {
       Files.createLink(name, file);
     } catch (FileSystemException _) {

@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Optional;
 
 /**
  * Holds on to the file or folder that a path led to, whatever is later done to the names in it.
@@ -40,6 +41,7 @@ final class PathHandle implements AutoCloseable {
   private static final int ENOENT = 2;
   private static final int EACCES = 13;
   private static final int ENOTDIR = 20;
+  private static final int RENAME_NOREPLACE = 1;
 
   private static final MemoryLayout CALL_STATE = Linker.Option.captureStateLayout();
   private static final long ERRNO =
@@ -52,6 +54,17 @@ final class PathHandle implements AutoCloseable {
           Linker.Option.captureCallState("errno"));
   private static final MethodHandle CLOSE =
       function("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+
+  private static final Optional<MethodHandle> RENAMEAT2 =
+      Linker.nativeLinker()
+          .defaultLookup()
+          .find("renameat2")
+          .map(
+              _ ->
+                  function(
+                      "renameat2",
+                      FunctionDescriptor.of(
+                          JAVA_INT, JAVA_INT, ADDRESS, JAVA_INT, ADDRESS, JAVA_INT)));
 
   private final int descriptor;
   private boolean closed;
@@ -94,6 +107,27 @@ final class PathHandle implements AutoCloseable {
     } catch (Throwable e) {
       throw new IllegalStateException("could not call close", e);
     }
+  }
+
+  /**
+   * Renames a file in one step, unless the name is taken. False for any failure, also where the
+   * file system cannot do this, as NFS cannot.
+   */
+  static boolean renamesToFreeName(Path file, Path name) {
+    if (RENAMEAT2.isEmpty()) {
+      return false;
+    }
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment from = text(arena, file.toString());
+      MemorySegment to = text(arena, name.toString());
+      return (int) RENAMEAT2.get().invokeExact(AT_FDCWD, from, AT_FDCWD, to, RENAME_NOREPLACE) == 0;
+    } catch (Throwable e) {
+      throw new IllegalStateException("could not call renameat2", e);
+    }
+  }
+
+  private static MemorySegment text(Arena arena, String name) {
+    return arena.allocateFrom(JAVA_BYTE, (name + '\0').getBytes(NAMES));
   }
 
   private interface Step {
@@ -145,7 +179,7 @@ final class PathHandle implements AutoCloseable {
     int errno;
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment state = arena.allocate(CALL_STATE);
-      MemorySegment text = arena.allocateFrom(JAVA_BYTE, (name + '\0').getBytes(NAMES));
+      MemorySegment text = text(arena, name);
       opened = (int) OPENAT.invokeExact(state, folder, text, O_PATH | O_NOFOLLOW | O_CLOEXEC);
       errno = state.get(JAVA_INT, ERRNO);
     } catch (Throwable e) {

@@ -164,6 +164,7 @@ final class NightReceiptsTest {
   @ValueSource(
       strings = {
         "SELECT k INTO r FROM source",
+        "BEGIN; CREATE INDEX i ON source (k); CREATE OR REPLACE TABLE r AS TABLE source; COMMIT",
         "BEGIN; DELETE FROM t; INSERT INTO t TABLE source; COMMIT; CREATE TABLE r AS TABLE t",
         "CREATE SCHEMA w; CREATE TABLE w.s AS TABLE source; CREATE TABLE r AS TABLE w.s; DROP SCHEMA w CASCADE",
         "BEGIN; CREATE TABLE IF NOT EXISTS source (k int); CREATE OR REPLACE TABLE r AS TABLE source; COMMIT",
@@ -499,6 +500,104 @@ final class NightReceiptsTest {
 
     assertThat(keysOf("\"2027-01-03\"")).containsExactly("6");
     assertThat(keysOf("\"2027-01-04\"")).containsExactly("8");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE VIEW v AS TABLE source",
+        "CREATE OR REPLACE VIEW u AS TABLE source; CREATE OR REPLACE VIEW v AS TABLE u",
+        "CREATE MATERIALIZED VIEW v AS TABLE source WITH NO DATA; REFRESH MATERIALIZED VIEW v",
+        "CREATE TABLE v (LIKE source); INSERT INTO v TABLE source",
+        "CREATE TABLE v AS TABLE source WITH NO DATA; INSERT INTO v TABLE source"
+      })
+  void whatIsDefinedByATableFollowsItsSwapAndItsColumns(String definition) throws Exception {
+    String night = definition + "; CREATE OR REPLACE TABLE r AS TABLE v";
+    run("monday", night).succeeded();
+    cluster.execute(
+        "CREATE TABLE n AS SELECT 20 AS k, 5 AS day; ALTER TABLE source RENAME TO old; ALTER TABLE n RENAME TO source");
+    run("monday", night).succeeded();
+    assertThat(keysOf("r")).containsExactly("20");
+
+    cluster.execute("ALTER TABLE source ADD COLUMN fee int DEFAULT 3");
+    run("monday", night).succeeded();
+    assertThat(cluster.column("SELECT fee FROM r")).containsExactly("3");
+  }
+
+  @Test
+  void butNotItsRows() throws Exception {
+    String night =
+        "CREATE VIEW v AS TABLE t; CREATE TABLE s (LIKE t); INSERT INTO s TABLE source; INSERT INTO t TABLE s";
+    run("monday", night).succeeded();
+    cluster.execute("INSERT INTO t VALUES (99, 5)");
+
+    assertThat(run("monday", night).succeeded()).contains("has done 4 of the jobs");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        RELOAD + "CREATE INDEX i ON t (k)",
+        RELOAD + "CREATE UNIQUE INDEX i ON t (k)",
+        RELOAD
+            + "CREATE INDEX IF NOT EXISTS i ON t (k); ALTER TABLE t ALTER k SET NOT NULL; ALTER TABLE t ADD COLUMN IF NOT EXISTS n int",
+        "BEGIN;" + RELOAD + "CREATE UNIQUE INDEX IF NOT EXISTS i ON t (k); COMMIT",
+        "ALTER TABLE t REPLACE SUBPARTITION (5) AS TABLE source; ALTER TABLE t ALTER k SET NOT NULL",
+        "ALTER TABLE t DROP CONSTRAINT IF EXISTS c;"
+            + RELOAD
+            + "ALTER TABLE t ADD CONSTRAINT c CHECK (k > 0)",
+        "DROP INDEX IF EXISTS i;"
+            + RELOAD
+            + "INSERT INTO t SELECT k, 6 FROM source; DELETE FROM t WHERE day = 6; CREATE UNIQUE INDEX i ON t (k)"
+      })
+  void aReloadIsMendedThoughIndexesOrConstraintsFollowIt(String night) throws Exception {
+    run("monday", night).succeeded();
+    correctSource();
+    run("monday", night).succeeded();
+    assertThat(keysOf("t")).containsExactly("2");
+    correctSource();
+    run("monday", night, "--rerun=t").succeeded();
+    assertThat(keysOf("t")).containsExactly("3");
+  }
+
+  @Test
+  void butNotIfItsRowsMeetThemOnlyInTheEnd() throws Exception {
+    String night =
+        RELOAD
+            + "INSERT INTO t VALUES (NULL, 5); DELETE FROM t WHERE k IS NULL; ALTER TABLE t ALTER k SET NOT NULL";
+    run("monday", night).succeeded();
+    correctSource();
+
+    assertStale(run("monday", night), "makes its table anew");
+    assertThat(keysOf("t")).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "%s, ALTER k SET DEFAULT 2",
+    "%s, ALTER k TYPE int",
+    "BEGIN; %s; COMMIT, ALTER k SET DEFAULT 2"
+  })
+  void nothingIsReloadedIntoATableThatAWithdrawnStatementHasAltered(String job, String wrong)
+      throws Exception {
+    cluster.execute("CREATE TABLE fees (id int, k numeric(10, 2) DEFAULT 0.25)");
+    String night = job.formatted("TRUNCATE fees; INSERT INTO fees VALUES (1); ALTER TABLE fees %s");
+    run("monday", night.formatted(wrong)).succeeded();
+
+    assertStale(run("monday", night.formatted("ALTER k SET DEFAULT 3")), "no longer in its files");
+    assertThat(keysOf("fees")).containsExactly(wrong.endsWith("int") ? "0" : "0.25");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"(LIKE source)", "AS TABLE source WITH NO DATA"})
+  void aLateLoadFindsATableWithItsSourcesCorrectedTypes(String shape) throws Exception {
+    String night = "CREATE TABLE r %s; INSERT INTO r SELECT k FROM source, late".formatted(shape);
+    assertThat(run("monday", night).out()).contains("1 done, 1 failed");
+    cluster.execute(
+        "CREATE OR REPLACE TABLE source AS SELECT 1.25 AS k; CREATE TABLE late AS SELECT 1 AS n");
+    run("monday", night).succeeded();
+
+    assertThat(keysOf("r")).containsExactly("1.25");
   }
 
   private String anotherExportLike(String export) throws IOException {

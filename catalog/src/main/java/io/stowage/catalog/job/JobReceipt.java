@@ -3,6 +3,7 @@ package io.stowage.catalog.job;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -37,6 +38,19 @@ public record JobReceipt(
    * name starts with a dot.
    */
   public static final String EXPORT = ".export:";
+
+  /**
+   * What stands before the name of a table or view of which a job has used only the columns, as
+   * CREATE VIEW does. The state is that of the object, then {@code #} and a digest of its columns.
+   */
+  public static final String COLUMNS = ".columns:";
+
+  /** The table or view behind a name that starts with {@link #COLUMNS}. */
+  public static Optional<String> describedBy(String name) {
+    return name.startsWith(COLUMNS)
+        ? Optional.of(name.substring(COLUMNS.length()))
+        : Optional.empty();
+  }
 
   public static boolean isExport(String name) {
     return name.startsWith(EXPORT);

@@ -21,6 +21,9 @@ public record ReceiptRequest(List<String> discardable, String label, String nigh
   /** A setting that the coordinator adds, for {@link JobReceipt#extent}. */
   public static final String EXTENT_SETTING = "extent";
 
+  /** Likewise, for the objects from which the job defines another. NULs separate their names. */
+  public static final String TEMPLATES_SETTING = "templates";
+
   /** Stands for every state of every name. */
   public static final String ANY_STATE = "*";
 

@@ -1,6 +1,9 @@
 package io.stowage.catalog.schema;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.catalog.job.JobReceipt;
 import io.stowage.catalog.job.JobRecord;
@@ -11,6 +14,10 @@ import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.PastTableName;
 import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.schema.WriteExtent;
+import io.stowage.model.table.Field;
+import io.stowage.model.table.Table;
+import io.stowage.model.table.View;
+import io.stowage.protocol.wire.TableMessageCodec;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +32,31 @@ import java.util.stream.Stream;
 public record ReceiptWriter(Namespace names) {
   /** That of a table is its id and the job that last changed it, as in {@code 57.1200}. */
   public String stateOf(String name) {
+    return JobReceipt.describedBy(name)
+        .map(object -> stateOfObject(object) + "#" + columnsOf(object))
+        .orElseGet(() -> stateOfObject(name));
+  }
+
+  private String columnsOf(String name) {
+    CatalogObjects objects = names.objects();
+    String key = objects.keyOf(name);
+    Hasher digest = Hashing.murmur3_32_fixed().newHasher();
+    objects
+        .tables()
+        .table(key)
+        .map(Table::fields)
+        .or(() -> objects.definitions().of(key).view().map(View::fields))
+        .orElse(List.of())
+        .forEach(
+            field ->
+                digest.putBytes(
+                    TableMessageCodec.encode(
+                            new Field(field.name(), field.type(), field.rules(), Optional.empty()))
+                        .toByteArray()));
+    return digest.hash().toString();
+  }
+
+  private String stateOfObject(String name) {
     CatalogObjects objects = names.objects();
     String key = objects.keyOf(name);
     long id = objects.directory().idOf(name);
@@ -48,14 +80,16 @@ public record ReceiptWriter(Namespace names) {
       return job;
     }
     long at = job.attempt().orElseThrow().number();
+    List<String> pinned =
+        Stream.concat(
+                plan.assumptions().stream().map(read -> read.table()),
+                plan.views().keySet().stream())
+            .toList();
     String prefix = job.submission().writesOutside() ? JobReceipt.OUTSIDE : "";
     return job.with(
         new JobReceipt(
             at,
-            statesOf(
-                Stream.concat(
-                    plan.assumptions().stream().map(read -> read.table()),
-                    plan.views().keySet().stream())),
+            readsOf(job, pinned),
             at,
             plan.subpartition().map(JobReceipt.SUBPARTITION::concat).orElse(extentOf(job)),
             unchanged(job.target().map(prefix::concat).stream().toList())));
@@ -93,7 +127,7 @@ public record ReceiptWriter(Namespace names) {
     long at = names.objects().sequence().getAsLong();
     return publishing(
         job,
-        new JobReceipt(at, statesOf(command.reads().stream()), at, extent, List.of()),
+        new JobReceipt(at, readsOf(job, command.reads().stream().toList()), at, extent, List.of()),
         changed);
   }
 
@@ -162,8 +196,18 @@ public record ReceiptWriter(Namespace names) {
     return new NamespaceEditor(names, job.submission().principal()).withDependents(dropped, true);
   }
 
-  private Map<String, String> statesOf(Stream<String> read) {
-    return Maps.toMap(read.filter(name -> !PastTableName.isOne(name)).iterator(), this::stateOf);
+  private Map<String, String> readsOf(JobRecord job, List<String> pinned) {
+    Stream<String> templates =
+        Splitter.on('\0')
+            .omitEmptyStrings()
+            .splitToStream(
+                job.submission().settings().getOrDefault(ReceiptRequest.TEMPLATES_SETTING, ""));
+    return Maps.toMap(
+        Stream.concat(pinned.stream(), templates)
+            .filter(name -> !PastTableName.isOne(name))
+            .map(name -> pinned.contains(name) ? name : JobReceipt.COLUMNS + name)
+            .iterator(),
+        this::stateOf);
   }
 
   private List<JobReceipt.Write> unchanged(Collection<String> written) {

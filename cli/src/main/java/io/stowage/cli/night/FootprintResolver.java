@@ -77,6 +77,7 @@ final class FootprintResolver {
                     (own, recorded) -> new WriteEffect(own.extents(), recorded.subpartitions())));
     // A job also pins its target to patch it, or to keep its other subpartitions.
     footprint.reads.addAll(Sets.difference(receipt.reads().keySet(), footprint.writes.keySet()));
+    footprint.reads.removeIf(name -> JobReceipt.describedBy(name).isPresent());
   }
 
   private SqlStatement resolve(SqlStatement statement, List<String> path) {
@@ -140,6 +141,7 @@ final class FootprintResolver {
     if (StatementEffect.refreshes(statement)) {
       footprint.refreshes.addAll(statement.changes());
     }
+    footprint.statements.add(statement);
     Optional<SchemaCommand.RenameObject> rename = StatementEffect.renaming(statement);
     if (statement instanceof SqlStatement.WriteToIceberg iceberg) {
       // The catalog cannot tell whose an Iceberg table is, so a plain CREATE never replaces one.
@@ -183,6 +185,10 @@ final class FootprintResolver {
         && statement.writes().filter(existing::contains).isPresent()) {
       return;
     }
+    footprint.templates.addAll(StatementExtents.templatesOf(statement));
+    if (keepsQuery(statement)) {
+      footprint.followed.addAll(statement.reads());
+    }
     boolean readsRows =
         !(statement instanceof SqlStatement.CreateView)
             && (extent != WriteExtent.NONE || statement.changes().isEmpty());
@@ -219,13 +225,15 @@ final class FootprintResolver {
       return;
     }
     boolean isView = statement instanceof SqlStatement.CreateView;
-    boolean hasQuery =
-        isView
-            || (statement instanceof SqlStatement.CreateTableAs create
-                && create.materializing().isPresent());
-    viewInputs.replaceValues(name, hasQuery ? statement.reads() : Set.of());
+    viewInputs.replaceValues(name, keepsQuery(statement) ? statement.reads() : Set.of());
     setExpanded(name, isView);
     leave(name, true);
+  }
+
+  private static boolean keepsQuery(SqlStatement statement) {
+    return statement instanceof SqlStatement.CreateView
+        || (statement instanceof SqlStatement.CreateTableAs create
+            && create.materializing().isPresent());
   }
 
   private void drop(String name, SqlStatement statement) {

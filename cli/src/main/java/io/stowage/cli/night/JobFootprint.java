@@ -1,6 +1,7 @@
 package io.stowage.cli.night;
 
 import com.google.common.collect.Sets;
+import io.stowage.sql.statement.SqlStatement;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +19,15 @@ final class JobFootprint {
 
   /** The objects whose contents from before the job it uses. */
   final Set<String> reads = new TreeSet<>();
+
+  /** The objects whose columns it gives to a new one. */
+  final Set<String> templates = new TreeSet<>();
+
+  /** Those that a view which it creates goes on to read, under whatever name. */
+  final Set<String> followed = new TreeSet<>();
+
+  /** Its statements, with their names resolved. */
+  final List<SqlStatement> statements = new ArrayList<>();
 
   /** The names that must exist. */
   final Set<String> required = new TreeSet<>();

@@ -50,6 +50,14 @@ final class NightLedger {
           && (!write.before().equals(write.after()) || name.startsWith(JobReceipt.OUTSIDE));
     }
 
+    /** Whether the name means another object afterwards, or none. A state starts with the id. */
+    boolean movesName() {
+      return !write
+          .before()
+          .replaceFirst("\\D.*", "")
+          .equals(write.after().replaceFirst("\\D.*", ""));
+    }
+
     String describe() {
       if (write.after().equals(JobReceipt.ABSENT) && !name.startsWith(JobReceipt.OUTSIDE)) {
         return name + " has been dropped or renamed";

@@ -86,6 +86,10 @@ final class RerunPlanner {
         new TreeMap<>(Maps.toMap(trial().guardedBy(job), night.ledger()::stateOf));
     Map<String, WriteEffect> writes = night.footprint(job).writes;
     boolean isGuarded = night.isDone(job) || !states.isEmpty();
+    // A DROP INDEX removes no rows, and nothing tells its table unless it has found it before.
+    if (StatementEffect.changesIndex(night.job(job).statements().getFirst())) {
+      return new DiscardGuard(false, Map.of(), Map.of());
+    }
     if (forced.contains(job) && states.containsValue(JobReceipt.UNKNOWN)) {
       return new DiscardGuard(false, Map.of(), writes);
     }

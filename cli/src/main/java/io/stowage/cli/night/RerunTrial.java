@@ -117,13 +117,22 @@ final class RerunTrial {
           .filter(other -> external.writersFor(other).anyMatch(writer -> writer == job))
           .forEach(dependents::add);
     }
+    AlterationRule.recreatorsAfter(night, job).forEach(dependents);
     return dependents.build();
   }
 
   /** The positions of the job's plain CREATEs whose objects an earlier run has left. */
   Set<Integer> replacingStatements(int job) {
-    return Set.copyOf(
-        Maps.filterValues(night.footprint(job).creates, name -> isLeftOver(job, name)).keySet());
+    JobFootprint own = night.footprint(job);
+    Set<Integer> positions =
+        new TreeSet<>(Maps.filterValues(own.creates, name -> isLeftOver(job, name)).keySet());
+    IntStream.range(0, own.statements.size())
+        .filter(
+            at ->
+                night.isDone(job)
+                    && StatementEffect.indexNamedBy(own.statements.get(at)).isPresent())
+        .forEach(positions::add);
+    return positions;
   }
 
   /** The objects that the job must find as the night has left them, or else leave alone. */
@@ -207,6 +216,7 @@ final class RerunTrial {
     for (String name : Sets.union(own.writes.keySet(), own.reads)) {
       checkContents(job, name);
       checkMovedLoad(job, name);
+      checkWithdrawnAlteration(job, name);
     }
     for (String name : guardedBy(job)) {
       checkDiscard(job, name);
@@ -304,12 +314,23 @@ final class RerunTrial {
   private void checkContents(int job, String name) throws ObstacleException {
     JobFootprint own = night.footprint(job);
     WriteEffect effect = effectOf(job, name);
-    boolean needsNewObject =
-        wouldBeSkipped(job, name)
-            || (effect.altersDefinition()
-                && writesSinceCreation(name)
-                    .anyMatch(
-                        it -> it.changesContents() && night.jobOf(it).equals(Optional.of(job))));
+    boolean isStillAltered =
+        effect.altersDefinition()
+            && writesSinceCreation(name)
+                .anyMatch(it -> it.changesContents() && night.jobOf(it).equals(Optional.of(job)));
+    var alteration = new AlterationRule(night, job, name);
+    boolean altersAgain =
+        night.isDone(job)
+            && effect.altersDefinition()
+            && night.makerOf(job, name, it -> it.has(WriteExtent.OBJECT)).isEmpty()
+            && alteration.isRepeatable();
+    if (altersAgain) {
+      alteration.undoers().forEach(undoer -> add(undoer, title(job) + " adds again what it drops"));
+      if (effect.isOnly(WriteExtent.DEFINITION)) {
+        return;
+      }
+    }
+    boolean needsNewObject = wouldBeSkipped(job, name) || (isStillAltered && !altersAgain);
     if (!needsNewObject && !effect.accumulates() && !own.reads.contains(name)) {
       return;
     }
@@ -351,18 +372,53 @@ final class RerunTrial {
                         || (it.effect().has(WriteExtent.SUBPARTITION)
                             && !night.replacesSubpartitionsOf(it)))
             .findFirst();
-    if (left.isEmpty()) {
+    if (left.isPresent()) {
+      undo(
+          left.get(),
+          job,
+          night.makerOf(job, name),
+          "left rows that may be in other subpartitions of " + name + "; remove them");
+    }
+  }
+
+  /**
+   * Emptying a table does not undo an ALTER TABLE, which may change the rows that are loaded again.
+   */
+  private void checkWithdrawnAlteration(int job, String name) throws ObstacleException {
+    WriteEffect effect = effectOf(job, name);
+    if (effect.has(WriteExtent.OBJECT)
+        || !(effect.has(WriteExtent.ALL_ROWS) || effect.has(WriteExtent.SUBPARTITION))) {
       return;
     }
-    Optional<Integer> maker = night.makerOf(job, name);
+    long ranAt =
+        night.receipt(job).map(it -> it.writes().get(name)).map(NightReceipt.Write::at).orElse(0L);
+    Optional<Change> left =
+        writesSinceCreation(name)
+            .filter(
+                it ->
+                    night.isWithdrawn(it)
+                        && it.changesContents()
+                        && it.effect().altersDefinition()
+                        && it.at() > ranAt)
+            .findFirst();
+    if (left.isPresent()) {
+      undo(
+          left.get(),
+          job,
+          night.makerOf(job, name, it -> it.has(WriteExtent.OBJECT)),
+          "altered " + name + "; put that back");
+    }
+  }
+
+  /**
+   * Has a maker undo a withdrawn write. Without one, the user must, and then says so by --rerun.
+   */
+  private void undo(Change left, int job, Optional<Integer> maker, String advice)
+      throws ObstacleException {
     if (maker.isEmpty() && !forced.contains(job)) {
       throw new ObstacleException(
-          "%s may not replace all that job %d of this night, which is no longer in its files, put into %s; remove those rows, and add --rerun %s"
-              .formatted(
-                  title(job),
-                  left.get().receipt().orElseThrow().job(),
-                  name,
-                  night.job(job).origin()));
+          "job %d of this night, which is no longer in its files, has %s, and add --rerun %s"
+              .formatted(left.receipt().orElseThrow().job(), advice, night.job(job).origin()));
     }
     maker.ifPresent(it -> takeAlong(it, job));
   }

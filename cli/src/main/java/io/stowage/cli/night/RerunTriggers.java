@@ -1,8 +1,12 @@
 package io.stowage.cli.night;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
+import io.stowage.catalog.job.JobReceipt;
 import io.stowage.cli.night.NightLedger.Change;
+import io.stowage.model.schema.WriteExtent;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -35,6 +39,8 @@ record RerunTriggers(RecordedNight night, ExternalChanges external, boolean foll
         Stream.of(
                 inputsOf(job, receipt).entrySet().stream()
                     .map(it -> changeOfInput(job, it.getKey(), it.getValue())),
+                night.footprint(job).templates.stream()
+                    .map(name -> changeOfTemplate(job, name, receipt)),
                 receipt.writes().entrySet().stream()
                     .map(it -> changeOfOutput(job, it.getKey(), it.getValue())),
                 night.footprint(job).lookups.stream()
@@ -52,6 +58,9 @@ record RerunTriggers(RecordedNight night, ExternalChanges external, boolean foll
     return Maps.filterEntries(
         receipt.reads(),
         read -> {
+          if (JobReceipt.describedBy(read.getKey()).isPresent()) {
+            return false;
+          }
           NightReceipt.Write write = receipt.writes().get(read.getKey());
           return write == null
               || read.getValue().feedsOthers()
@@ -95,17 +104,39 @@ record RerunTriggers(RecordedNight night, ExternalChanges external, boolean foll
   }
 
   private Optional<String> changeOfInput(int job, String name, NightReceipt.Read read) {
-    boolean isWorkTable = night.makerOf(job, name).flatMap(night::receipt).isPresent();
-    for (Change change : night.ledger().changesSince(name, read.at(), read.state())) {
-      if (isWorkTable && change.effect().resets() && !night.isOrphan(change)) {
-        // The table has gone on to hold other rows, of this night or of another.
-        break;
-      }
-      if (change.changesContents() && night.jobOf(change).isEmpty() && !isSharedUse(change)) {
-        return Optional.of(change.describe());
-      }
+    return correctionsAmong(
+            job, name, night.ledger().changesSince(name, read.at(), read.state()).stream())
+        .findFirst()
+        .map(Change::describe);
+  }
+
+  /**
+   * New rows do not count. A view keeps to its table, and so misses another that takes the name.
+   */
+  private Optional<String> changeOfTemplate(int job, String name, NightReceipt receipt) {
+    NightReceipt.Read read = receipt.reads().get(JobReceipt.COLUMNS + name);
+    if (read == null) {
+      return Optional.empty();
     }
-    return Optional.empty();
+    List<String> stateAndColumns = Splitter.on('#').splitToList(read.state());
+    boolean hasOtherColumns =
+        !night.ledger().stateOf(JobReceipt.COLUMNS + name).endsWith(stateAndColumns.getLast());
+    boolean isFollowed = night.footprint(job).followed.contains(name);
+    Stream<Change> untilReplacedByNight =
+        night.ledger().changesSince(name, read.at(), stateAndColumns.getFirst()).stream()
+            .takeWhile(it -> !(it.isOwn() && it.effect().has(WriteExtent.OBJECT)));
+    return correctionsAmong(job, name, untilReplacedByNight)
+        .filter(it -> hasOtherColumns || (isFollowed && it.movesName()))
+        .findFirst()
+        .map(Change::describe);
+  }
+
+  private Stream<Change> correctionsAmong(int job, String name, Stream<Change> changes) {
+    boolean isWorkTable = night.makerOf(job, name).flatMap(night::receipt).isPresent();
+    // A work table goes on to hold other rows, of this night or of another.
+    return changes
+        .takeWhile(it -> !(isWorkTable && it.effect().resets() && !night.isOrphan(it)))
+        .filter(it -> it.changesContents() && night.jobOf(it).isEmpty() && !isSharedUse(it));
   }
 
   /** Nights that load one table side by side, as the days of a backfill do, correct nothing. */

@@ -3,6 +3,7 @@ package io.stowage.cli.night;
 import io.stowage.model.schema.SchemaCommand;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
+import io.stowage.sql.statement.ColumnAction;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.SqlStatement.IfExists;
 import io.stowage.sql.syntax.RowChangeSyntax;
@@ -149,6 +150,15 @@ enum StatementEffect {
             && changesIndex(several.parts().getFirst()));
   }
 
+  /** The name that a CREATE INDEX gives. */
+  static Optional<String> indexNamedBy(SqlStatement statement) {
+    return statement instanceof SqlStatement.AlterColumns alter
+            && alter.createsIndex()
+            && alter.actions().getFirst() instanceof ColumnAction.AddConstraint add
+        ? add.name().map(SqlToken::value)
+        : Optional.empty();
+  }
+
   static boolean goesBackInHistory(SqlStatement statement) {
     return statement instanceof SqlStatement.ChangeSchema(String _, SchemaCommand command)
         && (command instanceof SchemaCommand.UndropTable
@@ -177,6 +187,12 @@ enum StatementEffect {
     TokenCursor tokens = TokenCursor.of(statement.text());
     List<SqlToken> head =
         tokens.takeUntil(token -> token.isOneOf(Set.of("create", "select", "with")));
+    if (tokens.accept("create", "index") || tokens.accept("create", "unique", "index")) {
+      tokens.accept("concurrently");
+      return tokens.accept("if", "not")
+          ? statement.text()
+          : text.insert(tokens.peek().start(), " IF NOT EXISTS ").toString();
+    }
     if (tokens.accept("create", "schema")) {
       return text.insert(tokens.peek().start(), "IF NOT EXISTS ").toString();
     }

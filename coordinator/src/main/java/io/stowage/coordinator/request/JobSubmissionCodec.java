@@ -312,6 +312,11 @@ public final class JobSubmissionCodec {
       statement
           .map(StatementExtents::of)
           .ifPresent(extent -> settings.put(ReceiptRequest.EXTENT_SETTING, extent.toString()));
+      statement
+          .map(StatementExtents::templatesOf)
+          .filter(names -> !names.isEmpty())
+          .ifPresent(
+              names -> settings.put(ReceiptRequest.TEMPLATES_SETTING, String.join("\0", names)));
     }
     NameResolution resolution = jobSettings.resolution();
     NameSearch search = resolution.search();

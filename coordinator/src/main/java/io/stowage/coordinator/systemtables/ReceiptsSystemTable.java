@@ -51,7 +51,7 @@ final class ReceiptsSystemTable {
       return now.equals(use.after)
               || now.equals(JobReceipt.ABSENT)
               || JobReceipt.isExport(use.name)
-              || reader.includes(use.name)
+              || reader.includes(JobReceipt.describedBy(use.name).orElse(use.name))
           ? now
           : "changed";
     }

@@ -2,8 +2,10 @@ package io.stowage.sql.statement;
 
 import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.schema.WriteExtent;
+import io.stowage.model.table.TableConstraint;
 import io.stowage.sql.statement.SqlStatement.IfExists;
 import io.stowage.sql.syntax.RowChangeSyntax;
+import java.util.List;
 
 /** Tells the {@link WriteExtent} of a statement. */
 public final class StatementExtents {
@@ -30,7 +32,10 @@ public final class StatementExtents {
               : WriteExtent.EDIT;
       case SqlStatement.ReplaceSubpartition _ -> WriteExtent.SUBPARTITION;
       case SqlStatement.ChangeSchema change -> of(change.command());
-      case SqlStatement.SetLayout _,
+      case SqlStatement.AlterColumns alter when alter.adds(TableConstraint.Kind.INDEX) ->
+          WriteExtent.NONE;
+      case SqlStatement.Administer _,
+          SqlStatement.SetLayout _,
           SqlStatement.CompactTable _,
           SqlStatement.Regroup _,
           SqlStatement.SplitPartition _,
@@ -38,6 +43,17 @@ public final class StatementExtents {
           SqlStatement.ChangeSecondLayout _ ->
           WriteExtent.NONE;
       default -> statement.changes().isEmpty() ? WriteExtent.NONE : WriteExtent.DEFINITION;
+    };
+  }
+
+  /**
+   * The objects on whose columns a new table or view depends, even if it gets none of their rows.
+   */
+  public static List<String> templatesOf(SqlStatement statement) {
+    return switch (statement) {
+      case SqlStatement.CreateTable _, SqlStatement.CreateTableAs _, SqlStatement.CreateView _ ->
+          statement.reads().stream().sorted().toList();
+      default -> List.of();
     };
   }
 

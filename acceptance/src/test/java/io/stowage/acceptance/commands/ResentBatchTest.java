@@ -67,21 +67,14 @@ final class ResentBatchTest {
   @CsvSource({"row by row, true", "row by row, false", "fast, true", "fast, false"})
   void anOdbcBatchIsStoredOnceThoughItsConnectionIsLost(String mode, boolean isRowPublished)
       throws Exception {
-    ExternalProcessRun.run(
-            PYTHON, "-c", "import pyodbc; assert 'PostgreSQL Unicode' in pyodbc.drivers()")
-        .require("python3-pyodbc and odbc-postgresql");
+
     try (var relay = new SyncCuttingRelay(port, 4, isRowPublished)) {
-      assertThat(
-              ExternalProcessRun.run(
-                      PYTHON, "-B", ODBC_SCRIPT, relay.port(), CommandTestbed.PASSWORD, mode)
-                  .err())
-          .contains("08S01");
+      assertThat(sendByOdbc(relay.port(), mode, "batch").err()).contains("08S01");
     }
     assertThat(cluster.column(COUNTS)).containsAnyOf("3 3", "4 4");
 
     for (int sending = 0; sending < 2; sending++) {
-      ExternalProcessRun.run(PYTHON, "-B", ODBC_SCRIPT, port, CommandTestbed.PASSWORD, mode)
-          .succeeded();
+      sendByOdbc(port, mode, "batch").succeeded();
       assertThat(cluster.column(COUNTS)).containsExactly("10 10");
     }
   }
@@ -211,6 +204,111 @@ final class ResentBatchTest {
       assertThat(told).containsExactly("1 row", "22012", "1 row");
       cluster.execute(afterwards);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theRepeatOfAnUndeclaredJdbcBatchIsRefused(boolean isPrepared) throws SQLException {
+    for (String told : List.of("300 rows", "55000")) {
+      try (Connection connection = connect(port)) {
+        assertThat(sendBatch(connection, isPrepared, 0)).isEqualTo(told);
+      }
+      assertThat(cluster.column(COUNTS)).containsExactly("300 300");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"row by row", "fast"})
+  void soIsThatOfAnOdbcBatch(String mode) throws Exception {
+    sendByOdbc(port, mode, "transaction").succeeded();
+
+    assertThat(sendByOdbc(port, mode, "transaction").err()).contains("55000");
+    assertThat(cluster.column(COUNTS)).containsExactly("10 10");
+  }
+
+  @Test
+  void theNextBorrowerOfAnOdbcConnectionIsNeverSkipped() throws Exception {
+    sendByOdbc(port, "pooled", "transaction").succeeded();
+    assertThat(cluster.column(COUNTS)).containsExactly("11 10");
+
+    assertThat(sendByOdbc(port, "pooled", "transaction").err()).contains("55000");
+    assertThat(cluster.column(COUNTS)).containsExactly("11 10");
+
+    sendByOdbc(port, "pooled", "batch").succeeded();
+    assertThat(cluster.column(COUNTS)).containsExactly("12 10");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UPDATE t SET k = 0 WHERE k > 1", "SELECT k FROM t WHERE k > 1"})
+  void aDeclaredBatchIsResumedPastATransactionThatWasRolledBack(String probe) throws SQLException {
+    for (int rows = 1; rows <= 4; rows++) {
+      try (Connection connection = connectDeclared();
+          Statement statement = connection.createStatement()) {
+        statement.execute(KEY);
+        statement.execute("INSERT INTO t VALUES (1)");
+        for (int tries = 0; tries < 2; tries++) {
+          statement.execute("BEGIN");
+          boolean hasRows =
+              statement.execute(probe)
+                  ? statement.getResultSet().next()
+                  : statement.getUpdateCount() > 0;
+          assertThat(hasRows).as("the first sending's answer").isFalse();
+          statement.execute("ROLLBACK");
+        }
+        for (int row = 2; row <= rows; row++) {
+          statement.execute("INSERT INTO t VALUES (%d)".formatted(row));
+        }
+      }
+      assertThat(cluster.column(COUNTS)).containsExactly(rows + " " + rows);
+    }
+  }
+
+  @Test
+  void whatWasRolledBackIsNotAcknowledgedAsCommitted() throws SQLException {
+    String first = "INSERT INTO t VALUES (1)";
+    String second = "BEGIN; INSERT INTO t VALUES (2); ";
+    assertThat(send(DECLARE, KEY, first, second + "ROLLBACK", "INSERT INTO t VALUES (3)"))
+        .isEmpty();
+
+    assertThat(send(DECLARE, KEY, first, second + "COMMIT")).containsExactly("22023");
+    assertThat(cluster.column("TABLE t")).containsExactly("1", "3");
+  }
+
+  @Test
+  void aResetOfAllEndsABatchAlsoAfterADriversBegin() throws SQLException {
+    String insert = INSERT.replace('?', '1');
+    for (int sending = 0; sending < 2; sending++) {
+      assertThat(send(DECLARE, KEY, insert, "BEGIN", "RESET ALL", insert, "COMMIT")).isEmpty();
+    }
+    assertThat(cluster.column(COUNTS)).containsExactly("3 1");
+  }
+
+  @Test
+  void aDeclaredBatchWritesItsTemporaryTablesAgain() throws SQLException {
+    String create = "CREATE TEMP TABLE s (k int)";
+    String fill = "INSERT INTO s VALUES (7)";
+    assertThat(send(DECLARE, KEY, create, fill)).isEmpty();
+    for (int sending = 0; sending < 2; sending++) {
+      assertThat(send(DECLARE, KEY, create, fill, KEY, create, fill, "INSERT INTO t TABLE s"))
+          .isEmpty();
+    }
+    assertThat(cluster.column("TABLE t")).containsExactly("7");
+  }
+
+  @Test
+  void theRepeatOfAnAnalyzeThatFailedFailsToo() throws SQLException {
+    for (int sending = 0; sending < 2; sending++) {
+      assertThat(send(KEY, "BEGIN", "ANALYZE missing", "COMMIT")).containsExactly("42P01");
+    }
+  }
+
+  private static ExternalProcessRun sendByOdbc(int port, String mode, String scope)
+      throws Exception {
+    ExternalProcessRun.run(
+            PYTHON, "-c", "import pyodbc; assert 'PostgreSQL Unicode' in pyodbc.drivers()")
+        .require("python3-pyodbc and odbc-postgresql");
+    return ExternalProcessRun.run(
+        PYTHON, "-B", ODBC_SCRIPT, port, CommandTestbed.PASSWORD, mode, scope);
   }
 
   private static String sendBatch(Connection connection, boolean isPrepared, int addedToLast) {

@@ -4,7 +4,7 @@ import sys
 
 import pyodbc
 
-port, password, mode = sys.argv[1:]
+port, password, mode, scope = sys.argv[1:]
 connection = pyodbc.connect(
     driver="PostgreSQL Unicode",
     server="127.0.0.1",
@@ -16,7 +16,13 @@ connection = pyodbc.connect(
 )
 cursor = connection.cursor()
 cursor.fast_executemany = mode == "fast"
-cursor.execute("SET job_key_scope = batch")
+cursor.execute(f"SET job_key_scope = '{scope}'")
 cursor.execute("SET job_key = 'k'")
 rows = [(k, None if k % 3 == 0 else "x" * 40 * k) for k in range(10)]
 cursor.executemany("INSERT INTO t VALUES (?, ?)", rows)
+if mode == "pooled":
+    if scope == "batch":
+        cursor.execute("RESET job_key")
+    # The connection's next borrower knows nothing of the key.
+    cursor.close()
+    connection.cursor().execute("INSERT INTO t VALUES (?, ?)", rows[1])

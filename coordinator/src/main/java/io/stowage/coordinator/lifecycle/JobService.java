@@ -33,6 +33,7 @@ import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.coordinator.request.StatementExecutor;
 import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.coordinator.statement.PlanningSnapshot;
+import io.stowage.coordinator.statement.StatementPlanner;
 import io.stowage.coordinator.statement.StatementRows;
 import io.stowage.coordinator.systemtables.CatalogDatabaseListing;
 import io.stowage.coordinator.systemtables.SystemTableReadLimiter;
@@ -209,6 +210,12 @@ public final class JobService implements StatementExecutor, AutoCloseable {
             Optional.of(ResultColumn.of(StatementRows.PLAN_FIELDS)),
             bound.instants())
         : bound;
+  }
+
+  @Override
+  public void requireTarget(JobSettings jobSettings, SqlStatement statement) {
+    StatementPlanner.requireTarget(
+        context.snapshot(statement, jobSettings, Instant.now()), statement);
   }
 
   @Override

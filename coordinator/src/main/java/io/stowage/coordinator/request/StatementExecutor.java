@@ -21,6 +21,9 @@ public interface StatementExecutor {
   StatementDescription describe(
       JobSettings jobSettings, SqlStatement statement, List<Optional<DataType>> declared);
 
+  /** Throws unless the statement's target is a table that its user may change in this way. */
+  void requireTarget(JobSettings jobSettings, SqlStatement statement);
+
   StatementReply execute(StatementRequest request, StatementCancellation cancellation);
 
   /** Does the work of a query of pg_catalog or information_schema, which is not a job. */

@@ -73,6 +73,12 @@ public final class ClientSession implements AutoCloseable {
   /** Whether the present statement only ends or reads something that the gateway keeps. */
   private boolean isOnWayToNoJob;
 
+  /** Whether a statement of the extended protocol has run since the last Sync. */
+  private boolean hasHadStep;
+
+  /** Whether the next statement is all of its message, and may run again as such a message does. */
+  private boolean runsAsMessage;
+
   public ClientSession(UserIdentity user, StatementExecutor executor) {
     this.user = user;
     this.executor = executor;
@@ -241,6 +247,12 @@ public final class ClientSession implements AutoCloseable {
         && !isLast.getAsBoolean()) {
       transaction.beginImplicitly();
     }
+    runsAsMessage =
+        statement instanceof SqlStatement.Several
+            && !hasHadStep
+            && !transaction.isOpen()
+            && !transaction.hasKey();
+    hasHadStep = true;
     transaction.noteStep();
     if (transaction.needsKey()
         && (ImplicitTransactionRule.mayWrite(statement)
@@ -269,6 +281,8 @@ public final class ClientSession implements AutoCloseable {
    * Ends a message, or the messages before a Sync, and commits them unless they are within a BEGIN.
    */
   public void endMessage() {
+    hasHadStep = false;
+    runsAsMessage = false;
     try {
       transaction.endMessage();
     } catch (StowageException e) {
@@ -400,6 +414,10 @@ public final class ClientSession implements AutoCloseable {
   /** Likewise, for a prepared statement. */
   public StatementReply execute(
       SqlStatement statement, List<ParameterValue> parameters, ParameterOrigin origin) {
+    if (runsAsMessage) {
+      runsAsMessage = false;
+      return runAsMessage(statement, parameters);
+    }
     keyed = Optional.empty();
     try {
       transaction.requireAccepted(statement);
@@ -415,7 +433,7 @@ public final class ClientSession implements AutoCloseable {
     switch (statement) {
       case SqlStatement.SetSetting set -> set(set);
       case SqlStatement.ResetSetting reset -> {
-        if (reset.name().isEmpty() && transaction.isOpen()) {
+        if (reset.name().isEmpty() && transaction.isOpen() && !batch.hasLentKey()) {
           // A key names the whole transaction, though no job may have taken it yet.
           transaction.takeKeyUnlessStarted();
         }
@@ -430,6 +448,7 @@ public final class ClientSession implements AutoCloseable {
         transaction.begin(begin.modes());
         if (isNew) {
           batch.noteBegin(transaction.upcomingKey(), transaction.needsKey());
+          batch.rollbacksBeforeBlock().ifPresent(transaction::recordRollbackAs);
         }
       }
       case SqlStatement.Commit _ -> {
@@ -470,6 +489,9 @@ public final class ClientSession implements AutoCloseable {
           command.queries().forEach(this::requireNamesOf);
       case SqlStatement.Several several -> {
         transaction.beginImplicitly();
+        several.parts().stream()
+            .filter(SqlStatement.Truncate.class::isInstance)
+            .forEach(this::requireTargetOf);
         several.parts().forEach(part -> dispatch(part, parameters, origin));
       }
       // Prepared statements and cursors are kept by the gateway, which works on them itself.
@@ -505,13 +527,26 @@ public final class ClientSession implements AutoCloseable {
     return new StatementReply.Done(CommandTag.of(statement, 0));
   }
 
+  /** A TRUNCATE must fail before its first part has run, since no savepoint could undo that. */
+  private void requireTargetOf(SqlStatement part) {
+    try {
+      var resolved = resolve(part, Map.of());
+      executor.requireTarget(resolved.settings(), resolved.statement());
+    } catch (StowageException e) {
+      if (!transaction.replaysDespite(part, e)) {
+        throw e;
+      }
+    }
+  }
+
   /** The first sending of a transaction may have dropped the tables of its repeat. */
   private void requireNamesOf(SqlStatement.Select query) {
     try {
       var _ = bind(query, List.of());
     } catch (StowageException e) {
       // PostgreSQL, too, passes over the tables that the user may not analyze.
-      if (e.state() != SqlState.INSUFFICIENT_PRIVILEGE && transaction.earlierSending().isEmpty()) {
+      if (e.state() != SqlState.INSUFFICIENT_PRIVILEGE
+          && transaction.earlierSending().filter(it -> it.job().failure().isEmpty()).isEmpty()) {
         throw e;
       }
     }
@@ -545,6 +580,13 @@ public final class ClientSession implements AutoCloseable {
    */
   public OptionalLong latestJobId() {
     return openStatements.latestJobId();
+  }
+
+  /**
+   * Says that the client has had all its answers. A cancel request then leaves open results alone.
+   */
+  public void noteIdle() {
+    openStatements.noteIdle();
   }
 
   /** Cancels the statement that is running, if one is. It may succeed all the same. */
@@ -589,6 +631,12 @@ public final class ClientSession implements AutoCloseable {
               PastPointEvaluation.of(statement).values(query -> valueOf(query, parameters)));
       if (settings.isReadOnly()) {
         ReadOnlyRule.requireAllowed(resolved.statement());
+      }
+      if (batch.isDeclared()
+          && settings.hasKey()
+          && resolved.statement().changes().stream().anyMatch(ObjectNames::isTemporary)) {
+        // As a transaction it can be repeated in another session, whose later parts need the table.
+        transaction.beginImplicitly();
       }
       Optional<KeyContext> context =
           transaction.hasKey() || transaction.isOpen()

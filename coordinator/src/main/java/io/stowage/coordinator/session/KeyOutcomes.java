@@ -19,7 +19,9 @@ import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.SessionScope;
 import io.stowage.sql.statement.SqlStatement;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -51,6 +53,9 @@ final class KeyOutcomes {
   private final CancellableWork cancellable;
   private volatile boolean isClientGone;
 
+  /** The jobs of other sessions whose temporary tables this one has written again, and where. */
+  private final Map<Long, Long> rewrittenJobs = new HashMap<>();
+
   KeyOutcomes(
       UserIdentity user,
       StatementExecutor executor,
@@ -71,6 +76,14 @@ final class KeyOutcomes {
 
   Optional<KeyHolder> holderOf(String key) {
     return executor.holderOfKey(user, key);
+  }
+
+  void noteTemporaryTablesOf(JobRecord job, long workspace) {
+    rewrittenJobs.put(job.id(), workspace);
+  }
+
+  boolean hasTemporaryTablesOf(JobRecord job, long workspace) {
+    return workspace != 0 && rewrittenJobs.getOrDefault(job.id(), 0L) == workspace;
   }
 
   boolean isPublished(String table) {

@@ -11,6 +11,7 @@ import io.stowage.sql.statement.ConnectionCommand;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.HashSet;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -68,6 +69,9 @@ final class KeyedBatch {
 
   private boolean isRetry;
   private boolean followsList;
+
+  /** How many transactions have been rolled back since a part last had an outcome. */
+  private int rollbacks;
 
   /** Digests of the kinds and tables of the batch's writes. */
   private final Set<String> shapes = new HashSet<>();
@@ -135,6 +139,11 @@ final class KeyedBatch {
     noteOtherWork();
   }
 
+  /** For a transaction that has begun as a part of a declared batch, the rollbacks before it. */
+  OptionalInt rollbacksBeforeBlock() {
+    return precedesBlock && isDeclared() ? OptionalInt.of(rollbacks) : OptionalInt.empty();
+  }
+
   /** For each job, with the key that names it. */
   void noteJob(SqlStatement statement, Optional<String> key) {
     if (key.isEmpty()) {
@@ -174,6 +183,7 @@ final class KeyedBatch {
   void noteRollback(boolean hasFailed) {
     boolean mayRetry = precedesBlock && (isUnspent || !hasFailed);
     isUnspent |= !hasFailed;
+    rollbacks += hasFailed ? 0 : 1;
     endPart();
     isRetry |= mayRetry;
   }
@@ -184,6 +194,7 @@ final class KeyedBatch {
       Part part = current.get();
       if (!settings.key().equals(Optional.of(part.key()))) {
         next = Optional.of(isUnspent ? part : new Part(part.batch(), part.number() + 1));
+        rollbacks = isUnspent ? rollbacks : 0;
         isRetry = false;
         followsList = listedWrites > 1 && !isBlock;
         if (isBlock) {
@@ -219,6 +230,7 @@ final class KeyedBatch {
     isLent = false;
     isRetry = false;
     precedesBlock = false;
+    rollbacks = 0;
   }
 
   /** For a key that is being taken, by a job or by an error on the way to one. */
@@ -245,7 +257,12 @@ final class KeyedBatch {
     }
   }
 
-  private boolean isDeclared() {
+  /** Whether the present key was set here, and not by the client. */
+  boolean hasLentKey() {
+    return isLent;
+  }
+
+  boolean isDeclared() {
     return settings.get(SettingDefinition.JOB_KEY_SCOPE).equals("batch");
   }
 

@@ -25,6 +25,7 @@ final class OpenStatements {
   private final Set<OpenStatement> entries = new HashSet<>();
   private final Set<StatementCancellation> waits = new HashSet<>();
   private @Nullable OpenStatement active;
+  private boolean isIdle;
   private boolean closed;
   private Runnable afterKeyed = () -> {};
 
@@ -105,7 +106,7 @@ final class OpenStatements {
       entry.cancellation.cancel(CLIENT_LEFT);
     }
     entries.add(entry);
-    active = entry;
+    activate(entry);
     return entry;
   }
 
@@ -131,9 +132,14 @@ final class OpenStatements {
     }
   }
 
+  /** Until a statement starts or is resumed, there is none to cancel. */
+  synchronized void noteIdle() {
+    isIdle = true;
+  }
+
   synchronized void cancel() {
     waits.forEach(wait -> wait.cancel(CLIENT_ASKED));
-    if (active != null) {
+    if (active != null && !isIdle) {
       active.cancellation.cancel(CLIENT_ASKED);
     }
   }
@@ -164,5 +170,6 @@ final class OpenStatements {
 
   private synchronized void activate(OpenStatement entry) {
     active = entry;
+    isIdle = false;
   }
 }

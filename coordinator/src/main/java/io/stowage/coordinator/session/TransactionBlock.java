@@ -182,6 +182,11 @@ final class TransactionBlock {
     isInFirstBatch |= !writes.hasStarted();
   }
 
+  /** Has a ROLLBACK recorded as the {@link RolledBackPart} with this number. */
+  void recordRollbackAs(int number) {
+    writes.recordRollbackAs(number);
+  }
+
   boolean needsKey() {
     return isOpen() && !hasFailed() && !hasKey() && !writes.hasStarted();
   }
@@ -383,6 +388,9 @@ final class TransactionBlock {
 
   void rollBack() {
     Optional<String> change = writes.changes().firstPublished();
+    if (!hasHadError()) {
+      writes.recordRollback(settingsInScope());
+    }
     Optional<StowageException> unknown = writes.giveUp();
     end(false);
     if (unknown.isPresent()) {

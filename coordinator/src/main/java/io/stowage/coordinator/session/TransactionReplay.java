@@ -45,6 +45,9 @@ final class TransactionReplay implements TransactionSending {
   /** Whether an error of its own may have made its client leave statements out. */
   private boolean hasOwnError;
 
+  /** What a COMMIT must repeat. It differs from {@link #check} for a {@link RolledBackPart}. */
+  private RepeatCheck published;
+
   private boolean hasReadAnew;
   private boolean writesOtherTable;
 
@@ -65,11 +68,16 @@ final class TransactionReplay implements TransactionSending {
 
   TransactionReplay(RepeatCheck check, TransactionWorkspace workspace, KeyOutcomes outcomes) {
     this.check = check;
+    this.published = check;
     this.first = check.holder();
     this.workspace = workspace;
     this.outcomes = outcomes;
     this.temporaryWrites = new ReplayedTemporaryWrites(workspace, outcomes);
     this.unread = new ArrayList<>(first.replies().results());
+  }
+
+  void commitAs(RepeatCheck part) {
+    published = part;
   }
 
   KeyHolder first() {
@@ -133,7 +141,8 @@ final class TransactionReplay implements TransactionSending {
     boolean isTemporary = TransactionWorkspace.isTemporary(statement);
     boolean wasTemporary =
         check.isOld() ? isTemporary : first.replies().temporaryWrites().contains(number);
-    if (session != 0 && session == first.job().submission().temporaryTables()) {
+    if ((session != 0 && session == first.job().submission().temporaryTables())
+        || outcomes.hasTemporaryTablesOf(first.job(), session)) {
       return Optional.empty();
     }
     if (!isTemporary) {
@@ -188,10 +197,24 @@ final class TransactionReplay implements TransactionSending {
             .anyMatch(error -> error.writes().isEmpty() && error.queries().isEmpty());
   }
 
+  /**
+   * The first sending rolled this work back and then sent it again, perhaps with another result.
+   */
+  private void requireSameReplies(SubmissionFingerprint fingerprint) {
+    KeyHolder part = published.holder();
+    if (part.job().failure().isPresent()) {
+      throw part.job().failure().get().toException();
+    }
+    if (!first.sent().data().equals(fingerprint.data())
+        || !part.replies().equals(first.replies())) {
+      throw published.committed("has had the replies of a try that was rolled back");
+    }
+  }
+
   @Override
   public void commit(JobSettings settings, SubmissionFingerprint fingerprint) {
     try {
-      check.require(fingerprint);
+      published.require(fingerprint);
     } catch (KeyMismatchException e) {
       // The rest of a message is skipped after an error, so a true repeat may lack some writes.
       throw lastError
@@ -204,11 +227,17 @@ final class TransactionReplay implements TransactionSending {
                       "has other writes, perhaps because it has looked at what that job did")
                   : e);
     }
+    if (!published.equals(check)) {
+      requireSameReplies(fingerprint);
+    }
     if (writesOtherTable) {
       throw check.mismatch(KeyMismatchException.OTHER_CONTEXT);
     }
     try {
       workspace.commit(settings.withKey(Optional.empty()), Optional.empty());
+      if (!first.replies().temporaryWrites().isEmpty()) {
+        outcomes.noteTemporaryTablesOf(first.job(), settings.scope().temporary());
+      }
     } catch (StowageException e) {
       throw KeyOutcomes.outcomeOf(first.job(), e);
     }

@@ -43,6 +43,11 @@ final class TransactionWrites {
   private long startedAtNanos;
   private boolean hasReadCatalogs;
 
+  /** Present in a declared batch, as is the key once the transaction has started. */
+  private Optional<RolledBackPart> rollback = Optional.empty();
+
+  private Optional<String> rollbackKey = Optional.empty();
+
   /** The latest error of a run that a savepoint could undo. It is the outcome after a ROLLBACK. */
   private Optional<StowageException> recoverableError = Optional.empty();
 
@@ -224,6 +229,19 @@ final class TransactionWrites {
         .filter(told -> told.state().leavesOutcomeUnknown());
   }
 
+  void recordRollbackAs(int number) {
+    rollback = Optional.of(new RolledBackPart(number, outcomes, workspace));
+  }
+
+  /** For a ROLLBACK that follows no error. */
+  void recordRollback(JobSettings settings) {
+    if (rollbackKey.isPresent()
+        && parts == 1
+        && sending.orElseThrow() instanceof TransactionRun run) {
+      rollback.orElseThrow().keep(rollbackKey.get(), run, settings, fingerprint.finish());
+    }
+  }
+
   private Optional<TransactionReplay> replay() {
     return sending.filter(TransactionReplay.class::isInstance).map(TransactionReplay.class::cast);
   }
@@ -232,10 +250,17 @@ final class TransactionWrites {
   private TransactionSending start(SqlStatement first) {
     if (sending.isEmpty()) {
       Optional<RepeatCheck> taken = key.flatMap(own -> outcomes.claimOnceSettled(own, workspace));
-      if (taken.isPresent() && taken.get().holder().job().failure().isPresent()) {
+      Optional<RepeatCheck> rolledBack =
+          taken.flatMap(part -> rollback.flatMap(it -> it.find(part.key(), first)));
+      if (rolledBack.isPresent()) {
+        beginAfter(rolledBack);
+        replay().orElseThrow().commitAs(taken.orElseThrow());
+      } else if (taken.isPresent() && taken.get().holder().job().failure().isPresent()) {
         throw KeyOutcomes.failureFor(first, taken.get());
+      } else {
+        beginAfter(taken);
+        rollbackKey = key.flatMap(part -> rollback.map(it -> it.keyOf(part, first)));
       }
-      beginAfter(taken);
     }
     return sending.orElseThrow();
   }

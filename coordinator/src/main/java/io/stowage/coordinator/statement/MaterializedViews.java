@@ -35,7 +35,9 @@ record MaterializedViews(PlanningSnapshot snapshot) {
         throw ObjectKind.TABLE.isNot(ObjectKind.MATERIALIZED_VIEW, target.get());
       }
     } else if (isOne
-        && (statement instanceof SqlStatement.Planned || statement.fills().isPresent())) {
+        && (statement instanceof SqlStatement.Planned
+            || statement instanceof SqlStatement.Truncate
+            || statement.fills().isPresent())) {
       throw ObjectKind.MATERIALIZED_VIEW.isNot(ObjectKind.TABLE, target.get());
     }
   }

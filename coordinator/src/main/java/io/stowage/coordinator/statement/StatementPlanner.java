@@ -91,6 +91,13 @@ public final class StatementPlanner {
     }
   }
 
+  /** Throws unless the statement's target, if it names one, is a table. */
+  public static void requireTarget(PlanningSnapshot snapshot, SqlStatement statement) {
+    TableChangeBuilder.rejectView(statement, snapshot.tables());
+    new MaterializedViews(snapshot).checkTarget(statement);
+    var _ = statement.writes().map(snapshot.tables()::get);
+  }
+
   /** Plans a request. A COPY FROM also brings its input. */
   public PlannedStatement plan(
       StatementRequest request, Optional<CopyInputSpool> input, JobIdentity job) {

@@ -127,7 +127,8 @@ class HousekeepingFaultsTest extends InMemoryClusterTestBase {
                                     commit.change().files().stream()
                                         .map(file -> file.heldBy(file.holders().subList(0, 2)))
                                         .toList()),
-                            commit.newcomers(), commit.metrics()))
+                            commit.newcomers(),
+                            commit.metrics()))
                 : call.get();
 
     assertThat(client.error("ALTER TABLE t ALTER COLUMN v TYPE TEXT")).startsWith("53000");

@@ -94,6 +94,7 @@ public final class ClientMessageLoop {
       case FrontendMessage.CLOSE -> step(extended::close, message);
       case FrontendMessage.FLUSH -> {
         sendError();
+        client.session().noteIdle();
         out.flush();
       }
       case FrontendMessage.SYNC -> {
@@ -185,6 +186,7 @@ public final class ClientMessageLoop {
 
   private void ready() throws IOException {
     sendError();
+    client.session().noteIdle();
     awaitingSync = false;
     if (!client.session().inTransaction()) {
       extended.endTransaction();

@@ -170,6 +170,9 @@ final class GatewayWithFakeBackend implements StatementExecutor, AutoCloseable {
   }
 
   @Override
+  public void requireTarget(JobSettings jobSettings, SqlStatement statement) {}
+
+  @Override
   public StatementReply execute(StatementRequest request, StatementCancellation cancellation) {
     SqlStatement statement = request.statement();
     if (statement.equals(SessionWorkspaces.COMMIT)) {

@@ -1,0 +1,90 @@
+package io.stowage.acceptance.commands;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import java.net.URI;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.postgresql.PGConnection;
+
+/** A statement on several tables is one statement, and a cancel request ends only one that runs. */
+final class StatementBoundariesTest {
+  @AutoClose private final CommandTestbed cluster = new CommandTestbed();
+
+  @ParameterizedTest
+  @CsvSource({"missing, 42P01", "v, 42809", "m, 42809"})
+  void aSavepointRecoversFromATruncateOfSeveralTables(String other, String error)
+      throws SQLException {
+    cluster.execute(
+        "CREATE TABLE a AS SELECT 1 AS n; CREATE VIEW v AS TABLE a; CREATE MATERIALIZED VIEW m AS TABLE a");
+    try (Connection connection = cluster.connect();
+        Statement statement = connection.createStatement()) {
+      statement.execute("BEGIN; SAVEPOINT earlier");
+      assertThatExceptionOfType(SQLException.class)
+          .isThrownBy(() -> statement.execute("TRUNCATE a, " + other))
+          .returns(error, SQLException::getSQLState);
+      statement.execute("ROLLBACK TO earlier; COMMIT");
+    }
+    assertThat(cluster.column("TABLE a")).containsExactly("1");
+  }
+
+  @Test
+  void aPreparedTruncateOfSeveralTablesRunsAgainIfItLosesARace() throws Exception {
+    cluster.execute("CREATE TABLE a (n int); CREATE TABLE b (n int)");
+    try (Connection connection = connectExtended();
+        Statement statement = connection.createStatement();
+        Connection other = cluster.connect();
+        Statement writer = other.createStatement();
+        ExecutorService thread = Executors.newSingleThreadExecutor()) {
+      for (int round = 0; round < 20; round++) {
+        // They are fewer than the tries that a statement gets.
+        Future<?> inserts =
+            thread.submit(
+                () -> {
+                  for (int row = 0; row < 5; row++) {
+                    writer.execute("INSERT INTO a VALUES (1)");
+                  }
+                  return true;
+                });
+        assertThatCode(() -> statement.execute("TRUNCATE a, b")).doesNotThrowAnyException();
+        inserts.get();
+      }
+    }
+  }
+
+  @Test
+  void aCancelRequestToAnIdleSessionLeavesItsCursorOpen() throws SQLException {
+    try (Connection connection = cluster.connect();
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          "DECLARE c CURSOR WITH HOLD FOR SELECT i FROM generate_series(1, 500000) i ORDER BY i");
+      statement.execute("FETCH 1 FROM c");
+      assertThat(
+              cluster.column(
+                  "SELECT pg_cancel_backend(%d)"
+                      .formatted(connection.unwrap(PGConnection.class).getBackendPID())))
+          .containsExactly("t");
+
+      assertThat(CommandTestbed.column(connection, "FETCH ABSOLUTE 500000 FROM c"))
+          .containsExactly("500000");
+    }
+  }
+
+  private Connection connectExtended() throws SQLException {
+    return DriverManager.getConnection(
+        "jdbc:postgresql://127.0.0.1:%d/stowage".formatted(URI.create(cluster.url()).getPort()),
+        "admin",
+        CommandTestbed.PASSWORD);
+  }
+}

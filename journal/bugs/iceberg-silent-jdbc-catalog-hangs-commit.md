@@ -10,4 +10,4 @@
 
 **Fix.** It gets one of 60 seconds.
 
-**Test.** `CatalogConnectionTest` checks that the driver is told so. Waiting for it would take a minute.
+**Test.** `CatalogConnectionTest` checks that the driver is told so. The script stays in `scripts/bugs`, because only it shows that the commit is then answered.

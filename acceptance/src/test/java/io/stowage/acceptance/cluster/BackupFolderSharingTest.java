@@ -83,6 +83,12 @@ class BackupFolderSharingTest {
     try (var restored = new BackupTestCluster(location)) {
       restored.restore();
       assertThat(restored.sql.rows("TABLE t")).containsExactly("7");
+
+      restored.sql.execute("DELETE FROM t WHERE k = 7");
+      restored.sql.execute("ALTER TABLE t COMPACT");
+      assertThat(restored.sql.rows("SELECT holder FROM system.unerased_copies WHERE name = 't'"))
+          .as("an erasure names the folder that was restored")
+          .anyMatch(holder -> holder.contains(backups.toString()));
     }
   }
 

@@ -2,6 +2,7 @@ package io.stowage.acceptance.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import org.junit.jupiter.api.AutoClose;
@@ -31,5 +32,16 @@ final class ImportAndExportValuesTest {
     assertThat(cluster.stowage("import", "whole", folder, "--append").toString())
         .contains("kg", "1.5");
     assertThat(cluster.column("SELECT kg FROM whole")).containsExactly("2");
+  }
+
+  @Test
+  void anImportTakesBracketsLiterallyAndNamesTheFileThatItPassesOver() throws Exception {
+    Path meant = Files.createDirectory(folder.resolve("run[1]"));
+    Files.writeString(meant.resolve("a.csv"), "k\n1\n");
+    Files.writeString(meant.resolve("_late.csv"), "k\n2\n");
+    Files.writeString(Files.createDirectory(folder.resolve("run1")).resolve("a.csv"), "k\n3\n");
+
+    assertThat(cluster.stowage("import", "scans", meant).toString()).contains("_late.csv");
+    assertThat(cluster.column("TABLE scans")).containsExactly("1");
   }
 }

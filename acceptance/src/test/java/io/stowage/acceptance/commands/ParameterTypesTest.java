@@ -6,7 +6,9 @@ import java.net.URI;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.sql.Types;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,6 +26,25 @@ final class ParameterTypesTest {
             .formatted(first, later, value));
 
     assertThat(cluster.column("SELECT count(*) FROM t GROUP BY v")).containsExactly("2");
+  }
+
+  @Test
+  void soIsTheUntypedParameterOfADriversStatement() throws SQLException {
+    cluster.execute("CREATE TABLE t (b boolean, r real)");
+    String url =
+        "jdbc:postgresql://127.0.0.1:%d/stowage?prepareThreshold=1"
+            .formatted(URI.create(cluster.url()).getPort());
+    try (Connection connection =
+            DriverManager.getConnection(url, "admin", CommandTestbed.PASSWORD);
+        var insert = connection.prepareStatement("INSERT INTO t VALUES (?, ?)")) {
+      insert.setObject(1, "t", Types.OTHER);
+      insert.setObject(2, "0.1", Types.OTHER);
+      insert.execute();
+      cluster.execute("ALTER TABLE t ALTER b TYPE text, ALTER r TYPE float8");
+      insert.execute();
+    }
+
+    assertThat(cluster.column("SELECT count(*) FROM t GROUP BY b, r")).containsExactly("2");
   }
 
   @ParameterizedTest

@@ -37,6 +37,14 @@ final class SqlCommandInputTest {
   }
 
   @Test
+  void aFileBetweenBeginAndRollbackIsUndone(@TempDir Path folder) throws Exception {
+    Path file = Files.writeString(folder.resolve("trial.sql"), "DELETE FROM t;");
+    cluster.stowage("sql", "-c", "BEGIN", "-f", file, "-c", "ROLLBACK").succeeded();
+
+    assertThat(cluster.column("TABLE t")).containsExactly("200");
+  }
+
+  @Test
   void theRowsAfterAPipedCopyAreNotRun() throws SQLException {
     InputStream real = System.in;
     System.setIn(new ByteArrayInputStream("COPY t FROM STDIN;\nTRUNCATE t\n".getBytes(UTF_8)));

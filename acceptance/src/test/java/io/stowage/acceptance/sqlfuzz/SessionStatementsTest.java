@@ -210,6 +210,12 @@ class SessionStatementsTest {
   void aTextIsNormalizedWhereItStandsForJsonb() throws Exception {
     assertThat(outcome("SELECT jsonb_extract_path('{\"a\": {\"b\":1, \"b\":2}}'::text, 'a')"))
         .isEqualTo("{\"b\": 2}");
+    run(
+        "CREATE TEMPORARY TABLE bodies AS SELECT '{\"a\": {\"c\":1, \"b\":7, \"c\":2}}'::text AS body");
+    assertThat(
+            outcome(
+                "SELECT jsonb_extract_path(body, 'a'), jsonb_extract_path(body, 'a') @> '{\"c\": 2}' FROM bodies"))
+        .isEqualTo("{\"b\": 7, \"c\": 2}|t");
   }
 
   @Test

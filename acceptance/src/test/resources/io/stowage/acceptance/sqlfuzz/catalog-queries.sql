@@ -12,6 +12,8 @@ create table views AS SELECT 7 AS own;
 SET search_path = pg_temp, information_schema, public;
 SELECT count(*) FROM tables WHERE tables.table_name = 'scans_2025';
 SELECT own FROM views;
+SET search_path = information_schema, public;
+SELECT count(*) FROM tables WHERE table_name = 'scans_2025';
 SET search_path = public, information_schema;
 SELECT own FROM views;
 SELECT count(*) FROM columns WHERE table_name = 'scans_2025';

@@ -33,3 +33,5 @@ SELECT CASE WHEN tons > 0 THEN (WITH RECURSIVE r (n) AS (SELECT 8 UNION ALL SELE
 WITH RECURSIVE heavy AS (SELECT id FROM cargo), cargo AS (SELECT 7 AS id) SELECT * FROM heavy;
 WITH RECURSIVE a AS (SELECT id FROM b), b AS (SELECT id FROM a) SELECT * FROM a;
 WITH heavy AS (SELECT max(id) FROM cargo), cargo AS (SELECT 7 AS id) SELECT * FROM heavy;
+create table public.fairways AS SELECT * FROM (VALUES ('HAM', 'BRE', true), ('BRE', 'ROT', false)) v (source, target, is_open);
+WITH RECURSIVE reached (port) AS (SELECT 'HAM' UNION SELECT target FROM fairways JOIN reached ON source = port), fairways AS (SELECT * FROM public.fairways WHERE is_open) SELECT * FROM reached ORDER BY 1;

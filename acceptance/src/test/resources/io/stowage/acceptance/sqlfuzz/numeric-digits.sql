@@ -81,6 +81,10 @@ UPDATE merged SET c = c / 3;
 SELECT * FROM merged;
 
 SELECT x FROM (VALUES (1.5), (2.00)) a (x) INTERSECT SELECT * FROM (VALUES (1.500), (2.0)) b ORDER BY 1;
+CREATE TABLE quoted_prices AS SELECT 1.5 AS price, date '2024-01-01' AS due;
+CREATE TABLE billed_prices AS SELECT 1.500 AS price;
+SELECT price::text FROM (SELECT price FROM quoted_prices INTERSECT SELECT price FROM billed_prices) agreed;
+SELECT (jsonb_build_object('due', extract(epoch FROM due)) ->> 'due')::bigint FROM quoted_prices;
 SELECT extract(epoch FROM due), 'HAM-' || extract(epoch FROM due), date_part('epoch', due) FROM (VALUES (date '2024-01-01'), ('1960-01-01')) v (due);
 CREATE TABLE chosen_fees AS SELECT CASE WHEN true THEN 1.5::numeric(4, 1) ELSE 1::numeric(6, 3) END AS a, CASE WHEN 1 > 2 THEN 1.5::numeric(4, 1) ELSE 1::numeric(6, 3) END AS b;
 INSERT INTO chosen_fees VALUES (1.26, 1.26);

@@ -4,6 +4,7 @@ CREATE TABLE departures (at timestamp CHECK (at >= '2025-01-01'), until timestam
 CREATE TABLE deadlines (id int, at timestamptz DEFAULT '2025-01-01'::timestamptz + interval '1 hour');
 CREATE FUNCTION new_year(at timestamptz DEFAULT '2025-01-01') RETURNS interval LANGUAGE sql AS $$ SELECT at - '2025-01-01' $$;
 CREATE FUNCTION fixed_new_year() RETURNS timestamptz RETURN '2025-01-01'::timestamptz;
+CREATE FUNCTION zoned_since() RETURNS bigint LANGUAGE sql AS $$ SELECT count(*) FROM zoned WHERE at >= '2025-03-02' $$;
 CREATE TEMPORARY VIEW since_new_year AS SELECT new_year('2025-01-02');
 SET TIME ZONE 'Europe/Berlin';
 INSERT INTO zoned VALUES ('2025-03-02 00:30', '2025-03-01');
@@ -17,6 +18,7 @@ INSERT INTO departures (until) VALUES ('2030-01-01 01:00');
 INSERT INTO deadlines VALUES (1);
 SELECT * FROM deadlines;
 SELECT new_year(), fixed_new_year(), * FROM since_new_year;
+SELECT zoned_since();
 
 -- A list of types names a function only if it has those.
 CREATE FUNCTION toll(weight int, OUT due int) RETURN 2 * weight;

@@ -18,6 +18,7 @@ INSERT INTO slots SELECT 1, tier FROM generate_series(5, 1, -1) tier ON CONFLICT
 INSERT INTO slots SELECT 10 + i % 20, 1 + i / 20 FROM generate_series(0, 59) i UNION ALL SELECT 10, 9 ON CONFLICT DO NOTHING;
 CREATE TABLE sendings /*+ UNPARTITIONED PARTITIONS 1 */ AS SELECT 50 + i % 20 AS id, 1 + i / 20 AS tier FROM generate_series(0, 59) i;
 INSERT INTO slots SELECT * FROM sendings UNION ALL SELECT 50, 9 ON CONFLICT DO NOTHING;
+INSERT INTO slots VALUES (100, 1), (101, 1), (102, 1), (103, 1), (104, 1), (105, 1), (106, 1), (107, 1), (108, 1), (109, 1), (110, 1), (111, 1), (112, 1), (113, 1), (114, 1), (115, 1), (116, 1), (117, 1), (118, 1), (119, 1), (100, 2), (101, 2), (102, 2), (103, 2), (104, 2), (105, 2), (106, 2), (107, 2), (108, 2), (109, 2), (110, 2), (111, 2), (112, 2), (113, 2), (114, 2), (115, 2), (116, 2), (117, 2), (118, 2), (119, 2), (100, 3), (101, 3), (102, 3), (103, 3), (104, 3), (105, 3), (106, 3), (107, 3), (108, 3), (109, 3), (110, 3), (111, 3), (112, 3), (113, 3), (114, 3), (115, 3), (116, 3), (117, 3), (118, 3), (119, 3) UNION ALL SELECT 199, 1 ON CONFLICT DO NOTHING;
 SELECT * FROM slots ORDER BY 1;
 
 -- A proposed row is checked even if a later condition leaves it out.

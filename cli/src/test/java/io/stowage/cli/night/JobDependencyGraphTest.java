@@ -403,12 +403,21 @@ final class JobDependencyGraphTest {
         "CREATE TABLE IF NOT EXISTS u (k int); INSERT INTO u VALUES (1); DELETE FROM u WHERE k < 0",
         "CREATE TABLE IF NOT EXISTS u (k int); TRUNCATE u; INSERT INTO u VALUES (1)",
         "CREATE OR REPLACE TABLE u AS TABLE raw; CREATE OR REPLACE TABLE u AS SELECT DISTINCT * FROM u",
+        "CREATE MATERIALIZED VIEW u AS TABLE raw WITH NO DATA; REFRESH MATERIALIZED VIEW u",
         "CREATE MATERIALIZED VIEW IF NOT EXISTS u AS TABLE raw; REFRESH MATERIALIZED VIEW u"
       })
   void aReaderWaitsForAllOfAnotherFilesLoad(String load) {
     List<JobWithDependencies> steps = steps(NO_VIEWS, "CREATE TABLE report AS TABLE u", load);
     assertThat(steps.getLast().job().file()).isEqualTo("0.sql");
     assertThat(steps.getLast().needs()).contains(steps.size() - 2);
+  }
+
+  @Test
+  void aReaderOfAViewThatALaterFileMakesAnewNeedsAStatedOrder() {
+    String load = "DROP MATERIALIZED VIEW IF EXISTS t; CREATE MATERIALIZED VIEW t AS TABLE raw";
+
+    assertThatThrownBy(() -> order("CREATE TABLE report AS TABLE t", load))
+        .hasMessageContainingAll("--order given", "--order dependencies");
   }
 
   private static List<JobWithDependencies> steps(Multimap<String, String> views, String... files) {

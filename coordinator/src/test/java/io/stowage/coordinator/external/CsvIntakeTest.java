@@ -157,6 +157,14 @@ class CsvIntakeTest extends CsvFilesTestBase {
   }
 
   @Test
+  void aTitleWithACommaIsNoHeaderAboveManyRowsOrAboveCodes() throws IOException {
+    for (String table :
+        List.of("city,kg\n" + "Leeds,9\n".repeat(100), "city,zip\nBerlin,10115\nDresden,01067\n")) {
+      assertThat(read("Depots, March\n\n" + table)).startsWith("22").contains("line", "skip => 2");
+    }
+  }
+
+  @Test
   void aFileWithAnotherDelimiterDoesNotSettleADecimalMark() throws IOException {
     for (List<String> values : List.of(List.of("1,234", "1.5"), List.of("1.234", "1.5"))) {
       write("a.csv", "id;n\n1;" + values.getFirst());

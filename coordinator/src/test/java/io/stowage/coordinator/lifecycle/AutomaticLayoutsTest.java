@@ -137,6 +137,8 @@ class AutomaticLayoutsTest extends InMemoryClusterTestBase {
     assertThat(client.run("SELECT statement FROM system.advice"))
         .contains("ADD LAYOUT")
         .doesNotContain("SET");
+    client.run(client.run("SELECT statement FROM system.advice"));
+    assertThat(client.run("SELECT id FROM ranking LIMIT 3")).isEqualTo("200000\n199999\n199998");
   }
 
   @Test

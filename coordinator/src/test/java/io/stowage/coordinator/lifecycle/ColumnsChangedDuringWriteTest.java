@@ -7,6 +7,7 @@ import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.coordinator.reply.StatementReply;
 import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -47,6 +48,16 @@ final class ColumnsChangedDuringWriteTest extends InMemoryClusterTestBase {
       sink.write(StandardCharsets.UTF_8.encode("12\t34\n"));
       elsewhere().run(change);
 
+      assertThatThrownBy(sink::finish).hasMessageContaining("were changed during this COPY");
+    }
+    assertThat(client.run("TABLE t")).isEmpty();
+  }
+
+  @Test
+  void aCopyWithoutAListFailsIfItsTextBecomesJsonb() {
+    try (var sink = ((StatementReply.CopyIn) client.reply("COPY t FROM STDIN")).sink()) {
+      sink.write(StandardCharsets.UTF_8.encode("12\t34\n"));
+      elsewhere().run("ALTER TABLE t ALTER a TYPE jsonb USING jsonb_build_object('code', a)");
       assertThatThrownBy(sink::finish).hasMessageContaining("were changed during this COPY");
     }
     assertThat(client.run("TABLE t")).isEmpty();

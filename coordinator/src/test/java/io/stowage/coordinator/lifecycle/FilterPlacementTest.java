@@ -38,6 +38,15 @@ class FilterPlacementTest extends InMemoryClusterTestBase {
   }
 
   @Test
+  void onlyTheSubpartitionOfTheExtractedYearIsRead() {
+    client.run(
+        "CREATE OR REPLACE TABLE scans PARTITIONED BY HASH (k) SUBPARTITIONED BY (extract(year FROM d)) AS SELECT k, make_date(2015 + v, 6, 1) AS d FROM t");
+
+    assertThat(client.run(QUERY + "extract(year FROM d) = 2024")).isEqualTo("100");
+    assertThat(Long.parseLong(client.lastJob("scanned_rows"))).isLessThanOrEqualTo(1100);
+  }
+
+  @Test
   void aCastThatMayFailSeesOnlyTheJoinedRows() {
     assertThat(client.run(QUERY + "extract(year FROM d)::smallint = 2024")).isEqualTo("1");
   }

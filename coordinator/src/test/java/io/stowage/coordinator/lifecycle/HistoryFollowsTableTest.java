@@ -132,6 +132,17 @@ class HistoryFollowsTableTest extends InMemoryClusterTestBase {
   }
 
   @Test
+  void anOpenPurgeSparesATableThatHasAnotherOwnerAndNameByNow() {
+    send(client, "DROP TABLE t / BEGIN; PURGE TABLE t");
+    send(
+        admin,
+        "CREATE SCHEMA s / UNDROP TABLE t / ALTER TABLE t OWNER TO admin / ALTER TABLE t SET SCHEMA s / DROP TABLE s.t");
+
+    assertThat(client.error("COMMIT")).startsWith("40001");
+    assertThat(admin.run("UNDROP TABLE s.t; SELECT count(*) FROM s.t")).isEqualTo("1000");
+  }
+
+  @Test
   void dropWithPurgeLeavesEarlierTablesOfThatName() {
     send(client, "DROP TABLE t / DROP TABLE IF EXISTS t PURGE");
     assertThat(client.error("DROP TABLE t PURGE")).startsWith("42P01");
@@ -153,6 +164,14 @@ class HistoryFollowsTableTest extends InMemoryClusterTestBase {
     client.run(RETAIN);
     assertThat(client.error("ALTER TABLE t SET PARTITIONED BY HASH (v)")).startsWith("53400");
     send(client, "ALTER TABLE t SET RETENTION DEFAULT / ALTER TABLE t SET PARTITIONED BY HASH (v)");
+    assertThat(client.error(RETAIN)).startsWith("53400");
+  }
+
+  @Test
+  void aRetentionCountsTheReplacementsBeforeIt() {
+    fillQuota();
+    client.run("CREATE OR REPLACE TABLE t AS SELECT k + 1 AS k, v FROM t");
+
     assertThat(client.error(RETAIN)).startsWith("53400");
   }
 

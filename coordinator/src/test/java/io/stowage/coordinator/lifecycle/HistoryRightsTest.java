@@ -57,6 +57,22 @@ final class HistoryRightsTest extends InMemoryClusterTestBase {
     assertThat(client.run(before)).isEqualTo("1000");
   }
 
+  @Test
+  void aGrantOpensNoDroppedColumnOrMaskedValue() {
+    for (String cleaning :
+        List.of(
+            "ALTER TABLE u DROP COLUMN v",
+            "CREATE OR REPLACE TABLE u AS SELECT k, 0 AS v FROM u")) {
+      client.run("CREATE TABLE u AS TABLE t");
+      String before = present("u").replace("count(*)", "max(v)");
+      client.run(cleaning + "; GRANT SELECT ON u TO eve");
+
+      assertThat(eve.error(before)).as(cleaning).startsWith("42501");
+      assertThat(client.run(before)).isEqualTo("9");
+      client.run("DROP TABLE u PURGE");
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({
     "s.u, GRANT SELECT ON s.u TO eve, GRANT USAGE ON SCHEMA s TO eve",

@@ -56,6 +56,18 @@ class HousekeepingFaultsTest extends InMemoryClusterTestBase {
   }
 
   @Test
+  void norAreThoseOfATemporaryTable() {
+    cluster.killAndDeclareDead(new WorkerId("w0"));
+    SessionTestClient other = cluster.connect();
+    client.run("CREATE TEMP TABLE staged AS TABLE t");
+    other.run("CREATE TEMP TABLE staged AS TABLE t; BEGIN; CREATE TABLE late CLONE staged");
+    cluster.killAndDeclareDead(new WorkerId("w1"));
+
+    assertThat(client.error("CREATE TABLE c CLONE staged")).startsWith("53000");
+    assertThat(other.error("COMMIT")).startsWith("53000");
+  }
+
+  @Test
   void aCommitDoesNotBringBackALayoutThatWasLost() {
     client.run(ADD_LAYOUT);
     client.run("BEGIN; ALTER TABLE t ADD COLUMN more INT");

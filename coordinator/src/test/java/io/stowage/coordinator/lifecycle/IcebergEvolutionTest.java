@@ -273,10 +273,11 @@ class IcebergEvolutionTest extends IcebergClusterTestBase {
   @Test
   void aConditionSeesNoDeletedRow() {
     client.run(
-        "CREATE TABLE lake.db.t AS SELECT * FROM (VALUES (1, 10), (2, 0), (3, 500)) v (id, n)");
+        "CREATE TABLE lake.db.t AS SELECT * FROM (VALUES (1, 10, '5'), (2, 0, 'erased'), (3, 500, '0')) v (id, n, code)");
     client.run("CREATE TABLE lake.db.keys AS SELECT 2 AS id");
     lake.deleteByKeysOf("db.t", "db.keys", 1);
     assertThat(client.run("SELECT n FROM lake.db.t WHERE 100 / n > 1")).isEqualTo("10");
+    assertThat(client.run("SELECT id FROM lake.db.t WHERE code::int > 1")).isEqualTo("1");
   }
 
   @Test

@@ -653,6 +653,9 @@ class IcebergWriteTest extends IcebergClusterTestBase {
             .formatted(warehouse));
     assertThat(client.error(APPEND)).startsWith("58030");
     assertTableHas(100, 1);
+    assertThat(client.run("SELECT state FROM system.jobs WHERE sql_text LIKE 'INSERT%'"))
+        .isEqualTo("failed\nfailed");
+    admin.run("DROP LOCATION lake");
   }
 
   @Test

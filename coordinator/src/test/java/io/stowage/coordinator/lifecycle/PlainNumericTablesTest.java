@@ -89,6 +89,7 @@ class PlainNumericTablesTest extends ExternalFilesTestBase {
     String query =
         "SELECT customer, max(amount), max(id), max(order_id) FROM orders JOIN refunds ON order_id = id GROUP BY customer";
     List<String> joined = run(query).lines().sorted().toList();
+    assertThat(client.lastJob("exchanges")).as("only the groups are exchanged").isEqualTo("1");
     assertThat(cluster.fallbacks()).isEmpty();
     assertThat(run("EXPLAIN " + query)).contains("Join");
     run("SET second_layouts = on");
@@ -99,5 +100,8 @@ class PlainNumericTablesTest extends ExternalFilesTestBase {
     run("ALTER TABLE refunds ALTER order_id TYPE numeric(14, 2)");
     run("ALTER TABLE orders REFRESH LAYOUT paid");
     assertThat(run(query + " HAVING customer = 0")).endsWith("|20000|20000.00");
+    run("ALTER TABLE refunds ALTER order_id TYPE numeric");
+    run("ALTER TABLE orders REFRESH LAYOUT paid");
+    assertThat(run("EXPLAIN " + query)).contains("layout paid");
   }
 }

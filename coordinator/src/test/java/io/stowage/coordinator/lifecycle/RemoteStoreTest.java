@@ -9,10 +9,12 @@ import io.stowage.model.external.Location;
 import io.stowage.storage.objectstore.S3Clients;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -159,5 +161,15 @@ class RemoteStoreTest extends ExternalFilesTestBase {
     put("in/day=1/a.csv", "k\n1\n");
     store.startingWithEmptyPage.add("in/_delta_log/");
     assertThat(error("SELECT * FROM read_csv('s3://b/in/day=1')")).startsWith("0A000");
+  }
+
+  @Test
+  void noIcebergTableIsMadeInAWarehouseWithTwoSlashes(@TempDir Path folder) {
+    locate(
+        KEYS
+            + ", catalog 'jdbc', catalog_uri 'jdbc:sqlite:%s/tables.db', catalog_warehouse 's3://b/tables//prod'"
+                .formatted(folder));
+
+    assertThat(error("CREATE TABLE b.n.t AS SELECT 1 AS k")).contains("two slashes");
   }
 }

@@ -31,6 +31,14 @@ class SharedSubplanChainsTest extends InMemoryClusterTestBase {
   }
 
   @Test
+  void theKeptPlanOfAChainOfJoinsIsDescribed() {
+    assertThat(client.run(JOINS + "TABLE w40").lines()).hasSize(1000);
+
+    assertThat(client.run("SELECT plan FROM system.plans WHERE job_id = " + client.lastJob("id")))
+        .contains("Join");
+  }
+
+  @Test
   void aChainOfUnionsIsExplainedAndRecorded() {
     String query =
         chain(

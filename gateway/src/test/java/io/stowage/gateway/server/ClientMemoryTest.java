@@ -140,6 +140,21 @@ final class ClientMemoryTest {
   }
 
   @Test
+  void aCancelEndsTheWait() throws Exception {
+    try (RawProtocolClient other = RawProtocolClient.loggedIn(server.port())) {
+      other.send(message('Q', "SELECT n FROM slow -- " + "x".repeat(1_360_000)));
+      server.started.acquire();
+      var answer = new FutureTask<>(() -> ask(client, message('Q', padded(200_000))));
+      Thread.ofVirtual().start(answer);
+      while (!answer.isDone()) {
+        client.cancel();
+        Thread.sleep(50);
+      }
+      assertThat(answer.get()).isEqualTo("E:57014 Z:I");
+    }
+  }
+
+  @Test
   void theMessagesAfterARefusedOneDoNotWait() throws Exception {
     try (RawProtocolClient other = RawProtocolClient.loggedIn(server.port())) {
       other.send(message('Q', "SELECT n FROM slow -- " + "x".repeat(1_360_000)));

@@ -23,11 +23,13 @@ import java.util.StringJoiner;
 /** A client that sends exactly the bytes it is told to. */
 final class RawProtocolClient implements AutoCloseable {
   static final int VERSION_3 = 3 << 16;
+  private static final int CANCEL_REQUEST = 80877102;
   private static final ScramMechanism SCRAM = ScramMechanism.SCRAM_SHA_256;
 
   private final Socket socket;
   private final DataInputStream in;
   private String lastBody = "";
+  private byte[] cancelKey = {};
 
   RawProtocolClient(int port) throws IOException {
     socket = new Socket(InetAddress.getLoopbackAddress(), port);
@@ -101,6 +103,13 @@ final class RawProtocolClient implements AutoCloseable {
     }
   }
 
+  void cancel() throws IOException {
+    try (var canceller = new RawProtocolClient(socket.getPort())) {
+      canceller.send(opening(CANCEL_REQUEST, cancelKey));
+      canceller.finish();
+    }
+  }
+
   int readByte() throws IOException {
     return in.read();
   }
@@ -120,7 +129,11 @@ final class RawProtocolClient implements AutoCloseable {
   String next() throws IOException {
     try {
       char type = (char) in.readUnsignedByte();
-      lastBody = new String(in.readNBytes(in.readInt() - Integer.BYTES), UTF_8);
+      byte[] body = in.readNBytes(in.readInt() - Integer.BYTES);
+      lastBody = new String(body, UTF_8);
+      if (type == 'K') {
+        cancelKey = body;
+      }
       return switch (type) {
         case 'E' -> "E:" + lastBody.substring(lastBody.indexOf("\0C") + 2).substring(0, 5);
         case 'Z' -> "Z:" + lastBody;

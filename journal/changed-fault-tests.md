@@ -153,3 +153,38 @@ A model that did not write the changes read them, and ran nothing. Of the reprod
 | `AggregateOperatorsTest`, all properties | Segments are compared as keys, and the seed is fixed. | The test was wrong, and its failing seed is kept. Only `-Dseed` now tries others. |
 | `TaskSchedulerTest`, `CatalogCommitTest`, `HttpJobApiTest`, `KeyClaimsTest`, the scripts on upgrades | A wait for the system call, a third holder, a token, no greeting, recorded clusters | As strict |
 | `PatchedOutputsTest`, `PatchFuzzer`, `RandomStoredJoins`, `RecordedClustersTest`, `UpgradeTest`, `ClusterBackupTest`, `TutorialTest`, the SQL fuzzer | More cases, and no allowance of bytes | Stricter. The first covers `patch-shuffles-more-than-naive`. Old seeds now draw other statements. |
+
+## The replaced reproductions of ranks 2 and 3
+A model that wrote neither compared 126 scripts (57 of rank 2 and 69 of rank 3, and none of `night-*`) with the tests that had replaced them at 2bea626b. Of those tests, 36 asserted less.
+For 28 the missing cases were added, and one script is back. All of them pass. Nothing was run on the old code, so that a test fails there was only judged by reading.
+
+| Script | What was lost | Now in |
+|---|---|---|
+| `iceberg-silent-jdbc-catalog-hangs-commit` | That the commit is answered. The test only sees a property. | The script |
+| `access-grant-opens-history` | Dropped columns and masked values | `HistoryRightsTest` |
+| `access-retention-escapes-stored-bytes-limit`, `access-open-purge-destroys-anothers-table` | Replacements before the retention; a new owner and schema | `HistoryFollowsTableTest` |
+| `csv-title-taken-for-header` | A title above 100 rows, or above codes | `CsvIntakeTest` |
+| `iceberg-filter-sees-deleted-rows` | A cast | `IcebergEvolutionTest` |
+| `iceberg-read-only-catalog-job-never-ends` | That the jobs end, and the location can be dropped | `IcebergWriteTest` |
+| `limits-ended-job-keeps-coordinator-busy` | The plan of a job that ran, beside EXPLAIN | `SharedSubplanChainsTest` |
+| `patch-night-reads-view-before-its-refresh` | WITH NO DATA, and DROP before CREATE | `JobDependencyGraphTest` |
+| `plan-extract-filter-stays-above-join` | That only one year is read | `FilterPlacementTest` |
+| `plan-numeric-keys-of-two-scales-run-naive`, `layout-stored-join-lost-to-wider-key` | That the join is in place; a key that loses its scale | `PlainNumericTablesTest` |
+| `session-sql-runs-command-before-earlier-file` | A file between BEGIN and ROLLBACK | `SqlCommandInputTest` |
+| `sql-advised-layout-loses-tables-order` | The order once the advice is followed | `AutomaticLayoutsTest` |
+| `history-erasure-after-restore-names-no-backup` | The erasure itself | `BackupFolderSharingTest` |
+| `external-double-slash-names-another-object` | An Iceberg warehouse | `RemoteStoreTest` |
+| `files-bracketed-folder-reads-another`, `files-underscore-name-silently-skipped` | `stowage import` | `ImportAndExportValuesTest` |
+| `limits-wait-for-memory-ignores-timeout` | A cancel | `ClientMemoryTest` |
+| `session-copy-outlives-change-of-its-columns` | A conversion to jsonb without a list of columns | `ColumnsChangedDuringWriteTest` |
+| `session-parameter-loses-its-first-type` | A driver's statement, beside PREPARE | `ParameterTypesTest` |
+| `sql-jsonb-extracted-from-text-not-normalized` | A column, and containment | `SessionStatementsTest` |
+| `store-clone-confirmed-on-one-machine` | A temporary source | `HousekeepingFaultsTest` |
+| `sql-do-nothing-after-union-keeps-any-row`, `sql-function-reads-literal-in-creators-zone`, `sql-recursive-with-reads-table-for-later-query`, `sql-intersect-shows-other-sides-digits`, `sql-epoch-of-date-has-six-places`, `sql-search-path-ignores-information-schema` | A form of statement that each script had | `ScriptsAgreeWithPostgresTest` |
+
+Seven stay weaker:
+- `csv-headers-and-totals-misread-as-rows` wants the first row of a headerless file of text kept, and `csv-letters-and-versions-lose-their-text` wants 1.1 and 1.10 kept apart.
+  `CsvTwoReadingsTest` asserts the opposite of both, as docs/csv.md says, so neither script can hold as it was written.
+- Five tests show the mechanism, and not the whole path. They stand for `history-late-packets-backdate-versions` (nothing shows that `QuorumClock` uses the round trip),
+  `limits-takeover-exceeds-max-jobs` (the order, and not the count of running jobs), `engine-merge-of-dictionaries-fills-heap` (no real scans),
+  `outcome-repeat-in-doubt-on-full-queue` (a planted refusal) and `iceberg-night-misses-changed-columns` (the fingerprint, and no night).

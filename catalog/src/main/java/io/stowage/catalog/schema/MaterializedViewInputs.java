@@ -23,8 +23,35 @@ public record MaterializedViewInputs(Namespace names) {
             .anyMatch(
                 input ->
                     input.id() != ObjectIds.NONE
-                        && names.idOf(StorageKeys.nameOf(input.table())) != input.id())
-        || change.definition().get().inputs().stream().anyMatch(this::hasOtherColumns);
+                        && (names.idOf(StorageKeys.nameOf(input.table())) != input.id()
+                            || hasOtherFieldIds(attempt, input)))
+        || change.definition().get().inputs().stream()
+            .anyMatch(input -> hasOtherColumns(input) || isOtherView(input));
+  }
+
+  private boolean hasOtherFieldIds(JobAttempt attempt, JobAttempt.PinnedInput input) {
+    Table read =
+        names.objects().tables().versionsOf(input.key()).pinnedBy(attempt.number()).table();
+    return names
+        .objects()
+        .tables()
+        .table(input.key())
+        .filter(now -> !fieldIds(now).equals(fieldIds(read)))
+        .isPresent();
+  }
+
+  private static List<Long> fieldIds(Table table) {
+    return Streams.mapWithIndex(
+            table.fields().stream(), (field, at) -> field.identityAt((int) at).id())
+        .toList();
+  }
+
+  private boolean isOtherView(View.Input input) {
+    return input.viewVersion() != 0
+        && names
+            .view(input.relation())
+            .filter(now -> now.version() == input.viewVersion())
+            .isEmpty();
   }
 
   /**

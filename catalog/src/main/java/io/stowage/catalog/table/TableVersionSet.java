@@ -91,7 +91,7 @@ public final class TableVersionSet {
   }
 
   /** Returns the version that was current when this attempt began. The attempt must pin it. */
-  TableVersion pinnedBy(long attempt) {
+  public TableVersion pinnedBy(long attempt) {
     return versions().stream()
         .filter(version -> version.number() < attempt)
         .findFirst()

@@ -39,6 +39,7 @@ class MaterializedViewRacesTest extends InMemoryClusterTestBase {
         "ALTER TABLE t RENAME TO old; ALTER TABLE fresh RENAME TO t",
         "DROP TABLE t; ALTER TABLE fresh RENAME TO t",
         "ALTER TABLE t ALTER v TYPE text",
+        "ALTER TABLE t DROP v; ALTER TABLE t ADD v int DEFAULT 99",
         "ALTER TABLE t ADD note text"
       })
   void aNewViewRunsAgainIfItsInputIsSwappedOrAltered(String change) {
@@ -49,6 +50,23 @@ class MaterializedViewRacesTest extends InMemoryClusterTestBase {
     assertThat(client.run("TABLE top"))
         .isEqualTo(client.run("SELECT max(v) FROM t"))
         .isEqualTo(client.run("REFRESH MATERIALIZED VIEW top; TABLE top"));
+  }
+
+  @Test
+  void soItDoesIfThatInputIsAView() {
+    client.run("CREATE VIEW v AS SELECT 1 AS n; CREATE VIEW fresh AS SELECT 2 AS n");
+    beforeCommit("ALTER VIEW v RENAME TO old; ALTER VIEW fresh RENAME TO v");
+    client.run("CREATE MATERIALIZED VIEW top AS TABLE v");
+    assertThat(client.run("TABLE top")).isEqualTo("2");
+  }
+
+  @Test
+  void aTableOfPgCatalogNeedsNoSchema() {
+    makeT("");
+    String query = " AS SELECT tablename FROM pg_tables WHERE schemaname = 'public'";
+    client.run("CREATE VIEW v" + query + "; CREATE MATERIALIZED VIEW m" + query);
+    assertThat(client.run("TABLE v")).isEqualTo("t");
+    assertThat(client.run("REFRESH MATERIALIZED VIEW m; TABLE m")).isEqualTo("t");
   }
 
   @Test

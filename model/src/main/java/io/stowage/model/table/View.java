@@ -71,8 +71,15 @@ public record View(
    * @param written its name in the query, with the parts joined by dots
    * @param relation its present name in the catalog
    * @param columns those that it had when the view was created
+   * @param viewVersion in a view that has just been bound, the version of an input that is a view;
+   *     else 0
    */
-  public record Input(String written, String relation, List<InputColumn> columns) {
+  public record Input(
+      String written, String relation, List<InputColumn> columns, long viewVersion) {
+    public Input(String written, String relation, List<InputColumn> columns) {
+      this(written, relation, columns, 0);
+    }
+
     /** {@code newName} gives a column's name from now on, or empty if it was dropped. */
     public Input followed(String newRelation, Function<String, Optional<String>> newName) {
       return new Input(

@@ -58,9 +58,25 @@ public record ViewDefinitionBinder(StatementBinder binder) {
             .map(
                 name ->
                     new View.Input(
-                        name.getKey(), name.getValue(), columns(name.getValue(), unfolded)))
+                        name.getKey(),
+                        withSystemSchema(name.getValue()),
+                        columns(name.getValue(), unfolded),
+                        binder.tables().findView(name.getValue()).map(View::version).orElse(0L)))
             .toList(),
         0);
+  }
+
+  /** Without its schema, the catalog would look for a table of pg_catalog in public. */
+  private String withSystemSchema(String relation) {
+    boolean isBare =
+        relation.startsWith("pg_")
+            && relation.equals(ObjectNames.localName(relation))
+            && binder
+                .tables()
+                .find(relation)
+                .filter(table -> table.layoutVersion() == 0)
+                .isPresent();
+    return isBare ? ObjectNames.of("pg_catalog", relation) : relation;
   }
 
   /**

@@ -566,3 +566,7 @@ Three runs with other clients and another verdict used the check's cluster and f
   `--once-finalized` sends less during an upgrade, so a run with it does not replace one without.
 - **For version 6,** `resent`, the new upgrade and the verdict on repeats came from the developers of keys and upgrades. [A second reader](changed-fault-tests.md) tightened two of their rules.
   `types`, `erased`, `closed` and `crowded` run only when named, and each has a forged record that is caught. The new types are not in `values`, which must still run on the earlier release.
+
+## Seeds 12001 to 12007
+A model that tested the core ran them at b04f54890. Six held. Seed 12003 reported a 40001 with no conflict, as 9202 had: in both, a client's ADD LAYOUT overlapped the transaction, which is a listed conflict.
+The verdict now counts that as it does a REGROUP. It no longer accepts 40003 for a committed repeat on a full queue, since that is fixed.

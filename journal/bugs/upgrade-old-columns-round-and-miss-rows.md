@@ -1,0 +1,31 @@
+# Columns of version 4 round new values, and compare as texts
+
+**Scripts.** `upgrade-old-columns-round-and-miss-rows`, which is still open.
+
+**Found by.** A model that tested upgrades.
+
+**How it showed.** A column that was declared a plain NUMERIC rounds to ten places. A WHERE on a CHAR(5) or a jsonb misses rows that it finds in a new table.
+
+**Cause.** In version 4 those words meant NUMERIC(38, 10), VARCHAR(n) and TEXT, as its manual said, and it stored only the latter.
+
+**What was tried.** Version 4 made two tables with the same rows, one with each set of words. It listed the same types for both. They gave the same answers to five
+queries, before the upgrade and after it. Then the first was converted with ALTER TYPE, as a migration would have to do.
+
+| | Before | Converted |
+|---|---|---|
+| The conversion, while a view uses the columns | | Fails with 0A000 |
+| Two values of the CHAR(5) | `'AB'`, `'AB  '` | `'AB   '` twice |
+| `c = 'AB'` | 1 row | 2 rows |
+| `c LIKE '%B'` | 1 row | None |
+| The jsonb in psycopg2 | A string | A dictionary |
+
+These designs were then weighed, and none was built.
+
+| Design | Why not |
+|---|---|
+| Convert every column of those three types, or refuse the statements whose result depends on it | It changes or stops the tables that were declared so. |
+| Convert those whose CREATE TABLE is in the job history | It changes stored rows and the answers of working programs, as above, and could make two keys equal. The history has 55 hours at full load, so tables that were declared alike would get different types. |
+| Relabel those without a rewrite, the CHAR(n) as a BPCHAR | It also depends on the history. The column would lose its length limit, and joins on it would move rows. A TEXT that was written since may not be JSON. |
+
+**What is left.** No rule on the stored table can be right for both tables, so a complete fix is not possible. One for the tables that the job history still knows is possible,
+at the price of an upgrade that changes rows. `ALTER COLUMN ... TYPE` lets the owner make that choice.

@@ -33,6 +33,10 @@ public record TableGrant(
     this(table, grantee, privilege, 0, 0);
   }
 
+  public boolean isPublished() {
+    return historySerial != UNPUBLISHED;
+  }
+
   TableGrant publishedAt(long serial) {
     return new TableGrant(table, grantee, privilege, serial, lastUser);
   }

@@ -1,5 +1,6 @@
 package io.stowage.catalog.schema;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.TreeMultimap;
@@ -153,7 +154,8 @@ record HistoryCommandExecutor(NamespaceEditor editor, ObjLongConsumer<String> qu
 
   /**
    * For each column that has been renamed since an earlier version of the same table, the name that
-   * it had then. A column that has taken such a name meanwhile gets none.
+   * it had then. A column that has meanwhile taken such a name, or that of a dropped column, gets
+   * none.
    */
   private Map<String, Optional<String>> columnRenamesBackTo(
       String name, PastTableReader.ReadableVersion source) {
@@ -168,18 +170,26 @@ record HistoryCommandExecutor(NamespaceEditor editor, ObjLongConsumer<String> qu
             .map(ColumnIds::ids);
     var nameNow = objects().definitions().of(names().keyOf(name)).columnIds().presentNames();
     Map<String, Optional<String>> renames = new TreeMap<>();
-    for (Field field : earlier.fields()) {
-      idThen
-          .map(ids -> ids.apply(field.name()))
-          .flatMap(nameNow)
-          .filter(now -> !now.equals(field.name()))
-          .ifPresent(
-              now -> {
-                renames.put(now, Optional.of(field.name()));
-                renames.putIfAbsent(field.name(), Optional.empty());
-              });
+    List<Field> present = objects().tables().table(names().keyOf(name)).orElseThrow().fields();
+    for (Field field : idThen.isPresent() ? earlier.fields() : List.<Field>of()) {
+      String then = field.name();
+      Optional<String> now = nameNow.apply(idThen.orElseThrow().apply(then));
+      if (now.isPresent() && !now.get().equals(then)) {
+        renames.put(now.get(), Optional.of(then));
+        renames.putIfAbsent(then, Optional.empty());
+      } else if (now.isEmpty() && isAnotherColumn(then, earlier.fields(), present)) {
+        renames.putIfAbsent(then, Optional.empty());
+      }
     }
     return renames;
+  }
+
+  /** By its id in the files, since an earlier RESTORE may have brought the very column back. */
+  private static boolean isAnotherColumn(String name, List<Field> earlier, List<Field> present) {
+    int then = Iterables.indexOf(earlier, field -> field.name().equals(name));
+    int now = Iterables.indexOf(present, field -> field.name().equals(name));
+    return now >= 0
+        && present.get(now).identityAt(now).id() != earlier.get(then).identityAt(then).id();
   }
 
   private void undrop(String name) {
@@ -344,6 +354,7 @@ record HistoryCommandExecutor(NamespaceEditor editor, ObjLongConsumer<String> qu
             () -> {
               editor.requireKind(source, kindWithRows(source));
               editor.require(source, RequiredPrivilege.Right.SELECT);
+              reader().requirePopulated(names().keyOf(source));
               return reader().current(names().keyForReading(source), names().idOf(source));
             });
   }

@@ -164,6 +164,17 @@ final class HistoryIndex {
         .map(bytes -> new HistoryEntry.RowChange(bytes.getLong(), bytes.getLong()));
   }
 
+  ForgottenNames forgottenNames() {
+    return new ForgottenNames(pages);
+  }
+
+  /** For a name that has just lost an entry which ended at this time. */
+  void noteIfForgotten(String name, long endedAt) {
+    if (pages.under(BY_NAME.and(name)).findAny().isEmpty()) {
+      forgottenNames().add(name, endedAt);
+    }
+  }
+
   void putColumnIds(HistoryEntry entry, ColumnIds ids) {
     pages.put(COLUMN_IDS.and(entry.tableId()).and(entry.version()), IDS.encode(ids));
   }

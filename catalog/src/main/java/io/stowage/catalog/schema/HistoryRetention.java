@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
@@ -29,8 +30,10 @@ public final class HistoryRetention {
 
   private final HistoryIndex index;
   private final TableMetadataStore tables;
+  private final BooleanSupplier remembersNames;
 
-  HistoryRetention(HistoryIndex index, TableMetadataStore tables) {
+  HistoryRetention(HistoryIndex index, TableMetadataStore tables, BooleanSupplier remembersNames) {
+    this.remembersNames = remembersNames;
     this.index = index;
     this.tables = tables;
   }
@@ -212,6 +215,9 @@ public final class HistoryRetention {
     for (HistoryEntry entry : ending) {
       tables.keptVersions().release(entry.serial());
       index.remove(entry);
+      if (remembersNames.getAsBoolean()) {
+        index.noteIfForgotten(entry.name(), entry.ending().orElseThrow().latest());
+      }
     }
     if (index.newestFirst(table).findAny().isEmpty()) {
       index.removeDropped(table);

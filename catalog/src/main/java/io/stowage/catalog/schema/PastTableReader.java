@@ -14,6 +14,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.PastTableName;
+import io.stowage.model.table.View;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -60,6 +61,9 @@ public record PastTableReader(CatalogObjects objects, UserIdentity user) {
           "the clocks of the catalog's members disagreed, so it is not known whether \"%s\" had version %d at %s; choose one in system.table_history, and read it FOR VERSION AS OF"
               .formatted(name.table(), entry.version(), name.point()));
     }
+    if (entry.ending().isEmpty()) {
+      requirePopulated(StorageKeys.of(0, entry.tableId()));
+    }
     return read(entry);
   }
 
@@ -89,10 +93,25 @@ public record PastTableReader(CatalogObjects objects, UserIdentity user) {
   boolean mayHaveExisted(PastTableName name) {
     return entryOf(name).isPresent()
         || (!name.byVersion()
-            && index()
-                .list(Optional.of(name.table()), Optional.empty())
-                .limit(1)
-                .anyMatch(oldest -> !oldest.mayHaveBegunBy(millisOf(name))));
+            && (index().forgottenNames().wasUsedAfter(name.table(), millisOf(name))
+                || index()
+                    .list(Optional.of(name.table()), Optional.empty())
+                    .limit(1)
+                    .anyMatch(oldest -> !oldest.mayHaveBegunBy(millisOf(name)))));
+  }
+
+  /** A materialized view WITH NO DATA has no rows to read or to clone. */
+  void requirePopulated(String key) {
+    if (objects.history().followsOwners()
+        && objects
+            .definitions()
+            .of(key)
+            .view()
+            .flatMap(View::materialization)
+            .filter(how -> !how.populated())
+            .isPresent()) {
+      throw View.Materialization.unpopulated(objects.directory().nameOf(key));
+    }
   }
 
   /** The entries of one name or of all in these pages, as far as the user may read them now. */

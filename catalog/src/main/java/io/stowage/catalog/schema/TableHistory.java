@@ -95,7 +95,7 @@ public final class TableHistory {
     this.definitions = definitions;
     this.access = access;
     index = new HistoryIndex(tables.historyPages());
-    retention = new HistoryRetention(index, tables);
+    retention = new HistoryRetention(index, tables, this::followsOwners);
     pending = new PendingHistoryChanges(tables);
   }
 
@@ -179,7 +179,15 @@ public final class TableHistory {
   private PendingDrop pendingDropOf(long id, TableState copy) {
     if (copy.goals().erasedThrough()
         <= tables.versionsOf(StorageKeys.of(0, id)).goals().erasedThrough()) {
-      return new PendingDrop(copy.attributes().definedAs(definitionOf(id)), Optional.empty());
+      // A new grant was not meant for rows that the transaction has removed.
+      boolean hasOtherRows =
+          tables
+              .table(StorageKeys.of(0, id))
+              .filter(published -> published.dataVersion() == copy.version().table().dataVersion())
+              .isEmpty();
+      DroppedTable attributes =
+          copy.attributes().without(grant -> hasOtherRows && !grant.isPublished());
+      return new PendingDrop(attributes.definedAs(definitionOf(id)), Optional.empty());
     }
     long serial = index.add(HistoryIndex.Total.LAST_SERIAL, 1);
     var _ = tables.keptVersions().keep(serial, copy.version(), Optional.empty());
@@ -421,6 +429,9 @@ public final class TableHistory {
                 Optional.of(former.version()),
                 change.job,
                 change.now));
+    if (!keeps && followsOwners()) {
+      index.noteIfForgotten(entry.name(), change.now.latest());
+    }
   }
 
   /**

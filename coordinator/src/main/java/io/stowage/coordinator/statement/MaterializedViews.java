@@ -2,8 +2,6 @@ package io.stowage.coordinator.statement;
 
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.reply.MaterializedTable;
-import io.stowage.model.error.SqlState;
-import io.stowage.model.error.StowageException;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.schema.ObjectKind;
@@ -55,10 +53,7 @@ record MaterializedViews(PlanningSnapshot snapshot) {
               .anyMatch(
                   node ->
                       node.operator() instanceof Scan scan && scan.table().equals(view.name()))) {
-        throw new StowageException(
-            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-            "materialized view \"%s\" has not been populated; use REFRESH MATERIALIZED VIEW"
-                .formatted(view.name()));
+        throw View.Materialization.unpopulated(view.name());
       }
     }
     return query;

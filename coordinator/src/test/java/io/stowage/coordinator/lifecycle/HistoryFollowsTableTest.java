@@ -93,6 +93,7 @@ class HistoryFollowsTableTest extends InMemoryClusterTestBase {
         "REVOKE SELECT ON t FROM eve; DROP TABLE t",
         "DROP TABLE t / REVOKE ALL ON ALL TABLES FROM eve",
         "DROP TABLE t; REVOKE ALL ON ALL TABLES FROM eve",
+        "REVOKE SELECT ON t FROM eve / GRANT SELECT ON t TO eve; DELETE FROM t WHERE k = 1; DROP TABLE t",
         "DELETE FROM t WHERE k = 1; REVOKE ALL ON ALL TABLES FROM eve / DROP TABLE t",
         RETAIN + "; DROP TABLE t; REVOKE ALL ON ALL TABLES FROM eve",
         "DROP TABLE t / UNDROP TABLE t; REVOKE ALL ON ALL TABLES FROM eve / DROP TABLE t",

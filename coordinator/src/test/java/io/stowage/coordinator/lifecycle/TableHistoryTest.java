@@ -2,6 +2,7 @@ package io.stowage.coordinator.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import io.stowage.catalog.reply.HistoryPage;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.ReplicaCatalogCommand;
@@ -10,6 +11,7 @@ import io.stowage.coordinator.request.JobSubmissionCodec;
 import io.stowage.model.type.DataType;
 import io.stowage.sql.bind.ParameterValue;
 import io.stowage.sql.pgtype.PgType;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -298,6 +300,47 @@ class TableHistoryTest extends InMemoryClusterTestBase {
             client.run(
                 "SELECT (SELECT count(DISTINCT k) FROM t), row_count FROM system.table_history WHERE name = 't' AND ended_at IS NULL"))
         .matches("(\\d+)\\|\\1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DROP TABLE t PURGE",
+        "DROP TABLE t / PURGE TABLE s.t",
+        "ALTER TABLE t SET RETENTION '0' / ALTER TABLE t RENAME TO u"
+      })
+  void aPointMeansNoNamesakeOfATableWhoseHistoryHasEnded(String messages) {
+    client.run("CREATE TABLE t AS SELECT 'public' AS a; CREATE SCHEMA s");
+    client.run("CREATE TABLE s.t AS SELECT 'hers' AS a; SET search_path = s, public");
+    String then = client.run("SELECT max(published_at) FROM system.table_history");
+    cluster.advanceClock(Duration.ofSeconds(1));
+    Splitter.on(" / ").split(messages).forEach(client::run);
+
+    assertThat(client.error("SELECT * FROM t FOR TIMESTAMP AS OF '" + then + "'"))
+        .startsWith("42P01");
+    assertThat(client.run("SELECT * FROM t FOR TIMESTAMP AS OF '2200-01-01'")).isEqualTo("public");
+  }
+
+  @Test
+  void aViewOfALaterColumnDoesNotShowItsRestoredNamesake() {
+    client.run("CREATE TABLE t AS SELECT 1 AS k, 'hidden' AS b");
+    String restore = "ALTER TABLE t RESTORE FOR VERSION AS OF " + version("t");
+    client.run("ALTER TABLE t DROP b; ALTER TABLE t ADD b TEXT; CREATE VIEW v AS SELECT b FROM t");
+
+    client.run(restore);
+    assertThat(client.error("TABLE v")).startsWith("42703");
+
+    client.run("CREATE OR REPLACE VIEW v AS SELECT b FROM t");
+    client.run(restore);
+    assertThat(client.run("TABLE v")).isEqualTo("hidden");
+  }
+
+  @Test
+  void aMaterializedViewWithoutDataIsNotTakenForEmpty() {
+    client.run("CREATE MATERIALIZED VIEW m AS SELECT 1 AS k WITH NO DATA");
+    assertThat(client.error("CREATE TABLE c CLONE m")).startsWith("55000");
+    assertThat(client.error("SELECT * FROM m FOR VERSION AS OF " + version("m")))
+        .startsWith("55000");
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.stowage.model.table;
 
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -114,7 +116,14 @@ public record View(
   public record InputColumn(Field field, Optional<String> presentName, boolean used) {}
 
   /** How a materialized view stores its rows: by these layout clauses, or for now not at all. */
-  public record Materialization(String layout, boolean populated) {}
+  public record Materialization(String layout, boolean populated) {
+    public static StowageException unpopulated(String name) {
+      return new StowageException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "materialized view \"%s\" has not been populated; use REFRESH MATERIALIZED VIEW"
+              .formatted(name));
+    }
+  }
 
   public View materialized(Materialization how) {
     return new View(

@@ -85,12 +85,15 @@ public final class HousekeepingScenario implements BiFunction<Long, Boolean, Sim
             .<Future<?>>map(
                 step -> start.apply(() -> SimulationScenario.repeat(STEPS, admin, step)))
             .toList();
-    drainAndLetBack(simulation, cluster);
+    WorkerId drained = drainAndLetBack(simulation, cluster);
     fillDisks(simulation, cluster);
     new SimulatedFaultInjector(simulation, cluster).start();
     simulation.runFor(FAULT_PHASE);
     simulation.endFaults();
     SimulationScenario.finish(simulation, writers);
+    // Faults that have begun run their course, and may deliver the order to drain once more.
+    simulation.runFor(FAULT_PHASE);
+    cluster.command(new MembershipCatalogCommand.Drain(drained, false));
     for (long left = TIME_TO_REPAIR.toSeconds(); copies.fileInNeedOfRepair().isPresent(); left--) {
       if (left == 0) {
         throw new AssertionError(
@@ -98,8 +101,6 @@ public final class HousekeepingScenario implements BiFunction<Long, Boolean, Sim
       }
       simulation.runFor(Duration.ofSeconds(1));
     }
-    // Faults that have begun run their course.
-    simulation.runFor(FAULT_PHASE);
     repaired.set(true);
     SimulationScenario.finish(simulation, List.of(reader));
     SimulationScenario.heal(simulation, invariants);
@@ -137,7 +138,8 @@ public final class HousekeepingScenario implements BiFunction<Long, Boolean, Sim
   }
 
   /** That leaves the worker with copies that are revoked, and that the cursor may still read. */
-  private static void drainAndLetBack(SimulationEventLoop simulation, SimulatedCluster cluster) {
+  private static WorkerId drainAndLetBack(
+      SimulationEventLoop simulation, SimulatedCluster cluster) {
     Duration longest = Duration.ofSeconds(8);
     simulation.runFor(simulation.between(Duration.ofSeconds(1), longest));
     WorkerId worker =
@@ -152,6 +154,7 @@ public final class HousekeepingScenario implements BiFunction<Long, Boolean, Sim
                   catalog -> catalog.call(new MembershipCatalogCommand.Drain(worker, leaving)))));
       simulation.runFor(leaving ? longest : Duration.ZERO);
     }
+    return worker;
   }
 
   /** Several at once, so that a third copy may have nowhere to go. */

@@ -22,13 +22,38 @@ public record JobAttempt(
     long begunAt,
     Optional<String> target,
     List<PinnedInput> inputs,
-    JobPurpose purpose) {
+    JobPurpose purpose,
+    Optional<WriterHold> hold) {
   public JobAttempt {
     inputs = List.copyOf(inputs);
   }
 
+  public JobAttempt(
+      long number,
+      CoordinatorId owner,
+      int turn,
+      long begunAt,
+      Optional<String> target,
+      List<PinnedInput> inputs,
+      JobPurpose purpose) {
+    this(number, owner, turn, begunAt, target, inputs, purpose, Optional.empty());
+  }
+
+  public JobAttempt withHold(WriterHold other) {
+    return new JobAttempt(
+        number, owner, turn, begunAt, target, inputs, purpose, Optional.of(other));
+  }
+
+  public boolean holdsCommits(long now) {
+    return hold.isPresent() && now < hold.get().commitsUntil();
+  }
+
+  public boolean holdsTransactions(long now) {
+    return hold.isPresent() && now < hold.get().transactionsUntil();
+  }
+
   public JobAttempt withInputs(List<PinnedInput> others) {
-    return new JobAttempt(number, owner, turn, begunAt, target, others, purpose);
+    return new JobAttempt(number, owner, turn, begunAt, target, others, purpose, hold);
   }
 
   /** Whether it has pinned the table that it writes. */

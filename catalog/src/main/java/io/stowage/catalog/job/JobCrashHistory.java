@@ -60,6 +60,10 @@ public record JobCrashHistory(
     return new JobCrashHistory(takeovers, true, crashedAt, lastLostOwner, deathsTakenBack);
   }
 
+  public JobCrashHistory outOfIsolation() {
+    return new JobCrashHistory(takeovers, false, crashedAt, lastLostOwner, deathsTakenBack);
+  }
+
   public JobCrashHistory afterDeath(long now) {
     return isolated
         ? new JobCrashHistory(

@@ -41,4 +41,10 @@ public sealed interface BeginReply {
 
   /** The job has ended, belongs to another coordinator, or already has a later attempt. */
   record Superseded(JobRecord job) implements BeginReply {}
+
+  /**
+   * The job's transaction may not change its target until a background job has published that,
+   * which takes seconds. No attempt was begun.
+   */
+  record Deferred(long rewritingJob) implements BeginReply {}
 }

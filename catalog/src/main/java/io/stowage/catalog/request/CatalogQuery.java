@@ -86,6 +86,9 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
    */
   record ListLiveFiles(Optional<FileId> after) implements CatalogQuery<List<DataFile>> {}
 
+  /** The numbers of the open transactions that have changed a table. */
+  record ListChangingTransactions(String table) implements CatalogQuery<List<Long>> {}
+
   /** The present holders of each of these files. None for one that is not live. */
   record FindHolders(List<FileId> files) implements CatalogQuery<List<List<WorkerId>>> {}
 

@@ -182,6 +182,19 @@ public sealed interface JobCatalogCommand<R> extends CatalogCommand<R> {
    */
   record ReportCrash(long job, long attempt) implements JobCatalogCommand<JobRecord> {}
 
+  /** Lets the next suspect run, since this job has only its rows left to send. */
+  record EndIsolation(long job, CoordinatorId owner) implements JobCatalogCommand<JobRecord> {}
+
+  /** Extends the {@code WriterHold} of an attempt. Replies whether that is still live. */
+  record HoldWriters(long attempt, long commitsMs, long transactionsMs)
+      implements JobCatalogCommand<Boolean> {}
+
+  /**
+   * Replies with the milliseconds that have surely passed since a job was recorded. It changes
+   * nothing, but only a command has a time.
+   */
+  record MeasureJobAge(long job) implements JobCatalogCommand<Long> {}
+
   /**
    * Claims a key for a transaction, before its work starts. Every other open transaction under the
    * key is rolled back. Then this replies with the key's job if there is one, and otherwise opens a

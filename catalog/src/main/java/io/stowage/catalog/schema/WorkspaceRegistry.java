@@ -1,5 +1,6 @@
 package io.stowage.catalog.schema;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.stowage.catalog.job.HeldFailure;
 import io.stowage.catalog.job.JobSubmission;
@@ -93,7 +94,13 @@ public final class WorkspaceRegistry {
 
   /** Whether an open transaction has changed the object of this name. */
   public boolean isDrafted(String name) {
-    return byNumber.values().stream().anyMatch(workspace -> workspace.drafts.containsKey(name));
+    return !draftersOf(name).isEmpty();
+  }
+
+  /** The numbers of those transactions. */
+  public List<Long> draftersOf(String name) {
+    return List.copyOf(
+        Maps.filterValues(byNumber, workspace -> workspace.drafts.containsKey(name)).keySet());
   }
 
   /**

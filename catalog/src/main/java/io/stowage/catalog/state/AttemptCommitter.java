@@ -117,8 +117,14 @@ final class AttemptCommitter {
     quotas.requireRoom(job.submission().user(), target, command.change());
     Optional<JobRecord> awaited =
         jobStore.unfinished().stream()
-            .filter(other -> mustWaitFor(other, job, attempt))
+            .filter(other -> mustWaitFor(other, job, attempt, now))
             .findFirst();
+    if (awaited.isPresent() && attempt.hold().isPresent()) {
+      throw new StowageException(
+          SqlState.OBJECT_IN_USE,
+          "job %d is still changing table \"%s\", so it will be split later"
+              .formatted(awaited.get().id(), name));
+    }
     // The awaited job may be a suspect that waits for this one to end.
     if (awaited.isPresent() && !job.crashHistory().isolated()) {
       return new CommitReply.Deferred(awaited.get().id());
@@ -184,9 +190,9 @@ final class AttemptCommitter {
   /**
    * Whether a commit is deferred for another job that writes the same table. A compaction waits for
    * any job that it could force to start again. Every job waits for an older, ordinary job that has
-   * had to start again already.
+   * had to start again already, and for a {@code WriterHold}.
    */
-  private static boolean mustWaitFor(JobRecord other, JobRecord job, JobAttempt attempt) {
+  private boolean mustWaitFor(JobRecord other, JobRecord job, JobAttempt attempt, CatalogTime now) {
     return other
         .liveAttempt()
         .filter(rival -> rival.target().equals(attempt.target()))
@@ -195,7 +201,10 @@ final class AttemptCommitter {
                 (attempt.purpose() == JobPurpose.COMPACTION
                         && rival.purpose() != JobPurpose.COMPACTION
                         && rival.readsTarget())
-                    || goesBefore(other, job.id()))
+                    || goesBefore(other, job.id())
+                    || (other.id() != job.id()
+                        && rival.holdsCommits(now.millis())
+                        && !goesBefore(job, other.id())))
         .isPresent();
   }
 
@@ -205,8 +214,9 @@ final class AttemptCommitter {
         && nodes.clusterVersion() >= SoftwareRelease.UNOBTRUSIVE_REWRITES_VERSION;
   }
 
-  private static boolean goesBefore(JobRecord other, long job) {
+  private boolean goesBefore(JobRecord other, long job) {
     return other.id() < job
+        && !isUnobtrusive(other)
         && other.liveAttempt().filter(it -> it.turn() > 0 && it.purpose().isForUser()).isPresent();
   }
 

@@ -77,6 +77,11 @@ final class AttemptStarter {
     if (!stale.isEmpty()) {
       return new BeginReply.Stale(stale);
     }
+    Optional<JobRecord> rewriter =
+        readWriteSet.target().flatMap(table -> holderOf(table, names, now));
+    if (rewriter.isPresent()) {
+      return new BeginReply.Deferred(rewriter.get().id());
+    }
     names.requireReserveToChange(readWriteSet.target().stream().toList());
     Optional<String> target = readWriteSet.target().map(names::scopedNameForChange);
     if (target.isPresent()) {
@@ -101,6 +106,22 @@ final class AttemptStarter {
     live.ifPresent(attempts::close);
     jobStore.update(new ReceiptWriter(names).begun(job.running(attempt), readWriteSet));
     return begun(job, attempt, readWriteSet);
+  }
+
+  /** The job whose {@code WriterHold} keeps the session's transaction from changing a table. */
+  private Optional<JobRecord> holderOf(String table, Namespace names, CatalogTime now) {
+    if (names.transaction().filter(own -> !own.names().contains(table)).isEmpty()) {
+      return Optional.empty();
+    }
+    return jobStore.unfinished().stream()
+        .filter(
+            other ->
+                other
+                    .liveAttempt()
+                    .filter(it -> it.holdsTransactions(now.millis()))
+                    .flatMap(JobAttempt::target)
+                    .equals(Optional.of(table)))
+        .findFirst();
   }
 
   private JobAttempt.PinnedInput inputFor(String name, Namespace names, UserIdentity user) {

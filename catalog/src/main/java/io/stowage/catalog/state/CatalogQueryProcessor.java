@@ -117,6 +117,8 @@ final class CatalogQueryProcessor {
       case CatalogQuery.ReadNextManifestPage(ManifestPosition from) -> nextPage(from);
       case CatalogQuery.ListLiveFiles(Optional<FileId> after) ->
           ready(tables.filesAfter(after, REPLICAS_PER_PAGE));
+      case CatalogQuery.ListChangingTransactions(String table) ->
+          ready(workspaces.draftersOf(table));
       case CatalogQuery.FindHolders(List<FileId> files) ->
           ready(files.stream().map(file -> tables.holders(file).orElse(List.of())).toList());
       case CatalogQuery.FindSecondLayoutFiles(List<FileId> files) ->

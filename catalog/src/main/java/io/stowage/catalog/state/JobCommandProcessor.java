@@ -3,9 +3,11 @@ package io.stowage.catalog.state;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.CatalogUser;
 import io.stowage.catalog.access.UsableLocation;
+import io.stowage.catalog.job.JobAttempt;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.job.Publication;
+import io.stowage.catalog.job.WriterHold;
 import io.stowage.catalog.replay.VersionFiveKeys;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.schema.ReceiptWriter;
@@ -77,6 +79,10 @@ final class JobCommandProcessor {
       case JobCatalogCommand.Abort abort -> abort(abort, now);
       case JobCatalogCommand.TakeOver takeOver -> takeovers.takeOver(takeOver, now);
       case JobCatalogCommand.Isolate isolate -> takeovers.isolate(isolate, now);
+      case JobCatalogCommand.EndIsolation end -> takeovers.endIsolation(end);
+      case JobCatalogCommand.HoldWriters hold -> holdWriters(hold, now);
+      case JobCatalogCommand.MeasureJobAge(long job) ->
+          Math.max(0, now.earliest() - jobStore.get(job).submittedAt());
       case JobCatalogCommand.ReportCrash crash -> takeovers.reportCrash(crash, now);
       case JobCatalogCommand.FindKeyHolder(UserIdentity user, String key) ->
           jobStore
@@ -90,6 +96,22 @@ final class JobCommandProcessor {
       case JobCatalogCommand.HoldFailure hold ->
           workspaces.holdFailure(hold.transaction(), hold.failure());
     };
+  }
+
+  private boolean holdWriters(JobCatalogCommand.HoldWriters command, CatalogTime now) {
+    for (JobRecord job : jobStore.unfinished()) {
+      Optional<JobAttempt> live = job.liveAttempt().filter(it -> it.number() == command.attempt());
+      if (live.isPresent()) {
+        WriterHold hold =
+            live.get()
+                .hold()
+                .orElse(WriterHold.NONE)
+                .extended(command.commitsMs(), command.transactionsMs(), now.millis());
+        jobStore.update(job.withAttempt(live.get().withHold(hold)));
+        return true;
+      }
+    }
+    return false;
   }
 
   private JobRecord startPublishing(JobCatalogCommand.StartPublishing command) {

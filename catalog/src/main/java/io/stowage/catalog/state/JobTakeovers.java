@@ -85,6 +85,14 @@ final class JobTakeovers {
     return jobStore.get(job.id()).abridgedTo(0);
   }
 
+  JobRecord endIsolation(JobCatalogCommand.EndIsolation command) {
+    JobRecord job = jobStore.get(command.job());
+    if (!job.ended() && job.owner().equals(command.owner())) {
+      jobStore.update(job.withCrashHistory(job.crashHistory().outOfIsolation()));
+    }
+    return jobStore.get(job.id()).abridgedTo(0);
+  }
+
   JobRecord reportCrash(JobCatalogCommand.ReportCrash command, CatalogTime now) {
     JobRecord job = jobStore.get(command.job());
     if (job.liveAttempt().filter(live -> live.number() == command.attempt()).isPresent()) {

@@ -241,6 +241,21 @@ public final class JobCatalogClient {
         .orElseGet(() -> ((SubmitReply.Recorded) reply).beginReply().orElseThrow());
   }
 
+  /** Lets the next suspect run, if this job was the one. */
+  public void endIsolation() {
+    if (isolated) {
+      catalog.call(new JobCatalogCommand.EndIsolation(id.orElseThrow(), owner));
+      isolated = false;
+    }
+  }
+
+  /** The time since the job was recorded, by the catalog's clock alone. */
+  public Duration age() {
+    return id.isEmpty()
+        ? Duration.ZERO
+        : Duration.ofMillis(catalog.call(new JobCatalogCommand.MeasureJobAge(id.orElseThrow())));
+  }
+
   /** Whether the job was taken over after so many crashes that it may run only in isolation. */
   public boolean isSuspect() {
     return suspect;

@@ -10,6 +10,7 @@ import io.stowage.catalog.job.KeptResult;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.Copyset;
 import io.stowage.catalog.reply.BeginReply;
+import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.coordinator.admission.AdmissionQueue;
 import io.stowage.coordinator.admission.JobDemand;
 import io.stowage.coordinator.admission.MemoryAdmissionController;
@@ -49,6 +50,13 @@ import java.util.function.Supplier;
  * memory, begins in the catalog, runs the plan, and then commits the output or streams the rows.
  */
 final class JobLifecycle {
+  private static final Duration DEFERRAL_PAUSE = Duration.ofMillis(200);
+
+  /** After so many, a background job no longer lets writers go first, and runs at a user's pace. */
+  private static final int CONFLICTS_BEFORE_HOLD = 2;
+
+  private static final Duration LONGEST_HOLD = Duration.ofMinutes(30);
+
   private final CoordinatorContext context;
   private final StatementRequest request;
   private final Optional<CopyInputSpool> input;
@@ -67,6 +75,7 @@ final class JobLifecycle {
   private final RetryBackoff lateCopies =
       new RetryBackoff(Duration.ofMillis(200), Duration.ofSeconds(1), Duration.ofSeconds(2));
   private boolean patchesAgain;
+  private int conflicts;
 
   private SchedulingClass scheduling = SchedulingClass.DEFAULT;
 
@@ -179,7 +188,9 @@ final class JobLifecycle {
     }
     try (SystemTableReadLimiter.Reader reader =
         context.largeReads().newReader(request.jobSettings().user().name())) {
-      return attempt(settings, ticket, reader);
+      AttemptOutcome outcome = attempt(settings, ticket, reader);
+      conflicts += outcome instanceof AttemptOutcome.WriteConflict ? 1 : 0;
+      return outcome;
     }
   }
 
@@ -299,6 +310,15 @@ final class JobLifecycle {
       PlannedStatement planned, Function<BeginReply.Begun, AttemptOutcome> then) {
     return switch (jobClient.begin(planned.readWriteSet())) {
       case BeginReply.Begun begun -> then.apply(begun);
+      case BeginReply.Deferred(long rewriter) -> {
+        monitor.waiting(
+            () -> "job %d, which is about to publish the same table".formatted(rewriter),
+            () -> {
+              cancellation.sleep(DEFERRAL_PAUSE);
+              return DEFERRAL_PAUSE;
+            });
+        yield begin(planned, then);
+      }
       case BeginReply.Stale(List<String> tables) -> new AttemptOutcome.StalePlan(tables);
       case BeginReply.Superseded(JobRecord job) -> new AttemptOutcome.Recorded(job);
     };
@@ -306,6 +326,14 @@ final class JobLifecycle {
 
   private AttemptOutcome run(PlannedStatement planned, BeginReply.Begun begun) {
     var _ = context.clusterView().topology(begun.topologyVersion());
+    if (conflicts >= CONFLICTS_BEFORE_HOLD
+        && request.jobSettings().isMaintenance()
+        && planned.readWriteSet().purpose().isForUser()) {
+      context
+          .catalog()
+          .call(new JobCatalogCommand.HoldWriters(begun.attempt(), LONGEST_HOLD.toMillis(), 0));
+      scheduling = SchedulingClass.AWAITED_BACKGROUND;
+    }
     TempQuota quota = new TempQuota(request.jobSettings().user().name(), begun.maxTempBytes());
     ExecutionEngine engine =
         JobTermsAttemptExecution.engine(
@@ -332,6 +360,7 @@ final class JobLifecycle {
       if (result.answer() instanceof StatementRows.None) {
         return new AttemptOutcome.Recorded(jobClient.finish(metrics.total()));
       }
+      jobClient.endIsolation();
       delivering = true;
       monitor.waitForClient();
       return deliver(result.answer(), attemptContext);

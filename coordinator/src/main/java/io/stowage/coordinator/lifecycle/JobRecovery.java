@@ -238,10 +238,12 @@ final class JobRecovery implements AutoCloseable {
       JobCatalogClient jobClient,
       Instant now,
       Supplier<AdmissionQueue.Ticket> admission) {
-    // The time starts again, so that no two coordinators' clocks are compared.
     var cancellation = new StatementCancellation();
     var ended = new CompletableFuture<Boolean>();
-    request.jobSettings().timeout().ifPresent(time -> cancellation.cancelAfter(time, ended));
+    request
+        .jobSettings()
+        .timeout()
+        .ifPresent(time -> cancellation.cancelAfter(time.minus(jobClient.age()), ended));
     try {
       JobLifecycle lifecycle =
           new JobLifecycle(

@@ -47,6 +47,7 @@ import io.stowage.protocol.engine.AttemptExecution;
 import io.stowage.protocol.engine.EncodedResultRows;
 import io.stowage.protocol.engine.ExecutionEngine;
 import io.stowage.protocol.engine.ResultRowFormat;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -72,6 +73,8 @@ public final class AttemptContext implements AutoCloseable {
   private static final int MOST_TURNS_ADOPTED = 100;
 
   private Optional<JobAttempt> orphaned = Optional.empty();
+  private int firstTaskOfTurn;
+  private final List<DataFile> laterFiles = new ArrayList<>();
   private final long attempt;
   private final Map<String, TableManifest> inputs;
   private final LaterHolders holders;
@@ -118,6 +121,7 @@ public final class AttemptContext implements AutoCloseable {
   public void succeed(JobAttempt former) {
     metrics.retried();
     orphaned = Optional.of(former).filter(_ -> former.turn() < MOST_TURNS_ADOPTED);
+    firstTaskOfTurn = orphaned.isPresent() ? (former.turn() + 1) * TASK_IDS_PER_TURN : 0;
   }
 
   public long attempt() {
@@ -149,9 +153,14 @@ public final class AttemptContext implements AutoCloseable {
 
   /** The inputs' own data files and deletion vectors, which nothing could build again. */
   public Stream<DataFile> tableFiles() {
-    return inputs.values().stream()
-        .flatMap(input -> input.files().stream())
+    return Stream.concat(
+            inputs.values().stream().flatMap(input -> input.files().stream()), laterFiles.stream())
         .flatMap(DataFile::storedFiles);
+  }
+
+  /** Notes files that an input has gained since Begin, and that the attempt reads too. */
+  void alsoRead(List<DataFile> files) {
+    laterFiles.addAll(files);
   }
 
   /**
@@ -201,8 +210,7 @@ public final class AttemptContext implements AutoCloseable {
   /** Runs a plan in place of one that may have run long ago, wherever the files are by now. */
   ExecutedPlan runInstead(PlanWithReplanSettings plan) throws InterruptedException {
     var _ = holders.refresh();
-    return run(
-        plan, List.of(), (MOST_TURNS_ADOPTED + 1) * TASK_IDS_PER_TURN, FinishedStageListener.NONE);
+    return run(plan, List.of(), TASK_IDS_PER_TURN / 2, FinishedStageListener.NONE);
   }
 
   /** Likewise, with {@code input} in place of the pinned table of its name. */
@@ -314,9 +322,7 @@ public final class AttemptContext implements AutoCloseable {
     AttemptDataTracker data =
         new AttemptDataTracker(manifests, plan.external(), plan.group(), topologies, holders);
     sink = plan.external().sink();
-    int firstId = firstTask;
     if (orphaned.isPresent() && number == attempt && firstTask == 0) {
-      firstId = (orphaned.get().turn() + 1) * TASK_IDS_PER_TURN;
       data.inherit(InheritedTasks.collect(on, orphaned.get().number(), data.usableWorkers()));
       orphaned = Optional.empty();
     }
@@ -332,7 +338,7 @@ public final class AttemptContext implements AutoCloseable {
                   plan.thresholds(),
                   requests,
                   DispatchClock.REAL,
-                  firstId,
+                  firstTaskOfTurn + firstTask,
                   plan.extras(),
                   plan.checked().plain().map(CheckedPlan::plan)),
               listener,

@@ -81,7 +81,12 @@ record PartitionRewriter(
   /** Writes the rows of these files into new ones, under another partitioning. */
   List<DataFile> write(List<DataFile> files, TablePartitioning partitioning)
       throws InterruptedException {
-    return write(files, partitioning, scan -> LogicalPlan.of(scan), 0);
+    return write(files, partitioning, 0);
+  }
+
+  List<DataFile> write(List<DataFile> files, TablePartitioning partitioning, int firstTask)
+      throws InterruptedException {
+    return write(files, partitioning, scan -> LogicalPlan.of(scan), firstTask);
   }
 
   /**

@@ -13,7 +13,6 @@ import io.stowage.model.layout.IcebergBucketHash;
 import io.stowage.model.layout.KeyHash;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.TablePartitioning;
-import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableVersionAssumption;
 import io.stowage.optimizer.OptimizerSettings;
@@ -54,8 +53,7 @@ record RegroupPlanner(
         context -> {
           var rewriter =
               new PartitionRewriter(snapshot.in(next.slices().group()), settings, table, context);
-          List<DataFile> replaced = rewriter.filesWhere(_ -> recut);
-          return AttemptResult.of(rewriter.rewrite(next, replaced, rewriter.write(replaced, next)));
+          return AttemptResult.of(BackgroundRewriter.rewrite(catalog, rewriter, next, _ -> recut));
         });
   }
 

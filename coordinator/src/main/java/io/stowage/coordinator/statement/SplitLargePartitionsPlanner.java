@@ -11,7 +11,6 @@ import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.layout.RoutingPoint;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.TablePartitioning;
-import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.TableVersionAssumption;
@@ -93,9 +92,9 @@ record SplitLargePartitionsPlanner(
     var grown =
         new TablePartitioning.Partitioned(
             ranges.scheme().cutAt(addedBounds(ranges.slices(), slices)), ranges.keys(), slices);
-    List<DataFile> across =
-        rewriter.filesWhere(file -> slices.partitionsOf(file.interval()).count() > 1);
-    return AttemptResult.of(rewriter.rewrite(grown, across, rewriter.write(across, grown)));
+    return AttemptResult.of(
+        BackgroundRewriter.rewrite(
+            catalog, rewriter, grown, file -> slices.partitionsOf(file.interval()).count() > 1));
   }
 
   private RangeGrowthPolicy policyFor(TableManifest table) {

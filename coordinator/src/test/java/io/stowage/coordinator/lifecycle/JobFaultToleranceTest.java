@@ -3,6 +3,7 @@ package io.stowage.coordinator.lifecycle;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.CatalogRequest;
 import io.stowage.catalog.request.JobCatalogCommand;
@@ -343,5 +344,21 @@ class JobFaultToleranceTest extends InMemoryClusterTestBase {
     assertThat(first.join()).isEqualTo("INSERT 0 10");
     unread.rows().close();
     assertThat(client.run("SELECT count(*) FROM t")).isEqualTo("1010");
+  }
+
+  @Test
+  void aTakeoverDoesNotRestartTheTimeout() {
+    try (var hold = cluster.holdTasks()) {
+      client.run("SET statement_timeout = '1h'");
+      var _ = client.start(MAKE_T.formatted(""));
+      hold.awaitArrival();
+      cluster.advanceClock(Duration.ofHours(1));
+      cluster.declareDead(cluster.first());
+
+      cluster.addCoordinator(JobServiceOptions.DEFAULT_MAX_QUEUED).tick();
+
+      InMemoryTestCluster.eventually(
+          () -> cluster.catalog().allJobs().anyMatch(job -> job.state() == JobState.CANCELLED));
+    }
   }
 }

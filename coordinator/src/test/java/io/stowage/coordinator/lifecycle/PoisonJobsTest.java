@@ -6,6 +6,7 @@ import io.stowage.catalog.job.JobCrashHistory;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.request.JobCatalogCommand;
+import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.WorkerId;
@@ -70,6 +71,23 @@ class PoisonJobsTest {
         });
     assertThat(client.run(ONE_TASK)).isEqualTo("5050");
     assertThat(bidsForIsolation).hasValue(1);
+  }
+
+  @Test
+  void aSuspectWhoseRowsAreNotReadLetsTheNextOneRun() {
+    atEachTask(
+        worker -> {
+          if (killed.size() < 2) {
+            killUnderTask(worker);
+          }
+        });
+
+    try (var _ = ((StatementReply.Rows) client.reply(ONE_TASK)).rows()) {
+      assertThat(bidsForIsolation).hasValue(1);
+      assertThat(cluster.catalog().allJobs().filter(job -> !job.ended()))
+          .singleElement()
+          .matches(job -> !job.crashHistory().isolated());
+    }
   }
 
   @Test

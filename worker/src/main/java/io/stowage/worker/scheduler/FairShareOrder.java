@@ -191,6 +191,7 @@ final class FairShareOrder {
   }
 
   private static boolean isSystem(JobShare job) {
-    return job.user.equals(BuiltInUsers.SYSTEM);
+    return job.user.equals(BuiltInUsers.SYSTEM)
+        && !job.scheduling.urgency().equals(SchedulingClass.AWAITED_BACKGROUND.urgency());
   }
 }

@@ -35,6 +35,15 @@ final class ImportAndExportValuesTest {
   }
 
   @Test
+  void norIsOneInAnArray() throws SQLException {
+    cluster.execute(
+        "CREATE TABLE sizes (v int[]); CREATE TABLE halves AS SELECT ARRAY[1.5::float8] AS v");
+    cluster.stowage("export", "halves", "--to", folder).succeeded();
+    assertThat(cluster.stowage("import", "sizes", folder, "--append").toString()).contains("1.5");
+    assertThat(cluster.column("SELECT v FROM sizes")).isEmpty();
+  }
+
+  @Test
   void anImportTakesBracketsLiterallyAndNamesTheFileThatItPassesOver() throws Exception {
     Path meant = Files.createDirectory(folder.resolve("run[1]"));
     Files.writeString(meant.resolve("a.csv"), "k\n1\n");

@@ -7,6 +7,7 @@ import io.stowage.model.access.Privilege;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.external.CsvReadOptions;
+import io.stowage.model.external.ExternalColumn;
 import io.stowage.model.external.ExternalTableName;
 import io.stowage.model.external.FileColumnNames;
 import io.stowage.model.table.Field;
@@ -248,7 +249,9 @@ public final class ExternalFilesImport {
     Set<String> withoutScale = columnsWithoutScale(table);
     IntStream.range(0, found.size())
         .filter(
-            c -> withoutScale.contains(filled.get(c).name()) || filled.get(c).type().isInteger())
+            c ->
+                withoutScale.contains(filled.get(c).name())
+                    || ExternalColumn.holdsIntegers(filled.get(c).type()))
         .forEach(
             c -> options.merge("unrounded", SqlQuoting.name(found.get(c)), (a, b) -> a + ", " + b));
     ExternalTableName typed = new ExternalTableName(call.function(), urls, options);

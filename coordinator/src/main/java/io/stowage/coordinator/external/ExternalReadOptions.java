@@ -5,6 +5,7 @@ import com.google.common.collect.Sets;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.external.CsvReadOptions;
+import io.stowage.model.external.ExternalColumn;
 import io.stowage.model.external.ExternalFileFormat;
 import io.stowage.model.external.ExternalTableName;
 import io.stowage.model.type.DataType;
@@ -51,7 +52,7 @@ record ExternalReadOptions(
             name ->
                 types.containsKey(name)
                     && (types.get(name).kind() == DataType.Kind.DECIMAL
-                        || types.get(name).isInteger()))) {
+                        || ExternalColumn.holdsIntegers(types.get(name))))) {
       throw CsvReadOptions.invalid(
           "unrounded", "columns that are given a DECIMAL type or one of integers");
     }

@@ -2,6 +2,7 @@ package io.stowage.model.external;
 
 import io.stowage.model.table.Field;
 import io.stowage.model.table.FieldConstraints;
+import io.stowage.model.type.ArrayType;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import java.util.List;
@@ -60,6 +61,11 @@ public record ExternalColumn(
     this(name, type, OptionalInt.empty());
   }
 
+  /** Whether a type is one of integers, or an array of those. */
+  public static boolean holdsIntegers(DataType type) {
+    return (type instanceof ArrayType(DataType element) ? element : type).isInteger();
+  }
+
   public boolean isNamed(String stored) {
     return iceberg.mappedNames().isEmpty()
         ? name.equals(stored)
@@ -67,7 +73,7 @@ public record ExternalColumn(
   }
 
   public Field field() {
-    return (unrounded && !type.isInteger())
+    return (unrounded && type.kind() == DataType.Kind.DECIMAL)
         ? new Field(name, type, new FieldConstraints(false, Value.NULL, OptionalInt.of(0)))
         : new Field(name, type);
   }

@@ -4,6 +4,7 @@ import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.expr.ZonedCasts;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Interval;
 import io.stowage.model.type.SqlTimeZone;
@@ -44,16 +45,7 @@ public final class TimeZoneFunctionSignatures {
     if (day.isPresent()) {
       return FunctionCall.of(ScalarFunction.CAST, to, day.get());
     }
-    boolean fromInstant = value.type().equals(DataType.TIMESTAMPTZ);
-    if ((!fromInstant && !to.equals(DataType.TIMESTAMPTZ)) || SqlTimeZone.current().isUtc()) {
-      return FunctionCall.of(ScalarFunction.CAST, to, value);
-    }
-    if (value.type().equals(DataType.TEXT) || to.equals(DataType.TEXT)) {
-      return FunctionCall.of(ScalarFunction.CAST_IN_ZONE, to, value, sessionZone());
-    }
-    return fromInstant
-        ? TypeCoercion.to(toLocal(value, sessionZone()), to)
-        : fromLocal(TypeCoercion.to(value, DataType.TIMESTAMP), sessionZone());
+    return ZonedCasts.of(value, to, SqlTimeZone.current(), TypeCoercion::to);
   }
 
   /** How many microseconds a zone's clocks are ahead of UTC at an instant. */

@@ -1,33 +1,23 @@
 package io.stowage.storage.external;
 
-import io.stowage.columns.expression.CompiledProjection;
 import io.stowage.columns.function.DeclaredTypeFitter;
 import io.stowage.columns.vector.Batch;
-import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.model.expr.Column;
-import io.stowage.model.expr.Expr;
-import io.stowage.model.expr.FunctionCall;
-import io.stowage.model.expr.Literal;
-import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.external.CsvReadOptions;
 import io.stowage.model.external.ExternalColumn;
 import io.stowage.model.external.ExternalFileFormat;
 import io.stowage.model.external.ExternalSource;
 import io.stowage.model.external.ExternalSplit;
 import io.stowage.model.external.FieldSelection;
-import io.stowage.model.type.ArrayType;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.storage.format.MinMaxStatistics;
 import io.stowage.storage.objectstore.ObjectReader;
 import io.stowage.storage.objectstore.ObjectStore;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
@@ -39,21 +29,21 @@ import org.jspecify.annotations.Nullable;
  * file. For one thread.
  */
 public final class ExternalSplitReader implements AutoCloseable {
-  private record Cast(ScalarFunction function, DataType from, DataType to) {}
-
   private final ObjectReader object;
   private final FileColumnReader file;
   private final List<ExternalColumn> columns;
   private final List<Optional<Value>> constants;
   private final Optional<DeletedPositions> deleted;
-  private final Map<Cast, CompiledProjection> casts = new HashMap<>();
+  private final StoredValueConverter converter;
 
   private ExternalSplitReader(
       ObjectReader object,
       FileColumnReader file,
       List<ExternalColumn> columns,
       List<Optional<Value>> constants,
-      Optional<DeletedPositions> deleted) {
+      Optional<DeletedPositions> deleted,
+      StoredValueConverter converter) {
+    this.converter = converter;
     this.deleted = deleted;
     this.object = object;
     this.file = file;
@@ -131,7 +121,13 @@ public final class ExternalSplitReader implements AutoCloseable {
             case ExternalFileFormat.Csv _ ->
                 throw new IllegalArgumentException("a format for writing");
           };
-      return new ExternalSplitReader(object, file, columns, constants, deleted);
+      return new ExternalSplitReader(
+          object,
+          file,
+          columns,
+          constants,
+          deleted,
+          new StoredValueConverter(source.conventions().zone()));
     } catch (RuntimeException e) {
       object.close();
       throw e;
@@ -186,66 +182,17 @@ public final class ExternalSplitReader implements AutoCloseable {
       Vector typed =
           storedType.heldAs().equals(column.type().heldAs())
               ? stored.column(0)
-              : cast(c, storedType, stored);
+              : converter.convert(stored, storedType, column);
       // A reader gives a jsonb only if it has written that itself.
       boolean isFitted =
           storedType.equals(column.type())
-              && (storedType instanceof ArrayType(DataType element) ? element : storedType)
-                  .equals(DataType.JSONB);
+              && StoredValueConverter.scalarOf(storedType).equals(DataType.JSONB);
       Vector values = isFitted ? typed : DeclaredTypeFitter.fit(typed, column.type());
       constants.get(c).ifPresent(constant -> requireOnly(constant, values, column.type()));
       return values;
     } catch (StowageException e) {
       throw ParquetFileColumns.inColumn(object.object().url(), column.name(), e);
     }
-  }
-
-  private Vector cast(int c, DataType from, Batch stored) {
-    if (from.equals(DataType.BYTEA) && columns.get(c).type().isText()) {
-      // Some writers do not mark their strings as such.
-      return Utf8Validator.checked((TextVector) stored.column(0));
-    }
-    DataType to = columns.get(c).type().heldAs();
-    boolean isExact = columns.get(c).unrounded();
-    if (isExact && to.isInteger() && CsvColumnTally.isNumber(from) && !from.isInteger()) {
-      var _ = cast(new Cast(ScalarFunction.EXACT_CAST, from, CsvColumnTally.WIDE), stored);
-    }
-    return cast(
-        new Cast(
-            (isExact && !to.isInteger()) ? ScalarFunction.EXACT_CAST : ScalarFunction.CAST,
-            from,
-            to),
-        stored);
-  }
-
-  private Vector cast(Cast wanted, Batch stored) {
-    Column input = new Column(0, "stored", wanted.from());
-    CompiledProjection cast =
-        casts.computeIfAbsent(
-            wanted,
-            _ ->
-                CompiledProjection.compile(
-                    List.of(conversion(wanted.function(), input, wanted.to())), List.of(input)));
-    List<Vector> parts = new ArrayList<>();
-    for (int done = 0; done < stored.rows(); done += parts.getLast().size()) {
-      parts.add(cast.apply(stored, done).column(0));
-    }
-    return parts.size() == 1 ? parts.getFirst() : Vector.concat(parts);
-  }
-
-  private static Expr conversion(ScalarFunction cast, Column input, DataType to) {
-    if (input.type() instanceof ArrayType(DataType stored)
-        && to instanceof ArrayType(DataType wanted)) {
-      Expr element = FunctionCall.of(ScalarFunction.LAMBDA_ARGUMENT, stored, Literal.bigint(0));
-      return FunctionCall.of(
-          ScalarFunction.ARRAY_MAP,
-          to,
-          input,
-          stored.equals(DataType.BYTEA) && wanted.isText()
-              ? FunctionCall.of(ScalarFunction.ENCODE, wanted, element, Literal.text("utf8"))
-              : FunctionCall.of(cast, wanted, element));
-    }
-    return FunctionCall.of(cast, to, input);
   }
 
   /** Files are skipped by their constants, so a file that stores such a field too must agree. */

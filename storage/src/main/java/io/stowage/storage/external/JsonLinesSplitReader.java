@@ -14,9 +14,6 @@ import io.stowage.model.json.JsonSpan;
 import io.stowage.model.type.ArrayType;
 import io.stowage.model.type.ArrayWriter;
 import io.stowage.model.type.DataType;
-import io.stowage.model.type.SqlTimeZone;
-import io.stowage.model.type.Value;
-import io.stowage.model.type.ValueTextFormat;
 import io.stowage.storage.objectstore.ObjectReader;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -45,7 +42,6 @@ final class JsonLinesSplitReader implements FileColumnReader {
   private final boolean[] isOfFolder;
   private final List<String> ofFolders;
   private final JsonLineReader lines;
-  private final SqlTimeZone zone;
   private final CsvObjectText file;
 
   /**
@@ -68,7 +64,6 @@ final class JsonLinesSplitReader implements FileColumnReader {
     CsvObjectText text = JsonLineReader.textOf(object);
     this.url = text.url();
     this.source = source;
-    this.zone = source.conventions().zone();
     this.file = text;
     this.wanted = wanted;
     this.ofFolders =
@@ -212,18 +207,7 @@ final class JsonLinesSplitReader implements FileColumnReader {
     ArrayVectors.finishRow(array.buffer(), out);
   }
 
-  /** The cast reads times in UTC, so one without an offset gets that of the session's zone. */
-  private JsonSpan textOf(JsonSpan value, DataType type) {
-    if (type.kind() == DataType.Kind.TIMESTAMPTZ && !zone.isUtc() && !value.isNull()) {
-      try {
-        Value instant =
-            zone.apply(
-                () -> ValueTextFormat.parse(DataType.TIMESTAMPTZ, value.unquoted().toString()));
-        return JsonSpan.ofCharacters(ValueTextFormat.format(DataType.TIMESTAMPTZ, instant));
-      } catch (StowageException e) {
-        throw new StowageException(e.state(), url + ": " + e.getMessage(), e);
-      }
-    }
+  private static JsonSpan textOf(JsonSpan value, DataType type) {
     return type.isJson() ? value : value.unquoted();
   }
 

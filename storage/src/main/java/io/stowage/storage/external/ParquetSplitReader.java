@@ -13,6 +13,7 @@ import io.stowage.model.external.ExternalColumn;
 import io.stowage.model.external.ExternalSource;
 import io.stowage.model.external.ExternalSplit;
 import io.stowage.model.external.FieldSelection;
+import io.stowage.model.type.ArrayType;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.storage.encoding.LittleEndianBytes;
@@ -217,7 +218,19 @@ final class ParquetSplitReader implements FileColumnReader {
 
   @Override
   public Optional<DataType> typeOf(int column) {
-    return stored.get(column).map(it -> it.reader().type());
+    return stored.get(column).map(it -> typeOf(it.reader(), wanted.get(column).type().heldAs()));
+  }
+
+  /** An INT96 does not say whether it is an instant, but Spark and Hive write instants in UTC. */
+  private static DataType typeOf(ParquetColumnReader reader, DataType wanted) {
+    DataType instants =
+        reader.type() instanceof ArrayType
+            ? new ArrayType(DataType.TIMESTAMPTZ)
+            : DataType.TIMESTAMPTZ;
+    boolean isInt96 =
+        StoredValueConverter.scalarOf(reader.type()).equals(DataType.TIMESTAMP)
+            && reader.leaves().stream().allMatch(leaf -> leaf.type() == PhysicalType.INT96);
+    return isInt96 && wanted.equals(instants) ? instants : reader.type();
   }
 
   @Override

@@ -50,6 +50,15 @@ class CsvTwoReadingsTest extends CsvFilesTestBase {
   }
 
   @Test
+  void soIsARoundedTotalWithAnyLabel() throws IOException {
+    assertThat(read("city,kg\na,3.33\nb,3.33\n,6.67\n")).contains("line 4", "skip_footer");
+    assertThat(read("city,kg\na,3.33\nb,3.33\nc,3.33\nToplam,10.00\n")).contains("line 5");
+    assertThat(read("city,kg\na,3.33\nb,3.33\nc,6.67\n")).endsWith("c|6.67");
+    assertThat(read("city,kg\na,0.1\nb,0.2\nc,0.4\n,0.8\n")).endsWith("NULL|0.8");
+    assertThat(read("x,y\n3.33,3.33\n3.33,3.33\n3.33,3.33\n10.00,10.00\n")).endsWith("10|10");
+  }
+
+  @Test
   void soIsASubtotalWithoutALabel() throws IOException {
     assertThat(read("city,kg\na,10\na,20\na,40\n,70\nb,1\nb,2\n")).contains("line 5", "subtotals");
   }

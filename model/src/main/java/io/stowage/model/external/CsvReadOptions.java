@@ -60,6 +60,12 @@ public record CsvReadOptions(Map<String, String> given) implements ExternalFileF
     return this;
   }
 
+  public CsvReadOptions keepingSpaces() {
+    Map<String, String> all = new HashMap<>(given);
+    all.put("trim", "false");
+    return new CsvReadOptions(all);
+  }
+
   public CsvReadOptions withDeclaredNames(Set<String> names) {
     Map<String, String> all = new HashMap<>(given);
     if (!names.isEmpty()) {

@@ -214,6 +214,18 @@ record CsvHeadRows(CsvSyntax syntax, List<Row> rows, Optional<StowageException> 
         .anyMatch(cells -> cells.stream().allMatch(cell -> cell.startsWith(" ")));
   }
 
+  /** Whether no value of the table's first rows follows its delimiter without a space. */
+  boolean areAllSpaced(Head head) {
+    int width = tableWidth();
+    CsvSyntax untrimmed =
+        new CsvSyntax(
+            syntax.delimiter(), syntax.quote(), syntax.escape(), false, syntax.nullText());
+    return split(head, untrimmed, MOST_ROWS).rows.stream()
+        .filter(row -> row.width() == width)
+        .flatMap(row -> row.cells().stream().skip(1))
+        .allMatch(cell -> cell.isEmpty() || cell.startsWith(" "));
+  }
+
   /**
    * The width of the table: the commonest of two or more cells, if three in four rows have it from
    * the first that does. Otherwise it is that of the first row.

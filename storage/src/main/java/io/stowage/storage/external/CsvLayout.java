@@ -34,6 +34,30 @@ record CsvLayout(
     return isWrittenByCopy ? ',' : syntax.delimiter();
   }
 
+  /** What becomes of the open row. In a file of one column, a blank line is a NULL. */
+  EmptyRows treatmentOf(UnparsedCells cells, boolean hasQuotes) {
+    if (width == 1 || hasQuotes || !cells.openRowIsBlankFrom(0)) {
+      return EmptyRows.KEPT;
+    }
+    return cells.openWidth() == width ? emptyRows : EmptyRows.SKIPPED;
+  }
+
+  CsvLayout withRowsAfter(long bytes, long lines) {
+    return new CsvLayout(
+        syntax,
+        names,
+        hasHeader,
+        width,
+        rowsOffset + bytes,
+        rowsLine + lines,
+        header,
+        doubtsRepeats,
+        emptyRows,
+        doubtsTotals,
+        isWrittenByCopy,
+        notes);
+  }
+
   /** What a line of nothing but delimiters is. */
   enum EmptyRows {
     KEPT,

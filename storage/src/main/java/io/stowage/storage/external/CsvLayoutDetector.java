@@ -52,13 +52,44 @@ final class CsvLayoutDetector {
     this.options = options;
     this.syntax = split.syntax();
     this.isOwnFile = isWrittenByCopy(head);
-    this.rows = split.rows().stream().filter(row -> row.filled() > 0).toList();
     boolean isFirstRowAll = options.deniesHeader() && !split.rows().isEmpty();
     this.width = isFirstRowAll ? split.rows().getFirst().width() : split.tableWidth();
+    this.rows = new ArrayList<>(split.rows().stream().filter(row -> row.filled() > 0).toList());
+    if (!split.rows().isEmpty() && isHeaderWithoutNames(split.rows().getFirst())) {
+      rows.addFirst(split.rows().getFirst());
+    }
+  }
+
+  /** A first line of empty cells may be the header that the options promise, or lie above it. */
+  private boolean isHeaderWithoutNames(Row top) {
+    if (!options.header().orElse(false)
+        || top.filled() > 0
+        || top.width() != width
+        || rows.isEmpty()) {
+      return false;
+    }
+    int quote = head.latin().indexOf(syntax.quote());
+    if (isOwnFile || (quote >= 0 && head.offset() + quote < top.end())) {
+      return true;
+    }
+    CsvHeaderEvidence next = evidenceOf(0);
+    if (next.isRow() || next.isHeader()) {
+      return next.isRow();
+    }
+    return options
+        .emptyRows()
+        .orElseThrow(
+            () ->
+                error(
+                    top,
+                    "it has only delimiters; make it the header with empty_rows => true, or pass over it with empty_rows => false"));
   }
 
   /** Empty if the head ends within its first row, and {@code mayGrow}. */
   static Optional<CsvLayout> detect(Head start, CsvReadOptions options, boolean mayGrow) {
+    if (isWrittenByCopy(start) && options.trim().isEmpty()) {
+      return detect(start, options.keepingSpaces(), mayGrow);
+    }
     Matcher sep = SEP_LINE.matcher(start.latin());
     boolean hasSep = sep.lookingAt();
     Head head = hasSep ? start.after(sep.end(), 1) : start;
@@ -77,7 +108,15 @@ final class CsvLayoutDetector {
     if (split.rows().isEmpty() && split.failure().isPresent()) {
       throw split.failure().get();
     }
-    return Optional.of(new CsvLayoutDetector(head, options, split).layout());
+    CsvLayout layout = new CsvLayoutDetector(head, options, split).layout();
+    // Unlike in a header, the spaces in one row may be its text.
+    if (!layout.hasHeader()
+        && layout.syntax().trim()
+        && options.trim().isEmpty()
+        && !split.areAllSpaced(head)) {
+      return detect(start, options.keepingSpaces(), mayGrow);
+    }
+    return Optional.of(layout);
   }
 
   private static boolean isWrittenByCopy(Head head) {
@@ -259,7 +298,6 @@ final class CsvLayoutDetector {
 
   private CsvLayout withHeader(int position, CsvHeaderEvidence evidence) {
     Row header = rows.get(position);
-    int between = options.skipAfterHeader().orElse(0);
     if (options.skipAfterHeader().isEmpty()
         && width > 1
         && position + 1 < rows.size()
@@ -270,8 +308,9 @@ final class CsvLayoutDetector {
           "it has words above the numbers or dates, like a row of units or a second header; leave it out with skip_after_header => 1, make it the header with skip => %d, or keep it with skip_after_header => 0"
               .formatted(header.nextLine() - 1));
     }
-    Row last = rows.get(Math.min(position + between, rows.size() - 1));
-    List<Row> below = rows.subList(rows.indexOf(last) + 1, rows.size());
+    // Some of these may be skipped too, if lines are blank or rows have several.
+    long firstLine = header.nextLine() + options.skipAfterHeader().orElse(0);
+    List<Row> below = rows.stream().filter(row -> row.line() >= firstLine).toList();
     int cells = fits(header) ? width : header.width();
     int used = below.stream().mapToInt(Row::usedWidth).max().orElse(0);
     int columns = Math.min(Math.min(cells, header.width()), Math.max(header.usedWidth(), used));
@@ -311,8 +350,8 @@ final class CsvLayoutDetector {
         names,
         true,
         cells,
-        last.end(),
-        last.nextLine(),
+        header.end(),
+        header.nextLine(),
         isLikeRows ? List.of() : header.cells().subList(0, columns),
         mayBeCodes,
         emptyRows(),

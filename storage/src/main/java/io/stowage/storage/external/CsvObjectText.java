@@ -94,6 +94,19 @@ final class CsvObjectText {
   }
 
   CsvLayout layout() {
+    CsvLayout layout = layoutOfHead();
+    int skipped = options.skipAfterHeader().orElse(0);
+    if (skipped == 0) {
+      return layout;
+    }
+    try (InputStream text = bytesOfRows(layout)) {
+      return CsvSkippedRows.after(skipped, layout, text, url());
+    } catch (IOException e) {
+      throw damaged(e);
+    }
+  }
+
+  private CsvLayout layoutOfHead() {
     requireWholeMagic();
     if (magic.startsWith(BYTE_ORDER_MARK) && !options.encoding().equals(StandardCharsets.UTF_8)) {
       throw CsvErrors.format(url(), 1, "its byte order mark is that of UTF-8; name no encoding");
@@ -140,12 +153,14 @@ final class CsvObjectText {
 
   /** The rows in a range of bytes that starts and ends with a line. */
   CsvRowReader rows(long from, long to, CsvLayout layout) {
+    if (from > 0 && from < Math.min(to, layout.rowsOffset())) {
+      throw splitBeforeRows();
+    }
     InputStream text = textOf(from, to);
     try {
       text.skipNBytes(from == 0 ? layout.rowsOffset() : 0);
-    } catch (IOException e) {
-      throw new StowageException(
-          SqlState.FALSE_FILE_CLAIM, url() + " was split before its first row", e);
+    } catch (IOException _) {
+      throw splitBeforeRows();
     }
     boolean endsFile = to == size() && from < to;
     int footer = endsFile ? options.skipFooter().orElse(0) : 0;
@@ -153,6 +168,11 @@ final class CsvObjectText {
       text = new FooterSkippingInputStream(text, footer, layout.syntax().delimiter(), from == 0);
     }
     return new CsvRowReader(url(), text, layout, options, from == 0, endsFile);
+  }
+
+  private StowageException splitBeforeRows() {
+    return new StowageException(
+        SqlState.FALSE_FILE_CLAIM, url() + " was split before its first row");
   }
 
   /** The bytes that {@link #rows} reads of the whole file. */

@@ -184,16 +184,14 @@ final class CsvRowReader implements AutoCloseable {
     }
   }
 
-  /** In a file of one column, a blank line is a NULL. */
   private boolean isRow(UnparsedCells cells) {
     int width = cells.openWidth();
-    if (layout.width() != 1 && cells.openRowIsBlankFrom(0) && !tokenizer.rowHasQuotes()) {
-      if (width != layout.width() || layout.emptyRows() == EmptyRows.SKIPPED) {
-        return false;
-      }
-      if (layout.emptyRows() == EmptyRows.DOUBTFUL) {
-        throw doubtfulEmptyRow();
-      }
+    EmptyRows treatment = layout.treatmentOf(cells, tokenizer.rowHasQuotes());
+    if (treatment == EmptyRows.SKIPPED) {
+      return false;
+    }
+    if (treatment == EmptyRows.DOUBTFUL) {
+      throw doubtfulEmptyRow();
     }
     if (repeatsHeader(cells)) {
       if (layout.doubtsRepeats()) {

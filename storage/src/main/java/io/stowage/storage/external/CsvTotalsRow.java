@@ -90,7 +90,7 @@ final class CsvTotalsRow {
    */
   boolean isTotal(boolean isNamed, Place place, boolean followsSums) {
     boolean isLast = place == Place.LAST;
-    if (isNamed && isLast && holdsRoundedSums()) {
+    if (isLast && holdsRoundedSums() && (isNamed || hasTellingRoundedSum())) {
       return true;
     }
     if (!holdsSums(isNamed)) {
@@ -135,6 +135,17 @@ final class CsvTotalsRow {
   private boolean holdsRoundedSums() {
     int[] inexact = columns(c -> kinds.get(c).isValue() && !summed.contains(c)).toArray();
     return inexact.length > 0 && IntStream.of(inexact).allMatch(this::isRoundedSum);
+  }
+
+  /** Without a word for a total, it needs a label or a gap, three digits and one more sign. */
+  private boolean hasTellingRoundedSum() {
+    return !kinds.stream().allMatch(Kind::isValue)
+        && any(
+            c ->
+                isNumber(c)
+                    && !summed.contains(c)
+                    && Math.abs(row.number(c)) >= Math.pow(10, MANY_DIGITS - 1 - row.places(c))
+                    && (hasNewGap() || others.terms(c) >= MANY_TERMS));
   }
 
   private boolean isRoundedSum(int column) {

@@ -23,6 +23,11 @@ final class LineCountingInput {
   private long rowLine = 1;
   private long rowOffset;
 
+  /**
+   * The lone carriage returns in the current row. Each ends a line if the row ends with one alone.
+   */
+  private int returns;
+
   LineCountingInput(InputStream input) {
     this.input = input;
   }
@@ -30,6 +35,7 @@ final class LineCountingInput {
   /** Starts the next row, and returns whether there is one. */
   boolean startRow() throws IOException {
     rowLine = line;
+    returns = 0;
     rowOffset = offset();
     return peek() != END;
   }
@@ -62,7 +68,8 @@ final class LineCountingInput {
     boolean returnAlone = taken == '\r' && peek() != '\n';
     endings.add(!returnAlone);
     if (returnAlone) {
-      line++;
+      line += returns;
+      returns = 0;
     } else if (taken == '\r') {
       take();
     }
@@ -89,6 +96,7 @@ final class LineCountingInput {
     int next = peek();
     position += next == END ? 0 : 1;
     line += next == '\n' ? 1 : 0;
+    returns += next == '\r' && peek() != '\n' ? 1 : 0;
     return next;
   }
 

@@ -19,7 +19,6 @@ import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -33,13 +32,9 @@ final class ExternalFileLister {
 
   private static final String ADVICE =
       "read it a part at a time, with a subfolder or a glob whose start is fixed";
-  private static final int MOST_WILDCARDS = 8;
 
   /** More take longer, with a request each, than the largest folder does as a whole. */
   private static final int MOST_FOLDERS_LISTED_APART = 800;
-
-  private static final Pattern GLOB_TOKEN =
-      Pattern.compile("\\*\\*/|\\*+|\\?|\\[!?[\\w-]+]|\\{[^{}/*?]*,[^{}/*?]*}");
 
   private static final Pattern SPELLS_UNDERSCORE = Pattern.compile("_|\\{(?:[^}]*,)?_|\\[[\\w-]*_");
   private static final Pattern UNDERSCORED_DATA =
@@ -149,7 +144,7 @@ final class ExternalFileLister {
    * Where the log of a table would be, within the location, that a listing of a URL does not see.
    */
   private static Stream<String> logsAbove(ObjectStore store, String url, int globFrom) {
-    Matcher wildcard = GLOB_TOKEN.matcher(url);
+    Matcher wildcard = FileGlob.WILDCARD.matcher(url);
     String fixed =
         wildcard.find(endOfLiteralFolders(store, url, globFrom))
             ? url.substring(0, wildcard.start())
@@ -181,7 +176,7 @@ final class ExternalFileLister {
 
   /** No character before {@code globFrom} is a wildcard, so a glob stays within its location. */
   private void list(int globFrom) {
-    Matcher wildcard = GLOB_TOKEN.matcher(url);
+    Matcher wildcard = FileGlob.WILDCARD.matcher(url);
     boolean isGlob = wildcard.find(endOfLiteralFolders(store, url, globFrom));
     store.findFile(url).ifPresent(file -> found.put(url, file));
     if (!found.isEmpty()) {
@@ -189,8 +184,13 @@ final class ExternalFileLister {
     }
     String folder =
         isGlob ? url.substring(0, url.lastIndexOf('/', wildcard.start()) + 1) : url + "/";
-    Pattern names = isGlob ? patternOf(url.substring(folder.length())) : Pattern.compile("(?s).*");
     String prefix = isGlob ? url.substring(0, wildcard.start()) : folder;
+    listMatches(
+        folder, prefix, new FileGlob(isGlob ? url.substring(folder.length()) : "**"), isGlob);
+  }
+
+  private void listMatches(String folder, String prefix, FileGlob glob, boolean isGlob) {
+    Pattern names = glob.pattern();
     List<StoredObject> hidden = new ArrayList<>();
     List<String> unfollowed = new ArrayList<>();
     store.list(
@@ -200,6 +200,7 @@ final class ExternalFileLister {
         file -> {
           limit.check(url, ++seen, found.size());
           String path = file.url().substring(folder.length());
+          glob.learnFrom(path);
           if (isPassedOver(path, isGlob)) {
             if (isGlob) {
               requireNotNamed(path, url.substring(folder.length()));
@@ -215,6 +216,14 @@ final class ExternalFileLister {
           }
         },
         unfollowed::add);
+    if (!glob.pattern().pattern().equals(names.pattern())) {
+      // A name has turned out to be literal.
+      found.clear();
+      passedOver.clear();
+      seen = 0;
+      listMatches(folder, prefix, glob, isGlob);
+      return;
+    }
     scope =
         Optional.of(
             new PinnedFiles.Scope(
@@ -234,7 +243,7 @@ final class ExternalFileLister {
   /** A folder that is really called {@code run[1]} is meant by that name. */
   private static int endOfLiteralFolders(ObjectStore store, String url, int globFrom) {
     int end = globFrom;
-    for (Matcher wildcard = GLOB_TOKEN.matcher(url); wildcard.find(end); ) {
+    for (Matcher wildcard = FileGlob.WILDCARD.matcher(url); wildcard.find(end); ) {
       int next = (url + "/").indexOf('/', wildcard.start());
       if (url.substring(end, next).contains("*") || !store.isFolder(url.substring(0, next))) {
         break;
@@ -301,40 +310,5 @@ final class ExternalFileLister {
     if (!found.subMap(folder, folder + Character.MAX_VALUE).isEmpty()) {
       throw refusalFor(marker);
     }
-  }
-
-  private static Pattern patternOf(String glob) {
-    StringBuilder regex = new StringBuilder();
-    Matcher token = GLOB_TOKEN.matcher(glob);
-    int literalFrom = 0;
-    for (int count = 1; token.find(); count++) {
-      if (count > MOST_WILDCARDS) {
-        throw new StowageException(
-            SqlState.PROGRAM_LIMIT_EXCEEDED,
-            "a glob may have %d wildcards".formatted(MOST_WILDCARDS));
-      }
-      regex.append(Pattern.quote(glob.substring(literalFrom, token.start())));
-      regex.append(regexOf(token.group()));
-      literalFrom = token.end();
-    }
-    try {
-      return Pattern.compile(
-          regex + Pattern.quote(glob.substring(literalFrom)) + "(?:/.*)?", Pattern.DOTALL);
-    } catch (java.util.regex.PatternSyntaxException e) {
-      throw new StowageException(
-          SqlState.INVALID_PARAMETER_VALUE, glob + " is not a valid glob", e);
-    }
-  }
-
-  private static String regexOf(String token) {
-    return switch (token.charAt(0)) {
-      case '?' -> "[^/]";
-      case '[' -> token.replace("[!", "[^/");
-      case '{' ->
-          Stream.of(token.substring(1, token.length() - 1).split(",", -1))
-              .map(Pattern::quote)
-              .collect(Collectors.joining("|", "(?:", ")"));
-      default -> token.equals("*") ? "[^/]*" : token.endsWith("/") ? "(?:.*/)?" : ".*";
-    };
   }
 }

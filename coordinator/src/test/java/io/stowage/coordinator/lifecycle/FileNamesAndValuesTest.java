@@ -88,6 +88,44 @@ class FileNamesAndValuesTest extends ExternalFilesTestBase {
   }
 
   @Test
+  void norIsANameWithBracketsBelowAWildcard() throws IOException {
+    write("a/run1/x1.csv", "k\n1\n");
+    write("b/run1/x1.csv", "k\n2\n");
+    String sum = "SELECT sum(k) FROM read_csv('@/%s')";
+    assertThat(run(sum.formatted("*/run[1]/*.csv"))).isEqualTo("3");
+    write("b/run[1]/x1.csv", "k\n4\n");
+    assertThat(run(sum.formatted("*/run[1]/x[1].csv"))).isEqualTo("4");
+    write("b/run[1]/x[1].csv", "k\n8\n");
+    assertThat(run(sum.formatted("*/run[1]/*.csv"))).isEqualTo("12");
+    assertThat(run(sum.formatted("**/run[1]"))).isEqualTo("12");
+    assertThat(run(sum.formatted("[ab]/run[1]/x[1].csv"))).isEqualTo("8");
+    assertThat(run(sum.formatted("{a,c}/run[1]"))).isEqualTo("1");
+  }
+
+  @Test
+  void foldersWithFixedPlacesAreNumbers() throws IOException {
+    write("in/d=9.50/release=1.9/a.csv", "k\n1\n");
+    write("in/d=10.25/release=1.10/a.csv", "k\n2\n");
+    assertThat(run("SELECT d, length(release) FROM read_csv('@/in') ORDER BY d"))
+        .isEqualTo("9.50|3\n10.25|4");
+    assertThat(run("SELECT k FROM read_csv('@/in') WHERE d = 9.5")).isEqualTo("1");
+  }
+
+  @Test
+  void paddedTextThatCopyWroteReadsBack() {
+    String rows = "(VALUES (1, ' York'), (2, 'Leeds '), (4, 'Leeds'))";
+    run("COPY %s TO '@/a.csv'".formatted(rows));
+    run("COPY %s TO '@/b.csv' (HEADER)".formatted(rows));
+    for (String file : List.of("a.csv", "b.csv")) {
+      assertThat(
+              run("SELECT column2 || '.' FROM read_csv('@/%s') ORDER BY column1".formatted(file)))
+          .isEqualTo(" York.\nLeeds .\nLeeds.");
+    }
+    run("COPY (SELECT 1 AS id, ' York' AS \" city\") TO '@/out' (FORMAT csv, HEADER)");
+    assertThat(run("SELECT * FROM read_csv('@/out')")).isEqualTo("1| York");
+  }
+
+  @Test
   void anUnderscoreHidesAFileOnlyIfItIsNotSpelledOut() throws IOException {
     write("in/early.csv", "k\n1\n");
     write("in/_late.csv", "k\n2\n");

@@ -6,6 +6,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.NumericType;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
 import java.util.ArrayList;
@@ -98,12 +99,25 @@ public final class HivePartitionColumns {
             .flatMap(file -> Objects.requireNonNull(file.get(name)).stream())
             .collect(Collectors.toSet());
     DataType type = CsvColumnTally.plainTypeOf(texts);
-    return losesNothing(type, texts) ? type : DataType.TEXT;
+    if (losesNothing(type, texts)) {
+      return type;
+    }
+    // A DECIMAL column gives 9.50 and 10.25, while 1.9 and 1.10 are versions.
+    boolean hasFixedPlaces =
+        type.equals(DataType.DOUBLE)
+            && texts.stream()
+                    .map(text -> text.replaceFirst("[^.]*", "").length())
+                    .distinct()
+                    .count()
+                == 1;
+    return hasFixedPlaces && losesNothing(NumericType.PLAIN, texts)
+        ? NumericType.PLAIN
+        : DataType.TEXT;
   }
 
   /**
-   * Whether parsing keeps all information. The version 1.10 and the prefix +49 are not numbers, and
-   * the status f is not a BOOLEAN.
+   * Whether parsing keeps all information. The code 1e3 and the prefix +49 are not numbers, and the
+   * status f is not a BOOLEAN.
    */
   private static boolean losesNothing(DataType type, Set<String> texts) {
     return texts.stream().map(text -> ValueTextFormat.parse(type, text)).distinct().count()

@@ -11,7 +11,7 @@
 |---|---|
 | More words for "total" | Each language and spreadsheet has its own. |
 | Refuse every labelled row that equals the sums above it | It refuses `a,1 / b,2 / c,3`. Of tables with one column of digits from 1 to 9, 4.9% (36 of 729) have such a third row, and 1.3% (84 of 6,561) such a fourth. |
-| Exact sums, and two signs that they are no accident | Chosen. It misses a total of two small numbers under an unknown word, and one of rounded figures unless it is last and has a word such as `Total`. |
+| Exact sums, and two signs that they are no accident | Chosen. It misses a total of two small numbers under an unknown word, and one of rounded figures unless it is last. |
 
 A worker that reads a part of a file lacks the sums. Before, it refused a last row that was at least the sum of its last two batches. With any label allowed, that would
 refuse files that are sorted by a skewed column. Now such a row only has the job planned again with whole files, where the sums are exact.

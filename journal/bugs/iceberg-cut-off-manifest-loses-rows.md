@@ -8,9 +8,10 @@
 
 **Cause.** Avro takes an early end of a file for its end.
 
-**Fix.** A manifest is held to its recorded length. `ManifestCheck` holds a list to its last block, before a read and before a commit builds on it. A list of several
-blocks that is cut exactly between two is not noticed.
+**Fix.** A manifest is held to its recorded length. `ManifestCheck` holds a list to its last block, before a read and before a commit builds on it.
+A list that is cut exactly between two blocks is valid Avro. It is refused if it has fewer files than the snapshot's summary, and its last block has just passed 64,000 or 16,000 bytes,
+where Avro's libraries end one. The summary alone would refuse a good table for ever after one writer's wrong total. A cut still goes unnoticed without totals, or with another size of blocks.
 
 **Cost.** The manifest list is read twice.
 
-**Test.** `IcebergWriteTest.aManifestOrItsListThatIsCutOffIsAnError`.
+**Test.** `IcebergWriteTest.aManifestOrItsListThatIsCutOffIsAnError` and `aListThatIsCutBetweenTwoBlocksIsAnErrorButAWrongTotalIsNot`.

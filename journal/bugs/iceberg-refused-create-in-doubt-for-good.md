@@ -8,6 +8,14 @@
 
 **Cause.** The first registration may have been carried out, or may still be.
 
-**Why it is not fixed.** The proposal was to delete the metadata file, so that a late request fails, and then to ask whether the table exists. But the first request may have
-succeeded, and its table have been [renamed](iceberg-renamed-new-table-destroyed.md). Or the server may have read the file, and be about to record it. The job sees the same answers
-in all three cases. In those two, the deletion would leave a table unreadable, after a definite error. This was reasoned out, and not built.
+**Why it is not fixed.** The job sees 504, 403 and no table in three cases: the first request was lost; it succeeded, and the table was [renamed](iceberg-renamed-new-table-destroyed.md)
+to where the job cannot see it; or the server has read the metadata file, and is about to record it. "Failed" is true only in the first, and the REST protocol has no request that calls off another.
+
+| Option | Outcome |
+|---|---|
+| Delete the metadata file, search the catalog, and fail if no table has the commit | Built, and undone. In the third case the job failed, and then the table appeared and could not be read: its metadata file "does not exist". |
+| Fail, but keep the files | Reasoned: the table may appear after a definite error. |
+| Take the name with an ordinary creation | Reasoned: that request may be late too, and [create a dropped table again](external-iceberg-create-after-drop.md). In the second case the rows exist twice. |
+| First register a file that is no metadata, to learn whether the catalog refuses | Reasoned: every CREATE TABLE would cause an error in the catalog, whose status no specification gives. A right that is revoked in between still leaves the doubt. |
+
+**Test.** `IcebergWriteTest.aRefusalAfterALostAnswerDoesNotDenyATableThatIsStillToAppear` failed with the first option, and guards against it.

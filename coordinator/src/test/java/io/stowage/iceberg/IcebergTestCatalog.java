@@ -13,6 +13,8 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -114,6 +116,18 @@ public final class IcebergTestCatalog implements AutoCloseable {
   public void registerCopy(String name, String copy) {
     String metadata = ((BaseTable) table(name)).operations().current().metadataFileLocation();
     connection.catalog().registerTable(TableIdentifier.parse(copy), metadata);
+  }
+
+  /** Hides the rows of all present tables, as an open transaction would, or shows them again. */
+  public void setVisible(boolean visible) {
+    try (var database = DriverManager.getConnection(jdbcUri);
+        var statement = database.createStatement()) {
+      statement.executeUpdate(
+          "UPDATE iceberg_tables SET catalog_name = "
+              + (visible ? "ltrim(catalog_name, '-')" : "'-' || catalog_name"));
+    } catch (SQLException e) {
+      throw new AssertionError(e);
+    }
   }
 
   public void drop(String name) {

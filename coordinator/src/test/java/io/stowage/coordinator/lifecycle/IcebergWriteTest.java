@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.iceberg.IcebergTestCatalog;
 import io.stowage.model.error.StowageException;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -17,6 +18,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
+import org.apache.avro.file.DataFileReader;
+import org.apache.avro.file.DataFileWriter;
+import org.apache.avro.generic.GenericData;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.avro.generic.GenericRecord;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.TableMetadata;
@@ -738,5 +745,57 @@ class IcebergWriteTest extends IcebergClusterTestBase {
       Files.write(file, Arrays.copyOf(whole, whole.length - lost));
       assertThat(client.error(COUNT)).startsWith("22").contains(url);
     }
+  }
+
+  @Test
+  void aListThatIsCutBetweenTwoBlocksIsAnErrorButAWrongTotalIsNot() throws IOException {
+    client.run(CREATE);
+    client.run(APPEND);
+    String url = lake.table("db.t").currentSnapshot().manifestListLocation();
+    Path list = Path.of(URI.create(url));
+    List<GenericRecord> manifests;
+    try (var reader =
+        new DataFileReader<GenericRecord>(list.toFile(), new GenericDatumReader<>())) {
+      manifests = List.of(reader.next(), reader.next());
+    }
+    var schema = manifests.getFirst().getSchema();
+    GenericRecord empty = GenericData.get().deepCopy(schema, manifests.getFirst());
+    empty.put("added_files_count", 0);
+    for (boolean fillsBlock : List.of(false, true)) {
+      var bytes = new ByteArrayOutputStream();
+      int cut;
+      try (var writer = new DataFileWriter<GenericRecord>(new GenericDatumWriter<>())) {
+        writer.create(schema, bytes).append(manifests.getFirst());
+        for (int header = bytes.size(); fillsBlock && bytes.size() == header; ) {
+          writer.append(empty);
+        }
+        cut = (int) writer.sync();
+        writer.append(manifests.getLast());
+      }
+      Files.write(list, bytes.toByteArray());
+      assertThat(client.run(COUNT)).isEqualTo("150");
+      Files.write(list, Arrays.copyOf(bytes.toByteArray(), cut));
+      if (fillsBlock) {
+        assertThat(client.error(COUNT)).startsWith("22").contains(url);
+      } else {
+        assertThat(client.run(COUNT)).isEqualTo("50");
+      }
+    }
+  }
+
+  @Test
+  void aRefusalAfterALostAnswerDoesNotDenyATableThatIsStillToAppear() {
+    onNextCommit(
+        commit -> {
+          // The server has read the file, and has yet to record the table.
+          commit.run();
+          lake.setVisible(false);
+          lake.statusOfRegistration = 403;
+          throw new IllegalStateException("the gateway gives up");
+        });
+    String outcome = client.error(CREATE);
+    lake.setVisible(true);
+    assertThat(client.run(COUNT)).isEqualTo("100");
+    assertThat(outcome).startsWith("40003");
   }
 }

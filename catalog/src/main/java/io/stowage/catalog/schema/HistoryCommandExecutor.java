@@ -329,17 +329,21 @@ record HistoryCommandExecutor(NamespaceEditor editor, ObjLongConsumer<String> qu
   /** The owner of a schema may drop the tables of others, but not purge them. */
   private Stream<Long> droppedByTransactionAs(String name) {
     TableHistory history = objects().history();
-    long id = names().published().idOf(name);
-    return names().transaction().stream()
-        .filter(own -> history.followsOwners() && own.droppedTables().anyMatch(each -> each == id))
+    if (!history.followsOwners() || names().transaction().isEmpty()) {
+      return Stream.empty();
+    }
+    CatalogTransaction own = names().transaction().orElseThrow();
+    long number = own.workspace().number;
+    return Stream.concat(own.droppedTables(), history.pending().dropsOf(number).keySet().stream())
         .filter(
-            own ->
-                access().isSuperuser(editor.user().name())
-                    || history
-                        .attributesAtCommit(own.workspace().number, id)
-                        .owner()
-                        .equals(editor.user()))
-        .map(_ -> id);
+            id -> {
+              DroppedTable table = history.attributesAtCommit(number, id);
+              return !own.hasCopyOf(id)
+                  && (id == names().published().idOf(name)
+                      || table.unpublishedName().equals(Optional.of(name)))
+                  && (access().isSuperuser(editor.user().name())
+                      || table.owner().equals(editor.user()));
+            });
   }
 
   private void endHistory(long id) {

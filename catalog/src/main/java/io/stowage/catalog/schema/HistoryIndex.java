@@ -1,5 +1,6 @@
 package io.stowage.catalog.schema;
 
+import com.google.common.collect.Streams;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
@@ -53,6 +54,7 @@ final class HistoryIndex {
   private static final PageKey DROPPED_BY_ORIGIN = PageKey.section('O');
   private static final PageKey BYTES_BY_PAYER = PageKey.section('B');
   private static final PageKey DROPPED_BY_GRANTEE = PageKey.section('Y').and("grantee");
+  private static final PageKey DROPPED_BY_UNPUBLISHED_NAME = PageKey.section('Y').and("name");
   private static final PageKey EVICTABLE_BY_OWNER = PageKey.section('Z');
 
   /** Sums by owner. */
@@ -229,6 +231,12 @@ final class HistoryIndex {
   }
 
   /** The ids of the dropped tables on which this user, or PUBLIC, had a grant. */
+  Stream<Long> droppedAfterRenamingTo(String name) {
+    return pages
+        .under(DROPPED_BY_UNPUBLISHED_NAME.and(name))
+        .map(entry -> entry.key().lastNumber());
+  }
+
   Stream<Long> droppedGrantedTo(String grantee) {
     return pages.under(DROPPED_BY_GRANTEE.and(grantee)).map(entry -> entry.key().lastNumber());
   }
@@ -245,7 +253,9 @@ final class HistoryIndex {
   }
 
   private static Stream<PageKey> keysOf(long table, DroppedTable dropped) {
-    return Stream.concat(
+    return Streams.concat(
+        dropped.unpublishedName().stream()
+            .map(name -> DROPPED_BY_UNPUBLISHED_NAME.and(name).and(table)),
         dropped.definition().history().origins().stream()
             .map(origin -> DROPPED_BY_ORIGIN.and(origin.table()).and(table)),
         dropped.grants().stream().map(grant -> DROPPED_BY_GRANTEE.and(grant.grantee()).and(table)));

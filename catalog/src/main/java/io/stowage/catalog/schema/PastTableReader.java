@@ -15,6 +15,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.PastTableName;
 import io.stowage.model.table.View;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -158,6 +159,23 @@ public record PastTableReader(CatalogObjects objects, UserIdentity user) {
 
   /** The last entries of the user's tables that were dropped under a name, newest first. */
   Stream<HistoryEntry> droppedAs(String name) {
+    List<HistoryEntry> renamed =
+        index()
+            .droppedAfterRenamingTo(name)
+            .flatMap(table -> index().newestFirst(table).limit(1))
+            .filter(this::mayRead)
+            .toList();
+    return renamed.isEmpty()
+        ? lastPublishedAs(name)
+        : Stream.concat(lastPublishedAs(name), renamed.stream())
+            .distinct()
+            .sorted(
+                Comparator.comparingLong((HistoryEntry last) -> last.ending().orElseThrow().at())
+                    .thenComparingLong(HistoryEntry::serial)
+                    .reversed());
+  }
+
+  private Stream<HistoryEntry> lastPublishedAs(String name) {
     Set<Long> seen = new HashSet<>();
     return index()
         .newestFirst(name)

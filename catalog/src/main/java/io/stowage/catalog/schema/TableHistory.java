@@ -169,10 +169,16 @@ public final class TableHistory {
     String key = StorageKeys.of(0, id);
     DroppedTable own = copy.attributes();
     return tables.table(key).isPresent()
+        && newNameOf(id, copy).isEmpty()
         && copy.goals().erasedThrough() <= tables.versionsOf(key).goals().erasedThrough()
         && own.owner().equals(ownerOf(key))
         && own.definition().history().equals(definitions.of(key).history())
         && own.grants().stream().map(grant -> grant.on(key)).toList().equals(access.grantsOf(key));
+  }
+
+  private Optional<String> newNameOf(long id, TableState copy) {
+    String published = index.newestFirst(id).findFirst().orElseThrow().name();
+    return Optional.of(copy.version().table().name()).filter(name -> !name.equals(published));
   }
 
   /** The published version is kept, with the definition that fits it, unless it has been erased. */
@@ -187,12 +193,13 @@ public final class TableHistory {
               .isEmpty();
       DroppedTable attributes =
           copy.attributes().without(grant -> hasOtherRows && !grant.isPublished());
-      return new PendingDrop(attributes.definedAs(definitionOf(id)), Optional.empty());
+      return new PendingDrop(
+          attributes.definedAs(definitionOf(id)).renamedTo(newNameOf(id, copy)), Optional.empty());
     }
     long serial = index.add(HistoryIndex.Total.LAST_SERIAL, 1);
     var _ = tables.keptVersions().keep(serial, copy.version(), Optional.empty());
     return new PendingDrop(
-        copy.attributes(),
+        copy.attributes().renamedTo(newNameOf(id, copy)),
         Optional.of(new ErasedCopy(serial, copy.goals(), copy.keeperOfBounds())));
   }
 
@@ -317,7 +324,8 @@ public final class TableHistory {
         definitions.of(key),
         followsOwners()
             ? schemaOf(directory.nameOf(key), StorageKeys.workspaceOf(key))
-            : ObjectIds.NONE);
+            : ObjectIds.NONE,
+        Optional.empty());
   }
 
   private long schemaOf(String table, long workspace) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Splitter;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.ReplicaCatalogCommand;
+import java.time.Duration;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -225,6 +226,7 @@ class HistoryFollowsTableTest extends InMemoryClusterTestBase {
   @ValueSource(
       strings = {
         "DROP TABLE t; PURGE TABLE t",
+        "ALTER TABLE t RENAME TO old; CREATE TABLE t (k int); DROP TABLE old; PURGE TABLE old",
         RETAIN + "; DROP TABLE t; PURGE TABLE t",
         "DROP TABLE t; CREATE TABLE t (k int); PURGE TABLE t",
         "DELETE FROM t WHERE k = 1; ALTER TABLE t COMPACT; DROP TABLE t; PURGE TABLE t"
@@ -236,6 +238,17 @@ class HistoryFollowsTableTest extends InMemoryClusterTestBase {
     assertThat(client.run(versions)).isEqualTo("1");
     send(client, statements);
     assertThat(client.run(versions)).isEqualTo("0");
+  }
+
+  @Test
+  void aTableThatOneTransactionRenamesAndDropsIsFoundByItsLastName() {
+    send(client, "CREATE TABLE old (k int) / DROP TABLE old");
+    cluster.advanceClock(Duration.ofSeconds(1));
+    send(client, "ALTER TABLE t RENAME TO old; DROP TABLE old / UNDROP TABLE old");
+    assertThat(client.run("SELECT count(*) FROM old")).isEqualTo("1000");
+
+    send(client, "ALTER TABLE old RENAME TO older; DROP TABLE older / PURGE TABLE older");
+    assertThat(client.run("SELECT max(row_count) FROM system.table_history")).isEqualTo("0");
   }
 
   /** Leaves the owner of {@code t} room for half as much again. */

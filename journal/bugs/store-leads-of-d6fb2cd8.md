@@ -1,0 +1,27 @@
+# Leads on copies and running jobs
+
+| Lead | Outcome |
+|---|---|
+| ALTER COLUMN TYPE beside a full disk leaves two copies | [Fixed](store-change-of-type-gives-up-third-copy.md) |
+| A takeover restarts `statement_timeout` | [Fixed](job-takeover-restarts-timeout.md) |
+| A suspect with an idle cursor keeps the only place | [Fixed](job-idle-suspect-keeps-others-waiting.md) |
+| The system repeats a failing REGROUP for ever | True, and left so, since a full disk may get room. The pause doubles from 5 s to an hour (`MaintenanceJobsTest.aJobThatFailsIsRetriedEverMoreRarely`). It was not tried beside a real full disk. |
+| A drain and its undoing beside a cursor leave two copies | [Was fixed](store-open-cursor-blocks-repair.md). Every seed of the simulation below has that drain. |
+| After a takeover, a second plan may reuse adopted task ids | Not reproduced. Only an attempt's first plan used its own range of ids, and now all do. |
+| A deep recursion may use up a task's launches | Not tried. By the code, the job then starts again, which costs only time. |
+| `runUntil` looks only at a wave's last stage | Not tried. By the code, a wave is in the order of starting, and the last stage starts last. |
+| With 100 million files, a new leader is slow to see a missing copy | Not tried, and still a known issue |
+| A worker that cannot write shows as `up`, and some bytes are not counted | Not tried, and still a known issue |
+
+## The simulation
+`HousekeepingScenario` has an idle cursor, long transactions and several full disks beside all other faults. `CopyCountChecker` compares copies after each command of the catalog, and before each deletion.
+
+| Code | Seeds | Failed |
+|---|---|---|
+| Before [background rewrites caught up with writers](job-write-waits-for-background-regroup.md) | 924 | 1 |
+| After that | 894 | 0 |
+| With `simulation-rewrite-gives-up-copy` planted | 40 | 29 |
+| With `simulation-cursor-blocks-repair` planted | 39 | 1 |
+
+The one failure, seed 900, was the scenario's own. The network repeated an order to drain after its undoing, which left two machines, and the scenario waited for three copies. It now lets that worker back once more
+after the faults. There was no time for 10,000 seeds, which take about ten hours of one core.

@@ -27,6 +27,7 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.RowDelta;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -128,6 +129,15 @@ public final class IcebergTestCatalog implements AutoCloseable {
     } catch (SQLException e) {
       throw new AssertionError(e);
     }
+  }
+
+  /** As Spark's REPLACE TABLE, which keeps the table's id. */
+  public void replace(String name, Schema schema) {
+    connection
+        .catalog()
+        .buildTable(TableIdentifier.parse(name), schema)
+        .replaceTransaction()
+        .commitTransaction();
   }
 
   public void drop(String name) {

@@ -17,6 +17,9 @@ import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.SortOrderParser;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.TypeUtil;
+import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.JsonUtil;
 
 /**
@@ -68,6 +71,26 @@ record CommitDescription(List<String> lines) {
         schema,
         PartitionSpecParser.fromJson(schema, lines.get(2)),
         SortOrderParser.fromJson(schema, lines.get(3)));
+  }
+
+  /**
+   * Whether a schema has a column of the files, and has changed none but by widening it. REPLACE
+   * TABLE keeps the ids of a table and of its columns, whatever their new types are.
+   */
+  boolean suits(Schema current) {
+    List<Types.NestedField> kept =
+        SchemaParser.fromJson(lines.get(1)).columns().stream()
+            .filter(column -> current.findField(column.fieldId()) != null)
+            .toList();
+    return !kept.isEmpty()
+        && kept.stream()
+            .allMatch(column -> mayBecome(column.type(), current.findType(column.fieldId())));
+  }
+
+  private static boolean mayBecome(Type written, Type current) {
+    return (written.isPrimitiveType() && current.isPrimitiveType())
+        ? TypeUtil.isPromotionAllowed(written, current.asPrimitiveType())
+        : written.typeId() == current.typeId();
   }
 
   List<DataFile> files(Table table) {

@@ -115,6 +115,9 @@ public record IcebergCommit(
     if (registration().isPresent()) {
       return register(registration().get(), connection);
     }
+    if (found.filter(table -> !described.get().suits(table.schema())).isPresent()) {
+      return new Outcome.Forgotten(replaced());
+    }
     Transaction transaction;
     try {
       transaction = prepare(connection, described.get(), currentSnapshotOf(found));
@@ -237,10 +240,14 @@ public record IcebergCommit(
             .set(JOB, job)
             .set(ATTEMPT, attempt())
             .validateWith(
-                history ->
-                    snapshotOf(job, history).isEmpty()
-                        && reaches(seen, history)
-                        && (!merges || mayMergeManifests(transaction.table())));
+                history -> {
+                  if (!described.suits(transaction.table().schema())) {
+                    throw replaced();
+                  }
+                  return snapshotOf(job, history).isEmpty()
+                      && reaches(seen, history)
+                      && (!merges || mayMergeManifests(transaction.table()));
+                });
     described.files(transaction.table()).forEach(append::appendFile);
     append.commit();
     UpdateProperties marks = transaction.updateProperties().set(COMMITTED + attempt(), description);

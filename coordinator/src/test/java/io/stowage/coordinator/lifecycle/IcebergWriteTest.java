@@ -26,6 +26,7 @@ import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.ManifestFiles;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.expressions.Expressions;
@@ -797,5 +798,19 @@ class IcebergWriteTest extends IcebergClusterTestBase {
     lake.setVisible(true);
     assertThat(client.run(COUNT)).isEqualTo("100");
     assertThat(outcome).startsWith("40003");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"k", "other"})
+  void aTableThatIsReplacedWithOtherColumnsGetsNoRows(String column) {
+    client.run(CREATE);
+    Schema schema = new Schema(Types.NestedField.optional(1, column, Types.DateType.get()));
+    onNextCommit(
+        commit -> {
+          lake.replace("db.t", schema);
+          commit.run();
+        });
+    assertThat(client.error(APPEND)).startsWith("40001").contains("replaced");
+    assertThat(client.run(COUNT)).isEqualTo("0");
   }
 }

@@ -5,6 +5,7 @@
 | ALTER COLUMN TYPE beside a full disk leaves two copies | [Fixed](store-change-of-type-gives-up-third-copy.md) |
 | A takeover restarts `statement_timeout` | [Fixed](job-takeover-restarts-timeout.md) |
 | A suspect with an idle cursor keeps the only place | [Fixed](job-idle-suspect-keeps-others-waiting.md) |
+| COMMIT with four open cursors waits out an outage | [Fixed](job-cursors-wait-out-outage-in-turn.md) |
 | The system repeats a failing REGROUP for ever | True, and left so, since a full disk may get room. The pause doubles from 5 s to an hour (`MaintenanceJobsTest.aJobThatFailsIsRetriedEverMoreRarely`). It was not tried beside a real full disk. |
 | A drain and its undoing beside a cursor leave two copies | [Was fixed](store-open-cursor-blocks-repair.md). Every seed of the simulation below has that drain. |
 | After a takeover, a second plan may reuse adopted task ids | Not reproduced. Only an attempt's first plan used its own range of ids, and now all do. |

@@ -18,6 +18,7 @@ public final class RetryingCatalog implements Catalog {
 
   private final Catalog catalog;
   private volatile boolean isShutDown;
+  private volatile boolean isSilent;
 
   public RetryingCatalog(Catalog catalog) {
     this.catalog = catalog;
@@ -25,6 +26,22 @@ public final class RetryingCatalog implements Catalog {
 
   @Override
   public <R> R call(CatalogRequest<R> request) {
+    try {
+      R reply = send(request);
+      isSilent = false;
+      return reply;
+    } catch (StowageException e) {
+      isSilent = e instanceof CatalogUnreachableException;
+      throw e;
+    }
+  }
+
+  /** Whether the call that ended last found the catalog unreachable. */
+  public boolean isSilent() {
+    return isSilent;
+  }
+
+  private <R> R send(CatalogRequest<R> request) {
     return withRetries(
         () -> {
           if (isShutDown) {

@@ -9,6 +9,7 @@ import io.stowage.coordinator.admission.MemoryAdmissionController;
 import io.stowage.coordinator.catalogclient.BatchedJobRequests;
 import io.stowage.coordinator.catalogclient.CancelledJobWatcher;
 import io.stowage.coordinator.catalogclient.JobCatalogClient;
+import io.stowage.coordinator.catalogclient.RetryingCatalog;
 import io.stowage.coordinator.catalogclient.RetryingClusterView;
 import io.stowage.coordinator.copyin.CopyInputSpool;
 import io.stowage.coordinator.dispatch.ExchangeRequestBudget;
@@ -46,7 +47,7 @@ import java.util.function.Supplier;
 
 /** The services that all jobs of one coordinator share. */
 record CoordinatorContext(
-    Catalog catalog,
+    RetryingCatalog catalog,
     RetryingClusterView clusterView,
     Map<String, ExecutionEngine> engines,
     MemoryAdmissionController memoryAdmission,

@@ -458,6 +458,12 @@ final class JobLifecycle {
   }
 
   private void delivered(QueryResultStreamer.DeliveryOutcome sent, Optional<KeptResult> result) {
+    if (!sent.isWhole() && context.catalog().isSilent()) {
+      // Otherwise each open cursor of a session would wait out the outage in turn.
+      stopWatching();
+      onDoubt.run();
+      return;
+    }
     JobMetrics jobMetrics = metrics.total(sent.rows(), sent.bytes());
     JobRecord job;
     try {

@@ -2,15 +2,20 @@ package io.stowage.coordinator.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stowage.catalog.job.JobRecord;
 import io.stowage.coordinator.reply.ResultRowStream;
 import io.stowage.coordinator.reply.StatementReply;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.TablePart;
 import io.stowage.model.table.WorkerId;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -105,5 +110,29 @@ class LostResultTest extends InMemoryClusterTestBase {
 
     assertThat(cluster.killsNextHolderOfRows).isFalse();
     assertThat(client.run("SELECT count(*), sum(k) FROM t")).isEqualTo("1000|500500");
+  }
+
+  @Test
+  void onlyTheFirstOfSeveralResultsThatAreClosedWaitsForASilentCatalog() {
+    makeT("");
+    List<ResultRowStream> open =
+        Stream.generate(() -> ((StatementReply.CopyOut) client.reply(COPY)).rows())
+            .limit(3)
+            .toList();
+    Thread session = Thread.currentThread();
+    AtomicInteger waits = new AtomicInteger();
+    cluster.first().interceptor =
+        (_, _) -> {
+          waits.addAndGet(Thread.currentThread().equals(session) ? 1 : 0);
+          throw new StowageException(SqlState.STATEMENT_COMPLETION_UNKNOWN, "no majority");
+        };
+    open.getFirst().close();
+    waits.set(0);
+
+    open.forEach(ResultRowStream::close);
+
+    assertThat(waits).hasValue(0);
+    cluster.first().interceptor = InMemoryTestCluster.CatalogInterceptor.NONE;
+    InMemoryTestCluster.eventually(() -> cluster.catalog().allJobs().allMatch(JobRecord::ended));
   }
 }

@@ -307,6 +307,29 @@ final class WebConsoleTest {
     assertThat(CLUSTER.rows(plan)).isEqualTo(before);
   }
 
+  @Test
+  void aPageShowsWhatHasFailedAsSuch() throws IOException, SQLException {
+    CLUSTER.execute("CREATE TABLE written AS SELECT 1 AS n");
+    assertThat(
+            run(ADMIN, Map.of("sql", "INSERT INTO written SELECT 1 / (n - n) FROM written"))
+                .path("state")
+                .asText())
+        .isEqualTo("failed");
+    ChromeDriver browser = openBrowser();
+    try {
+      browser.get(CONSOLE.toString());
+      logIn(browser, ADMIN);
+      awaitText(browser, "Log out");
+      visit(browser, "table/written", "Jobs that wrote it", "CREATE TABLE written");
+      assertThat(browser.findElement(By.tagName("main")).getText())
+          .doesNotContain("INSERT INTO written");
+      visit(browser, "job/abc", "\"abc\"");
+      assertThat(browser.findElement(By.tagName("main")).getText()).doesNotContain("Loading");
+    } finally {
+      browser.quit();
+    }
+  }
+
   /** It runs last, because it kills the workers. */
   @Test
   @Order(Integer.MAX_VALUE)

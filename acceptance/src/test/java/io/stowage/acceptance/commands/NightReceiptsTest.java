@@ -600,6 +600,26 @@ final class NightReceiptsTest {
     assertThat(keysOf("r")).containsExactly("1.25");
   }
 
+  @Test
+  void aJobThatIsHeldBackTellsWhyTheOtherIsStale() throws Exception {
+    String night =
+        "CREATE TABLE r AS TABLE source;\nINSERT INTO t TABLE source;\nINSERT INTO r TABLE t";
+    run("monday", night).succeeded();
+    correctSource();
+
+    assertStale(run("monday", night), "comes after a job that is stale, t .*sql:2");
+  }
+
+  @Test
+  void aCorrectedSettingRunsItsJobsAgain() throws Exception {
+    String night =
+        "SET TIME ZONE '%s'; CREATE TABLE r AS SELECT extract(hour FROM TIMESTAMPTZ '2027-01-05 01:00Z')::int AS k";
+    run("monday", night.formatted("UTC")).succeeded();
+    run("monday", night.formatted("Asia/Tokyo")).succeeded();
+
+    assertThat(keysOf("r")).containsExactly("10");
+  }
+
   private String anotherExportLike(String export) throws IOException {
     return inFolder(export.formatted("SELECT 99 AS k"));
   }

@@ -302,6 +302,40 @@ final class ResentBatchTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"extended, 1", "extended, 100", "simple, 1", "simple, 100"})
+  void aJdbcLoopOfPagesThatIsCutIsStoredOnce(String mode, int page) throws SQLException {
+    int cut = 2;
+    String url =
+        "jdbc:postgresql://127.0.0.1:%d/stowage?preferQueryMode=%s&options=-c%%20job_key_scope="
+            .formatted(port, mode);
+    assertThat(sendPages(url + "transaction", page, cut)).isEqualTo("done");
+    assertThat(sendPages(url + "transaction", page, 4)).isEqualTo("55000");
+    assertThat(cluster.column(COUNTS)).containsExactly(cut * page + " " + cut * page);
+
+    assertThat(sendPages(url + "batch", page, 4)).isEqualTo("done");
+    assertThat(cluster.column(COUNTS)).containsExactly(4 * page + " " + 4 * page);
+  }
+
+  private static String sendPages(String url, int page, int pages) {
+    try (Connection connection =
+            DriverManager.getConnection(url, "admin", CommandTestbed.PASSWORD);
+        Statement statement = connection.createStatement();
+        PreparedStatement insert = connection.prepareStatement(INSERT)) {
+      statement.execute(KEY);
+      for (int row = 1; row <= page * pages; row++) {
+        insert.setInt(1, row);
+        insert.addBatch();
+        if (row % page == 0) {
+          insert.executeBatch();
+        }
+      }
+      return "done";
+    } catch (SQLException e) {
+      return e.getSQLState();
+    }
+  }
+
   private static ExternalProcessRun sendByOdbc(int port, String mode, String scope)
       throws Exception {
     ExternalProcessRun.run(

@@ -9,11 +9,14 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.postgresql.PGConnection;
@@ -79,6 +82,27 @@ final class StatementBoundariesTest {
       assertThat(CommandTestbed.column(connection, "FETCH ABSOLUTE 500000 FROM c"))
           .containsExactly("500000");
     }
+  }
+
+  @Test
+  @Timeout(120)
+  void aJobThatAnotherSessionCancelsKeepsItsRunningTime() throws SQLException {
+    var endless =
+        new FutureTask<>(
+            () -> {
+              cluster.execute(
+                  "CREATE TABLE endless AS SELECT max(md5(i::text)) FROM generate_series(1, 100000000000) i");
+              return true;
+            });
+    Thread.startVirtualThread(endless);
+    String running = "SELECT id FROM system.jobs WHERE target = 'endless' AND running_ms > 10";
+    List<String> ids = cluster.column(running);
+    while (ids.isEmpty() && !endless.isDone()) {
+      ids = cluster.column(running);
+    }
+    cluster.execute("CANCEL JOB " + ids.getFirst());
+
+    assertThat(cluster.column(running.replace("10", "0"))).isEqualTo(ids);
   }
 
   private Connection connectExtended() throws SQLException {

@@ -8,7 +8,6 @@ import io.stowage.model.schema.ObjectNames;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +29,10 @@ final class RerunPlanner {
   private final RecordedNight night;
   private final ExternalChanges external;
   private final Set<Integer> forced = new TreeSet<>();
-  private final Set<Integer> heldBack = new HashSet<>();
+
+  /** For each job that is stale or must wait for such a job, the stale one. */
+  private final Map<Integer, Integer> heldBack = new HashMap<>();
+
   private final Map<Integer, String> reasons = new HashMap<>();
   private final Map<Integer, String> stale = new HashMap<>();
 
@@ -103,7 +105,7 @@ final class RerunPlanner {
   private void attempt(int job, String reason) throws SQLException {
     if (reasons.containsKey(job)
         || stale.containsKey(job)
-        || (heldBack.contains(job) && !forced.contains(job))) {
+        || (heldBack.containsKey(job) && !forced.contains(job))) {
       return;
     }
     if (reason.equals(NOT_DONE)) {
@@ -123,12 +125,17 @@ final class RerunPlanner {
   }
 
   private boolean holdBackMore() {
-    stale.keySet().removeIf(job -> reasons.containsKey(job) && !heldBack.contains(job));
+    stale.keySet().removeIf(job -> reasons.containsKey(job) && !heldBack.containsKey(job));
     int before = heldBack.size();
     for (int job = 0; job < night.size(); job++) {
-      if (stale.containsKey(job)
-          || night.step(job).prerequisites().stream().anyMatch(heldBack::contains)) {
-        heldBack.add(job);
+      Optional<Integer> cause =
+          stale.containsKey(job)
+              ? Optional.of(job)
+              : night.step(job).prerequisites().stream()
+                  .flatMap(it -> Stream.ofNullable(heldBack.get(it)))
+                  .min(Integer::compare);
+      if (cause.isPresent()) {
+        heldBack.putIfAbsent(job, cause.get());
       }
     }
     return heldBack.size() > before;

@@ -45,20 +45,20 @@ final class RerunTrial {
   private final DiscardRule discards;
   private final Set<Integer> accepted;
   private final Set<Integer> forced;
-  private final Set<Integer> heldBack;
+  private final Map<Integer, Integer> heldBack;
   private final Map<Integer, String> added = new HashMap<>();
   private final NavigableSet<Integer> unchecked = new TreeSet<>();
 
   /**
    * {@code accepted} has the jobs that run in any case, and {@code heldBack} those that wait for a
-   * stale one.
+   * stale one, each with that.
    */
   RerunTrial(
       RecordedNight night,
       ExternalChanges external,
       Set<Integer> accepted,
       Set<Integer> forced,
-      Set<Integer> heldBack) {
+      Map<Integer, Integer> heldBack) {
     this.night = night;
     this.ledger = night.ledger();
     this.external = external;
@@ -239,8 +239,13 @@ final class RerunTrial {
     if (own.key().isPresent()) {
       throw new ObstacleException(title(job) + " has a job_key of its own, and so runs only once");
     }
-    if (heldBack.contains(job)) {
-      throw new ObstacleException(title(job) + " comes after a job that is stale");
+    Integer awaited = heldBack.get(job);
+    if (awaited != null) {
+      throw new ObstacleException(
+          title(job)
+              + (awaited == job
+                  ? " is stale"
+                  : " comes after a job that is stale, " + title(awaited)));
     }
     if (own.statements().stream().anyMatch(StatementEffect::goesBackInHistory)) {
       throw new ObstacleException(title(job) + " would bring back other rows than it did");

@@ -73,11 +73,17 @@ record CopyFromPlanner(
    * Columns that were added since come after them, and get their defaults.
    */
   private List<Field> fieldsOf(CopyInputSpool spool) {
-    List<Field> now = snapshot.inputFields(statement);
+
     List<Field> then = spool.columns();
     if (!(statement instanceof SqlStatement.CopyIn copy) || then.isEmpty()) {
-      return now;
+      return snapshot.inputFields(statement);
     }
+    List<String> names =
+        snapshot.tables().get(copy.table()).fields().stream().map(Field::name).toList();
+    if (!then.stream().map(Field::name).allMatch(names::contains)) {
+      throw columnsChanged(copy);
+    }
+    List<Field> now = snapshot.inputFields(statement);
     IntPredicate fits =
         i ->
             then.get(i).type().heldAs().equals(now.get(i).type().heldAs())
@@ -86,12 +92,16 @@ record CopyFromPlanner(
                     ? isSame(then.get(i), now.get(i), i)
                     : !wasRenamed(then.get(i), copy.table()));
     if (now.size() < then.size() || !IntStream.range(0, then.size()).allMatch(fits)) {
-      throw new StowageException(
-          SqlState.SERIALIZATION_FAILURE,
-          "the columns of table \"%s\" were changed during this COPY, so it stored nothing; check them, and send it again"
-              .formatted(copy.table()));
+      throw columnsChanged(copy);
     }
     return now.subList(0, then.size());
+  }
+
+  private static StowageException columnsChanged(SqlStatement.CopyIn copy) {
+    return new StowageException(
+        SqlState.SERIALIZATION_FAILURE,
+        "the columns of table \"%s\" were changed during this COPY, so it stored nothing; check them, and send it again"
+            .formatted(copy.table()));
   }
 
   /** A table that was made anew has no identities, and a list finds its columns by their names. */

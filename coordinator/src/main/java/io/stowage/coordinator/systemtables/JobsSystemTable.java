@@ -65,7 +65,12 @@ final class JobsSystemTable {
                           .collect(Collectors.joining(", "))),
               growing("queued_ms", JobMetrics::queuedMs, JobActivity::queuedMs),
               growing("planning_ms", JobMetrics::planningMs, JobActivity::planningMs),
-              growing("running_ms", JobMetrics::runningMs, JobActivity::runningMs),
+              bigint(
+                  "running_ms",
+                  row ->
+                      row.activity()
+                          .map(JobActivity::runningMs)
+                          .orElseGet(() -> runningMsOf(row.job()))),
               counter("shuffled_bytes", TaskCounters::shuffledBytes),
               growing("naive_bytes", JobMetrics::naiveBytes, JobActivity::naiveBytes),
               counter("wire_bytes", TaskCounters::wireBytes),
@@ -225,6 +230,15 @@ final class JobsSystemTable {
             row.activity()
                 .map(soFar::applyAsLong)
                 .orElseGet(() -> atEnd.applyAsLong(row.job().metrics())));
+  }
+
+  /** A job that another session has cancelled ends without its coordinator's figures. */
+  private static long runningMsOf(JobRecord job) {
+    return job.state() == JobState.CANCELLED
+            && job.metrics().equals(JobMetrics.NONE)
+            && job.attempt().isPresent()
+        ? Math.max(0, job.outcome().orElseThrow().at() - job.attempt().get().begunAt())
+        : job.metrics().runningMs();
   }
 
   private static SystemTable.Attribute<JobRow> counter(

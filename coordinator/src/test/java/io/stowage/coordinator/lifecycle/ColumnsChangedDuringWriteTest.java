@@ -40,6 +40,7 @@ final class ColumnsChangedDuringWriteTest extends InMemoryClusterTestBase {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "ALTER TABLE t DROP COLUMN a",
         "ALTER TABLE t ALTER a TYPE jsonb USING jsonb_build_object('code', a)",
         "ALTER TABLE t RENAME a TO z; ALTER TABLE t RENAME b TO a; ALTER TABLE t RENAME z TO b"
       })

@@ -6,6 +6,8 @@ const REFRESH_MS = 5000;
 const find = (selector) => document.querySelector(selector);
 let latestLoad = 0;
 let timer;
+// A refresh leaves it standing until the user does something else.
+let failedAction;
 
 function report(problem) {
   find('#problem').textContent = problem ?? '';
@@ -32,7 +34,8 @@ async function load() {
   const [outcome] = await Promise.allSettled([(async () => page.render(decodeURIComponent(argument), act, position))()]);
   if (thisLoad !== latestLoad) return;
   if (outcome.value) find('main').replaceChildren(...outcome.value);
-  report(outcome.reason?.message);
+  find('#loading')?.remove();
+  report(outcome.reason?.message ?? failedAction);
   // A page that is slow to read is read less often, so that open consoles stay a small part of a cluster's load.
   if (showLoginState() && page.refreshes && !find('main .final')) refreshAfter(Math.max(REFRESH_MS, 5 * (performance.now() - started)));
 }
@@ -44,11 +47,13 @@ function refreshAfter(delay) {
 
 /** Does what the user asked for, and then shows either the new state or the error. */
 async function act(action) {
+  failedAction = undefined;
   try {
     await action();
     await load();
   } catch (error) {
-    report(error.message);
+    failedAction = error.message;
+    report(failedAction);
     showLoginState();
   }
 }
@@ -61,7 +66,8 @@ find('#login').addEventListener('submit', (event) => {
 });
 find('#logout').addEventListener('click', () => act(logOut));
 addEventListener('hashchange', () => {
-  find('main').replaceChildren(Object.assign(document.createElement('p'), { className: 'note', textContent: 'Loading…' }));
+  failedAction = undefined;
+  find('main').replaceChildren(Object.assign(document.createElement('p'), { id: 'loading', className: 'note', textContent: 'Loading…' }));
   load();
 });
 load();

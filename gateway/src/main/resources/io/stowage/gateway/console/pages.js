@@ -223,7 +223,7 @@ async function table(name, act) {
     query('SELECT * FROM system.tables WHERE name = $1', name),
     query(`SELECT * FROM system.partitions WHERE table_name = $1 ORDER BY partition_index LIMIT ${MAX_ROWS}`, name),
     query('SELECT * FROM system.layouts WHERE table_name = $1', name),
-    jobsWhere('target = $1', 'DESC', name),
+    jobsWhere("target = $1 AND state IN ('queued', 'running', 'done')", 'DESC', name),
     query(`SELECT * FROM system.table_history WHERE name = $1 ORDER BY published_at DESC LIMIT ${MAX_ROWS}`, name),
   ]);
   const history = card('History', list(versions, 'None that you may see.',

@@ -39,6 +39,21 @@ A plain CREATE still becomes CREATE OR REPLACE, where receipts show the table to
 Of the 9,635 runs of the other nights, 5,807 were done, 1,190 failed for a late input, and 2,638 were stale. Half of those nights ended stale.
 After the fixes, the 73 passed, and so did 460 of 461 new nights. The last was a corrected IF NOT EXISTS before a REFRESH, which is now stale.
 
+### A second long run
+The fuzzer then also added writes, moved subpartitions and made views of the staging table. 2,000 nights were wanted, and an overloaded machine finished 1,016.
+One failed, with right tables: an IF NOT EXISTS that did nothing had pinned a view, so the command said that it had run too early. Such a job now has no reads.
+Of the others, 430 ended done, 96 were refused after an edit, and 489 ended stale. A few of most kinds were read.
+
+| Nights | The job | Could it be mended? |
+|---|---|---|
+| 172 | Would append or edit twice | Only by undoing its write, and nothing tells which rows those are |
+| 85 | Would find a namesake that the night has since put earlier on the path | Yes, by sending it with qualified names. The command does not rewrite names. |
+| 77 | Read a table that the night has since changed | Only from the table's history, which may have ended |
+| 71 | Would remove another's rows | Only with `--rerun` |
+| 52 | Meets the rows of a withdrawn statement | As for the first kind |
+| 19 | Waits for another stale job | As that one |
+| 13 | Needs a file that the night has replaced, or a table that it has dropped | Only where an earlier COPY of the night wrote that file, or by a qualified name |
+
 ## What it costs
 - A stored field in each job of a night, and one more system table.
 - A mend reads the job history from the night's first job on, of all users. That was not timed on a full history.

@@ -5,13 +5,16 @@ import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
 import io.stowage.catalog.job.JobReceipt;
 import io.stowage.cli.night.NightRecords.ReceiptRow;
+import io.stowage.model.schema.WriteExtent;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * What the catalog has recorded of a done job of any night. The receipts of a transaction's
@@ -64,6 +67,16 @@ record NightReceipt(
   private static NightReceipt merge(List<ReceiptRow> rows) {
     Map<String, Read> reads = new TreeMap<>();
     Map<String, Write> writes = new TreeMap<>();
+    // An IF NOT EXISTS that finds its table reads nothing, though it pins the views that it names.
+    Set<Long> needless =
+        rows.stream()
+            .filter(
+                row ->
+                    row.kind().equals(WriteExtent.IF_MISSING.toString())
+                        && !row.before().isEmpty()
+                        && row.transaction() == 0)
+            .map(ReceiptRow::job)
+            .collect(Collectors.toSet());
     SetMultimap<Long, String> targets = HashMultimap.create();
     rows.stream()
         .filter(row -> !row.kind().equals(HEADING) && !row.kind().equals(READ))
@@ -74,7 +87,7 @@ record NightReceipt(
       switch (row.kind()) {
         case HEADING -> {}
         case READ -> {
-          if (!soFar.resets()) {
+          if (!soFar.resets() && !needless.contains(row.job())) {
             boolean feedsOthers =
                 targets.containsKey(row.job()) && !targets.containsEntry(row.job(), row.name());
             reads.merge(

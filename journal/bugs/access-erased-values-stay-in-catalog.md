@@ -1,6 +1,6 @@
 # Erased values stayed in the catalog, and nothing said so
 
-**Scripts.** `access-erased-values-stay-in-catalog`
+**Scripts.** `access-erased-values-stay-in-catalog`, `access-erased-bounds-shown-after-update-of-all`, `access-erased-keys-stay-in-second-layouts`
 
 **Found by.** A model that tested rights.
 
@@ -13,7 +13,7 @@ The log cannot be reached: Ratis purges only closed segments, and closes one onl
 
 At first we only added that notice. It satisfied the script while every value stayed where it was, so it was undone.
 
-A table whose statistics were counted anew between the removal and COMPACT, by TRUNCATE and INSERT or a change of type, keeps showing its bounds. They are named all the same.
+Then we told lost rows from the statistics, which are exact again after an UPDATE of all rows. A model that tested the fix found that, and the keys in stored joins and among a layout's omitted keys. The table's goals now record the loss, and those layouts are named.
 
 **Test.** `HistoryRightsTest.anErasureClearsTheStatisticsAndHidesAndNamesTheBounds`.
 

@@ -282,15 +282,11 @@ public final class AccessControl {
     }
   }
 
-  /** Keeps a table's range bounds from its readers, if they may be keys of erased rows. */
-  public void hideErasedBounds(String key, Table table) {
-    if (table.hasRangeBounds()
-        && (table.statistics().areEstimated() || table.statistics().rows() == 0)) {
-      TableOwnership old = ownership(key);
-      owners.put(
-          key,
-          new TableOwnership(key, old.owner(), old.claimed(), Optional.of(keeperOfBounds(key))));
-    }
+  /** Keeps a table's range bounds from its readers. */
+  public void hideBounds(String key) {
+    TableOwnership old = ownership(key);
+    owners.put(
+        key, new TableOwnership(key, old.owner(), old.claimed(), Optional.of(keeperOfBounds(key))));
   }
 
   public boolean mayChange(UserIdentity user, String table, TableChange change) {

@@ -24,9 +24,15 @@ import java.util.stream.IntStream;
  * @param erasedThrough nothing that was deleted or dropped up to this data version may stay on disk
  * @param erasing whether the table may still have such files. Without it, rows that are deleted
  *     later would make an old file due.
+ * @param lostRows whether its range bounds may be keys of rows that it no longer has
  */
-public record TableGoals(long columnsDroppedAt, long erasedThrough, boolean erasing) {
+public record TableGoals(
+    long columnsDroppedAt, long erasedThrough, boolean erasing, boolean lostRows) {
   public static final TableGoals NONE = new TableGoals(0, 0, false);
+
+  public TableGoals(long columnsDroppedAt, long erasedThrough, boolean erasing) {
+    this(columnsDroppedAt, erasedThrough, erasing, false);
+  }
 
   /** Older releases did not record a DROP COLUMN, so any altered table may have had one. */
   public static TableGoals assumedFor(Table table) {
@@ -36,11 +42,40 @@ public record TableGoals(long columnsDroppedAt, long erasedThrough, boolean eras
   }
 
   public TableGoals erasingThrough(long dataVersion) {
-    return new TableGoals(columnsDroppedAt, Math.max(erasedThrough, dataVersion), true);
+    return new TableGoals(columnsDroppedAt, Math.max(erasedThrough, dataVersion), true, lostRows);
   }
 
   public TableGoals erased() {
-    return new TableGoals(columnsDroppedAt, erasedThrough, false);
+    return new TableGoals(columnsDroppedAt, erasedThrough, false, lostRows);
+  }
+
+  public TableGoals withLostRows(boolean lost) {
+    return new TableGoals(columnsDroppedAt, erasedThrough, erasing, lost);
+  }
+
+  public boolean hasLostRowsAfter(TableChange change) {
+    return switch (change) {
+      case TableChange.ChangeRows rows ->
+          lostRows || !rows.dropped().isEmpty() || !rows.deletions().isEmpty();
+      case TableChange.Truncate _, TableChange.ConvertFields _ -> true;
+      default -> lostRows;
+    };
+  }
+
+  /**
+   * Whether a change erases rows, of the table or of a stored join, whose keys may be its bounds.
+   */
+  public boolean leavesErasedBounds(TableChange change, Table table) {
+    if (change instanceof TableChange.BuildLayout build) {
+      return build.join().isPresent()
+          && build.replaces().isPresent()
+          && build.files().isEmpty()
+          && build.contents().layout().ranges().isPresent();
+    }
+    // Older releases did not record lost rows.
+    return change.erases()
+        && table.hasRangeBounds()
+        && (lostRows || table.statistics().areEstimated() || table.statistics().rows() == 0);
   }
 
   /** Which files of a table, or of one of its second layouts, must be rewritten. */
@@ -55,7 +90,7 @@ public record TableGoals(long columnsDroppedAt, long erasedThrough, boolean eras
 
   public TableGoals after(TableChange change, Optional<Table> old, Table next) {
     if (change.alteration().isPresent() && dropsColumn(old.orElseThrow(), next)) {
-      return new TableGoals(next.dataVersion(), erasedThrough, erasing);
+      return new TableGoals(next.dataVersion(), erasedThrough, erasing, lostRows);
     }
     return change.erases() ? erasingThrough(next.dataVersion()) : this;
   }

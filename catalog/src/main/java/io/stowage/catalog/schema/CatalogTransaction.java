@@ -249,6 +249,48 @@ public record CatalogTransaction(
     }
   }
 
+  /**
+   * Gives a copy the indexes that others have made or dropped since. It must not have a conflict.
+   */
+  void takeOverPlainIndexes(String name) {
+    if (lacksOnlyPlainIndexes(name)) {
+      Table now = objects.tables().table(committedKeyOf(name)).orElseThrow();
+      var change =
+          new TableChange.AlterFields(
+              now.layoutVersion(), now.fields(), false, now.constraints(), List.of());
+      String key = privateKeyOf(name);
+      long number = objects.sequence().getAsLong();
+      objects
+          .tables()
+          .publishChange(
+              key,
+              objects
+                  .tables()
+                  .nextVersions()
+                  .withChange(key, number, change, number)
+                  .orElseThrow());
+    }
+  }
+
+  /**
+   * Whether others have changed nothing else, and the transaction has not changed the definition.
+   */
+  private boolean lacksOnlyPlainIndexes(String name) {
+    Optional<ObjectState> then = draftOf(name).replaced();
+    Optional<ObjectState> now = objects.stateOf(committedKeyOf(name));
+    return !now.equals(then)
+        && now.map(ObjectState::withoutPlainIndexes)
+            .equals(then.map(ObjectState::withoutPlainIndexes))
+        && objects
+            .tables()
+            .table(privateKeyOf(name))
+            .filter(
+                copy ->
+                    copy.layoutVersion() == then.orElseThrow().definitionVersion()
+                        && copy.plainIndexes().equals(then.orElseThrow().plainIndexes()))
+            .isPresent();
+  }
+
   /** What {@link #catchUp} would make of a copy that is behind, for a read that changes nothing. */
   Optional<TableVersionSet> caughtUp(String name) {
     return Optional.ofNullable(workspace.drafts.get(name))
@@ -309,6 +351,7 @@ public record CatalogTransaction(
     Optional<ObjectState> then = draftOf(name).replaced();
     Optional<ObjectState> now = objects.stateOf(committedKeyOf(name));
     return !now.equals(then)
+        && !lacksOnlyPlainIndexes(name)
         && !(now.isPresent()
             && then.filter(now.get()::differsOnlyInRowsFrom).isPresent()
             && workspace.hasOrigin(name)

@@ -5,6 +5,7 @@ import com.google.common.hash.Hashing;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.SqlIdentifiers;
 import io.stowage.model.table.Table;
+import io.stowage.model.table.TableConstraint;
 import java.util.List;
 import java.util.Optional;
 
@@ -21,7 +22,8 @@ public record ObjectState(
     long definitionVersion,
     long dataVersion,
     List<String> declaredLayouts,
-    String attributes) {
+    String attributes,
+    List<TableConstraint> plainIndexes) {
   static ObjectState of(
       long id, Optional<Table> table, ObjectDefinition definition, String rights) {
     Hasher attributes = Hashing.sha256().newHasher().putUnencodedChars(rights);
@@ -41,16 +43,24 @@ public record ObjectState(
             .filter(layout -> !layout.automatic())
             .map(SecondLayout::name)
             .toList(),
-        attributes.hash().toString());
+        attributes.hash().toString(),
+        table.map(Table::plainIndexes).orElse(List.of()));
   }
 
   ObjectState withAttributes(String other) {
-    return new ObjectState(id, definitionVersion, dataVersion, declaredLayouts, other);
+    return new ObjectState(
+        id, definitionVersion, dataVersion, declaredLayouts, other, plainIndexes);
+  }
+
+  ObjectState withoutPlainIndexes() {
+    return new ObjectState(
+        id, definitionVersion, dataVersion, declaredLayouts, attributes, List.of());
   }
 
   /** A state that no table is in, whatever layouts it is given, since none has an empty name. */
   ObjectState withLostLayout() {
-    return new ObjectState(id, definitionVersion, dataVersion, List.of(""), attributes);
+    return new ObjectState(
+        id, definitionVersion, dataVersion, List.of(""), attributes, plainIndexes);
   }
 
   /** Whether the two are the same table, with at most other rows and second layouts. */

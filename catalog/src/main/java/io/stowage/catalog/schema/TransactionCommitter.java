@@ -86,6 +86,7 @@ public record TransactionCommitter(Namespace names) {
     new TransactionUserChanges(names).commit(editor.user());
     Map<String, List<SecondLayout>> layouts = Maps.toMap(changed, names::publishedLayoutsOf);
     changed.forEach(transaction::catchUp);
+    changed.forEach(transaction::takeOverPlainIndexes);
     publish.run();
     names.objects().history().noteCommitted(transaction.workspace().number);
     layouts.forEach(names::noteLayoutsLostSince);

@@ -1,5 +1,6 @@
 package io.stowage.catalog.schema;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Streams;
 import com.google.common.collect.TreeMultimap;
@@ -11,12 +12,16 @@ import io.stowage.catalog.reply.UnerasedCopy;
 import io.stowage.catalog.table.TableVersion;
 import io.stowage.catalog.table.TableVersionSet;
 import io.stowage.model.access.UserIdentity;
+import io.stowage.model.table.NamedStoredJoin;
+import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
+import io.stowage.model.type.Value;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -35,6 +40,8 @@ public final class UnerasedCopyFinder {
   private final UserIdentity user;
   private final List<KeptFiles> backups;
   private final SetMultimap<Long, Long> clonesByOrigin = TreeMultimap.create();
+  private final Supplier<SetMultimap<String, String>> layoutsWithKeys =
+      Suppliers.memoize(this::findLayoutsWithKeys);
   private final List<ObjectDefinition> privateClones = new ArrayList<>();
 
   public UnerasedCopyFinder(CatalogObjects objects, UserIdentity user, List<KeptFiles> backups) {
@@ -74,6 +81,7 @@ public final class UnerasedCopyFinder {
                     privateClonesOf(key),
                     backupsOf(key),
                     boundsOf(key),
+                    layoutsOf(key),
                     absentWorkers(key, topology)))
         .distinct()
         .toList();
@@ -90,6 +98,38 @@ public final class UnerasedCopyFinder {
             worker ->
                 new UnerasedCopy(
                     objects.directory().nameOf(key), "absent worker", worker.id().name()));
+  }
+
+  private Stream<UnerasedCopy> layoutsOf(String key) {
+    String name = objects.directory().nameOf(key);
+    return layoutsWithKeys.get().get(name).stream()
+        .map(layout -> new UnerasedCopy(name, "layout", layout));
+  }
+
+  /**
+   * By table, the second layouts whose definitions have its frequent keys or, in a join, bounds.
+   */
+  private SetMultimap<String, String> findLayoutsWithKeys() {
+    SetMultimap<String, String> found = TreeMultimap.create();
+    for (String key : objects.tables().versionSets().keySet()) {
+      Optional<Table> table = objects.tables().table(key).filter(_ -> !StorageKeys.isPrivate(key));
+      for (SecondLayout layout : table.map(Table::secondLayouts).orElse(List.of())) {
+        if (layout.omittedKeys().stream().allMatch(Value.NULL::equals)
+            && !(layout.isJoin() && layout.layout().ranges().isPresent())) {
+          continue;
+        }
+        String name = objects.directory().nameOf(key);
+        String holder =
+            objects.accessControl().mayRead(user, key)
+                ? layout.name() + " of " + name
+                : "one of another user";
+        found.put(name, holder);
+        if (layout.isJoin()) {
+          found.put(new NamedStoredJoin(table.orElseThrow(), layout).partnerName(), holder);
+        }
+      }
+    }
+    return found;
   }
 
   private Stream<UnerasedCopy> boundsOf(String key) {

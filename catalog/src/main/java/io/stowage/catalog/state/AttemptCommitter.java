@@ -180,8 +180,10 @@ final class AttemptCommitter {
           tables.table(key).orElseThrow(),
           attempt.purpose() == JobPurpose.BORROWING_BOUNDS);
     }
-    if (change.erases() && nodes.clusterVersion() >= SoftwareRelease.CATALOG_ERASURE_VERSION) {
-      accessControl.hideErasedBounds(key, tables.table(key).orElseThrow());
+    if (next.isPresent()
+        && nodes.clusterVersion() >= SoftwareRelease.CATALOG_ERASURE_VERSION
+        && next.get().goals().leavesErasedBounds(change, tables.table(key).orElseThrow())) {
+      accessControl.hideBounds(key);
     }
     return new CommitReply.Published(
         ender.end(receipted, JobState.DONE, Optional.empty(), command.metrics(), now));

@@ -168,9 +168,12 @@ record UserQuotaChecker(
             .table(published)
             .filter(old -> old.layoutVersion() != copy.get().layoutVersion())
             .isPresent();
-    long growth = tables.bytes(key) - tables.bytes(published);
+    boolean isExact = clusterVersion.getAsInt() >= SoftwareRelease.OWNED_HISTORY_VERSION;
+    String namesake = StorageKeys.of(StorageKeys.workspaceOf(key), directory.idOf(name));
+    boolean livesOn = !namesake.equals(key) && tables.table(namesake).isPresent();
+    long growth = tables.bytes(key) - (livesOn && isExact ? 0 : tables.bytes(published));
     long counted = replaces ? Math.clamp(growth, 0, written) : written;
-    if (clusterVersion.getAsInt() < SoftwareRelease.OWNED_HISTORY_VERSION) {
+    if (!isExact) {
       return counted;
     }
     // CLONE, RESTORE and UNDROP give a table files without writing any. A rename gives it none.

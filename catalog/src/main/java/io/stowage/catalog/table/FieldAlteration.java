@@ -60,7 +60,16 @@ final class FieldAlteration {
     }
   }
 
-  TableManifest apply(long layoutVersion) {
+  TableManifest apply() {
+    return apply(version, version);
+  }
+
+  /** For a change on which no plan and no write depends. */
+  TableManifest applyUnderSameVersions() {
+    return apply(before.table().layoutVersion(), before.table().dataVersion());
+  }
+
+  private TableManifest apply(long layoutVersion, long dataVersion) {
     Table table = before.table();
     List<SecondLayout> layouts =
         table.secondLayouts().stream().flatMap(layout -> remaining(layout).stream()).toList();
@@ -70,7 +79,7 @@ final class FieldAlteration {
             fields,
             table.layout().withOnly(this::isKept).renumbered(this::newPosition),
             layoutVersion,
-            version,
+            dataVersion,
             table.uniqueKeys().stream().filter(this::areKept).map(this::renumbered).toList(),
             withFields(table.statistics(), fieldStatistics()),
             layouts,

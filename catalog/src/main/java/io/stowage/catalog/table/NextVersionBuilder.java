@@ -1,5 +1,7 @@
 package io.stowage.catalog.table;
 
+import io.stowage.model.table.Table;
+
 import com.google.common.base.Suppliers;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.job.TableGoals;
@@ -40,9 +42,18 @@ public final class NextVersionBuilder {
     TableGoals goals = tables.versionsOf(key).goals();
     return withNextVersion(key, attempt, change, number)
         .map(
-            next ->
-                next.with(
-                    goals.after(change, tables.table(key), next.current().orElseThrow().table())));
+            next -> {
+              Table table = next.current().orElseThrow().table();
+              return next.with(
+                  goals
+                      .after(change, tables.table(key), table)
+                      .withLostRows(goals.hasLostRowsAfter(change) && tracksLostRows(table)));
+            });
+  }
+
+  private boolean tracksLostRows(Table table) {
+    return clusterVersion.getAsInt() >= SoftwareRelease.CATALOG_ERASURE_VERSION
+        && table.rangeLayouts().findAny().isPresent();
   }
 
   /** What {@link TableMetadataStore#copyAndAppend} would store. It changes nothing. */
@@ -63,7 +74,9 @@ public final class NextVersionBuilder {
   public TableVersionSet withFilesOf(String key, TableVersion version, long columnsDroppedAt) {
     TableGoals goals = tables.versionsOf(key).goals();
     return withCurrent(tables.versionsOf(key).with(liveFiles.groupsOf(version)), version, true)
-        .with(new TableGoals(columnsDroppedAt, goals.erasedThrough(), false));
+        .with(
+            new TableGoals(
+                columnsDroppedAt, goals.erasedThrough(), false, tracksLostRows(version.table())));
   }
 
   TableVersionSet withPublished(String key, TableManifest manifest, long number) {

@@ -47,9 +47,9 @@ public final class TableChangeApplier {
               case TableChange.AlterFields alter
                   when alter.changesOnlyPlainIndexesOf(current.get().table()) ->
                   new FieldAlteration(current.get(), alter.fields(), version)
-                      .apply(alter.layoutVersion());
+                      .applyUnderSameVersions();
               case TableChange.AlterFields alter ->
-                  new FieldAlteration(current.get(), alter.fields(), version).apply(version);
+                  new FieldAlteration(current.get(), alter.fields(), version).apply();
               case TableChange.ConvertFields convert -> converted(current.get(), convert, version);
               case TableChange.Compact compact when compact.secondLayout().isPresent() ->
                   SecondLayoutChanges.compacted(
@@ -132,8 +132,6 @@ public final class TableChangeApplier {
         name,
         "converting it changed the number of its rows");
     return SecondLayoutChanges.afterRewrite(
-        new FieldAlteration(before, convert.fields().fields(), version).apply(version),
-        after,
-        version);
+        new FieldAlteration(before, convert.fields().fields(), version).apply(), after, version);
   }
 }

@@ -230,6 +230,12 @@ final class TransactionBlock {
       }
       return told;
     }
+    told = namingPublished(told);
+    end(false);
+    return told;
+  }
+
+  private StowageException namingPublished(StowageException told) {
     Optional<String> published = writes.changes().firstPublished();
     // After a definite error the client may send those rows again, which only a key makes safe.
     SqlState code =
@@ -239,7 +245,6 @@ final class TransactionBlock {
                 && !told.state().leavesOutcomeUnknown()
             ? SqlState.STATEMENT_COMPLETION_UNKNOWN
             : told.state();
-    end(false);
     return published
         .map(
             change ->
@@ -370,7 +375,8 @@ final class TransactionBlock {
       userChanges.droppedUsers().forEach(this::mayDrop);
       writes.commit(settingsInScope());
       committed = true;
-
+    } catch (StowageException e) {
+      throw namingPublished(e);
     } finally {
       end(committed);
     }

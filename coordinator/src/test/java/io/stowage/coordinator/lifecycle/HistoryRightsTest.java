@@ -181,4 +181,31 @@ final class HistoryRightsTest extends InMemoryClusterTestBase {
     assertThat(client.run("SELECT kind FROM system.unerased_copies")).isEqualTo("range bounds");
     assertThat(eve.run("SELECT count(*) FROM r WHERE mail > 'h'")).isEqualTo("100");
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE r SET mail = 'x'",
+        "TRUNCATE r; INSERT INTO r VALUES (1, 'x')",
+        "DELETE FROM r WHERE k > 1; ALTER TABLE r ALTER k TYPE numeric(20, 1)"
+      })
+  void boundsAreHiddenHoweverTheirRowsWereRemoved(String removal) {
+    client.run(
+        "CREATE TABLE r PARTITIONED BY RANGE (mail) PARTITIONS 4 AS SELECT k, 'gone' || k AS mail FROM t");
+    client.run(removal + "; ALTER TABLE r COMPACT; GRANT SELECT ON r TO eve");
+    assertThat(eve.run("SELECT layout FROM system.tables WHERE name = 'r'"))
+        .contains("RANGE")
+        .doesNotContain("gone");
+  }
+
+  @Test
+  void soAreThoseOfAnotherTablesStoredJoin() {
+    client.run("CREATE TABLE r AS SELECT k, 'gone' || k AS mail FROM t");
+    client.run(
+        "ALTER TABLE t ADD LAYOUT mails (r.mail) JOIN r USING (k) PARTITIONED BY RANGE (mail) PARTITIONS 4");
+    client.run("DELETE FROM r WHERE k > 1; ALTER TABLE r COMPACT; GRANT SELECT ON r, t TO eve");
+    assertThat(eve.run("TABLE system.layouts")).contains("RANGE").doesNotContain("gone");
+    assertThat(client.run("SELECT holder FROM system.unerased_copies WHERE name = 'r'"))
+        .isEqualTo("mails of t");
+  }
 }

@@ -724,6 +724,15 @@ class IcebergWriteTest extends IcebergClusterTestBase {
   }
 
   @Test
+  void norDoesACommitThatFailsAfterOne() {
+    client.run(CREATE);
+    client.run("CREATE TABLE progress AS SELECT 0 AS n");
+    client.run("BEGIN; " + APPEND + "; UPDATE progress SET n = 1");
+    admin.run("UPDATE progress SET n = 2");
+    assertThat(client.error("COMMIT")).startsWith("40003").contains("and stays");
+  }
+
+  @Test
   void aDeclaredLimitIsKeptOrRefused() {
     client.run("CREATE TABLE lake.db.t AS SELECT 'abc'::varchar(3) AS code");
     assertThat(client.error("INSERT INTO lake.db.t VALUES ('abcdef')")).startsWith("22001");

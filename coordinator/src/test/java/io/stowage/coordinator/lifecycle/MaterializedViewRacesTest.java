@@ -66,6 +66,9 @@ class MaterializedViewRacesTest extends InMemoryClusterTestBase {
     String query = " AS SELECT tablename FROM pg_tables WHERE schemaname = 'public'";
     client.run("CREATE VIEW v" + query + "; CREATE MATERIALIZED VIEW m" + query);
     assertThat(client.run("TABLE v")).isEqualTo("t");
+    client.run(
+        "CREATE FUNCTION f() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM pg_tables WHERE tablename = ''t'''");
+    assertThat(client.run("SELECT f()")).isEqualTo("1");
     assertThat(client.run("REFRESH MATERIALIZED VIEW m; TABLE m")).isEqualTo("t");
   }
 

@@ -5,14 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stowage.model.table.TableConstraint;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Indexes that are not unique, beside other sessions' transactions. */
 final class PlainIndexTest extends InMemoryClusterTestBase {
-  @Test
-  void aLoadCommitsThoughItsTableWasIndexedMeanwhile() {
+  @ParameterizedTest
+  @CsvSource({
+    "SELECT 1, SELECT 1",
+    "ALTER TABLE t ADD PRIMARY KEY (k), SELECT 1",
+    "SELECT 1, UPDATE t SET v = 0 WHERE k = 1"
+  })
+  void aLoadCommitsThoughItsTableWasIndexedMeanwhile(String before, String within) {
     makeT("PARTITIONED BY HASH (k)");
+    client.run(before);
     SessionTestClient loader = elsewhere();
-    loader.run("BEGIN; INSERT INTO t VALUES (2000, 1)");
+    loader.run("BEGIN; INSERT INTO t VALUES (2000, 1); " + within);
     client.run("CREATE INDEX by_k ON t (k)");
     client.run("CREATE INDEX by_v ON t (v)");
     client.run("DROP INDEX by_k");

@@ -123,5 +123,8 @@ class RightsInTransactionsTest extends InMemoryClusterTestBase {
 
     eve.run("BEGIN; CREATE TABLE c1 CLONE own; CREATE TABLE c2 CLONE own");
     assertThat(eve.error("CREATE TABLE c3 CLONE own")).startsWith("53400");
+    eve.run(
+        "ROLLBACK; BEGIN; ALTER TABLE own RENAME TO old; CREATE TABLE own CLONE old; CREATE TABLE c1 CLONE old");
+    assertThat(eve.error("CREATE TABLE c2 CLONE old")).startsWith("53400");
   }
 }

@@ -235,7 +235,7 @@ public record Table(
         recipe);
   }
 
-  /** The indexes that are not unique. No write depends on them, so the layout version does not. */
+  /** The indexes that are not unique. No write depends on them, so no version changes with them. */
   public List<TableConstraint> plainIndexes() {
     return constraints.stream().filter(each -> each.kind() == TableConstraint.Kind.INDEX).toList();
   }

@@ -129,7 +129,7 @@ public record ViewDefinitionBinder(StatementBinder binder) {
                     name ->
                         new View.Input(
                             name.getKey(),
-                            name.getValue(),
+                            withSystemSchema(name.getValue()),
                             declared.isQuoted() ? List.of() : knownColumns(name.getValue())))
                 .toList(),
             0,

@@ -1,5 +1,7 @@
 package io.stowage.catalog.client;
 
+import io.stowage.protocol.rpc.TrafficClass;
+
 import com.google.protobuf.UnsafeByteOperations;
 import io.stowage.catalog.codec.CatalogRequestCodec;
 import io.stowage.catalog.disk.CatalogImageFile;
@@ -46,7 +48,8 @@ import java.util.function.BiFunction;
 
 /**
  * A client of the replicated catalog. It finds the leader among the members, and retries a request
- * until it is answered or the timeout has passed.
+ * until it is answered or the timeout has passed. A sending is never given up while its bytes are
+ * moving, to the leader or from there to the followers.
  */
 public final class RemoteCatalog implements Catalog {
   /** Long enough for several leader elections. */
@@ -68,6 +71,7 @@ public final class RemoteCatalog implements Catalog {
   private final Map<NodeAddress, MemberStatus> lastHeard = new ConcurrentHashMap<>();
   private final UnreachableMembers unreachable;
   private final LargeRequestGate largeRequests = new LargeRequestGate();
+  private final AtomicLong unansweredRequests = new AtomicLong();
 
   /** The leader, or a follower that passes requests on to it. */
   private volatile NodeAddress leader;
@@ -112,16 +116,20 @@ public final class RemoteCatalog implements Catalog {
         request instanceof CatalogCommand
             ? SqlState.STATEMENT_COMPLETION_UNKNOWN
             : SqlState.CONNECTION_FAILURE;
+    int bytes = call.getRequest().size();
     BiFunction<NodeAddress, Duration, CatalogReply> send =
         (member, deadline) ->
             peer(member)
+                .over(LargeRequestGate.isLarge(bytes) ? TrafficClass.BULK : TrafficClass.CONTROL)
                 .call(
                     CatalogRpcMethods.CALL,
                     call.clearUnreachable().addAllUnreachable(unreachable.addresses()).build(),
                     deadline);
+    // The requests that have the room go unanswered once they make no progress.
+    long before = unansweredRequests.get();
     CatalogReply reply =
         largeRequests
-            .pass(call.getRequest().size(), timeout, () -> atLeader(unanswered, send))
+            .pass(bytes, timeout, () -> unansweredRequests.get() == before, () -> atLeader(unanswered, send))
             .orElseThrow(
                 () ->
                     new StowageException(
@@ -285,6 +293,7 @@ public final class RemoteCatalog implements Catalog {
       }
       member = next;
     }
+    unansweredRequests.incrementAndGet();
     throw new StowageException(
         unanswered,
         "the catalog gave no answer in %d s; a majority of its members must be up (%s)"

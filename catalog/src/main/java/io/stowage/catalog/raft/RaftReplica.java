@@ -1,5 +1,7 @@
 package io.stowage.catalog.raft;
 
+import java.util.concurrent.Future;
+
 import com.google.common.base.Throwables;
 import io.stowage.catalog.disk.DurableFileOperations;
 import io.stowage.catalog.paging.BytePager;
@@ -342,6 +344,11 @@ public final class RaftReplica implements AutoCloseable {
     }
   }
 
+  /** Whether much of the log is on its way to a follower, so that commands may have to wait. */
+  public boolean isSendingLog() {
+    return rpc.isTransferring();
+  }
+
   /** This member's state, which may be behind. */
   public CatalogState appliedState() {
     return machine.state();
@@ -398,14 +405,26 @@ public final class RaftReplica implements AutoCloseable {
             .setMessage(message)
             .build();
     try {
-      return Optional.of(
-              server.submitClientRequestAsync(request).get(COMMIT_SECONDS, TimeUnit.SECONDS))
+      return Optional.of(awaitCommit(server.submitClientRequestAsync(request)))
           .filter(RaftClientReply::isSuccess);
     } catch (IOException | ExecutionException | TimeoutException _) {
       return Optional.empty();
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       return Optional.empty();
+    }
+  }
+
+  private RaftClientReply awaitCommit(Future<RaftClientReply> reply)
+      throws ExecutionException, InterruptedException, TimeoutException {
+    while (true) {
+      try {
+        return reply.get(COMMIT_SECONDS, TimeUnit.SECONDS);
+      } catch (TimeoutException e) {
+        if (!isSendingLog()) {
+          throw e;
+        }
+      }
     }
   }
 

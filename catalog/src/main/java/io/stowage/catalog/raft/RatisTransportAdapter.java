@@ -1,5 +1,7 @@
 package io.stowage.catalog.raft;
 
+import io.stowage.protocol.rpc.TrafficClass;
+
 import io.stowage.catalog.rejoin.RejoinStatus;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.rpc.NodeAddress;
@@ -56,6 +58,9 @@ public final class RatisTransportAdapter implements RaftServerRpc, ServerFactory
   private static final Duration ENTRIES_DEADLINE = Duration.ofSeconds(10);
   private static final long HEDGE_MILLIS = 10;
 
+  /** A larger message may hold a slow link for longer than heartbeats can wait. */
+  private static final int SMALL_MESSAGE_BYTES = 32 << 10;
+
   /** Ratis makes one of these by reflection. */
   public static final class Type implements RpcType {
     @Override
@@ -74,6 +79,7 @@ public final class RatisTransportAdapter implements RaftServerRpc, ServerFactory
   private final Supplier<RejoinStatus> status;
   private final Runnable onSnapshotRefused;
   private final Runnable onSenderFailed;
+  private final TransferHeartbeats heartbeats = new TransferHeartbeats();
 
   /** The term in which this member last began to send its log to each of the others. */
   private final Map<RaftPeerId, Long> senderTerms = new ConcurrentHashMap<>();
@@ -155,6 +161,10 @@ public final class RatisTransportAdapter implements RaftServerRpc, ServerFactory
     throw new IOException("the catalog never hands over leadership");
   }
 
+  boolean isTransferring() {
+    return heartbeats.isTransferring();
+  }
+
   /** Keeps this member from standing for election for a while. */
   void abstainFor(Duration time) {
     abstainsUntil = System.nanoTime() + time.toNanos();
@@ -212,9 +222,12 @@ public final class RatisTransportAdapter implements RaftServerRpc, ServerFactory
       RpcMethod<byte[], byte[]> method)
       throws IOException {
     NodeAddress peer = group.address(RaftPeerId.valueOf(header.getReplyId())).orElseThrow();
+    var member = new RpcStub(transport, peer, RaftPeerRpcMethods.SERVICE);
+    byte[] bytes = request.toByteArray();
     try {
-      return new RpcStub(transport, peer, RaftPeerRpcMethods.SERVICE)
-          .call(method, request.toByteArray(), deadline);
+      return bytes.length <= SMALL_MESSAGE_BYTES
+          ? member.call(method, bytes, deadline)
+          : heartbeats.accompany(header, member, () -> member.over(TrafficClass.BULK).call(method, bytes, deadline));
     } catch (StowageException e) {
       String reason = e.getMessage();
       throw Thread.currentThread().isInterrupted()
@@ -236,6 +249,7 @@ public final class RatisTransportAdapter implements RaftServerRpc, ServerFactory
     if (Objects.equals(senderTerms.put(follower.getId(), term), term)) {
       onSenderFailed.run();
     }
+    heartbeats.lead(division.getInfo(), follower);
     return ServerFactory.super.newLogAppender(division, leader, follower);
   }
 

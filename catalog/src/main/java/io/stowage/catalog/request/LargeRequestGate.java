@@ -1,5 +1,7 @@
 package io.stowage.catalog.request;
 
+import java.util.function.BooleanSupplier;
+
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
@@ -30,10 +32,15 @@ public final class LargeRequestGate {
     mostChargedBytes = roomBytes / 3 * 2;
   }
 
-  /** Does the work of a request once there is room. Empty if there was none in time. */
-  public <T> Optional<T> pass(int bytes, Duration patience, Supplier<T> work) {
-    if (!enter(bytes, patience)) {
-      return Optional.empty();
+  /**
+   * Does the work of a request once there is room. Empty if there was none in time. The time starts
+   * again for as long as the requests that have the room {@code progress}.
+   */
+  public <T> Optional<T> pass(int bytes, Duration patience, BooleanSupplier progress, Supplier<T> work) {
+    while (!enter(bytes, patience)) {
+      if (Thread.currentThread().isInterrupted() || !progress.getAsBoolean()) {
+        return Optional.empty();
+      }
     }
     try {
       return Optional.of(work.get());
@@ -55,6 +62,10 @@ public final class LargeRequestGate {
 
   public void leave(int bytes) {
     room.release(charged(bytes));
+  }
+
+  public static boolean isLarge(int bytes) {
+    return bytes > FREE_BYTES;
   }
 
   /** The room that a request of this size takes. */

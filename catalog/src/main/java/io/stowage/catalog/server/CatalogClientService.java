@@ -1,5 +1,9 @@
 package io.stowage.catalog.server;
 
+import io.stowage.protocol.rpc.RpcDelivery;
+
+import io.stowage.protocol.rpc.TrafficClass;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.stowage.catalog.access.UsableLocation;
@@ -87,7 +91,7 @@ final class CatalogClientService {
             CatalogRpcMethods.CALL.withEncodedResponse(),
             (call, delivery) ->
                 answers
-                    .encode(() -> call(call), delivery)
+                    .encode(() -> call(call, delivery), delivery)
                     .orElseGet(() -> declined().toByteArray()))
         .answers(CatalogRpcMethods.BACKUP, this::backup)
         .answers(CatalogRpcMethods.DESCRIBE, _ -> status())
@@ -139,22 +143,30 @@ final class CatalogClientService {
     return list.build();
   }
 
-  private EncodedMessage call(CatalogCall call) {
+  private EncodedMessage call(CatalogCall call, RpcDelivery delivery) {
+    delivery.progressesWhile(this::isSendingLog);
     return runningMember
         .get()
         .flatMap(member -> member.replica().leader())
         .filter(leader -> call.getUnreachableList().contains(leader.toString()))
         .filter(clock::canCall)
-        .map(leader -> relay(call, leader))
+        .map(leader -> relay(call, leader, delivery))
         .or(
             () ->
-                largeRequests.pass(call.getRequest().size(), LONGEST_WAIT, () -> answerHere(call)))
+                largeRequests.pass(call.getRequest().size(), LONGEST_WAIT, this::isSendingLog, () -> answerHere(call)))
         .orElseGet(() -> EncodedMessage.of(declined()));
   }
 
-  private EncodedMessage relay(CatalogCall call, NodeAddress leader) {
+  private boolean isSendingLog() {
+    return runningMember.get().filter(member -> member.replica().isSendingLog()).isPresent();
+  }
+
+  private EncodedMessage relay(CatalogCall call, NodeAddress leader, RpcDelivery delivery) {
+    boolean isLarge = LargeRequestGate.isLarge(call.getRequest().size());
+    delivery.progressesWhile(() -> isLarge && clock.canCall(leader));
     return EncodedMessage.of(
         new RpcStub(transport, leader, CatalogRpcMethods.SERVICE)
+            .over(isLarge ? TrafficClass.BULK : TrafficClass.CONTROL)
             .call(
                 CatalogRpcMethods.CALL,
                 call.toBuilder().clearUnreachable().build(),

@@ -14,14 +14,14 @@ class LargeRequestGateTest {
 
   @Test
   void theLargestRequestsGoOneAtATimeAndLeaveRoomForOthers() {
-    assertThat(gate.pass(16 * MB, Duration.ZERO, () -> passing(100, MB, 3 * MB, 16 * MB)))
+    assertThat(gate.pass(16 * MB, Duration.ZERO, () -> false, () -> passing(100, MB, 3 * MB, 16 * MB)))
         .contains(List.of(100, MB));
     assertThat(passing(16 * MB)).containsExactly(16 * MB);
   }
 
   private List<Integer> passing(Integer... sizes) {
     return Stream.of(sizes)
-        .flatMap(bytes -> gate.pass(bytes, Duration.ZERO, () -> bytes).stream())
+        .flatMap(bytes -> gate.pass(bytes, Duration.ZERO, () -> false, () -> bytes).stream())
         .toList();
   }
 }

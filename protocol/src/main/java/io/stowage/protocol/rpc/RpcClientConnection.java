@@ -1,5 +1,9 @@
 package io.stowage.protocol.rpc;
 
+import java.util.Comparator;
+
+import java.nio.ByteBuffer;
+
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
@@ -21,6 +25,10 @@ import java.util.function.BooleanSupplier;
 /**
  * The client end of an RPC connection, with its unanswered calls. Only the channel's own thread may
  * use it.
+ *
+ * <p>A call's deadline starts again whenever that call makes progress, or an earlier one behind
+ * which it may be waiting. So a slow link fails no call, and no caller repeats one that is on its
+ * way.
  */
 final class RpcClientConnection extends SimpleChannelInboundHandler<RpcFrame> {
   /**
@@ -46,10 +54,13 @@ final class RpcClientConnection extends SimpleChannelInboundHandler<RpcFrame> {
 
   private static final long INVERSE_OF_CALL_STEP = 0xF1DE83E19937733DL;
 
+  /** Orders the numbers of one connection's calls as those were made. */
+  static final Comparator<Long> CALL_ORDER = Comparator.comparingLong(call -> call * INVERSE_OF_CALL_STEP);
+
   private final Channel channel;
   private final RpcFrameWriter writer;
   private final BooleanSupplier isSurplus;
-  private final Map<Long, CompletableFuture<byte[]>> unanswered = new HashMap<>();
+  private final Map<Long, OpenCall> unanswered = new HashMap<>();
   private long calls;
   private int silences;
   private boolean pinged;
@@ -64,6 +75,32 @@ final class RpcClientConnection extends SimpleChannelInboundHandler<RpcFrame> {
 
   private boolean retired;
 
+  private final class OpenCall {
+    final CompletableFuture<byte[]> answer;
+    private final Optional<Duration> deadline;
+    private volatile Optional<Future<?>> timer = Optional.empty();
+
+    OpenCall(CompletableFuture<byte[]> answer, Optional<Duration> deadline) {
+      this.answer = answer;
+      this.deadline = deadline;
+    }
+
+    void restartTimer() {
+      stopTimer();
+      timer =
+          deadline.map(
+              time ->
+                  channel.eventLoop().schedule(
+                      () -> answer.completeExceptionally(new RpcDeadlineException(time)),
+                      time.toNanos(),
+                      TimeUnit.NANOSECONDS));
+    }
+
+    void stopTimer() {
+      timer.ifPresent(it -> it.cancel(false));
+    }
+  }
+
   RpcClientConnection(Channel channel, VersionHandshake handshake, BooleanSupplier isSurplus) {
     this.isSurplus = isSurplus;
     this.channel = channel;
@@ -72,7 +109,7 @@ final class RpcClientConnection extends SimpleChannelInboundHandler<RpcFrame> {
         .pipeline()
         .addLast(
             new IdleStateHandler(SILENCE_SECONDS, 0, 0, TimeUnit.SECONDS),
-            new RpcFrameReader(),
+            new RpcFrameReader(this::noteProgress),
             writer,
             handshake.gate(this::giveUp),
             this);
@@ -95,22 +132,16 @@ final class RpcClientConnection extends SimpleChannelInboundHandler<RpcFrame> {
       CompletableFuture<byte[]> answer) {
     long call = ++calls * CALL_STEP;
     silences = 0;
-    unanswered.put(call, answer);
-    EventLoop loop = channel.eventLoop();
-    Optional<Future<?>> timer =
-        deadline.map(
-            time ->
-                loop.schedule(
-                    () -> answer.completeExceptionally(new RpcDeadlineException(time)),
-                    time.toNanos(),
-                    TimeUnit.NANOSECONDS));
+    var open = new OpenCall(answer, deadline);
+    unanswered.put(call, open);
+    open.restartTimer();
     writer.send(new RpcFrame(RpcFrame.Kind.REQUEST, call, subject, request));
     var _ =
         answer.whenComplete(
             (_, failure) -> {
-              timer.ifPresent(it -> it.cancel(false));
+              open.stopTimer();
               if (failure != null) {
-                loop.execute(() -> withdraw(call));
+                channel.eventLoop().execute(() -> withdraw(call));
               }
             });
   }
@@ -149,6 +180,7 @@ final class RpcClientConnection extends SimpleChannelInboundHandler<RpcFrame> {
         take(frame).ifPresent(answer -> answer.completeExceptionally(failure));
       }
       case PING -> {}
+      case PROGRESS -> noteProgress(ByteBuffer.wrap(frame.body()).getLong());
       case HELLO, REQUEST, CANCEL -> giveUp("it does not keep to the protocol");
     }
     closeIfFinished();
@@ -156,11 +188,21 @@ final class RpcClientConnection extends SimpleChannelInboundHandler<RpcFrame> {
 
   private boolean hasKnownNumber(RpcFrame frame) {
     long position = frame.call() * INVERSE_OF_CALL_STEP;
-    return frame.kind() == RpcFrame.Kind.PING ? position == 0 : position > 0 && position <= calls;
+    return (frame.kind() == RpcFrame.Kind.PING || frame.kind() == RpcFrame.Kind.PROGRESS) ? position == 0 : position > 0 && position <= calls;
+  }
+
+  /** Later calls do not count for earlier ones, or a busy connection would have no deadlines. */
+  private void noteProgress(long moving) {
+    unanswered.forEach(
+        (call, open) -> {
+          if (CALL_ORDER.compare(call, moving) >= 0) {
+            open.restartTimer();
+          }
+        });
   }
 
   private Optional<CompletableFuture<byte[]>> take(RpcFrame frame) {
-    return Optional.ofNullable(unanswered.remove(frame.call()));
+    return Optional.ofNullable(unanswered.remove(frame.call())).map(open -> open.answer);
   }
 
   @Override
@@ -191,9 +233,9 @@ final class RpcClientConnection extends SimpleChannelInboundHandler<RpcFrame> {
   }
 
   void close(StowageException failure) {
-    List<CompletableFuture<byte[]>> waiting = List.copyOf(unanswered.values());
+    List<OpenCall> waiting = List.copyOf(unanswered.values());
     unanswered.clear();
     var _ = channel.close();
-    waiting.forEach(answer -> answer.completeExceptionally(failure));
+    waiting.forEach(open -> open.answer.completeExceptionally(failure));
   }
 }

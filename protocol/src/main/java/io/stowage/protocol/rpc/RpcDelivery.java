@@ -1,19 +1,27 @@
 package io.stowage.protocol.rpc;
 
+import java.util.function.BooleanSupplier;
+
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
-/** Tells a method when its answer no longer takes this node's memory. */
+/** Lets a method keep its caller waiting, and tells it when its answer no longer takes this node's memory. */
 public final class RpcDelivery {
-  /** Longer than a caller waits. Others may be waiting for the memory that the answer takes. */
-  static final Duration LONGEST = Duration.ofSeconds(15);
+  /** How long a caller may read nothing. Others may be waiting for the memory that the answer takes. */
+  static final Duration LONGEST_STALL = Duration.ofSeconds(15);
 
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private volatile boolean awaited;
+  private volatile BooleanSupplier progresses = () -> false;
+
+  /** The caller's deadline does not run out while this condition holds. It must not block. */
+  public void progressesWhile(BooleanSupplier condition) {
+    progresses = condition;
+  }
 
   /**
    * Runs an action, which must not block, once the answer has been sent or given up. A caller that
-   * is too slow to read such an answer loses its connection.
+   * stops reading such an answer loses its connection.
    */
   public void whenEnded(Runnable action) {
     awaited = true;
@@ -22,6 +30,10 @@ public final class RpcDelivery {
 
   public void end() {
     ended.complete(null);
+  }
+
+  boolean progresses() {
+    return progresses.getAsBoolean();
   }
 
   boolean isAwaited() {

@@ -1,5 +1,9 @@
 package io.stowage.protocol.rpc;
 
+import java.time.Duration;
+
+import java.nio.ByteBuffer;
+
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import java.nio.charset.StandardCharsets;
@@ -13,6 +17,9 @@ import java.util.List;
  */
 @SuppressWarnings("ArrayRecordComponent") // Frames are never compared.
 record RpcFrame(Kind kind, long call, String subject, byte[] body) {
+  /** How often a call's progress is reported. It is well below the shortest deadline. */
+  static final Duration PROGRESS_INTERVAL = Duration.ofMillis(250);
+
   private static final byte[] EMPTY = {};
 
   /** A kind travels as its position in {@link #ALL}, which may only grow at its end. */
@@ -26,13 +33,22 @@ record RpcFrame(Kind kind, long call, String subject, byte[] body) {
     /** The caller has given up. */
     CANCEL,
     /** Sent by a client that is waiting and has heard nothing. The server sends it back. */
-    PING;
+    PING,
+    /**
+     * Sent by a server while a call's bytes are moving. The call's number is in the body, so that
+     * damage to its kind cannot turn a response into one of these.
+     */
+    PROGRESS;
 
-    static final List<Kind> ALL = List.of(HELLO, REQUEST, RESPONSE, FAILURE, CANCEL, PING);
+    static final List<Kind> ALL = List.of(HELLO, REQUEST, RESPONSE, FAILURE, CANCEL, PING, PROGRESS);
   }
 
   static RpcFrame of(Kind kind, long call) {
     return new RpcFrame(kind, call, "", EMPTY);
+  }
+
+  static RpcFrame progress(long call) {
+    return new RpcFrame(Kind.PROGRESS, 0, "", ByteBuffer.allocate(Long.BYTES).putLong(call).array());
   }
 
   static RpcFrame failure(long call, StowageException failure) {

@@ -1,5 +1,7 @@
 package io.stowage.protocol.rpc;
 
+import java.util.function.LongConsumer;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.CorruptedFrameException;
@@ -13,11 +15,30 @@ import org.jspecify.annotations.Nullable;
  * closes the connection.
  */
 final class RpcFrameReader extends LengthFieldBasedFrameDecoder {
+  private final LongConsumer onProgress;
   private @Nullable RpcFrame unfinished;
   private int filled;
+  private long reportedAt;
 
-  RpcFrameReader() {
+  /** While a long frame is arriving, {@code onProgress} gets its call's number now and then. */
+  RpcFrameReader(LongConsumer onProgress) {
     super(2 * RpcFrameWriter.PIECE_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
+    this.onProgress = onProgress;
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    reportedAt = context.executor().ticker().nanoTime();
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
+    super.channelRead(context, bytes);
+    long now = context.executor().ticker().nanoTime();
+    if (unfinished != null && now - reportedAt >= RpcFrame.PROGRESS_INTERVAL.toNanos()) {
+      reportedAt = now;
+      onProgress.accept(unfinished.call());
+    }
   }
 
   @Override

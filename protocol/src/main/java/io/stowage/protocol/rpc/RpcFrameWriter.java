@@ -29,6 +29,7 @@ final class RpcFrameWriter extends ChannelInboundHandlerAdapter {
   private final Deque<Queued> shortFrames = new ArrayDeque<>();
   private final Deque<Queued> longFrames = new ArrayDeque<>();
   private int sentOfLong;
+  private long longPiecesSent;
   private long backlog;
   private boolean draining;
   private boolean closed;
@@ -59,6 +60,11 @@ final class RpcFrameWriter extends ChannelInboundHandlerAdapter {
       var _ = channel.close();
     }
     drain();
+  }
+
+  /** It stands still while the peer does not read. */
+  long longPiecesSent() {
+    return longPiecesSent;
   }
 
   @Override
@@ -106,6 +112,7 @@ final class RpcFrameWriter extends ChannelInboundHandlerAdapter {
     RpcFrame frame = longFrames.getFirst().frame();
     ByteBuf piece = piece(frame, sentOfLong);
     sentOfLong += PIECE_BYTES;
+    longPiecesSent++;
     if (sentOfLong >= frame.body().length) {
       longFrames.removeFirst().whenGone().run();
       sentOfLong = 0;

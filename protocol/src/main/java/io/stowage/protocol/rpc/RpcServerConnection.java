@@ -1,5 +1,11 @@
 package io.stowage.protocol.rpc;
 
+import java.util.concurrent.Future;
+
+import java.time.Duration;
+
+import java.util.TreeMap;
+
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -32,6 +38,11 @@ final class RpcServerConnection extends SimpleChannelInboundHandler<RpcFrame> {
   private final RpcFrameWriter writer;
   private final Map<Long, CompletableFuture<byte[]>> open = new HashMap<>();
 
+  /** Those of the open calls and of the answers that are still queued, the earliest call first. */
+  private final Map<Long, RpcDelivery> deliveries = new TreeMap<>(RpcClientConnection.CALL_ORDER);
+
+  private boolean reportIsDue;
+
   RpcServerConnection(Channel channel, NodeAuthenticator authenticator, RpcDispatcher services) {
     this.channel = channel;
     this.authenticator = authenticator;
@@ -44,7 +55,7 @@ final class RpcServerConnection extends SimpleChannelInboundHandler<RpcFrame> {
         .pipeline()
         .addLast(
             new IdleStateHandler(SILENCE_SECONDS, 0, 0, TimeUnit.SECONDS),
-            new RpcFrameReader(),
+            new RpcFrameReader(call -> writer.send(RpcFrame.progress(call))),
             writer,
             // The caller hangs up. Closing here could reset the connection, and lose the greeting.
             handshake.gate(_ -> {}),
@@ -60,7 +71,7 @@ final class RpcServerConnection extends SimpleChannelInboundHandler<RpcFrame> {
       case CANCEL ->
           Optional.ofNullable(open.remove(frame.call())).ifPresent(it -> it.cancel(false));
       case PING -> writer.send(frame);
-      case HELLO, RESPONSE, FAILURE -> {
+      case HELLO, RESPONSE, FAILURE, PROGRESS -> {
         var _ = channel.close();
       }
     }
@@ -80,28 +91,69 @@ final class RpcServerConnection extends SimpleChannelInboundHandler<RpcFrame> {
             : CompletableFuture.failedFuture(
                 new StowageException(SqlState.CONNECTION_FAILURE, "it has too many calls open"));
     open.put(call, answer);
+    deliveries.put(call, delivery);
+    scheduleReport();
     var _ =
         answer.whenCompleteAsync(
             (body, failure) -> finish(call, body, failure, delivery), channel.eventLoop());
   }
 
   private void finish(long call, byte[] body, @Nullable Throwable failure, RpcDelivery delivery) {
+    Runnable end =
+        () -> {
+          deliveries.remove(call);
+          delivery.end();
+        };
     if (open.remove(call) == null) {
-      delivery.end();
+      end.run();
       return;
     }
+    // The answer may have to wait behind others. The report arrives only if those are moving.
+    delivery.progressesWhile(() -> true);
     writer.send(
         failure instanceof StowageException known
             ? RpcFrame.failure(call, known)
             : new RpcFrame(RpcFrame.Kind.RESPONSE, call, "", body),
-        delivery::end);
-    if (delivery.isAwaited()) {
-      var cutOff =
-          channel
-              .eventLoop()
-              .schedule(this::hangUp, RpcDelivery.LONGEST.toMillis(), TimeUnit.MILLISECONDS);
-      delivery.whenEnded(() -> cutOff.cancel(false));
+        end);
+    hangUpOnceStalled(delivery);
+  }
+
+  private void hangUpOnceStalled(RpcDelivery delivery) {
+    if (!delivery.isAwaited()) {
+      return;
     }
+    long sent = writer.longPiecesSent();
+    Runnable check =
+        () -> {
+          if (writer.longPiecesSent() == sent) {
+            hangUp();
+          } else {
+            hangUpOnceStalled(delivery);
+          }
+        };
+    var timer = after(RpcDelivery.LONGEST_STALL, check);
+    delivery.whenEnded(() -> timer.cancel(false));
+  }
+
+  private void scheduleReport() {
+    if (!reportIsDue && !deliveries.isEmpty()) {
+      reportIsDue = true;
+      var _ = after(RpcFrame.PROGRESS_INTERVAL, this::reportProgress);
+    }
+  }
+
+  /** A report about one call counts for all later ones. */
+  private void reportProgress() {
+    reportIsDue = false;
+    deliveries.entrySet().stream()
+        .filter(each -> each.getValue().progresses())
+        .findFirst()
+        .ifPresent(earliest -> writer.send(RpcFrame.progress(earliest.getKey())));
+    scheduleReport();
+  }
+
+  private Future<?> after(Duration delay, Runnable action) {
+    return channel.eventLoop().schedule(action, delay.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   @Override

@@ -10,7 +10,8 @@ import java.util.function.Function;
 
 /**
  * Calls one service on another node. A call fails with a {@link StowageException}. The state
- * CONNECTION_FAILURE means that no response came, so the peer may or may not have acted.
+ * CONNECTION_FAILURE means that no response came, so the peer may or may not have acted. A deadline
+ * limits the time without progress, so a long message may take longer.
  *
  * @param service also guards against addresses that get reused: only a service of this name answers
  */

@@ -1,5 +1,13 @@
 package io.stowage.protocol.rpc;
 
+import java.util.concurrent.TimeUnit;
+
+import java.time.Duration;
+
+import java.util.stream.Stream;
+
+import java.util.List;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -50,6 +58,39 @@ class RpcClientConnectionTest {
     assertThat(channel.isOpen()).isFalse();
   }
 
+  @Test
+  void aDeadlineRunsOutOnlyOnceTheCallAndThoseBeforeItStandStill() {
+    var server = new EmbeddedChannel(new RpcFrameReader(_ -> {}));
+    var writer = new RpcFrameWriter(server);
+    channel.freezeTime();
+    List<CompletableFuture<byte[]>> calls =
+        Stream.generate(CompletableFuture<byte[]>::new).limit(3).toList();
+    calls.forEach(call -> connection.ask("echo", new byte[0], Optional.of(Duration.ofSeconds(2)), call));
+    server.writeInbound(channel.outboundMessages().toArray());
+    channel.outboundMessages().clear();
+    List<RpcFrame> received = Stream.generate(server::<RpcFrame>readInbound).limit(4).toList();
+    long second = received.get(2).call();
+    writer.send(received.getFirst());
+    for (int report = 0; report < 5; report++) {
+      writer.send(RpcFrame.progress(second));
+    }
+    writer.send(new RpcFrame(RpcFrame.Kind.RESPONSE, second, "", new byte[1 << 20]));
+
+    for (Object piece = server.readOutbound(); piece != null; piece = server.readOutbound()) {
+      pass(Duration.ofMillis(700));
+      channel.writeInbound(piece);
+    }
+
+    assertThat(calls).map(RpcClientConnectionTest::outcomeOf).containsExactly(SqlState.CONNECTION_FAILURE.code(), "answered", "waiting");
+    pass(Duration.ofSeconds(2));
+    assertThat(calls.getLast()).isCompletedExceptionally();
+  }
+
+  private void pass(Duration time) {
+    channel.advanceTimeBy(time.toMillis(), TimeUnit.MILLISECONDS);
+    channel.runPendingTasks();
+  }
+
   /** A piece's own length is left out: a wrong one can only look like a silent peer. */
   @Test
   void aReplyWithADamagedHeaderFailsItsCallAndAnswersNoOther() {
@@ -75,7 +116,7 @@ class RpcClientConnectionTest {
     calls.ask("echo", new byte[3], Optional.empty(), first);
     calls.ask("echo", new byte[3], Optional.empty(), second);
 
-    var server = new EmbeddedChannel(new RpcFrameReader());
+    var server = new EmbeddedChannel(new RpcFrameReader(_ -> {}));
     var writer = new RpcFrameWriter(server);
     server.writeInbound(client.outboundMessages().toArray());
     client.outboundMessages().clear();

@@ -31,6 +31,7 @@ member, and the cluster's credential on every message.
 
 The price is availability. A member that starts needs all of three members, or four of five, where plain Raft needs a majority. With
 one of three away, the other two cannot tell a good disk from the old one that loses writes.
+[Excluding absent members](member-exclusion.md) later removed that price where the absence comes first.
 
 ## Simulation
 `RejoinSimulationTest` runs the production `RejoinProtocol` and `RejoinStatus` in front of a textbook Raft, with three and five members. Messages

@@ -1,5 +1,7 @@
 package io.stowage.catalog.raft;
 
+import java.util.function.IntPredicate;
+
 import io.stowage.protocol.rpc.NodeAddress;
 import java.util.List;
 import java.util.Optional;
@@ -36,6 +38,10 @@ public record CatalogRaftGroup(UUID cluster, List<NodeAddress> members, int self
         .filter(member -> peer(member).equals(peer))
         .mapToObj(members::get)
         .findAny();
+  }
+
+  boolean isAmong(RaftPeerId peer, IntPredicate some) {
+    return IntStream.range(0, members.size()).filter(some).anyMatch(member -> peer(member).equals(peer));
   }
 
   RaftGroup toRatis() {

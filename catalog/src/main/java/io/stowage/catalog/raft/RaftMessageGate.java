@@ -1,5 +1,7 @@
 package io.stowage.catalog.raft;
 
+import org.apache.ratis.protocol.RaftPeerId;
+
 import com.google.common.base.Throwables;
 import io.stowage.catalog.rejoin.RaftLogPosition;
 import io.stowage.catalog.rejoin.RejoinStatus;
@@ -49,10 +51,12 @@ public final class RaftMessageGate {
   private final RaftServer server;
   private final RatisStateMachine machine;
   private final Supplier<RejoinStatus> status;
+  private final Predicate<RaftPeerId> isExcluded;
   private final RaftLogPosition committed;
   private final Lock turn = new ReentrantLock(true);
 
-  interface Step<T> {
+  /** Something to do between two messages. */
+  public interface Step<T> {
     T run() throws IOException;
   }
 
@@ -61,7 +65,9 @@ public final class RaftMessageGate {
       RaftServer.Division division,
       RatisStateMachine machine,
       Supplier<RejoinStatus> status,
+      Predicate<RaftPeerId> isExcluded,
       RaftLogPosition committed) {
+    this.isExcluded = isExcluded;
     this.committed = committed;
     this.division = division;
     this.machine = machine;
@@ -96,7 +102,7 @@ public final class RaftMessageGate {
   }
 
   /** Runs a step while no message is being handled. */
-  <T> T betweenMessages(Step<T> step) throws IOException {
+  public <T> T betweenMessages(Step<T> step) throws IOException {
     try {
       if (!turn.tryLock(LONGEST_WAIT.toMillis(), TimeUnit.MILLISECONDS)) {
         throw new IOException("this member is still writing an earlier message");
@@ -124,6 +130,9 @@ public final class RaftMessageGate {
               || !isAlive()
               || !allowed.test(status.get())) {
             throw new IOException("this member is rejoining, or is not the one addressed");
+          }
+          if (isExcluded.test(RaftPeerId.valueOf(header.getRequestorId()))) {
+            throw new IOException("this member has yet to end its exclusion of the sender");
           }
           return delivery.run().toByteArray();
         });

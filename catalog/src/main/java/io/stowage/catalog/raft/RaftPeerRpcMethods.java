@@ -1,5 +1,9 @@
 package io.stowage.catalog.raft;
 
+import io.stowage.catalog.codec.MembersProto;
+
+import io.stowage.catalog.rejoin.MemberExclusion;
+
 import com.google.common.primitives.Longs;
 import io.stowage.catalog.codec.ProtoCodec;
 import io.stowage.catalog.codec.RecordsProto;
@@ -13,11 +17,27 @@ import io.stowage.protocol.rpc.RpcMethod;
 public final class RaftPeerRpcMethods {
   public static final String SERVICE = "the fellow member";
 
+  private static final RpcMessageCodec<Boolean> FLAG =
+      new RpcMessageCodec<>(flag -> new byte[flag ? 1 : 0], bytes -> bytes.length > 0);
+
   public static final RpcMethod<byte[], byte[]> REQUEST_VOTE = opaque("request vote");
   public static final RpcMethod<byte[], byte[]> APPEND_ENTRIES = opaque("append entries");
   public static final RpcMethod<byte[], byte[]> INSTALL_SNAPSHOT = opaque("install snapshot");
   public static final RpcMethod<byte[], byte[]> ASK = opaque("ask");
   public static final RpcMethod<byte[], byte[]> TEACH = opaque("teach");
+
+  /** Returns whether the exclusion is accepted. */
+  public static final RpcMethod<MemberExclusion, Boolean> EXCLUDE =
+      new RpcMethod<>(
+          "exclude",
+          new ProtoCodec<>(MemberExclusion.class, MembersProto.MemberExclusion.getDefaultInstance()).form(),
+          FLAG);
+
+  /**
+   * Answers at once, or after a second if the request says so. A caller that waits for that learns
+   * without delay when the member's process ends.
+   */
+  public static final RpcMethod<Boolean, Boolean> WATCH = new RpcMethod<>("watch", FLAG, FLAG);
 
   /**
    * A leader calls this before each read, to confirm that it still leads. Only voting members

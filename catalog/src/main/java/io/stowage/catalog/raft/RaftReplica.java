@@ -1,5 +1,9 @@
 package io.stowage.catalog.raft;
 
+import org.apache.ratis.protocol.RaftPeerId;
+
+import io.stowage.catalog.rejoin.ExclusionProtocol;
+
 import java.util.concurrent.Future;
 
 import com.google.common.base.Throwables;
@@ -93,6 +97,7 @@ public final class RaftReplica implements AutoCloseable {
   private final ClientId client = ClientId.randomId();
 
   private final RaftMessageGate gate;
+  private final ExclusionProtocol exclusions;
   private final Path termFile;
   private final BytePager pager;
   private final boolean startedEmpty;
@@ -123,9 +128,10 @@ public final class RaftReplica implements AutoCloseable {
       throw explain(e, folder);
     }
     unreadableLog = new UnreadableLogReplacer(machine);
+    exclusions = new ExclusionProtocol(group.self(), group.members().size(), this::term, this::logEnd);
     rpc =
         new RatisTransportAdapter(
-            group, transport, status, snapshots::doubtLatest, unreadableLog::doubt);
+            group, transport, status, this::excludes, snapshots::doubtLatest, unreadableLog::doubt);
     server =
         RaftServer.newBuilder()
             .setServerId(group.peer(group.self()))
@@ -145,7 +151,7 @@ public final class RaftReplica implements AutoCloseable {
     }
     TermIndex lastApplied =
         applied.highest() == 0 ? null : division.getRaftLog().getTermIndex(applied.highest());
-    gate = new RaftMessageGate(division, machine, status, orSnapshotEnd(lastApplied));
+    gate = new RaftMessageGate(division, machine, status, this::excludes, orSnapshotEnd(lastApplied));
   }
 
   /**
@@ -176,6 +182,11 @@ public final class RaftReplica implements AutoCloseable {
   /** Takes the other members' messages. */
   public RaftMessageGate gate() {
     return gate;
+  }
+
+  /** It decides with which members no messages are exchanged. */
+  public ExclusionProtocol exclusions() {
+    return exclusions;
   }
 
   public long term() {
@@ -388,6 +399,10 @@ public final class RaftReplica implements AutoCloseable {
     RatisCacheEviction.of(division.getRaftLog()).close();
     server.close();
     machine.getStateMachineStorage().deleteScratchFiles();
+  }
+
+  private boolean excludes(RaftPeerId peer) {
+    return group.isAmong(peer, exclusions::excludes);
   }
 
   private boolean leads() {

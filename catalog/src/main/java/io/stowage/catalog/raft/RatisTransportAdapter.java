@@ -1,5 +1,7 @@
 package io.stowage.catalog.raft;
 
+import java.util.function.Predicate;
+
 import io.stowage.protocol.rpc.TrafficClass;
 
 import io.stowage.catalog.rejoin.RejoinStatus;
@@ -77,6 +79,7 @@ public final class RatisTransportAdapter implements RaftServerRpc, ServerFactory
   private final CatalogRaftGroup group;
   private final RpcTransport transport;
   private final Supplier<RejoinStatus> status;
+  private final Predicate<RaftPeerId> isExcluded;
   private final Runnable onSnapshotRefused;
   private final Runnable onSenderFailed;
   private final TransferHeartbeats heartbeats = new TransferHeartbeats();
@@ -93,10 +96,12 @@ public final class RatisTransportAdapter implements RaftServerRpc, ServerFactory
       CatalogRaftGroup group,
       RpcTransport transport,
       Supplier<RejoinStatus> status,
+      Predicate<RaftPeerId> isExcluded,
       Runnable onSnapshotRefused,
       Runnable onSenderFailed) {
     this.onSenderFailed = onSenderFailed;
     this.onSnapshotRefused = onSnapshotRefused;
+    this.isExcluded = isExcluded;
     this.group = group;
     this.transport = transport;
     this.status = status;
@@ -221,7 +226,11 @@ public final class RatisTransportAdapter implements RaftServerRpc, ServerFactory
       Duration deadline,
       RpcMethod<byte[], byte[]> method)
       throws IOException {
-    NodeAddress peer = group.address(RaftPeerId.valueOf(header.getReplyId())).orElseThrow();
+    RaftPeerId receiver = RaftPeerId.valueOf(header.getReplyId());
+    if (isExcluded.test(receiver)) {
+      throw new IOException("that member is excluded, since it has been absent");
+    }
+    NodeAddress peer = group.address(receiver).orElseThrow();
     var member = new RpcStub(transport, peer, RaftPeerRpcMethods.SERVICE);
     byte[] bytes = request.toByteArray();
     try {

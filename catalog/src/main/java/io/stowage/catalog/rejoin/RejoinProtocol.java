@@ -1,5 +1,9 @@
 package io.stowage.catalog.rejoin;
 
+import java.util.Optional;
+
+import java.util.Collection;
+
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
@@ -28,7 +32,7 @@ import java.util.stream.Stream;
  *       then does it vote.
  * </ol>
  *
- * <p>If A does not answer, B waits. The protocol is safe as long as the silent members and those
+ * <p>If A does not answer, B waits, unless it had {@linkplain ExclusionProtocol excluded} A. The protocol is safe as long as the silent members and those
  * with bad disks are together a minority, because then one of the responders knows whatever a
  * majority knew. Each request is sent in two rounds, and a member counts only if it answers every
  * round without restarting. Otherwise the responses could come one by one from members that each
@@ -129,6 +133,11 @@ public final class RejoinProtocol {
     return true;
   }
 
+  /** The members that an earlier incarnation left excluded. It is known once the rounds are over. */
+  public List<Integer> excludedEarlier() {
+    return latestExclusion(earlier.values()).map(MemberExclusion::excluded).orElse(List.of());
+  }
+
   /** Reports how far the member's own log is now synced to disk. */
   public void logReaches(RaftLogPosition synced) {
     if (status instanceof RejoinStatus.CatchingUp catchingUp && synced.reaches(catchingUp.goal())) {
@@ -157,11 +166,27 @@ public final class RejoinProtocol {
                 .allMatch(response -> RaftTermEpochs.of(response.log().term()) == 0))) {
       return true;
     }
+    if (latestExclusion(answers.values()).filter(this::hasAllWitnesses).isPresent()) {
+      return true;
+    }
     long doubtful =
         patient && silent > 0
             ? answers.size() - count(RejoinResponse.DiskState.CAUGHT_UP)
             : members > 1 ? 1 : 0;
     return silent + Math.max(count(RejoinResponse.DiskState.BLANK), doubtful) <= members / 2;
+  }
+
+  private Optional<MemberExclusion> latestExclusion(Collection<RejoinResponse> responses) {
+    return responses.stream()
+        .flatMap(response -> response.exclusions().stream())
+        .filter(exclusion -> exclusion.member() == self)
+        .max(MemberExclusion.OLDEST_FIRST);
+  }
+
+  private boolean hasAllWitnesses(MemberExclusion exclusion) {
+    long witnesses =
+        answers.values().stream().filter(response -> response.exclusions().contains(exclusion)).count();
+    return !exclusion.excluded().isEmpty() && 1 + witnesses + exclusion.excluded().size() == members;
   }
 
   private String describeMissingQuorum() {

@@ -1,10 +1,13 @@
 package io.stowage.catalog.rejoin;
 
+import java.util.List;
+
 /**
  * A member's response to a {@link RejoinRequest}.
  *
  * @param incarnation a random number, drawn each time the member starts
  * @param epoch the highest that it has promised or has had a term in
+ * @param exclusions those of which it is a witness
  */
 public record RejoinResponse(
     RejoinRequest request,
@@ -12,7 +15,8 @@ public record RejoinResponse(
     long incarnation,
     DiskState diskState,
     long epoch,
-    RaftLogPosition log) {
+    RaftLogPosition log,
+    List<MemberExclusion> exclusions) {
   /** How far a member's disk can be trusted. */
   public enum DiskState {
     /** It was found empty or damaged, and has not been caught up since. */

@@ -1,5 +1,7 @@
 package io.stowage.catalog.server;
 
+import io.stowage.catalog.rejoin.MemberExclusion;
+
 import io.stowage.catalog.disk.CatalogMemberFolder;
 import io.stowage.catalog.raft.CatalogRaftGroup;
 import io.stowage.catalog.raft.RaftReplica;
@@ -45,6 +47,7 @@ final class CatalogMemberRuntime implements AutoCloseable {
   private final RejoinRpcClient peers;
   private final QuorumClock clock;
   private final long incarnation = new SecureRandom().nextLong();
+  private final ExclusionAnnouncer announcer;
   private final RejoinProtocol rejoin;
   private final RaftReplica replica;
   private volatile RejoinStatus status = new RejoinStatus.Inquiring("starting");
@@ -71,6 +74,8 @@ final class CatalogMemberRuntime implements AutoCloseable {
         throw e;
       }
     }
+    announcer = new ExclusionAnnouncer(group, transport, replica, () -> status);
+    announcer.start();
   }
 
   RaftReplica replica() {
@@ -95,6 +100,8 @@ final class CatalogMemberRuntime implements AutoCloseable {
         peers.ask(rejoin.awaited(), rejoin.request()).forEach(rejoin::receive);
         if (!rejoin.closeRound(!passed(started, PATIENCE))) {
           pause();
+        } else if (rejoin.status() instanceof RejoinStatus.CatchingUp) {
+          replica.exclusions().inherit(rejoin.excludedEarlier());
         }
       }
       publishStatus();
@@ -137,6 +144,10 @@ final class CatalogMemberRuntime implements AutoCloseable {
     if (isReceivingLog()) {
       throw new IOException("this member is receiving a log, which another fence would interrupt");
     }
+    // So a member that has rejoined can stand in for any other.
+    if (status.votes() && replica.exclusions().excludes(addressed.sender())) {
+      throw new IOException("this member has yet to end its exclusion of the caller");
+    }
     RejoinRequest request = addressed.request();
     switch (request.step()) {
       case INSPECT -> {}
@@ -150,7 +161,12 @@ final class CatalogMemberRuntime implements AutoCloseable {
         incarnation,
         diskState,
         Math.max(folder.promised(), RaftTermEpochs.of(replica.term())),
-        replica.logEnd());
+        replica.logEnd(),
+        replica.exclusions().witnessed());
+  }
+
+  boolean witness(MemberExclusion exclusion) {
+    return replica.exclusions().witness(exclusion, status.votes());
   }
 
   private boolean isReceivingLog() {
@@ -193,6 +209,7 @@ final class CatalogMemberRuntime implements AutoCloseable {
   @Override
   public void close() throws IOException {
     status = new RejoinStatus.Inquiring("stopped");
+    announcer.close();
     replica.close();
   }
 }

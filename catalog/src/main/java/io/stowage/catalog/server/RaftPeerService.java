@@ -1,5 +1,9 @@
 package io.stowage.catalog.server;
 
+import java.util.concurrent.TimeUnit;
+
+import java.util.concurrent.CompletableFuture;
+
 import io.stowage.catalog.raft.RaftPeerRpcMethods;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -47,6 +51,13 @@ final class RaftPeerService {
                 (member, it) ->
                     RejoinRpcClient.RESPONSE.encode(
                         member.answer(RejoinRpcClient.REQUEST.decode(it)))))
+        .answers(
+            RaftPeerRpcMethods.EXCLUDE,
+            exclusion -> runningMember.get().filter(member -> member.witness(exclusion)).isPresent())
+        .starts(
+            RaftPeerRpcMethods.WATCH,
+            waits -> new CompletableFuture<Boolean>().completeOnTimeout(true, waits ? 1 : 0, TimeUnit.SECONDS),
+            answer -> answer)
         .answers(RaftPeerRpcMethods.TEACH, by(RaftPeerService::sendLog));
   }
 

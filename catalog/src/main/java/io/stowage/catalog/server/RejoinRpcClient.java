@@ -23,7 +23,7 @@ final class RejoinRpcClient {
   private static final Duration LOG_TRANSFER_DEADLINE = Duration.ofMinutes(10);
 
   /** A request, with the group and the member that the sender believes it is calling. */
-  record AddressedRejoinRequest(CatalogRaftGroup addressee, RejoinRequest request) {}
+  record AddressedRejoinRequest(CatalogRaftGroup addressee, RejoinRequest request, int sender) {}
 
   /** Asks a member to send its log to one that is catching up. */
   record LogTransferRequest(int receiver, RejoinStatus.CatchingUp status) {}
@@ -58,7 +58,7 @@ final class RejoinRpcClient {
                         REQUEST.encode(
                             new AddressedRejoinRequest(
                                 new CatalogRaftGroup(group.cluster(), group.members(), member),
-                                request)),
+                                request, group.self())),
                         ANSWER_DEADLINE))
             .toList();
     List<RejoinResponse> reports = new ArrayList<>();

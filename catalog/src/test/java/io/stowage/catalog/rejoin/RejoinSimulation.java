@@ -26,6 +26,10 @@ final class RejoinSimulation {
   int logTransfers;
   int oldDisks;
   int emptyDisks;
+  int rejoinsDuringExclusions;
+
+  /** Whether members exclude those that seem absent. */
+  final boolean excludes;
 
   private final List<RejoinRequest.Step> rounds;
   private final List<SimulatedRaftMember> members = new ArrayList<>();
@@ -37,6 +41,11 @@ final class RejoinSimulation {
   private List<Long> committed = List.of();
 
   RejoinSimulation(long seed, List<RejoinRequest.Step> rounds) {
+    this(seed, rounds, false);
+  }
+
+  RejoinSimulation(long seed, List<RejoinRequest.Step> rounds, boolean excludes) {
+    this.excludes = excludes;
     this.rounds = rounds;
     size = seed % 2 == 0 ? 3 : 5;
     network = new SimulatedRaftNetwork(seed, size);
@@ -97,7 +106,13 @@ final class RejoinSimulation {
       case 0, 1 -> IntStream.range(0, size).forEach(this::crash);
       case 2, 3, 4 -> crash(victim);
       case 5 -> network.hold(victim, network.random.nextInt(size), network.random.nextInt(900));
-      default -> split();
+      default -> {
+        if (excludes && network.chance(0.5)) {
+          splitBothWays();
+        } else {
+          split();
+        }
+      }
     }
   }
 
@@ -119,6 +134,26 @@ final class RejoinSimulation {
           if (network.chance(0.5)) {
             cutOff(order.subList(size / 2, size - 1), network.random.nextInt(900));
           }
+        });
+  }
+
+  /**
+   * Lets a member exclude a minority, then leaves it with only that minority, and restarts it with
+   * only the witnesses.
+   */
+  private void splitBothWays() {
+    List<Integer> order = new ArrayList<>(IntStream.range(0, size).boxed().toList());
+    Collections.shuffle(order, network.random);
+    List<Integer> minority = order.subList(0, size / 2);
+    int first = network.random.nextInt(300);
+    int second = network.random.nextInt(300);
+    cutOff(minority, first);
+    network.after(first, () -> cutOff(order.subList(size / 2, size - 1), second));
+    network.after(
+        first + second,
+        () -> {
+          crash(order.getLast());
+          cutOff(minority, network.random.nextInt(900));
         });
   }
 

@@ -15,7 +15,18 @@ class RejoinSimulationTest {
 
   @Test
   void nothingCommittedIsLostAndTheGroupAlwaysRecovers() {
-    assertThat(violations(RejoinProtocol.ROUNDS, SEEDS)).isEmpty();
+    assertThat(violations(RejoinProtocol.ROUNDS, false, SEEDS)).isEmpty();
+  }
+
+  @Test
+  void thatHoldsTooIfMembersExcludeThoseThatSeemAbsent() {
+    assertThat(violations(RejoinProtocol.ROUNDS, true, SEEDS)).isEmpty();
+    List<RejoinSimulation> runs =
+        LongStream.range(0, 20)
+            .mapToObj(seed -> new RejoinSimulation(seed, RejoinProtocol.ROUNDS, true))
+            .toList();
+    runs.forEach(RejoinSimulation::run);
+    assertThat(runs).filteredOn(run -> run.rejoinsDuringExclusions > 0).extracting(run -> run.size).contains(3, 5);
   }
 
   @Test
@@ -31,18 +42,18 @@ class RejoinSimulationTest {
 
   @Test
   void catchesPlainRaft() {
-    assertThat(violations(List.of(), 100)).containsKey("a leader lacks a committed entry");
+    assertThat(violations(List.of(), false, 100)).containsKey("a leader lacks a committed entry");
   }
 
   /** The seeds that broke each promise. */
-  private static Map<String, List<Long>> violations(List<RejoinRequest.Step> rounds, int seeds) {
+  private static Map<String, List<Long>> violations(List<RejoinRequest.Step> rounds, boolean excludes, int seeds) {
     return LongStream.range(0, seeds)
         .parallel()
         .boxed()
         .flatMap(
             seed -> {
               try {
-                new RejoinSimulation(seed, rounds).run();
+                new RejoinSimulation(seed, rounds, excludes).run();
                 return Stream.empty();
               } catch (RejoinSimulation.Violation violation) {
                 return Stream.of(Map.entry(String.valueOf(violation.getMessage()), seed));

@@ -1,5 +1,7 @@
 package io.stowage.catalog.rejoin;
 
+import java.util.stream.IntStream;
+
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,6 +23,7 @@ final class SimulatedRaftMember {
   private final int self;
   private final long incarnation;
   private final Optional<RejoinProtocol> rejoin;
+  private final ExclusionProtocol exclusions;
   private final Set<Integer> votes = new HashSet<>();
   private final Map<Integer, Integer> acknowledged = new HashMap<>();
   private long leadsIn = -1;
@@ -43,6 +46,7 @@ final class SimulatedRaftMember {
         rounds.isEmpty()
             ? Optional.empty()
             : Optional.of(new RejoinProtocol(self, world.size, incarnation, false, rounds));
+    exclusions = new ExclusionProtocol(self, world.size, () -> this.disk.term(), () -> this.disk.end());
     lastLed = network.now();
     roundStarted = network.now();
   }
@@ -63,13 +67,45 @@ final class SimulatedRaftMember {
           standForElection();
       case RejoinStatus.Voting _ -> {}
     }
+    if (world.excludes && !(status() instanceof RejoinStatus.Inquiring)) {
+      excludeAbsentMembers();
+    }
     network.after(1 + network.random.nextInt(16), this::tick);
+  }
+
+  private void excludeAbsentMembers() {
+    List<Integer> absent =
+        IntStream.range(0, world.size)
+            .filter(other -> other != self && (!world.member(other).alive || network.seemsDown(self, other)))
+            .boxed()
+            .toList();
+    exclusions
+        .announce(absent, status().votes())
+        .ifPresent(it -> it.receivers().forEach(receiver -> announce(it.exclusion(), receiver)));
+  }
+
+  private void announce(MemberExclusion exclusion, int receiver) {
+    call(
+        receiver,
+        other -> Optional.of(exclusion).filter(it -> other.exclusions.witness(it, other.status().votes())),
+        it -> exclusions.accepted(it, receiver));
+  }
+
+  private <T> void sendRaftMessage(
+      int member, Function<SimulatedRaftMember, Optional<T>> request, Consumer<T> onReply) {
+    if (!exclusions.excludes(member)) {
+      call(member, other -> other.exclusions.excludes(self) ? Optional.empty() : request.apply(other), onReply);
+    }
   }
 
   private void inquire(RejoinProtocol inquiry) {
     if (inquiry.awaited().isEmpty()
         || network.now() - roundStarted > 20 + network.random.nextInt(600)) {
       inquiry.closeRound(network.chance(0.2));
+      if (status() instanceof RejoinStatus.CatchingUp) {
+        exclusions.inherit(inquiry.excludedEarlier());
+        world.rejoinsDuringExclusions += inquiry.excludedEarlier().isEmpty() ? 0 : 1;
+      }
       roundStarted = network.now();
       lastTaught = network.now();
     }
@@ -96,7 +132,8 @@ final class SimulatedRaftMember {
         incarnation,
         RejoinResponse.DiskState.of(status(), disk.blank()),
         Math.max(disk.promised(), RaftTermEpochs.of(disk.term())),
-        disk.end());
+        disk.end(),
+ exclusions.witnessed());
   }
 
   private void learn(RejoinProtocol learner, RejoinStatus.CatchingUp catchingUp) {
@@ -129,7 +166,7 @@ final class SimulatedRaftMember {
     long term = disk.term();
     RaftLogPosition end = disk.end();
     for (int member = 0; member < world.size; member++) {
-      call(member, other -> other.vote(self, term, end), voter -> count(term, voter));
+      sendRaftMessage(member, other -> other.vote(self, term, end), voter -> count(term, voter));
     }
   }
 
@@ -168,7 +205,7 @@ final class SimulatedRaftMember {
     for (int member = 0; member < world.size; member++) {
       int follower = member;
       List<Long> entries = somePrefix();
-      call(
+      sendRaftMessage(
           follower,
           other -> other.append(term, entries),
           theirs -> onAppended(follower, term, theirs, entries.size()));

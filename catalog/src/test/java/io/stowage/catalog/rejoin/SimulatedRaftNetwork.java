@@ -52,6 +52,11 @@ final class SimulatedRaftNetwork {
     heldUntil[from][to] = now + time;
   }
 
+  /** A member that is only cut off may seem absent too, and now and then any other. */
+  boolean seemsDown(int from, int to) {
+    return !calm && (heldUntil[from][to] > now || chance(0.01));
+  }
+
   void calmDown() {
     calm = true;
   }

@@ -1,5 +1,7 @@
 package io.stowage.catalog.server;
 
+import java.util.stream.IntStream;
+
 import static io.stowage.catalog.client.CatalogTestDriver.w;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -167,6 +169,34 @@ class CatalogServerTest {
       group.awaitUp();
       group.stop(0);
       assertThat(names(group)).containsExactly("acknowledged");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void membersRestartOnAnyDiskWhileAMinorityIsDown(int members) throws IOException {
+    try (InProcessCatalogGroup group = new InProcessCatalogGroup(root, members).found()) {
+      CatalogTestDriver s = new CatalogTestDriver(group.catalog, 2);
+      int[] minority = IntStream.range(members / 2 + 1, members).toArray();
+      group.stop(minority);
+      for (String disk : List.of("good", "empty", "old")) {
+        int member = disk.equals("empty") ? 1 : 0;
+        s.write(disk, w(0), w(1));
+        group.awaitExclusionBy(member);
+        group.stop(member);
+        switch (disk) {
+          case "good" -> group.keepDisk(member);
+          case "empty" -> group.wipe(member);
+          default -> group.rollBack(member);
+        }
+        group.start(member);
+        group.awaitUp();
+      }
+
+      group.start(minority);
+      group.awaitUp();
+      group.stop(IntStream.rangeClosed(1, members / 2).toArray());
+      assertThat(names(group)).containsExactly("empty", "good", "old");
     }
   }
 

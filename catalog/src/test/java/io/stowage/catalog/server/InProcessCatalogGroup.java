@@ -1,5 +1,7 @@
 package io.stowage.catalog.server;
 
+import io.stowage.catalog.rejoin.RejoinProtocol;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -118,6 +120,21 @@ final class InProcessCatalogGroup implements AutoCloseable {
 
   void awaitUp() {
     await(() -> running.values().stream().allMatch(CatalogServer::isUp));
+  }
+
+  /** Waits until all other running members are witnesses that this one excludes the rest. */
+  void awaitExclusionBy(int member) {
+    var peers = new RejoinRpcClient(config(member, false).group(), transport);
+    await(
+        () -> {
+          var rejoin = new RejoinProtocol(member, seeds.size(), 0, false);
+          try {
+            peers.ask(rejoin.awaited(), rejoin.request()).forEach(rejoin::receive);
+          } catch (InterruptedException e) {
+            throw new AssertionError(e);
+          }
+          return rejoin.closeRound(false);
+        });
   }
 
   /** Waits until a member gives this as its reason for not being up. */

@@ -1,5 +1,7 @@
 package io.stowage.acceptance.simulation.catalog;
 
+import java.util.List;
+
 import com.google.protobuf.ByteString;
 import io.stowage.acceptance.simulation.machine.SimulatedProcess;
 import io.stowage.acceptance.simulation.machine.SimulationEventLoop;
@@ -196,7 +198,7 @@ final class SimulatedCatalogMember {
         incarnation,
         RejoinResponse.DiskState.of(standing(), stored.blank()),
         Math.max(stored.promised(), RaftTermEpochs.of(stored.term())),
-        stored.log().position());
+        stored.log().position(), List.of());
   }
 
   private void learn(RejoinStatus.CatchingUp catchingUp) {

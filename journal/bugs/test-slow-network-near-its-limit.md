@@ -19,7 +19,19 @@ and the measured link carried those: a failed run had about 3,500 more packets.
 
 **Fix.** `ThirdCopyWaiter` pauses for a third of the time that it has waited, and not for a hundredth. That is 14 polls in such a wait, and not 60. The test's limit, workload and links are the same.
 
-**Still open.** Five runs by themselves then carried 1.22 to 1.26 times, but the next beside other tests failed again. On three workers, 55 polls measured only 0.3 MB, against an excess of about 1.4 MB.
-The rest is not traced. Copies that are given up or sent to spare workers are the suspects. On the shared link, the upper limit is now an expected failure.
+**The other causes.** The test failed again. A log of every chunk then showed, in a run at 1.275, that 13 of 57 files were sent more often than needed. Repair sent files that had already arrived whole:
 
-**Cost.** A benchmark can overstate its wait for third copies by a third, up to a second.
+- A writer gave up a third copy in the middle of a transfer when its link became saturated. The transfer carried several tasks' files, and all of them counted as not sent.
+  Fixing only that left runs at 1.266.
+- A late second copy goes to a spare worker too, which soon discards it as surplus. The catalog then ignores every report about that worker from an attempt that began
+  earlier, such as that of a third copy. (That is read from the code. The log showed that the writers had reported these copies.)
+
+**Their fix.** A writer finishes a file that it has begun, and reports each file that has arrived, also if the transfer then breaks off. Before a copy that is not urgent, repair's source asks the target which
+files it lacks. Sixteen runs, two at a time on a busy machine, then carried 1.18 to 1.24 times, and the highest of them sent no file twice. The test's limit is enforced again.
+
+**Test.** `StreamedCopiesTest`, and `SlowLinkTest.repairSendsNoFileThatHasArrivedAlready`.
+
+**What is left.** A second copy of which no chunk is accepted for 1.5 s is still sent to a spare too, and TCP pauses that long on this link. A file that is stopped so that its holder computes it is sent
+from its start if that holder declines. Urgent repairs do not ask first.
+
+**Cost.** A benchmark can overstate its wait for third copies by a third, up to a second. A repair that is not urgent takes one more round trip, and may wait for the target's scrubbing.

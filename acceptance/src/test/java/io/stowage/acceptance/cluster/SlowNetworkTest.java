@@ -1,7 +1,6 @@
 package io.stowage.acceptance.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -45,10 +44,8 @@ final class SlowNetworkTest {
     assertThat(use.required("workers_lost")).as(printed).isEmpty();
     assertThat(repeated).as(printed).isLessThan(0.02 * total);
     // The system counts only the repeats that it completed. The kernel also sees abandoned ones.
-    double carried = use.required("carried_bytes").asDouble();
-    if (links.contains("--shared-link") && carried > MOST_CARRIED_PER_USEFUL_BYTE * useful) {
-      abort("an expected failure, by a race, which the README's known issues list\n" + printed);
-    }
-    assertThat(carried).as(printed).isBetween(0.95 * useful, MOST_CARRIED_PER_USEFUL_BYTE * useful);
+    assertThat(use.required("carried_bytes").asDouble())
+        .as(printed)
+        .isBetween(0.95 * useful, MOST_CARRIED_PER_USEFUL_BYTE * useful);
   }
 }

@@ -70,7 +70,7 @@ public interface WorkerApi {
   CompletableFuture<Optional<TaskFault>> copy(
       List<DataFile> files, WorkerId to, TransferPriority priority);
 
-  /** Reads whole files, and names those that are missing or damaged. */
+  /** Reads whole files, and names those that are missing or damaged. The others are synced. */
   CompletableFuture<List<FileId>> verify(List<DataFile> files);
 
   /**

@@ -1,5 +1,7 @@
 package io.stowage.worker.core;
 
+import io.stowage.storage.store.DamagedFileException;
+
 import io.stowage.execution.memory.MemoryPool;
 import io.stowage.execution.operator.TaskCheckpoint;
 import io.stowage.execution.task.SharedWorkerResources;
@@ -349,8 +351,9 @@ public final class Worker implements WorkerApi, AutoCloseable {
       List<DataFile> files, WorkerId to, TransferPriority priority) {
     return answer(
         () -> {
+          var route = new ReplicaSender.Route(to, priority, LinkUser.REPAIR);
           CompletableFuture<Double> sent =
-              sender.send(files, new ReplicaSender.Route(to, priority, LinkUser.REPAIR));
+              priority == TransferPriority.BACKGROUND ? sender.sendMissing(files, route) : sender.send(files, route);
           CompletableFuture<Optional<TaskFault>> outcome =
               sent.handle((_, failure) -> Optional.ofNullable(failure).map(services::faultOf));
           var _ = outcome.whenComplete((_, _) -> sent.cancel(false));
@@ -363,8 +366,25 @@ public final class Worker implements WorkerApi, AutoCloseable {
     return answer(
         () ->
             CompletableFuture.supplyAsync(
-                () -> files.stream().filter(hungReads::isDamaged).map(DataFile::id).toList(),
+                () -> findDamaged(files),
                 verifier));
+  }
+
+  private List<FileId> findDamaged(List<DataFile> files) {
+    return files.stream().filter(file -> !isIntactAndSynced(file)).map(DataFile::id).toList();
+  }
+
+  /** A replica that is only just arriving can be read before it has been synced. */
+  private boolean isIntactAndSynced(DataFile file) {
+    try {
+      if (hungReads.isDamaged(file)) {
+        return false;
+      }
+      store().sync(List.of(file.id()));
+      return true;
+    } catch (DamagedFileException _) {
+      return false;
+    }
   }
 
   @Override

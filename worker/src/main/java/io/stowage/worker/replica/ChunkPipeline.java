@@ -29,11 +29,14 @@ final class ChunkPipeline implements AutoCloseable {
   private final TransferScheduler.Rank rank;
   private final DoublePredicate cancelled;
   private final long expectedBytes;
-  private final Deque<CompletableFuture<Void>> inFlight = new ArrayDeque<>();
+  private final Deque<SentChunk> inFlight = new ArrayDeque<>();
   private final List<FileTransferChunk.Part> parts = new ArrayList<>();
   private final List<OutgoingReplica> replicas = new ArrayList<>();
   private long unpackedBytes;
   private int room;
+  private int filesSynced;
+
+  private record SentChunk(CompletableFuture<Void> taken, int filesEnded) {}
 
   /**
    * {@code bytes} is about how many it will be given. Before each chunk, {@code cancelled} is asked
@@ -53,6 +56,11 @@ final class ChunkPipeline implements AutoCloseable {
   /** The most that the next part may have. */
   int room() {
     return room;
+  }
+
+  /** How many of the files, from the first, the other worker is known to have synced. */
+  int filesSynced() {
+    return filesSynced;
   }
 
   /** Adds the next bytes of a file. Its last bytes come with its checksum. */
@@ -78,7 +86,7 @@ final class ChunkPipeline implements AutoCloseable {
 
   private void sendChunk() {
     while (!inFlight.isEmpty()
-        && (inFlight.getFirst().isDone()
+        && (inFlight.getFirst().taken().isDone()
             || inFlight.size() == CHUNKS_IN_FLIGHT
             || !sender.furtherChunks().tryAcquire())) {
       awaitOldest();
@@ -87,13 +95,14 @@ final class ChunkPipeline implements AutoCloseable {
     // Each chunk in flight stands for its share of those that are yet to come.
     long bytesLeft = bytes + unpackedBytes / (inFlight.size() + 1);
     double unsentShare = (double) (bytes + unpackedBytes) / expectedBytes;
-    inFlight.add(
+    CompletableFuture<Void> taken =
         sender.upload(
             new FileTransferChunk(parts),
             new TransferScheduler.Request(rank, route.to(), bytes, bytesLeft),
-            () -> cancelled.test(unsentShare)));
+            () -> cancelled.test(unsentShare));
+    inFlight.add(new SentChunk(taken, (int) parts.stream().filter(FileTransferChunk.Part::isLast).count()));
     List<OutgoingReplica> carried = List.copyOf(replicas);
-    var _ = inFlight.getLast().thenRun(() -> carried.forEach(OutgoingReplica::acknowledge));
+    var _ = taken.thenRun(() -> carried.forEach(OutgoingReplica::acknowledge));
     parts.clear();
     replicas.clear();
     room = sender.transfers().uploadBytes(route.priority());
@@ -101,18 +110,19 @@ final class ChunkPipeline implements AutoCloseable {
 
   private void awaitOldest() {
     try {
-      inFlight.getFirst().join();
+      inFlight.getFirst().taken().join();
     } catch (CompletionException e) {
       StowageException refusal = FailureUnwrapper.unwrap(e);
       throw refusal.state() == SqlState.CONNECTION_FAILURE
           ? TaskFaultException.lost(route.to(), "took no copy: " + refusal.getMessage(), refusal)
           : refusal;
     }
+    filesSynced += inFlight.getFirst().filesEnded();
     dropOldest();
   }
 
   private void dropOldest() {
-    inFlight.removeFirst().cancel(false);
+    inFlight.removeFirst().taken().cancel(false);
     if (!inFlight.isEmpty()) {
       sender.furtherChunks().release();
     }

@@ -1,5 +1,9 @@
 package io.stowage.worker.replica;
 
+import io.stowage.model.table.FileId;
+
+import java.util.TreeMap;
+
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.stage.WriteDestination;
@@ -67,6 +71,9 @@ final class CopysetReplication {
 
   private final Set<WorkerId> mayComputeLater = new HashSet<>();
 
+  /** What each worker had synced when a transfer to it broke off. Nobody sends that again. */
+  private final Map<WorkerId, Set<FileId>> partlySent = new TreeMap<>();
+
   private final List<WorkerId> asked = new ArrayList<>();
   private long chunksSeen;
   private double copiesSent;
@@ -111,7 +118,24 @@ final class CopysetReplication {
 
   /** The files with their holders so far, this worker first. */
   synchronized List<DataFile> files() {
-    return files.stream().map(file -> file.heldBy(holders)).toList();
+    return files.stream().map(file -> file.heldBy(holdersOf(file))).toList();
+  }
+
+  private List<WorkerId> holdersOf(DataFile file) {
+    Stream<WorkerId> others =
+        partlySent.entrySet().stream().filter(each -> each.getValue().contains(file.id())).map(Map.Entry::getKey);
+    return Stream.concat(holders.stream(), others).distinct().toList();
+  }
+
+  private synchronized List<DataFile> missingOn(WorkerId worker) {
+    return files.stream().filter(file -> !holdersOf(file).contains(worker)).toList();
+  }
+
+  private synchronized void notePartlySent(WorkerId worker, Set<FileId> synced) {
+    files.stream()
+        .map(DataFile::id)
+        .filter(synced::contains)
+        .forEach(partlySent.computeIfAbsent(worker, _ -> new HashSet<>())::add);
   }
 
   /**
@@ -243,7 +267,7 @@ final class CopysetReplication {
     if (!hop.from().equals(self)) {
       follow(hop, sender.sendFrom(files, hop.from(), route));
     } else if (!hop.computed()) {
-      follow(hop, batch.add(task, files, route, unsent -> stopToCompute(hop.to(), unsent)));
+      follow(hop, batch.add(task, missingOn(hop.to()), route, unsent -> stopToCompute(hop.to(), unsent), synced -> notePartlySent(hop.to(), synced)));
     } else if (hop.priority() == TransferPriority.BACKGROUND) {
       followComputing(
           hop, sender.askToCompute(List.of(task), hop.to(), true).thenApply(List::getFirst));
@@ -317,6 +341,10 @@ final class CopysetReplication {
     if (!hop.from().equals(self)) {
       underWay.remove(hop);
       return List.of(open(self, hop.to(), hop.priority()));
+    }
+    // The transfer may have broken off among other tasks' files.
+    if (missingOn(hop.to()).isEmpty()) {
+      return arrived(hop, 1);
     }
     end(hop);
     boolean wasStopped = FailureUnwrapper.unwrap(failure).state() == SqlState.QUERY_CANCELED;

@@ -1,5 +1,9 @@
 package io.stowage.worker.replica;
 
+import java.util.Set;
+
+import java.util.function.Consumer;
+
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
@@ -25,22 +29,25 @@ final class ReplicaSendBatch {
   private record Load(
       List<DataFile> files,
       List<DoublePredicate> betterComputed,
+      List<Consumer<Set<FileId>>> onFailure,
       CompletableFuture<Double> synced) {}
 
   private record Offer(
       List<WritingTask> tasks, CompletableFuture<List<ComputedCopyOutcome>> outcomes) {}
 
-  /** The result is that of {@link ReplicaSender#send}, for all that the other worker is sent. */
+  /** The result is that of {@link ReplicaSender#sendOutput}, for all that the other worker is sent. So {@code onFailure} gets other tasks' files too. */
   CompletableFuture<Double> add(
       WritingTask task,
       List<DataFile> files,
       ReplicaSender.Route route,
-      DoublePredicate betterComputed) {
+      DoublePredicate betterComputed,
+      Consumer<Set<FileId>> onFailure) {
     Load load =
         loads.computeIfAbsent(
-            route, _ -> new Load(new ArrayList<>(), new ArrayList<>(), new CompletableFuture<>()));
+            route, _ -> new Load(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new CompletableFuture<>()));
     load.files().addAll(files);
     load.betterComputed().add(betterComputed);
+    load.onFailure().add(onFailure);
     files.forEach(file -> writers.put(file.id(), task));
     return load.synced();
   }
@@ -66,7 +73,8 @@ final class ReplicaSendBatch {
                     load.files(),
                     route,
                     id -> Objects.requireNonNull(writers.get(id)).streamedTo(route.to(), id),
-                    unsent -> load.betterComputed().stream().allMatch(it -> it.test(unsent))),
+                    unsent -> load.betterComputed().stream().allMatch(it -> it.test(unsent)),
+ synced -> load.onFailure().forEach(it -> it.accept(synced))),
                 load.synced()));
   }
 }

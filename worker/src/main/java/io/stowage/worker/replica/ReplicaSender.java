@@ -1,5 +1,7 @@
 package io.stowage.worker.replica;
 
+import java.util.stream.Collectors;
+
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.DataFile;
@@ -29,7 +31,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.DoublePredicate;
 import java.util.function.Function;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
 
 /**
@@ -87,10 +89,15 @@ public final class ReplicaSender implements AutoCloseable {
    * after the current chunk.
    */
   public CompletableFuture<Double> send(List<DataFile> files, Route route) {
+    return sendUnless(() -> false, files, route);
+  }
+
+  private CompletableFuture<Double> sendUnless(BooleanSupplier cancelled, List<DataFile> files, Route route) {
     return send(
         files,
         route,
-        _ -> false,
+        () -> false,
+        _ -> cancelled.getAsBoolean(),
         sending ->
             hungReads.run(
                 reads -> sending.run(reads, _ -> Optional.empty()),
@@ -100,36 +107,63 @@ public final class ReplicaSender implements AutoCloseable {
   }
 
   /**
-   * As {@link #send}, but gives a background copy up when the link is saturated. Repair makes it
-   * later. Files that have just been written are read without a guard, which saves a thread.
+   * As {@link #send}, but leaves out the files that the other worker has already. The catalog may
+   * not have heard of those, or may have distrusted a late report.
+   */
+  public CompletableFuture<Double> sendMissing(List<DataFile> files, Route route) {
+    CompletableFuture<Double> result = new CompletableFuture<>();
+    CompletableFuture<List<FileId>> asked = workers.link(route.to()).verify(files);
+    var _ = result.whenComplete((_, _) -> asked.cancel(false));
+    FutureCombinators.forward(
+        asked
+            .thenApply(Set::copyOf)
+            .thenApply(missing -> files.stream().filter(file -> missing.contains(file.id())).toList())
+            .exceptionally(_ -> files)
+            .thenCompose(missing -> sendUnless(result::isDone, missing, route)),
+        result);
+    return result;
+  }
+
+  /**
+   * As {@link #send}, but begins no further file of a background copy once the link is saturated.
+   * Repair sends those later, each from its start. Files that have just been written are read without a guard, which saves a thread.
    *
    * @param streamed gives the start of a file, if the worker has it already
    * @param betterComputed tells, from the share that is left to send, whether to give up for that
+   * @param onFailure is first given the files that the other worker has synced all the same
    */
   CompletableFuture<Double> sendOutput(
       List<DataFile> files,
       Route route,
       Function<FileId, Optional<OutgoingReplica>> streamed,
-      DoublePredicate betterComputed) {
+      DoublePredicate betterComputed,
+      Consumer<Set<FileId>> onFailure) {
     return send(
         files,
         route,
-        unsent ->
-            (route.priority() == TransferPriority.BACKGROUND && transfers.load().isSaturated())
-                || betterComputed.test(unsent),
-        sending -> sending.run(new ReplicaReads(store, _ -> false), streamed));
+        () -> route.priority() == TransferPriority.BACKGROUND && transfers.load().isSaturated(),
+        betterComputed,
+        sending -> {
+          try {
+            return sending.run(new ReplicaReads(store, _ -> false), streamed);
+          } catch (StowageException e) {
+            onFailure.accept(files.stream().limit(sending.filesSynced).map(DataFile::id).collect(Collectors.toSet()));
+            throw e;
+          }
+        });
   }
 
   private CompletableFuture<Double> send(
       List<DataFile> files,
       Route route,
+      BooleanSupplier leavesRest,
       DoublePredicate givenUp,
       ToDoubleFunction<FileTransfer> run) {
     boolean isLeader = routesWithALeader.add(route);
     Semaphore turn = turnsOf(route, isLeader);
     CompletableFuture<Double> result = new CompletableFuture<>();
     FileTransfer sending =
-        new FileTransfer(files, route, unsent -> result.isDone() || givenUp.test(unsent));
+        new FileTransfer(files, route, leavesRest, unsent -> result.isDone() || givenUp.test(unsent));
     FutureCombinators.forward(
         CompletableFuture.supplyAsync(
             () -> {
@@ -215,34 +249,37 @@ public final class ReplicaSender implements AutoCloseable {
   /** Sends a chunk when its turn has come. Cancelling the result withdraws it. */
   CompletableFuture<Void> upload(
       FileTransferChunk chunk, TransferScheduler.Request request, BooleanSupplier cancelled) {
-    Supplier<CompletableFuture<Void>> unwanted =
-        () ->
-            CompletableFuture.failedFuture(
-                new StowageException(SqlState.QUERY_CANCELED, "the copy is no longer wanted"));
     if (closed || cancelled.getAsBoolean()) {
-      return unwanted.get();
+      return CompletableFuture.failedFuture(unwanted());
     }
     CompletableFuture<Void> stored =
         transfers.upload(
             request,
             () ->
                 cancelled.getAsBoolean()
-                    ? unwanted.get()
+                    ? CompletableFuture.failedFuture(unwanted())
                     : workers.link(request.peer()).store(chunk));
     var _ = stored.thenRun(() -> taken.merge(request.peer(), 1L, Long::sum));
     return stored;
+  }
+
+  private static StowageException unwanted() {
+    return new StowageException(SqlState.QUERY_CANCELED, "the copy is no longer wanted");
   }
 
   /** Some complete files on their way to one worker. For one thread. */
   private final class FileTransfer {
     private final List<DataFile> files;
     private final Route route;
+    private final BooleanSupplier leavesRest;
     private final DoublePredicate cancelled;
     private final long totalBytes;
     private final List<OutgoingReplica> replicas = new ArrayList<>();
     private boolean resumed;
+    private int filesSynced;
 
-    FileTransfer(List<DataFile> files, Route route, DoublePredicate cancelled) {
+    FileTransfer(List<DataFile> files, Route route, BooleanSupplier leavesRest, DoublePredicate cancelled) {
+      this.leavesRest = leavesRest;
       this.files = files;
       this.route = route;
       this.cancelled = cancelled;
@@ -264,9 +301,13 @@ public final class ReplicaSender implements AutoCloseable {
     }
 
     private void sendAll(ReplicaReads reads, Function<FileId, Optional<OutgoingReplica>> streamed) {
-      try (ChunkPipeline chunks =
-          new ChunkPipeline(ReplicaSender.this, route, totalBytes, cancelled)) {
+      var chunks = new ChunkPipeline(ReplicaSender.this, route, totalBytes, cancelled);
+      try (chunks) {
         for (DataFile file : files) {
+          if (leavesRest.getAsBoolean()) {
+            chunks.finish();
+            throw unwanted();
+          }
           OutgoingReplica replica =
               streamed.apply(file.id()).orElseGet(() -> new OutgoingReplica(file.id()));
           resumed |= replica.offset() > 0;
@@ -282,6 +323,8 @@ public final class ReplicaSender implements AutoCloseable {
               });
         }
         chunks.finish();
+      } finally {
+        filesSynced = chunks.filesSynced();
       }
     }
   }

@@ -1,5 +1,7 @@
 package io.stowage.worker.core;
 
+import io.stowage.protocol.link.TransferPriority;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.model.error.SqlState;
@@ -115,6 +117,19 @@ class SlowLinkTest {
     assertThat(compressed.counters().wireBytes()).isLessThan(plain.counters().wireBytes());
     assertThat(holdersAfterWriting(10, true)).containsExactly(A, B);
     assertThat(holdersAfterWriting(11, false)).containsExactlyInAnyOrder(A, B, C);
+  }
+
+  @Test
+  void repairSendsNoFileThatHasArrivedAlready() {
+    stages.write(1000, 1, destination(new WriteDestination.CopyPolicy(false, List.of())));
+    List<DataFile> files = stages.execution().finishCopies().join();
+    close(C).completeExceptionally(new StowageException(SqlState.CONNECTION_FAILURE, "no chunks"));
+    assertThat(worker(A).copy(files, C, TransferPriority.BACKGROUND).join()).isEmpty();
+
+    gates.clear();
+    worker(C).store().delete(files.getFirst().id());
+    assertThat(worker(A).copy(files, C, TransferPriority.BACKGROUND).join()).isEmpty();
+    worker(C).store().verify(files.getFirst());
   }
 
   @Test

@@ -1,5 +1,9 @@
 package io.stowage.worker.replica;
 
+import java.time.Duration;
+
+import java.util.Set;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.model.layout.RoutingInterval;
@@ -40,6 +44,9 @@ class StreamedCopiesTest {
   private final AtomicLong deliveredBytes = new AtomicLong();
   private final AtomicInteger inFlight = new AtomicInteger();
   private final AtomicInteger mostInFlight = new AtomicInteger();
+  private final AtomicLong nanos = new AtomicLong();
+  private final TransferScheduler transfers = new TransferScheduler(MB, nanos::incrementAndGet);
+  private final CompletableFuture<Void> firstChunk = new CompletableFuture<>();
   private final LocalDataFileStore source;
   private final LocalDataFileStore target;
   private final ReplicaReceiver receiver;
@@ -56,7 +63,6 @@ class StreamedCopiesTest {
                 getClass().getClassLoader(),
                 new Class<?>[] {WorkerApi.class},
                 (_, _, arguments) -> deliver((FileTransferChunk) arguments[0]));
-    var transfers = new TransferScheduler(MB, System::nanoTime);
     sender =
         new ReplicaSender(source, new HungReadGuard(source), _ -> link, transfers, () -> false);
     sink = new StreamingFileSink(source, sender, Optional.of(TO), LinkUser.REPAIR, () -> false);
@@ -101,6 +107,54 @@ class StreamedCopiesTest {
     assertThat(target.hasSynced(ID)).isTrue();
   }
 
+  @Test
+  void aTransferThatBreaksOffNamesTheFilesThatHaveArrived() {
+    DataFile first = write(ID, 1000);
+    DataFile second = write(new FileId(1, 2, 4), 20 * MB);
+    var route = new ReplicaSender.Route(TO, TransferPriority.BACKGROUND, LinkUser.REPAIR);
+    var arrived = new CompletableFuture<Set<FileId>>();
+
+    var sent =
+        sender.sendOutput(
+            List.of(first, second), route, _ -> Optional.empty(), unsent -> unsent < 0.5, arrived::complete);
+
+    assertThat(sent).failsWithin(WorkerApi.LEASE);
+    assertThat(arrived).isCompletedWithValue(Set.of(ID));
+    target.verify(first);
+  }
+
+  @Test
+  void aSaturatedLinkLeavesOnlyFilesThatHaveNotBegunToRepair() {
+    DataFile begun = write(ID, 20 * MB);
+    DataFile next = write(new FileId(1, 2, 4), 1000);
+    var route = new ReplicaSender.Route(TO, TransferPriority.BACKGROUND, LinkUser.REPAIR);
+    var arrived = new CompletableFuture<Set<FileId>>();
+    var _ = firstChunk.thenRun(this::saturateLink);
+
+    var sent =
+        sender.sendOutput(List.of(begun, next), route, _ -> Optional.empty(), _ -> false, arrived::complete);
+
+    assertThat(sent).failsWithin(WorkerApi.LEASE);
+    assertThat(arrived).isCompletedWithValue(Set.of(ID));
+    assertThat(deliveredBytes).hasValue(begun.size());
+  }
+
+  /** Lets a large exchange wait for the link for an hour. */
+  private void saturateLink() {
+    var rank = transfers.rank(TransferPriority.FOREGROUND, LinkUser.REPAIR, MB);
+    var exchange =
+        transfers.download(new TransferScheduler.Request(rank, TO, MB, 1000 * MB), CompletableFuture::new);
+    nanos.addAndGet(Duration.ofHours(1).toNanos());
+    exchange.cancel(false);
+  }
+
+  private DataFile write(FileId id, int bytes) {
+    LocalFileWriter writer = source.create(id);
+    writer.write(randomBytes(bytes));
+    writer.complete();
+    return new DataFile(id, RoutingInterval.ALL, 0, 1, writer.size(), writer.checksum(), List.of());
+  }
+
   private LocalFileWriter writeUntilDelivered() throws InterruptedException {
     LocalFileWriter writer = sink.create(ID);
     writer.write(randomBytes(4 * MB + 1));
@@ -117,7 +171,7 @@ class StreamedCopiesTest {
     var file =
         new DataFile(ID, RoutingInterval.ALL, 0, 1, writer.size(), writer.checksum(), List.of());
     var route = new ReplicaSender.Route(TO, TransferPriority.FOREGROUND, LinkUser.REPAIR);
-    sender.sendOutput(List.of(file), route, id -> sink.takeOver(id, TO), _ -> false).join();
+    sender.sendOutput(List.of(file), route, id -> sink.takeOver(id, TO), _ -> false, _ -> {}).join();
     return file;
   }
 
@@ -128,6 +182,7 @@ class StreamedCopiesTest {
   }
 
   private CompletableFuture<Void> deliver(FileTransferChunk chunk) throws InterruptedException {
+    firstChunk.complete(null);
     mostInFlight.accumulateAndGet(inFlight.incrementAndGet(), Math::max);
     try {
       Thread.sleep(random.nextInt(30));

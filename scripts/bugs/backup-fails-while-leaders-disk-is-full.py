@@ -1,4 +1,3 @@
-# Open: rank 3.
 """Broken promise: while the disk of the catalog's leader is full, backups of both kinds keep failing, although the other members are sound.
 
 The log has room set aside, so that member goes on leading, and jobs succeed. It needs root, to mount small file systems.

@@ -61,7 +61,9 @@ public final class RemoteCatalog implements Catalog {
    */
   private static final Duration FIRST_DEADLINE = Duration.ofSeconds(2);
 
-  private static final Duration BACKUP_DEADLINE = Duration.ofMinutes(30);
+  /** A member reports progress while it works on a backup, so only a frozen one misses this. */
+  private static final Duration BACKUP_DEADLINE = Duration.ofSeconds(15);
+
   private static final long PAUSE_MILLIS = 25;
 
   private final RpcTransport transport;

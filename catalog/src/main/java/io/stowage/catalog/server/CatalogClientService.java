@@ -52,6 +52,7 @@ import java.util.function.Supplier;
  */
 final class CatalogClientService {
   private static final Duration RELAY_DEADLINE = Duration.ofSeconds(30);
+  private static final Duration LONGEST_BACKUP_STEP = Duration.ofMinutes(2);
 
   /** Less than a client waits, so that its repeats of a large request do not pile up. */
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(1);
@@ -61,7 +62,7 @@ final class CatalogClientService {
   private final QuorumClock clock;
   private final Supplier<Optional<CatalogMemberRuntime>> runningMember;
   private final Supplier<String> whileStopped;
-  private final CatalogBackupSource backups;
+  private final CatalogBackupSource backups = new CatalogBackupSource();
   private final SmallestMemberHeap smallestHeap;
   private final LocationEncryption locations;
   private final LargeRequestGate largeRequests = new LargeRequestGate();
@@ -82,7 +83,6 @@ final class CatalogClientService {
     this.runningMember = runningMember;
     smallestHeap = new SmallestMemberHeap(config.group(), transport);
     locations = new LocationEncryption(config.secrets().credentialKey());
-    backups = new CatalogBackupSource(config.data());
   }
 
   RpcService service() {
@@ -93,7 +93,7 @@ final class CatalogClientService {
                 answers
                     .encode(() -> call(call, delivery), delivery)
                     .orElseGet(() -> declined().toByteArray()))
-        .answers(CatalogRpcMethods.BACKUP, this::backup)
+        .answersAndTracks(CatalogRpcMethods.BACKUP, this::backup)
         .answers(CatalogRpcMethods.DESCRIBE, _ -> status())
         .answers(CatalogRpcMethods.LIST_COORDINATORS, _ -> coordinators());
   }
@@ -268,7 +268,9 @@ final class CatalogClientService {
     };
   }
 
-  private CatalogReply backup(BackupPosition position) {
+  private CatalogReply backup(BackupPosition position, RpcDelivery delivery) {
+    long start = System.nanoTime();
+    delivery.progressesWhile(() -> System.nanoTime() - start < LONGEST_BACKUP_STEP.toNanos());
     try {
       if (position.getOffset() == 0) {
         Optional<CatalogImage> image =

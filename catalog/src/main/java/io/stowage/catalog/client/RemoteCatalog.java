@@ -1,7 +1,5 @@
 package io.stowage.catalog.client;
 
-import io.stowage.protocol.rpc.TrafficClass;
-
 import com.google.protobuf.UnsafeByteOperations;
 import io.stowage.catalog.codec.CatalogRequestCodec;
 import io.stowage.catalog.disk.CatalogImageFile;
@@ -20,6 +18,7 @@ import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.rpc.RpcDeadlineException;
 import io.stowage.protocol.rpc.RpcStub;
 import io.stowage.protocol.rpc.RpcTransport;
+import io.stowage.protocol.rpc.TrafficClass;
 import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.protocol.version.VersionedMessageCodec;
 import io.stowage.protocol.wire.CatalogProto.BackupPosition;
@@ -131,7 +130,11 @@ public final class RemoteCatalog implements Catalog {
     long before = unansweredRequests.get();
     CatalogReply reply =
         largeRequests
-            .pass(bytes, timeout, () -> unansweredRequests.get() == before, () -> atLeader(unanswered, send))
+            .pass(
+                bytes,
+                timeout,
+                () -> unansweredRequests.get() == before,
+                () -> atLeader(unanswered, send))
             .orElseThrow(
                 () ->
                     new StowageException(

@@ -1,11 +1,10 @@
 package io.stowage.catalog.raft;
 
-import java.util.function.IntPredicate;
-
 import io.stowage.protocol.rpc.NodeAddress;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -41,7 +40,9 @@ public record CatalogRaftGroup(UUID cluster, List<NodeAddress> members, int self
   }
 
   boolean isAmong(RaftPeerId peer, IntPredicate some) {
-    return IntStream.range(0, members.size()).filter(some).anyMatch(member -> peer(member).equals(peer));
+    return IntStream.range(0, members.size())
+        .filter(some)
+        .anyMatch(member -> peer(member).equals(peer));
   }
 
   RaftGroup toRatis() {

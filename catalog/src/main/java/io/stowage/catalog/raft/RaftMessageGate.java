@@ -1,7 +1,5 @@
 package io.stowage.catalog.raft;
 
-import org.apache.ratis.protocol.RaftPeerId;
-
 import com.google.common.base.Throwables;
 import io.stowage.catalog.rejoin.RaftLogPosition;
 import io.stowage.catalog.rejoin.RejoinStatus;
@@ -28,6 +26,7 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;

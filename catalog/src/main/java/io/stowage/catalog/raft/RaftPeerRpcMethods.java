@@ -1,12 +1,10 @@
 package io.stowage.catalog.raft;
 
-import io.stowage.catalog.codec.MembersProto;
-
-import io.stowage.catalog.rejoin.MemberExclusion;
-
 import com.google.common.primitives.Longs;
+import io.stowage.catalog.codec.MembersProto;
 import io.stowage.catalog.codec.ProtoCodec;
 import io.stowage.catalog.codec.RecordsProto;
+import io.stowage.catalog.rejoin.MemberExclusion;
 import io.stowage.catalog.time.CatalogTime;
 import io.stowage.protocol.rpc.RpcMessageCodec;
 import io.stowage.protocol.rpc.RpcMethod;
@@ -30,7 +28,8 @@ public final class RaftPeerRpcMethods {
   public static final RpcMethod<MemberExclusion, Boolean> EXCLUDE =
       new RpcMethod<>(
           "exclude",
-          new ProtoCodec<>(MemberExclusion.class, MembersProto.MemberExclusion.getDefaultInstance()).form(),
+          new ProtoCodec<>(MemberExclusion.class, MembersProto.MemberExclusion.getDefaultInstance())
+              .form(),
           FLAG);
 
   /**

@@ -1,14 +1,9 @@
 package io.stowage.catalog.raft;
 
-import org.apache.ratis.protocol.RaftPeerId;
-
-import io.stowage.catalog.rejoin.ExclusionProtocol;
-
-import java.util.concurrent.Future;
-
 import com.google.common.base.Throwables;
 import io.stowage.catalog.disk.DurableFileOperations;
 import io.stowage.catalog.paging.BytePager;
+import io.stowage.catalog.rejoin.ExclusionProtocol;
 import io.stowage.catalog.rejoin.RaftLogPosition;
 import io.stowage.catalog.rejoin.RejoinStatus;
 import io.stowage.catalog.request.CatalogCommand;
@@ -33,6 +28,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
@@ -44,6 +40,7 @@ import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.protocol.exceptions.ChecksumException;
 import org.apache.ratis.rpc.CallId;
@@ -128,7 +125,8 @@ public final class RaftReplica implements AutoCloseable {
       throw explain(e, folder);
     }
     unreadableLog = new UnreadableLogReplacer(machine);
-    exclusions = new ExclusionProtocol(group.self(), group.members().size(), this::term, this::logEnd);
+    exclusions =
+        new ExclusionProtocol(group.self(), group.members().size(), this::term, this::logEnd);
     rpc =
         new RatisTransportAdapter(
             group, transport, status, this::excludes, snapshots::doubtLatest, unreadableLog::doubt);
@@ -151,7 +149,8 @@ public final class RaftReplica implements AutoCloseable {
     }
     TermIndex lastApplied =
         applied.highest() == 0 ? null : division.getRaftLog().getTermIndex(applied.highest());
-    gate = new RaftMessageGate(division, machine, status, this::excludes, orSnapshotEnd(lastApplied));
+    gate =
+        new RaftMessageGate(division, machine, status, this::excludes, orSnapshotEnd(lastApplied));
   }
 
   /**

@@ -1,15 +1,12 @@
 package io.stowage.catalog.raft;
 
-import java.util.function.Predicate;
-
-import io.stowage.protocol.rpc.TrafficClass;
-
 import io.stowage.catalog.rejoin.RejoinStatus;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.rpc.RpcMethod;
 import io.stowage.protocol.rpc.RpcStub;
 import io.stowage.protocol.rpc.RpcTransport;
+import io.stowage.protocol.rpc.TrafficClass;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
@@ -25,6 +22,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.ratis.conf.Parameters;
@@ -236,7 +234,8 @@ public final class RatisTransportAdapter implements RaftServerRpc, ServerFactory
     try {
       return bytes.length <= SMALL_MESSAGE_BYTES
           ? member.call(method, bytes, deadline)
-          : heartbeats.accompany(header, member, () -> member.over(TrafficClass.BULK).call(method, bytes, deadline));
+          : heartbeats.accompany(
+              header, member, () -> member.over(TrafficClass.BULK).call(method, bytes, deadline));
     } catch (StowageException e) {
       String reason = e.getMessage();
       throw Thread.currentThread().isInterrupted()

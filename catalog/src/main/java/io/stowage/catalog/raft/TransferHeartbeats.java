@@ -59,7 +59,8 @@ final class TransferHeartbeats {
   }
 
   private static void repeatUntil(CompletableFuture<Boolean> ended, Runnable action) {
-    CompletableFuture.delayedExecutor(INTERVAL.toMillis(), TimeUnit.MILLISECONDS, Thread::startVirtualThread)
+    CompletableFuture.delayedExecutor(
+            INTERVAL.toMillis(), TimeUnit.MILLISECONDS, Thread::startVirtualThread)
         .execute(
             () -> {
               if (!ended.isDone()) {
@@ -75,7 +76,9 @@ final class TransferHeartbeats {
       return;
     }
     var heartbeat =
-        AppendEntriesRequestProto.newBuilder().setServerRequest(header).setLeaderTerm(leadership.term());
+        AppendEntriesRequestProto.newBuilder()
+            .setServerRequest(header)
+            .setLeaderTerm(leadership.term());
     var _ =
         member
             .start(

@@ -44,7 +44,8 @@ public final class ExclusionProtocol {
   private @Nullable MemberExclusion announced;
   private long serial;
 
-  public ExclusionProtocol(int self, int members, LongSupplier term, Supplier<RaftLogPosition> logEnd) {
+  public ExclusionProtocol(
+      int self, int members, LongSupplier term, Supplier<RaftLogPosition> logEnd) {
     this.self = self;
     this.members = members;
     this.term = term;
@@ -108,7 +109,8 @@ public final class ExclusionProtocol {
    */
   public synchronized boolean witness(MemberExclusion exclusion, boolean votes) {
     MemberExclusion known = witnessed.getOrDefault(exclusion.member(), exclusion);
-    boolean canVouch = votes && exclusion.term() == term.getAsLong() && logEnd.get().reaches(exclusion.log());
+    boolean canVouch =
+        votes && exclusion.term() == term.getAsLong() && logEnd.get().reaches(exclusion.log());
     if (MemberExclusion.OLDEST_FIRST.compare(exclusion, known) < 0
         || !(canVouch || exclusion.excluded().isEmpty())) {
       return false;

@@ -1,13 +1,11 @@
 package io.stowage.catalog.rejoin;
 
-import java.util.Optional;
-
-import java.util.Collection;
-
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -32,11 +30,11 @@ import java.util.stream.Stream;
  *       then does it vote.
  * </ol>
  *
- * <p>If A does not answer, B waits, unless it had {@linkplain ExclusionProtocol excluded} A. The protocol is safe as long as the silent members and those
- * with bad disks are together a minority, because then one of the responders knows whatever a
- * majority knew. Each request is sent in two rounds, and a member counts only if it answers every
- * round without restarting. Otherwise the responses could come one by one from members that each
- * lose their disk in turn.
+ * <p>If A does not answer, B waits, unless it had {@linkplain ExclusionProtocol excluded} A. The
+ * protocol is safe as long as the silent members and those with bad disks are together a minority,
+ * because then one of the responders knows whatever a majority knew. Each request is sent in two
+ * rounds, and a member counts only if it answers every round without restarting. Otherwise the
+ * responses could come one by one from members that each lose their disk in turn.
  */
 public final class RejoinProtocol {
   static final List<RejoinRequest.Step> ROUNDS =
@@ -133,7 +131,9 @@ public final class RejoinProtocol {
     return true;
   }
 
-  /** The members that an earlier incarnation left excluded. It is known once the rounds are over. */
+  /**
+   * The members that an earlier incarnation left excluded. It is known once the rounds are over.
+   */
   public List<Integer> excludedEarlier() {
     return latestExclusion(earlier.values()).map(MemberExclusion::excluded).orElse(List.of());
   }
@@ -185,8 +185,11 @@ public final class RejoinProtocol {
 
   private boolean hasAllWitnesses(MemberExclusion exclusion) {
     long witnesses =
-        answers.values().stream().filter(response -> response.exclusions().contains(exclusion)).count();
-    return !exclusion.excluded().isEmpty() && 1 + witnesses + exclusion.excluded().size() == members;
+        answers.values().stream()
+            .filter(response -> response.exclusions().contains(exclusion))
+            .count();
+    return !exclusion.excluded().isEmpty()
+        && 1 + witnesses + exclusion.excluded().size() == members;
   }
 
   private String describeMissingQuorum() {

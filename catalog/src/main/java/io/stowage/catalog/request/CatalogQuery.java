@@ -279,12 +279,12 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
    * replicas of live files.
    *
    * @param since the {@code asOf} of its last answer
+   * @param witnessed other numbers of the catalog's sequence that it has been given
    */
-  record FindGarbage(WorkerId worker, long since, List<FileId> files)
+  record FindGarbage(WorkerId worker, long since, List<FileId> files, List<Long> witnessed)
       implements CatalogQuery<GarbageFileList> {
-    @Override
-    public List<FileId> storedFiles() {
-      return files;
+    public FindGarbage(WorkerId worker, long since, List<FileId> files) {
+      this(worker, since, files, List.of());
     }
   }
 

@@ -1,11 +1,10 @@
 package io.stowage.catalog.request;
 
-import java.util.function.BooleanSupplier;
-
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -36,7 +35,8 @@ public final class LargeRequestGate {
    * Does the work of a request once there is room. Empty if there was none in time. The time starts
    * again for as long as the requests that have the room {@code progress}.
    */
-  public <T> Optional<T> pass(int bytes, Duration patience, BooleanSupplier progress, Supplier<T> work) {
+  public <T> Optional<T> pass(
+      int bytes, Duration patience, BooleanSupplier progress, Supplier<T> work) {
     while (!enter(bytes, patience)) {
       if (Thread.currentThread().isInterrupted() || !progress.getAsBoolean()) {
         return Optional.empty();

@@ -63,11 +63,6 @@ public sealed interface MembershipCatalogCommand<R> extends CatalogCommand<R> {
     public ReportInventory(WorkerId worker, long incarnation, List<FileId> files) {
       this(worker, incarnation, files, Optional.empty(), Optional.empty());
     }
-
-    @Override
-    public List<FileId> storedFiles() {
-      return files;
-    }
   }
 
   /** Declares one incarnation dead. Its place in copysets is kept until a {@link Rebalance}. */

@@ -1,7 +1,7 @@
 package io.stowage.catalog.server;
 
 import com.google.common.io.Closeables;
-
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.stowage.catalog.disk.CatalogImageFile;
 import io.stowage.catalog.state.CatalogImage;
 import java.io.BufferedOutputStream;
@@ -15,7 +15,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
-import com.google.common.util.concurrent.Uninterruptibles;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,8 +52,8 @@ final class CatalogBackupSource {
   }
 
   /**
-   * Returns the chunk at {@code offset}, or empty if that is not the next one of the current backup.
-   * The chunk after the last has no bytes.
+   * Returns the chunk at {@code offset}, or empty if that is not the next one of the current
+   * backup. The chunk after the last has no bytes.
    */
   synchronized Optional<ByteBuffer> chunk(long number, long offset) throws IOException {
     if (image == null || number != backup || offset != served) {

@@ -1,9 +1,5 @@
 package io.stowage.catalog.server;
 
-import io.stowage.protocol.rpc.RpcDelivery;
-
-import io.stowage.protocol.rpc.TrafficClass;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.stowage.catalog.access.UsableLocation;
@@ -27,9 +23,11 @@ import io.stowage.model.error.StowageException;
 import io.stowage.protocol.origin.CatalogOrigin;
 import io.stowage.protocol.remote.CatalogRpcMethods;
 import io.stowage.protocol.rpc.NodeAddress;
+import io.stowage.protocol.rpc.RpcDelivery;
 import io.stowage.protocol.rpc.RpcService;
 import io.stowage.protocol.rpc.RpcStub;
 import io.stowage.protocol.rpc.RpcTransport;
+import io.stowage.protocol.rpc.TrafficClass;
 import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.protocol.version.VersionedMessageCodec;
 import io.stowage.protocol.wire.CatalogProto.BackupPosition;
@@ -153,7 +151,11 @@ final class CatalogClientService {
         .map(leader -> relay(call, leader, delivery))
         .or(
             () ->
-                largeRequests.pass(call.getRequest().size(), LONGEST_WAIT, this::isSendingLog, () -> answerHere(call)))
+                largeRequests.pass(
+                    call.getRequest().size(),
+                    LONGEST_WAIT,
+                    this::isSendingLog,
+                    () -> answerHere(call)))
         .orElseGet(() -> EncodedMessage.of(declined()));
   }
 

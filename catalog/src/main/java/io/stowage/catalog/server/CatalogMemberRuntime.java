@@ -1,10 +1,9 @@
 package io.stowage.catalog.server;
 
-import io.stowage.catalog.rejoin.MemberExclusion;
-
 import io.stowage.catalog.disk.CatalogMemberFolder;
 import io.stowage.catalog.raft.CatalogRaftGroup;
 import io.stowage.catalog.raft.RaftReplica;
+import io.stowage.catalog.rejoin.MemberExclusion;
 import io.stowage.catalog.rejoin.RaftTermEpochs;
 import io.stowage.catalog.rejoin.RejoinProtocol;
 import io.stowage.catalog.rejoin.RejoinRequest;

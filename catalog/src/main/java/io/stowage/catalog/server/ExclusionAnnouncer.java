@@ -30,10 +30,16 @@ final class ExclusionAnnouncer implements AutoCloseable {
   private final PeriodicTask task = new PeriodicTask("the exclusion of members", this::step);
 
   ExclusionAnnouncer(
-      CatalogRaftGroup group, RpcTransport transport, RaftReplica replica, Supplier<RejoinStatus> status) {
+      CatalogRaftGroup group,
+      RpcTransport transport,
+      RaftReplica replica,
+      Supplier<RejoinStatus> status) {
     this.replica = replica;
     this.status = status;
-    members = group.members().stream().map(address -> new RpcStub(transport, address, RaftPeerRpcMethods.SERVICE)).toList();
+    members =
+        group.members().stream()
+            .map(address -> new RpcStub(transport, address, RaftPeerRpcMethods.SERVICE))
+            .toList();
     for (int member = 0; member < members.size(); member++) {
       if (member != group.self()) {
         watches.put(member, new MemberAbsenceWatch(members.get(member), task::wake));
@@ -48,10 +54,15 @@ final class ExclusionAnnouncer implements AutoCloseable {
 
   private Duration step() {
     List<Integer> absent =
-        watches.entrySet().stream().filter(each -> each.getValue().isAbsent()).map(Map.Entry::getKey).toList();
+        watches.entrySet().stream()
+            .filter(each -> each.getValue().isAbsent())
+            .map(Map.Entry::getKey)
+            .toList();
     ExclusionProtocol exclusions = replica.exclusions();
     RejoinStatus now = status.get();
-    if (now instanceof RejoinStatus.Inquiring || !replica.isAlive() || !exclusions.isInUse(absent)) {
+    if (now instanceof RejoinStatus.Inquiring
+        || !replica.isAlive()
+        || !exclusions.isInUse(absent)) {
       return WHILE_UNUSED;
     }
     try {

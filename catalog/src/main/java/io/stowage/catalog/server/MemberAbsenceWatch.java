@@ -49,8 +49,12 @@ final class MemberAbsenceWatch implements AutoCloseable {
       Duration pause = answered ? Duration.ZERO : RETRY;
       answered = false;
       // A pause of this process is no silence of the other.
-      silence = silence.plus(pause).plusNanos(Math.min(System.nanoTime() - start, DEADLINE.toNanos()));
-      note(isAbsent || Throwables.getRootCause(e) instanceof ConnectException || silence.compareTo(LONGEST_SILENCE) > 0);
+      silence =
+          silence.plus(pause).plusNanos(Math.min(System.nanoTime() - start, DEADLINE.toNanos()));
+      note(
+          isAbsent
+              || Throwables.getRootCause(e) instanceof ConnectException
+              || silence.compareTo(LONGEST_SILENCE) > 0);
       return pause;
     }
   }

@@ -1,9 +1,5 @@
 package io.stowage.catalog.server;
 
-import java.util.concurrent.TimeUnit;
-
-import java.util.concurrent.CompletableFuture;
-
 import io.stowage.catalog.raft.RaftPeerRpcMethods;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -11,6 +7,8 @@ import io.stowage.protocol.rpc.RpcService;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -53,10 +51,13 @@ final class RaftPeerService {
                         member.answer(RejoinRpcClient.REQUEST.decode(it)))))
         .answers(
             RaftPeerRpcMethods.EXCLUDE,
-            exclusion -> runningMember.get().filter(member -> member.witness(exclusion)).isPresent())
+            exclusion ->
+                runningMember.get().filter(member -> member.witness(exclusion)).isPresent())
         .starts(
             RaftPeerRpcMethods.WATCH,
-            waits -> new CompletableFuture<Boolean>().completeOnTimeout(true, waits ? 1 : 0, TimeUnit.SECONDS),
+            waits ->
+                new CompletableFuture<Boolean>()
+                    .completeOnTimeout(true, waits ? 1 : 0, TimeUnit.SECONDS),
             answer -> answer)
         .answers(RaftPeerRpcMethods.TEACH, by(RaftPeerService::sendLog));
   }

@@ -58,7 +58,8 @@ final class RejoinRpcClient {
                         REQUEST.encode(
                             new AddressedRejoinRequest(
                                 new CatalogRaftGroup(group.cluster(), group.members(), member),
-                                request, group.self())),
+                                request,
+                                group.self())),
                         ANSWER_DEADLINE))
             .toList();
     List<RejoinResponse> reports = new ArrayList<>();

@@ -208,7 +208,7 @@ final class CatalogQueryProcessor {
       case CatalogQuery.MayRegroupByAppend(String name) -> ready(names.mayRegroupByAppend(name));
       case CatalogQuery.FindMisplacedTables find -> searches.misplacedTables(find);
       case CatalogQuery.FindRepairs find -> inTurn(repairSearch, () -> searches.repairs(find));
-      case CatalogQuery.FindGarbage(WorkerId worker, long since, List<FileId> files) ->
+      case CatalogQuery.FindGarbage(WorkerId worker, long since, List<FileId> files, _) ->
           replicas.garbage(worker, files, garbageHints.since(since, worker));
       case CatalogQuery.ListLiveAttempts() ->
           ready(new LiveAttempts(sequence.last(), new TreeSet<>(attempts.liveAttempts().keySet())));

@@ -31,10 +31,10 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.external.Location;
 import io.stowage.model.schema.SessionScope;
 import io.stowage.model.table.Field;
-import io.stowage.model.table.FileId;
 import io.stowage.model.table.FileIdRange;
 import io.stowage.protocol.origin.CatalogOrigin;
 import io.stowage.protocol.version.SoftwareRelease;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -42,7 +42,6 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
 
 /**
  * The catalog as a deterministic state machine. It reads no clock and does no I/O.
@@ -351,12 +350,14 @@ public final class CatalogState {
    * @param witnessed the highest {@link #lastNumber} that the sender has been told
    */
   public OptionalLong forgottenNumber(CatalogRequest<?> request, long witnessed) {
-    // Anybody can name a file, so one from the future is only left alone.
-    LongStream skipped =
-        request.storedFiles().stream().mapToLong(FileId::attempt).filter(sequence::hasSkipped);
-    long ofWorker = request instanceof CatalogQuery.FindGarbage query ? query.since() : 0;
-    return LongStream.concat(
-            skipped, LongStream.of(witnessed, ofWorker).filter(seen -> !sequence.hasIssued(seen)))
+    List<Long> numbers = new ArrayList<>(List.of(witnessed));
+    if (request instanceof CatalogQuery.FindGarbage query) {
+      numbers.add(query.since());
+      numbers.addAll(query.witnessed());
+    }
+    return numbers.stream()
+        .mapToLong(Long::longValue)
+        .filter(seen -> !sequence.hasIssued(seen))
         .max();
   }
 

@@ -1,9 +1,8 @@
 package io.stowage.catalog.rejoin;
 
-import java.util.List;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
@@ -47,7 +46,8 @@ class RejoinProtocolTest {
     for (int member = 0; member < members.length(); member++) {
       RejoinResponse.DiskState diskState = MEMORIES.get(members.charAt(member));
       if (diskState != null) {
-        rejoin.receive(new RejoinResponse(rejoin.request(), member, 1, diskState, 1, WRITTEN, List.of()));
+        rejoin.receive(
+            new RejoinResponse(rejoin.request(), member, 1, diskState, 1, WRITTEN, List.of()));
       }
     }
     assertThat(rejoin.closeRound(patient)).isEqualTo(expected);
@@ -68,7 +68,8 @@ class RejoinProtocolTest {
                               1,
                               RejoinResponse.DiskState.BLANK,
                               0,
-                              member == 2 ? lastLog : RaftLogPosition.EMPTY, List.of())));
+                              member == 2 ? lastLog : RaftLogPosition.EMPTY,
+                              List.of())));
           return rejoin.closeRound(false);
         };
     assertThat(founds.test(3, RaftLogPosition.EMPTY)).isTrue();
@@ -104,13 +105,31 @@ class RejoinProtocolTest {
       RejoinProtocol rejoin, long incarnation, long epoch, RaftLogPosition log) {
     rejoin.receive(
         new RejoinResponse(
-            rejoin.request(), 0, 1, RejoinResponse.DiskState.UNPROVEN, 0, RaftLogPosition.EMPTY, List.of()));
+            rejoin.request(),
+            0,
+            1,
+            RejoinResponse.DiskState.UNPROVEN,
+            0,
+            RaftLogPosition.EMPTY,
+            List.of()));
     rejoin.receive(
         new RejoinResponse(
-            rejoin.request(), 1, 1, RejoinResponse.DiskState.UNPROVEN, 0, RaftLogPosition.EMPTY, List.of()));
+            rejoin.request(),
+            1,
+            1,
+            RejoinResponse.DiskState.UNPROVEN,
+            0,
+            RaftLogPosition.EMPTY,
+            List.of()));
     rejoin.receive(
         new RejoinResponse(
-            rejoin.request(), 2, incarnation, RejoinResponse.DiskState.UNPROVEN, epoch, log, List.of()));
+            rejoin.request(),
+            2,
+            incarnation,
+            RejoinResponse.DiskState.UNPROVEN,
+            epoch,
+            log,
+            List.of()));
     return rejoin.closeRound(false);
   }
 }

@@ -26,7 +26,10 @@ class RejoinSimulationTest {
             .mapToObj(seed -> new RejoinSimulation(seed, RejoinProtocol.ROUNDS, true))
             .toList();
     runs.forEach(RejoinSimulation::run);
-    assertThat(runs).filteredOn(run -> run.rejoinsDuringExclusions > 0).extracting(run -> run.size).contains(3, 5);
+    assertThat(runs)
+        .filteredOn(run -> run.rejoinsDuringExclusions > 0)
+        .extracting(run -> run.size)
+        .contains(3, 5);
   }
 
   @Test
@@ -46,7 +49,8 @@ class RejoinSimulationTest {
   }
 
   /** The seeds that broke each promise. */
-  private static Map<String, List<Long>> violations(List<RejoinRequest.Step> rounds, boolean excludes, int seeds) {
+  private static Map<String, List<Long>> violations(
+      List<RejoinRequest.Step> rounds, boolean excludes, int seeds) {
     return LongStream.range(0, seeds)
         .parallel()
         .boxed()

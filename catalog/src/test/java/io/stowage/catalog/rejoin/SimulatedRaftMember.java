@@ -1,7 +1,5 @@
 package io.stowage.catalog.rejoin;
 
-import java.util.stream.IntStream;
-
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -11,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -46,7 +45,8 @@ final class SimulatedRaftMember {
         rounds.isEmpty()
             ? Optional.empty()
             : Optional.of(new RejoinProtocol(self, world.size, incarnation, false, rounds));
-    exclusions = new ExclusionProtocol(self, world.size, () -> this.disk.term(), () -> this.disk.end());
+    exclusions =
+        new ExclusionProtocol(self, world.size, () -> this.disk.term(), () -> this.disk.end());
     lastLed = network.now();
     roundStarted = network.now();
   }
@@ -76,7 +76,9 @@ final class SimulatedRaftMember {
   private void excludeAbsentMembers() {
     List<Integer> absent =
         IntStream.range(0, world.size)
-            .filter(other -> other != self && (!world.member(other).alive || network.seemsDown(self, other)))
+            .filter(
+                other ->
+                    other != self && (!world.member(other).alive || network.seemsDown(self, other)))
             .boxed()
             .toList();
     exclusions
@@ -87,14 +89,19 @@ final class SimulatedRaftMember {
   private void announce(MemberExclusion exclusion, int receiver) {
     call(
         receiver,
-        other -> Optional.of(exclusion).filter(it -> other.exclusions.witness(it, other.status().votes())),
+        other ->
+            Optional.of(exclusion)
+                .filter(it -> other.exclusions.witness(it, other.status().votes())),
         it -> exclusions.accepted(it, receiver));
   }
 
   private <T> void sendRaftMessage(
       int member, Function<SimulatedRaftMember, Optional<T>> request, Consumer<T> onReply) {
     if (!exclusions.excludes(member)) {
-      call(member, other -> other.exclusions.excludes(self) ? Optional.empty() : request.apply(other), onReply);
+      call(
+          member,
+          other -> other.exclusions.excludes(self) ? Optional.empty() : request.apply(other),
+          onReply);
     }
   }
 
@@ -133,7 +140,7 @@ final class SimulatedRaftMember {
         RejoinResponse.DiskState.of(status(), disk.blank()),
         Math.max(disk.promised(), RaftTermEpochs.of(disk.term())),
         disk.end(),
- exclusions.witnessed());
+        exclusions.witnessed());
   }
 
   private void learn(RejoinProtocol learner, RejoinStatus.CatchingUp catchingUp) {

@@ -14,7 +14,8 @@ class LargeRequestGateTest {
 
   @Test
   void theLargestRequestsGoOneAtATimeAndLeaveRoomForOthers() {
-    assertThat(gate.pass(16 * MB, Duration.ZERO, () -> false, () -> passing(100, MB, 3 * MB, 16 * MB)))
+    assertThat(
+            gate.pass(16 * MB, Duration.ZERO, () -> false, () -> passing(100, MB, 3 * MB, 16 * MB)))
         .contains(List.of(100, MB));
     assertThat(passing(16 * MB)).containsExactly(16 * MB);
   }

@@ -25,8 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** More disks are old than the catalog can make up for, and other nodes know better. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -132,9 +130,8 @@ class CatalogRollbackTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aWorkersFileStopsTheCatalogHoweverMuchHasHappenedSince(boolean inInventory)
+  @Test
+  void aWorkersNumberStopsTheCatalogHoweverMuchHasHappenedSinceAndAFilesNameDoesNot()
       throws IOException {
     try (InProcessCatalogGroup group = new InProcessCatalogGroup(root, 1).found()) {
       CatalogTestDriver s = new CatalogTestDriver(group.catalog, 2);
@@ -146,15 +143,12 @@ class CatalogRollbackTest {
             .isGreaterThan(lost.getFirst().attempt());
       }
 
-      assertThatThrownBy(
-              () -> {
-                if (inInventory) {
-                  group.catalog.call(new MembershipCatalogCommand.ReportInventory(w(0), 1, lost));
-                } else {
-                  group.catalog.call(new CatalogQuery.FindGarbage(w(0), 0, lost));
-                }
-              })
-          .hasMessageContaining(STOPPED);
+      group.catalog.call(new MembershipCatalogCommand.ReportInventory(w(0), 1, lost));
+      assertThat(group.catalog.call(new CatalogQuery.FindGarbage(w(0), 0, lost)).dead()).isEmpty();
+
+      var query =
+          new CatalogQuery.FindGarbage(w(0), 0, List.of(), List.of(lost.getFirst().attempt()));
+      assertThatThrownBy(() -> group.catalog.call(query)).hasMessageContaining(STOPPED);
       assertThatThrownBy(group.catalog::topology).hasMessageContaining(STOPPED);
     }
   }

@@ -1,7 +1,5 @@
 package io.stowage.catalog.server;
 
-import io.stowage.catalog.rejoin.RejoinProtocol;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +7,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Bytes;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.stowage.catalog.client.RemoteCatalog;
+import io.stowage.catalog.rejoin.RejoinProtocol;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.rpc.ClusterSecrets;
 import io.stowage.protocol.rpc.NodeAddress;

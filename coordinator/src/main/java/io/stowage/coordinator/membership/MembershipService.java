@@ -109,6 +109,10 @@ public final class MembershipService implements CoordinatorApi {
   @Override
   public WorkerIncarnation register(WorkerRegistration said) {
     said.origin().ifPresent(this::requireOwn);
+    if (!said.witnessed().isEmpty()) {
+      // Unlike a command, this logs nothing if the numbers are known.
+      catalog.call(new CatalogQuery.FindGarbage(said.worker(), 0, List.of(), said.witnessed()));
+    }
     WorkerSpec spec =
         new WorkerSpec(
             said.worker(),
@@ -151,10 +155,11 @@ public final class MembershipService implements CoordinatorApi {
   }
 
   @Override
-  public DeletionVerdict findGarbage(WorkerIncarnation member, long asOf, List<FileId> files) {
+  public DeletionVerdict findGarbage(
+      WorkerIncarnation member, long asOf, List<FileId> files, List<Long> witnessed) {
     requireOwn(member.origin());
     GarbageFileList garbage =
-        catalog.call(new CatalogQuery.FindGarbage(member.worker(), asOf, files));
+        catalog.call(new CatalogQuery.FindGarbage(member.worker(), asOf, files, witnessed));
     if (!garbage.unlisted().isEmpty()) {
       ReplicaReport found =
           new ReplicaReport(member.worker(), member.incarnation(), asOf, garbage.unlisted());

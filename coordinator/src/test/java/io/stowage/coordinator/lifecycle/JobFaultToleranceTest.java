@@ -311,9 +311,9 @@ class JobFaultToleranceTest extends InMemoryClusterTestBase {
                 List.of(new ReplicaReport(holder, incarnation, incarnation, shown))));
 
     CoordinatorApi.DeletionVerdict verdict =
-        membershipService.findGarbage(member, incarnation, shown);
+        membershipService.findGarbage(member, incarnation, shown, List.of());
     membershipService.confirmDiscarded(member, verdict.asOf(), verdict.revoked());
-    membershipService.findGarbage(member, incarnation, shown);
+    membershipService.findGarbage(member, incarnation, shown, List.of());
 
     assertThat(verdict.revoked()).isEqualTo(shown);
     assertThat(cluster.manifest("t").files().getFirst().holders()).doesNotContain(holder);

@@ -73,7 +73,8 @@ class MembershipServiceTest {
                 UUID.randomUUID().toString(),
                 SoftwareRelease.CURRENT,
                 Optional.empty(),
-                ""));
+                "",
+                List.of()));
     assertThat(a.reportInventory(member, FileIdRange.ALL, List.of()).current()).isTrue();
     return member;
   }

@@ -68,7 +68,7 @@ final class RefoundedCatalogTest {
         new WorkerIncarnation(WORKER, register(Optional.empty()).incarnation(), EARLIER);
     assertThat(membershipService.heartbeat(stranger, List.of(), WorkerLoad.IDLE).current())
         .isFalse();
-    assertThatThrownBy(() -> membershipService.findGarbage(stranger, 0, List.of()))
+    assertThatThrownBy(() -> membershipService.findGarbage(stranger, 0, List.of(), List.of()))
         .hasMessageContaining("catalog restore");
   }
 
@@ -90,6 +90,7 @@ final class RefoundedCatalogTest {
             "w",
             SoftwareRelease.CURRENT,
             remembered,
-            ""));
+            "",
+            List.of()));
   }
 }

@@ -29,6 +29,7 @@ public interface CoordinatorApi {
    * @param token unique to one registration, and the same when that is sent again
    * @param origin the origin of the catalog that it has joined before, if any
    * @param kernel empty if an operator has named its machine
+   * @param witnessed numbers that it has been given. A catalog that has not issued them stops.
    */
   record WorkerRegistration(
       WorkerId worker,
@@ -40,7 +41,8 @@ public interface CoordinatorApi {
       String token,
       SoftwareRelease release,
       Optional<CatalogOrigin> origin,
-      String kernel) {}
+      String kernel,
+      List<Long> witnessed) {}
 
   /** One incarnation of a worker, as numbered by the catalog of this origin. */
   record WorkerIncarnation(WorkerId worker, long incarnation, CatalogOrigin origin) {}
@@ -108,8 +110,10 @@ public interface CoordinatorApi {
    * @param asOf from a verdict that came before the worker listed the files, or else its
    *     incarnation. If the request arrives so late that the worker has discarded files since, it
    *     is not recorded as a holder.
+   * @param witnessed as in a {@link WorkerRegistration}
    */
-  DeletionVerdict findGarbage(WorkerIncarnation member, long asOf, List<FileId> files);
+  DeletionVerdict findGarbage(
+      WorkerIncarnation member, long asOf, List<FileId> files, List<Long> witnessed);
 
   void confirmDiscarded(WorkerIncarnation member, long asOf, List<FileId> files);
 

@@ -10,7 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -108,6 +110,14 @@ public final class JoinedCatalogIdentityFile {
   /** The highest number of its sequence that the joined catalog has shown to this node. */
   public Optional<HighWaterMarkFile> witnessed() {
     return keeper.witnessed;
+  }
+
+  /** The same for each of the node's folders. */
+  public Map<Path, HighWaterMarkFile> witnessedByFolder() {
+    Map<Path, HighWaterMarkFile> all = new HashMap<>();
+    witnessed.ifPresent(numbers -> all.put(folder, numbers));
+    otherDisks.forEach(other -> all.putAll(other.witnessedByFolder()));
+    return all;
   }
 
   private void adopt(CatalogOrigin joined) throws IOException {

@@ -76,8 +76,12 @@ public final class CoordinatorRpcClient implements CoordinatorApi {
   }
 
   @Override
-  public DeletionVerdict findGarbage(WorkerIncarnation member, long asOf, List<FileId> files) {
-    var request = MembershipMessageCodec.encode(member, asOf, files);
+  public DeletionVerdict findGarbage(
+      WorkerIncarnation member, long asOf, List<FileId> files, List<Long> witnessed) {
+    var request =
+        MembershipMessageCodec.encode(member, asOf, files).toBuilder()
+            .addAllWitnessed(witnessed)
+            .build();
     return MembershipMessageCodec.decode(
         stub.call(CoordinatorRpcMethods.FIND_GARBAGE, request, FROM_CATALOG));
   }

@@ -48,7 +48,11 @@ public final class CoordinatorRpcService {
             CoordinatorRpcMethods.FIND_GARBAGE,
             it ->
                 MembershipMessageCodec.encode(
-                    link.findGarbage(member(it.getCopies()), it.getAsOf(), files(it.getCopies()))))
+                    link.findGarbage(
+                        member(it.getCopies()),
+                        it.getAsOf(),
+                        files(it.getCopies()),
+                        it.getWitnessedList())))
         .answers(
             CoordinatorRpcMethods.CONFIRM_DISCARDED,
             it -> {

@@ -1,18 +1,15 @@
 package io.stowage.protocol.rpc;
 
-import java.util.Comparator;
-
-import java.nio.ByteBuffer;
-
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,7 +52,8 @@ final class RpcClientConnection extends SimpleChannelInboundHandler<RpcFrame> {
   private static final long INVERSE_OF_CALL_STEP = 0xF1DE83E19937733DL;
 
   /** Orders the numbers of one connection's calls as those were made. */
-  static final Comparator<Long> CALL_ORDER = Comparator.comparingLong(call -> call * INVERSE_OF_CALL_STEP);
+  static final Comparator<Long> CALL_ORDER =
+      Comparator.comparingLong(call -> call * INVERSE_OF_CALL_STEP);
 
   private final Channel channel;
   private final RpcFrameWriter writer;
@@ -90,10 +88,12 @@ final class RpcClientConnection extends SimpleChannelInboundHandler<RpcFrame> {
       timer =
           deadline.map(
               time ->
-                  channel.eventLoop().schedule(
-                      () -> answer.completeExceptionally(new RpcDeadlineException(time)),
-                      time.toNanos(),
-                      TimeUnit.NANOSECONDS));
+                  channel
+                      .eventLoop()
+                      .schedule(
+                          () -> answer.completeExceptionally(new RpcDeadlineException(time)),
+                          time.toNanos(),
+                          TimeUnit.NANOSECONDS));
     }
 
     void stopTimer() {
@@ -188,7 +188,9 @@ final class RpcClientConnection extends SimpleChannelInboundHandler<RpcFrame> {
 
   private boolean hasKnownNumber(RpcFrame frame) {
     long position = frame.call() * INVERSE_OF_CALL_STEP;
-    return (frame.kind() == RpcFrame.Kind.PING || frame.kind() == RpcFrame.Kind.PROGRESS) ? position == 0 : position > 0 && position <= calls;
+    return (frame.kind() == RpcFrame.Kind.PING || frame.kind() == RpcFrame.Kind.PROGRESS)
+        ? position == 0
+        : position > 0 && position <= calls;
   }
 
   /** Later calls do not count for earlier ones, or a busy connection would have no deadlines. */

@@ -1,13 +1,17 @@
 package io.stowage.protocol.rpc;
 
-import java.util.function.BooleanSupplier;
-
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
-/** Lets a method keep its caller waiting, and tells it when its answer no longer takes this node's memory. */
+/**
+ * Lets a method keep its caller waiting, and tells it when its answer no longer takes this node's
+ * memory.
+ */
 public final class RpcDelivery {
-  /** How long a caller may read nothing. Others may be waiting for the memory that the answer takes. */
+  /**
+   * How long a caller may read nothing. Others may be waiting for the memory that the answer takes.
+   */
   static final Duration LONGEST_STALL = Duration.ofSeconds(15);
 
   private final CompletableFuture<Void> ended = new CompletableFuture<>();

@@ -1,12 +1,10 @@
 package io.stowage.protocol.rpc;
 
-import java.time.Duration;
-
-import java.nio.ByteBuffer;
-
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -40,7 +38,8 @@ record RpcFrame(Kind kind, long call, String subject, byte[] body) {
      */
     PROGRESS;
 
-    static final List<Kind> ALL = List.of(HELLO, REQUEST, RESPONSE, FAILURE, CANCEL, PING, PROGRESS);
+    static final List<Kind> ALL =
+        List.of(HELLO, REQUEST, RESPONSE, FAILURE, CANCEL, PING, PROGRESS);
   }
 
   static RpcFrame of(Kind kind, long call) {
@@ -48,7 +47,8 @@ record RpcFrame(Kind kind, long call, String subject, byte[] body) {
   }
 
   static RpcFrame progress(long call) {
-    return new RpcFrame(Kind.PROGRESS, 0, "", ByteBuffer.allocate(Long.BYTES).putLong(call).array());
+    return new RpcFrame(
+        Kind.PROGRESS, 0, "", ByteBuffer.allocate(Long.BYTES).putLong(call).array());
   }
 
   static RpcFrame failure(long call, StowageException failure) {

@@ -217,7 +217,11 @@ public final class RpcTransport implements AutoCloseable {
               if (connected.cause() instanceof ConnectTimeoutException) {
                 connection.close(new StalledConnectionException(false));
               } else if (!connected.isSuccess()) {
-                connection.close(new StowageException(SqlState.CONNECTION_FAILURE, String.valueOf(connected.cause()), connected.cause()));
+                connection.close(
+                    new StowageException(
+                        SqlState.CONNECTION_FAILURE,
+                        String.valueOf(connected.cause()),
+                        connected.cause()));
               }
             });
     // Looking up a name may block.

@@ -33,6 +33,7 @@ public final class MembershipMessageCodec {
             .setMachine(registration.machine())
             .setRack(registration.rack())
             .setKernel(registration.kernel())
+            .addAllWitnessed(registration.witnessed())
             .setCores(registration.cores())
             .setMemory(registration.memory())
             .setToken(registration.token())
@@ -52,7 +53,8 @@ public final class MembershipMessageCodec {
         message.getToken(),
         VersionedMessageCodec.decode(message.getRelease()),
         message.hasOrigin() ? Optional.of(decode(message.getOrigin())) : Optional.empty(),
-        message.getKernel());
+        message.getKernel(),
+        message.getWitnessedList());
   }
 
   public static MembershipProto.CatalogOrigin encode(CatalogOrigin origin) {

@@ -1,13 +1,5 @@
 package io.stowage.protocol.rpc;
 
-import java.util.concurrent.TimeUnit;
-
-import java.time.Duration;
-
-import java.util.stream.Stream;
-
-import java.util.List;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -16,10 +8,14 @@ import io.netty.handler.timeout.IdleStateEvent;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.version.SoftwareRelease;
+import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A connection whose peer never answers, or whose answer is damaged. */
@@ -65,7 +61,8 @@ class RpcClientConnectionTest {
     channel.freezeTime();
     List<CompletableFuture<byte[]>> calls =
         Stream.generate(CompletableFuture<byte[]>::new).limit(3).toList();
-    calls.forEach(call -> connection.ask("echo", new byte[0], Optional.of(Duration.ofSeconds(2)), call));
+    calls.forEach(
+        call -> connection.ask("echo", new byte[0], Optional.of(Duration.ofSeconds(2)), call));
     server.writeInbound(channel.outboundMessages().toArray());
     channel.outboundMessages().clear();
     List<RpcFrame> received = Stream.generate(server::<RpcFrame>readInbound).limit(4).toList();
@@ -81,7 +78,9 @@ class RpcClientConnectionTest {
       channel.writeInbound(piece);
     }
 
-    assertThat(calls).map(RpcClientConnectionTest::outcomeOf).containsExactly(SqlState.CONNECTION_FAILURE.code(), "answered", "waiting");
+    assertThat(calls)
+        .map(RpcClientConnectionTest::outcomeOf)
+        .containsExactly(SqlState.CONNECTION_FAILURE.code(), "answered", "waiting");
     pass(Duration.ofSeconds(2));
     assertThat(calls.getLast()).isCompletedExceptionally();
   }

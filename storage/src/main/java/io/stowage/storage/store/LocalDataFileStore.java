@@ -32,6 +32,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -78,6 +79,8 @@ public final class LocalDataFileStore implements DataFileSink {
           new SynchronousQueue<>(),
           Thread.ofPlatform().name("file-sync-", 0).daemon().factory(),
           new ThreadPoolExecutor.CallerRunsPolicy());
+
+  private volatile Optional<ObjLongConsumer<Path>> attemptRecorder = Optional.empty();
 
   private LocalDataFileStore(DiskSet disks, String folderName) {
     this.disks = disks;
@@ -211,6 +214,11 @@ public final class LocalDataFileStore implements DataFileSink {
     }
   }
 
+  /** Has each sync also wait for an action, which gets a file's disk folder and its attempt. */
+  public void whileSyncing(ObjLongConsumer<Path> recorder) {
+    attemptRecorder = Optional.of(recorder);
+  }
+
   /** Returns once these complete files and their names would survive a power cut. */
   public void sync(Collection<FileId> ids) {
     List<UnsyncedFile> drafts = new ArrayList<>();
@@ -279,10 +287,17 @@ public final class LocalDataFileStore implements DataFileSink {
   }
 
   private void syncAndRenameAll(List<UnsyncedFile> drafts) {
+    Optional<Runnable> recording =
+        attemptRecorder.map(
+            recorder ->
+                () ->
+                    drafts.forEach(
+                        draft -> recorder.accept(draft.disk().folder(), draft.id().attempt())));
+    Stream<Runnable> furtherSyncs =
+        drafts.stream().skip(1).map(draft -> () -> syncAndRename(draft));
     CompletableFuture<?>[] others =
-        drafts.stream()
-            .skip(1)
-            .map(draft -> CompletableFuture.runAsync(() -> syncAndRename(draft), syncThreads))
+        Stream.concat(recording.stream(), furtherSyncs)
+            .map(work -> CompletableFuture.runAsync(work, syncThreads))
             .toArray(CompletableFuture<?>[]::new);
     var first = CompletableFuture.runAsync(() -> syncAndRename(drafts.getFirst()), Runnable::run);
     try {

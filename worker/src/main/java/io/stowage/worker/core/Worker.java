@@ -1,7 +1,5 @@
 package io.stowage.worker.core;
 
-import io.stowage.storage.store.DamagedFileException;
-
 import io.stowage.execution.memory.MemoryPool;
 import io.stowage.execution.operator.TaskCheckpoint;
 import io.stowage.execution.task.SharedWorkerResources;
@@ -42,6 +40,7 @@ import io.stowage.protocol.rpc.FailureUnwrapper;
 import io.stowage.protocol.rpc.SentBytesCounter;
 import io.stowage.storage.disk.DiskSet;
 import io.stowage.storage.disk.TempFolders;
+import io.stowage.storage.store.DamagedFileException;
 import io.stowage.storage.store.LocalDataFileStore;
 import io.stowage.storage.write.FileWritePolicy;
 import io.stowage.worker.output.RetiredOutputs;
@@ -353,7 +352,9 @@ public final class Worker implements WorkerApi, AutoCloseable {
         () -> {
           var route = new ReplicaSender.Route(to, priority, LinkUser.REPAIR);
           CompletableFuture<Double> sent =
-              priority == TransferPriority.BACKGROUND ? sender.sendMissing(files, route) : sender.send(files, route);
+              priority == TransferPriority.BACKGROUND
+                  ? sender.sendMissing(files, route)
+                  : sender.send(files, route);
           CompletableFuture<Optional<TaskFault>> outcome =
               sent.handle((_, failure) -> Optional.ofNullable(failure).map(services::faultOf));
           var _ = outcome.whenComplete((_, _) -> sent.cancel(false));
@@ -363,11 +364,7 @@ public final class Worker implements WorkerApi, AutoCloseable {
 
   @Override
   public CompletableFuture<List<FileId>> verify(List<DataFile> files) {
-    return answer(
-        () ->
-            CompletableFuture.supplyAsync(
-                () -> findDamaged(files),
-                verifier));
+    return answer(() -> CompletableFuture.supplyAsync(() -> findDamaged(files), verifier));
   }
 
   private List<FileId> findDamaged(List<DataFile> files) {

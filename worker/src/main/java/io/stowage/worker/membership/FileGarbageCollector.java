@@ -36,6 +36,7 @@ final class FileGarbageCollector {
   private static final int CLUSTER_PAGE_FILES = 50_000;
 
   private final WorkerFileInventory inventory;
+  private final WitnessedNumbers witnessed;
   private final CoordinatorDirectory coordinators;
   private final WorkerIncarnation member;
   private final Set<FileId> loggedFailures = new HashSet<>();
@@ -50,9 +51,13 @@ final class FileGarbageCollector {
   private @Nullable Consumer<CoordinatorApi> unconfirmed;
 
   FileGarbageCollector(
-      WorkerFileInventory inventory, CoordinatorDirectory coordinators, WorkerIncarnation member) {
+      WorkerFileInventory inventory,
+      WitnessedNumbers witnessed,
+      CoordinatorDirectory coordinators,
+      WorkerIncarnation member) {
     this.inventory = inventory;
     this.coordinators = coordinators;
+    this.witnessed = witnessed;
     this.member = member;
     this.asOf = member.incarnation();
   }
@@ -80,7 +85,10 @@ final class FileGarbageCollector {
                     .limit(MOST_SUSPECTED_FILES))
             .distinct()
             .toList();
-    DeletionVerdict verdict = coordinators.ask(link -> link.findGarbage(member, asOf, page));
+    List<Long> numbers = witnessed.toPresent();
+    DeletionVerdict verdict =
+        coordinators.ask(link -> link.findGarbage(member, asOf, page, numbers));
+    witnessed.verified(numbers, verdict.asOf());
     asOf = verdict.asOf();
     unreported = unreported.subList(count, unreported.size());
     boolean missedMuch =

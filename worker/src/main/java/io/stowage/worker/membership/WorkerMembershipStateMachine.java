@@ -23,6 +23,7 @@ public final class WorkerMembershipStateMachine {
 
   private final WorkerFileInventory inventory;
   private final JoinedCatalogIdentityFile joined;
+  private final WitnessedNumbers witnessed;
   private final CoordinatorDirectory coordinators;
   private final Supplier<WorkerRegistration> registrations;
   private int lostDisksWhenListed;
@@ -47,10 +48,12 @@ public final class WorkerMembershipStateMachine {
   public WorkerMembershipStateMachine(
       WorkerFileInventory inventory,
       JoinedCatalogIdentityFile joined,
+      WitnessedNumbers witnessed,
       CoordinatorDirectory coordinators,
       Supplier<WorkerRegistration> registrations) {
     this.inventory = inventory;
     this.joined = joined;
+    this.witnessed = witnessed;
     this.coordinators = coordinators;
     this.registrations = registrations;
     this.phase = new Registering(registrations.get());
@@ -84,6 +87,7 @@ public final class WorkerMembershipStateMachine {
       case Registering(WorkerRegistration registration) -> {
         WorkerIncarnation member = coordinators.ask(link -> link.register(registration));
         joined.remember(member.origin());
+        witnessed.verified(registration.witnessed(), member.incarnation());
         phase = new Listing(member);
       }
       case Listing(WorkerIncarnation member) -> {
@@ -118,7 +122,8 @@ public final class WorkerMembershipStateMachine {
     } else if (end < files.size()) {
       phase = new Reporting(member, files, end);
     } else {
-      phase = new Serving(member, new FileGarbageCollector(inventory, coordinators, member));
+      phase =
+          new Serving(member, new FileGarbageCollector(inventory, witnessed, coordinators, member));
       admitted.complete(null);
     }
   }

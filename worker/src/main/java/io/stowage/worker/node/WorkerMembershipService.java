@@ -14,6 +14,7 @@ import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.rpc.RpcTransport;
 import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.worker.membership.CoordinatorDirectory;
+import io.stowage.worker.membership.WitnessedNumbers;
 import io.stowage.worker.membership.WorkerFileInventory;
 import io.stowage.worker.membership.WorkerMembershipStateMachine;
 import java.time.Duration;
@@ -35,6 +36,7 @@ public final class WorkerMembershipService implements AutoCloseable {
   private final PeerAddressCache peers;
   private final Supplier<WorkerLoad> load;
   private final JoinedCatalogIdentityFile joined;
+  private final WitnessedNumbers witnessed;
   private final Map<NodeAddress, CoordinatorApi> links = new ConcurrentHashMap<>();
   private final CoordinatorDirectory coordinators;
   private final Thread.Builder threads;
@@ -64,6 +66,7 @@ public final class WorkerMembershipService implements AutoCloseable {
     this.config = config;
     this.inventory = inventory;
     this.joined = joined;
+    witnessed = new WitnessedNumbers(joined);
     coordinators =
         new CoordinatorDirectory(
             config.coordinators(),
@@ -72,11 +75,15 @@ public final class WorkerMembershipService implements AutoCloseable {
             new WorkerId(config.name()).hashCode());
   }
 
+  WitnessedNumbers witnessed() {
+    return witnessed;
+  }
+
   /** Joins in the background, as the worker at this address. */
   public void start(NodeAddress address) {
     membership.complete(
         new WorkerMembershipStateMachine(
-            inventory, joined, coordinators, () -> registration(address)));
+            inventory, joined, witnessed, coordinators, () -> registration(address)));
     membershipRoutine.start(threads);
     heartbeatRoutine.start(threads);
   }
@@ -97,7 +104,8 @@ public final class WorkerMembershipService implements AutoCloseable {
         UUID.randomUUID().toString(),
         SoftwareRelease.CURRENT,
         joined.origin(),
-        config.kernel());
+        config.kernel(),
+        witnessed.toPresent());
   }
 
   private Duration sendHeartbeats() {

@@ -82,6 +82,7 @@ public final class WorkerNode implements AutoCloseable {
             },
             book,
             Thread.ofPlatform().daemon(false));
+    worker.store().whileSyncing(membershipService.witnessed()::noteFile);
     NodeAddress bound =
         transport.serve(
             config.listen(),

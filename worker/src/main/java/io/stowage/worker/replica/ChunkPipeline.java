@@ -100,7 +100,8 @@ final class ChunkPipeline implements AutoCloseable {
             new FileTransferChunk(parts),
             new TransferScheduler.Request(rank, route.to(), bytes, bytesLeft),
             () -> cancelled.test(unsentShare));
-    inFlight.add(new SentChunk(taken, (int) parts.stream().filter(FileTransferChunk.Part::isLast).count()));
+    inFlight.add(
+        new SentChunk(taken, (int) parts.stream().filter(FileTransferChunk.Part::isLast).count()));
     List<OutgoingReplica> carried = List.copyOf(replicas);
     var _ = taken.thenRun(() -> carried.forEach(OutgoingReplica::acknowledge));
     parts.clear();

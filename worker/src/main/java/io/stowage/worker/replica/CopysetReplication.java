@@ -1,13 +1,10 @@
 package io.stowage.worker.replica;
 
-import io.stowage.model.table.FileId;
-
-import java.util.TreeMap;
-
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.stage.WriteDestination;
 import io.stowage.model.table.DataFile;
+import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.ComputedCopyOutcome;
 import io.stowage.protocol.link.FutureCombinators;
@@ -24,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -123,7 +121,9 @@ final class CopysetReplication {
 
   private List<WorkerId> holdersOf(DataFile file) {
     Stream<WorkerId> others =
-        partlySent.entrySet().stream().filter(each -> each.getValue().contains(file.id())).map(Map.Entry::getKey);
+        partlySent.entrySet().stream()
+            .filter(each -> each.getValue().contains(file.id()))
+            .map(Map.Entry::getKey);
     return Stream.concat(holders.stream(), others).distinct().toList();
   }
 
@@ -267,7 +267,14 @@ final class CopysetReplication {
     if (!hop.from().equals(self)) {
       follow(hop, sender.sendFrom(files, hop.from(), route));
     } else if (!hop.computed()) {
-      follow(hop, batch.add(task, missingOn(hop.to()), route, unsent -> stopToCompute(hop.to(), unsent), synced -> notePartlySent(hop.to(), synced)));
+      follow(
+          hop,
+          batch.add(
+              task,
+              missingOn(hop.to()),
+              route,
+              unsent -> stopToCompute(hop.to(), unsent),
+              synced -> notePartlySent(hop.to(), synced)));
     } else if (hop.priority() == TransferPriority.BACKGROUND) {
       followComputing(
           hop, sender.askToCompute(List.of(task), hop.to(), true).thenApply(List::getFirst));

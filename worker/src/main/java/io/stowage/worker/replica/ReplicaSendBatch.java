@@ -1,9 +1,5 @@
 package io.stowage.worker.replica;
 
-import java.util.Set;
-
-import java.util.function.Consumer;
-
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
@@ -14,7 +10,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.DoublePredicate;
 
 /**
@@ -35,7 +33,10 @@ final class ReplicaSendBatch {
   private record Offer(
       List<WritingTask> tasks, CompletableFuture<List<ComputedCopyOutcome>> outcomes) {}
 
-  /** The result is that of {@link ReplicaSender#sendOutput}, for all that the other worker is sent. So {@code onFailure} gets other tasks' files too. */
+  /**
+   * The result is that of {@link ReplicaSender#sendOutput}, for all that the other worker is sent.
+   * So {@code onFailure} gets other tasks' files too.
+   */
   CompletableFuture<Double> add(
       WritingTask task,
       List<DataFile> files,
@@ -44,7 +45,13 @@ final class ReplicaSendBatch {
       Consumer<Set<FileId>> onFailure) {
     Load load =
         loads.computeIfAbsent(
-            route, _ -> new Load(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new CompletableFuture<>()));
+            route,
+            _ ->
+                new Load(
+                    new ArrayList<>(),
+                    new ArrayList<>(),
+                    new ArrayList<>(),
+                    new CompletableFuture<>()));
     load.files().addAll(files);
     load.betterComputed().add(betterComputed);
     load.onFailure().add(onFailure);
@@ -74,7 +81,7 @@ final class ReplicaSendBatch {
                     route,
                     id -> Objects.requireNonNull(writers.get(id)).streamedTo(route.to(), id),
                     unsent -> load.betterComputed().stream().allMatch(it -> it.test(unsent)),
- synced -> load.onFailure().forEach(it -> it.accept(synced))),
+                    synced -> load.onFailure().forEach(it -> it.accept(synced))),
                 load.synced()));
   }
 }

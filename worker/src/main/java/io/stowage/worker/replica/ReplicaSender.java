@@ -1,7 +1,5 @@
 package io.stowage.worker.replica;
 
-import java.util.stream.Collectors;
-
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.DataFile;
@@ -29,10 +27,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.DoublePredicate;
 import java.util.function.Function;
-import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 
 /**
  * Sends files to other workers in chunks. Small files share a chunk, so that the receiver syncs
@@ -92,7 +91,8 @@ public final class ReplicaSender implements AutoCloseable {
     return sendUnless(() -> false, files, route);
   }
 
-  private CompletableFuture<Double> sendUnless(BooleanSupplier cancelled, List<DataFile> files, Route route) {
+  private CompletableFuture<Double> sendUnless(
+      BooleanSupplier cancelled, List<DataFile> files, Route route) {
     return send(
         files,
         route,
@@ -117,7 +117,8 @@ public final class ReplicaSender implements AutoCloseable {
     FutureCombinators.forward(
         asked
             .thenApply(Set::copyOf)
-            .thenApply(missing -> files.stream().filter(file -> missing.contains(file.id())).toList())
+            .thenApply(
+                missing -> files.stream().filter(file -> missing.contains(file.id())).toList())
             .exceptionally(_ -> files)
             .thenCompose(missing -> sendUnless(result::isDone, missing, route)),
         result);
@@ -126,7 +127,8 @@ public final class ReplicaSender implements AutoCloseable {
 
   /**
    * As {@link #send}, but begins no further file of a background copy once the link is saturated.
-   * Repair sends those later, each from its start. Files that have just been written are read without a guard, which saves a thread.
+   * Repair sends those later, each from its start. Files that have just been written are read
+   * without a guard, which saves a thread.
    *
    * @param streamed gives the start of a file, if the worker has it already
    * @param betterComputed tells, from the share that is left to send, whether to give up for that
@@ -147,7 +149,11 @@ public final class ReplicaSender implements AutoCloseable {
           try {
             return sending.run(new ReplicaReads(store, _ -> false), streamed);
           } catch (StowageException e) {
-            onFailure.accept(files.stream().limit(sending.filesSynced).map(DataFile::id).collect(Collectors.toSet()));
+            onFailure.accept(
+                files.stream()
+                    .limit(sending.filesSynced)
+                    .map(DataFile::id)
+                    .collect(Collectors.toSet()));
             throw e;
           }
         });
@@ -163,7 +169,8 @@ public final class ReplicaSender implements AutoCloseable {
     Semaphore turn = turnsOf(route, isLeader);
     CompletableFuture<Double> result = new CompletableFuture<>();
     FileTransfer sending =
-        new FileTransfer(files, route, leavesRest, unsent -> result.isDone() || givenUp.test(unsent));
+        new FileTransfer(
+            files, route, leavesRest, unsent -> result.isDone() || givenUp.test(unsent));
     FutureCombinators.forward(
         CompletableFuture.supplyAsync(
             () -> {
@@ -278,7 +285,8 @@ public final class ReplicaSender implements AutoCloseable {
     private boolean resumed;
     private int filesSynced;
 
-    FileTransfer(List<DataFile> files, Route route, BooleanSupplier leavesRest, DoublePredicate cancelled) {
+    FileTransfer(
+        List<DataFile> files, Route route, BooleanSupplier leavesRest, DoublePredicate cancelled) {
       this.leavesRest = leavesRest;
       this.files = files;
       this.route = route;

@@ -1,7 +1,5 @@
 package io.stowage.worker.core;
 
-import io.stowage.protocol.link.TransferPriority;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.model.error.SqlState;
@@ -21,6 +19,7 @@ import io.stowage.protocol.engine.TaskOutcome;
 import io.stowage.protocol.link.FileTransferChunk;
 import io.stowage.protocol.link.OpenShuffleRequest;
 import io.stowage.protocol.link.ShuffleBlockRange;
+import io.stowage.protocol.link.TransferPriority;
 import io.stowage.protocol.link.WorkerApi;
 import io.stowage.worker.core.TestStageRunner.Ran;
 import io.stowage.worker.replica.ComputedCopyMode;

@@ -52,6 +52,8 @@ class WorkerMembershipStateMachineTest {
   private final List<Object> reinstated = new ArrayList<>();
   private final List<Object> ranges = new ArrayList<>();
   private final List<String> tokens = new ArrayList<>();
+  private final List<WitnessedNumbers> lives = new ArrayList<>();
+  private final List<Object> presented = new ArrayList<>();
   @TempDir Path folder;
 
   private WorkerMembershipStateMachine steward(WorkerFileInventory inventory) {
@@ -64,6 +66,7 @@ class WorkerMembershipStateMachineTest {
                   calls.add(method.getName());
                   if (arguments[0] instanceof WorkerRegistration registration) {
                     tokens.add(registration.token());
+                    presented.add(registration.witnessed());
                   }
                   if (method.getName().equals("confirmDiscarded")) {
                     confirmed.addAll((List<?>) arguments[2]);
@@ -75,6 +78,7 @@ class WorkerMembershipStateMachineTest {
                     ranges.add(arguments[1]);
                   }
                   if (method.getName().equals("findGarbage")) {
+                    presented.add(arguments[3]);
                     pages.add(List.copyOf((List<?>) arguments[2]));
                   }
                   Object answer = answers.removeFirst();
@@ -84,9 +88,13 @@ class WorkerMembershipStateMachineTest {
                   return answer;
                 });
     AtomicInteger count = new AtomicInteger();
+    var joined = JoinedCatalogIdentityFile.in(folder, new UUID(0, 0));
+    var witnessed = new WitnessedNumbers(joined);
+    lives.add(witnessed);
     return new WorkerMembershipStateMachine(
         inventory,
-        JoinedCatalogIdentityFile.in(folder, new UUID(0, 0)),
+        joined,
+        witnessed,
         new CoordinatorDirectory(List.of(NodeAddress.loopback(1)), List::of, _ -> scripted, 0),
         () ->
             new WorkerRegistration(
@@ -99,7 +107,8 @@ class WorkerMembershipStateMachineTest {
                 "t" + count.incrementAndGet(),
                 SoftwareRelease.CURRENT,
                 Optional.empty(),
-                ""));
+                "",
+                witnessed.toPresent()));
   }
 
   private void follow(WorkerMembershipStateMachine membership, Object... script) {
@@ -111,6 +120,35 @@ class WorkerMembershipStateMachineTest {
         assertThat(e.state()).isEqualTo(SILENCE);
       }
     }
+  }
+
+  @Test
+  void presentsTheLastNumberThatItWasGivenAfterARestart() {
+    WorkerFileInventory files = inventoryOf(LocalDataFileStore.in(folder));
+    follow(
+        steward(files), FIRST, CURRENT, new DeletionVerdict(70, List.of(), List.of(), List.of()));
+
+    follow(steward(files), SILENCE);
+
+    assertThat(presented.getLast()).isEqualTo(List.of(70L));
+  }
+
+  @Test
+  void presentsTheAttemptsOfFilesThatItHasStoredButNotOfThoseThatItFinds() throws IOException {
+    LocalDataFileStore store = LocalDataFileStore.in(folder);
+    WorkerMembershipStateMachine membership = steward(inventoryOf(store));
+    store.whileSyncing(lives.getLast()::noteFile);
+    follow(membership, FIRST, CURRENT);
+    for (FileId file : List.of(new FileId(40, 0, 0), new FileId(50, 0, 0))) {
+      store.create(file).complete();
+      store.sync(List.of(file));
+    }
+    Files.createFile(store.pathOf(new FileId(60, 0, 0)));
+
+    follow(membership, SILENCE);
+    assertThat(presented.getLast()).isEqualTo(List.of(40L, 50L));
+    follow(steward(inventoryOf(store)), SILENCE);
+    assertThat(presented.getLast()).isEqualTo(List.of(50L));
   }
 
   @Test

@@ -1,9 +1,5 @@
 package io.stowage.worker.replica;
 
-import java.time.Duration;
-
-import java.util.Set;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.model.layout.RoutingInterval;
@@ -21,12 +17,14 @@ import io.stowage.worker.transfer.TransferScheduler;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -116,7 +114,11 @@ class StreamedCopiesTest {
 
     var sent =
         sender.sendOutput(
-            List.of(first, second), route, _ -> Optional.empty(), unsent -> unsent < 0.5, arrived::complete);
+            List.of(first, second),
+            route,
+            _ -> Optional.empty(),
+            unsent -> unsent < 0.5,
+            arrived::complete);
 
     assertThat(sent).failsWithin(WorkerApi.LEASE);
     assertThat(arrived).isCompletedWithValue(Set.of(ID));
@@ -132,7 +134,8 @@ class StreamedCopiesTest {
     var _ = firstChunk.thenRun(this::saturateLink);
 
     var sent =
-        sender.sendOutput(List.of(begun, next), route, _ -> Optional.empty(), _ -> false, arrived::complete);
+        sender.sendOutput(
+            List.of(begun, next), route, _ -> Optional.empty(), _ -> false, arrived::complete);
 
     assertThat(sent).failsWithin(WorkerApi.LEASE);
     assertThat(arrived).isCompletedWithValue(Set.of(ID));
@@ -143,7 +146,8 @@ class StreamedCopiesTest {
   private void saturateLink() {
     var rank = transfers.rank(TransferPriority.FOREGROUND, LinkUser.REPAIR, MB);
     var exchange =
-        transfers.download(new TransferScheduler.Request(rank, TO, MB, 1000 * MB), CompletableFuture::new);
+        transfers.download(
+            new TransferScheduler.Request(rank, TO, MB, 1000 * MB), CompletableFuture::new);
     nanos.addAndGet(Duration.ofHours(1).toNanos());
     exchange.cancel(false);
   }
@@ -171,7 +175,9 @@ class StreamedCopiesTest {
     var file =
         new DataFile(ID, RoutingInterval.ALL, 0, 1, writer.size(), writer.checksum(), List.of());
     var route = new ReplicaSender.Route(TO, TransferPriority.FOREGROUND, LinkUser.REPAIR);
-    sender.sendOutput(List.of(file), route, id -> sink.takeOver(id, TO), _ -> false, _ -> {}).join();
+    sender
+        .sendOutput(List.of(file), route, id -> sink.takeOver(id, TO), _ -> false, _ -> {})
+        .join();
     return file;
   }
 

@@ -1,7 +1,5 @@
 package io.stowage.acceptance.simulation.catalog;
 
-import java.util.List;
-
 import com.google.protobuf.ByteString;
 import io.stowage.acceptance.simulation.machine.SimulatedProcess;
 import io.stowage.acceptance.simulation.machine.SimulationEventLoop;
@@ -21,6 +19,7 @@ import io.stowage.protocol.wire.CatalogProto.MemberStatus;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -198,7 +197,8 @@ final class SimulatedCatalogMember {
         incarnation,
         RejoinResponse.DiskState.of(standing(), stored.blank()),
         Math.max(stored.promised(), RaftTermEpochs.of(stored.term())),
-        stored.log().position(), List.of());
+        stored.log().position(),
+        List.of());
   }
 
   private void learn(RejoinStatus.CatchingUp catchingUp) {

@@ -1,0 +1,56 @@
+package io.stowage.worker.membership;
+
+import io.stowage.protocol.origin.HighWaterMarkFile;
+import io.stowage.protocol.origin.JoinedCatalogIdentityFile;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.Stream;
+
+/**
+ * The numbers of the catalog's sequence that a worker has been given, in answers and as the
+ * attempts of files that it has stored. A catalog that has not issued one of them has gone back in
+ * time. The names of files that it merely finds prove nothing, since anybody can put those there.
+ *
+ * <p>Each disk keeps the highest number. That alone would not do while the worker runs: a catalog
+ * that has gone back skips ahead, so its next number would replace the evidence.
+ */
+public final class WitnessedNumbers {
+  private static final int MOST_UNVERIFIED = 10_000;
+
+  private final JoinedCatalogIdentityFile joined;
+  private final NavigableSet<Long> unverified = new ConcurrentSkipListSet<>();
+
+  public WitnessedNumbers(JoinedCatalogIdentityFile joined) {
+    this.joined = joined;
+  }
+
+  /** Returns once the attempt of a file is as durable as the file on this disk will be. */
+  public void noteFile(Path disk, long attempt) {
+    HighWaterMarkFile mark = joined.witnessedByFolder().get(disk);
+    if (mark != null) {
+      unverified.add(attempt);
+      if (unverified.size() > MOST_UNVERIFIED) {
+        unverified.pollFirst();
+      }
+      mark.raiseDurablyTo(attempt);
+    }
+  }
+
+  /** The numbers to present to the catalog. */
+  public List<Long> toPresent() {
+    return Stream.concat(
+            unverified.stream(),
+            joined.witnessedByFolder().values().stream().map(HighWaterMarkFile::highest))
+        .filter(number -> number > 0)
+        .distinct()
+        .toList();
+  }
+
+  /** Takes note that the catalog has accepted some numbers, and has answered with a later one. */
+  void verified(List<Long> presented, long answer) {
+    presented.forEach(unverified::remove);
+    joined.witnessedByFolder().values().forEach(mark -> mark.raiseTo(answer));
+  }
+}

@@ -4,6 +4,7 @@ import io.stowage.columns.function.RuntimeErrorRisk;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
+import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.LogicalPlan;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Removes the subqueries from one operator's expressions, by joining them to the operator's input.
@@ -170,7 +172,7 @@ final class SubqueryToJoinRewriter {
    */
   private InSubqueryPlanner membership(
       SubqueryCall call, List<Expr> tests, ShortCircuitGuard guard, boolean tellsNull) {
-    LogicalPlanCopier.Copy instance = instantiate(call, guard);
+    LogicalPlanCopier.Copy instance = instantiate(withGuardedValues(call, tests, guard), guard);
     OuterQueryRows outer = rows.outer().nested(rows.plan(), guard);
     SubqueryCandidateRows candidates = decorrelator.unnest(instance.plan(), outer).candidates();
     List<Expr> ownTests = instance.renaming().exprs(tests);
@@ -189,6 +191,32 @@ final class SubqueryToJoinRewriter {
                   copy.plan(), copy.renaming().exprs(candidates.conditions())),
               copy.renaming().exprs(ownTests));
         });
+  }
+
+  /** A compared value whose own subquery can fail is computed only if there is a row to compare. */
+  private SubqueryCall withGuardedValues(
+      SubqueryCall call, List<Expr> tests, ShortCircuitGuard guard) {
+    List<Column> compared = tests.stream().flatMap(Expr::columns).toList();
+    List<Expr> arguments = new ArrayList<>(call.arguments());
+    List<Integer> fallible =
+        IntStream.range(0, arguments.size())
+            .filter(i -> compared.contains(call.subquery().parameters.get(i)))
+            .filter(
+                i -> calls.hasSubquery(arguments.get(i)) && calls.risk(arguments.get(i)).matters())
+            .boxed()
+            .toList();
+    if (fallible.isEmpty()) {
+      return call;
+    }
+    fallible.forEach(i -> arguments.set(i, Literal.nullOf(arguments.get(i).type())));
+    var withoutValues = new SubqueryCall(call.subquery(), List.copyOf(arguments));
+    ShortCircuitGuard needed =
+        guard.whereTrue(
+            rows.plan()
+                .column(membership(withoutValues, List.of(), guard, false).value(), "found"));
+    fallible.forEach(
+        i -> arguments.set(i, needed.protect(evaluate(call.arguments().get(i), needed))));
+    return new SubqueryCall(call.subquery(), arguments);
   }
 
   /** A copy of the subquery's plan that reads its arguments from columns of these rows. */

@@ -12,19 +12,30 @@ import java.util.Optional;
  * @param asOf a number that the catalog gave out before the replicas were made or examined: an
  *     attempt's number, or the {@code asOf} of a list of repairs or of garbage
  * @param intactOn in a report of damage, the holder that has just read its own replicas of them
+ * @param intactNowhere that no holder could read them. All keep their replicas, and no patch may
+ *     keep the files.
  */
 public record ReplicaReport(
-    WorkerId worker, long incarnation, long asOf, List<FileId> files, Optional<WorkerId> intactOn) {
+    WorkerId worker,
+    long incarnation,
+    long asOf,
+    List<FileId> files,
+    Optional<WorkerId> intactOn,
+    boolean intactNowhere) {
   public ReplicaReport {
     files = List.copyOf(files);
   }
 
   public ReplicaReport(WorkerId worker, long incarnation, long asOf, List<FileId> files) {
-    this(worker, incarnation, asOf, files, Optional.empty());
+    this(worker, incarnation, asOf, files, Optional.empty(), false);
   }
 
   /** The same report, naming the holder that has read the files. */
   public ReplicaReport relyingOn(Optional<WorkerId> reader) {
-    return new ReplicaReport(worker, incarnation, asOf, files, reader);
+    return new ReplicaReport(worker, incarnation, asOf, files, reader, false);
+  }
+
+  public ReplicaReport asIntactNowhere() {
+    return new ReplicaReport(worker, incarnation, asOf, files, Optional.empty(), true);
   }
 }

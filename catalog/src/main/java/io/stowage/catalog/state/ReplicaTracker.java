@@ -415,10 +415,14 @@ final class ReplicaTracker {
   }
 
   private int dropDamaged(Stream<ReplicaReport> reports) {
-    int dropped =
-        reports
-            .mapToInt(each -> drop(each, (file, others) -> canDoWithout(each, file, others)))
-            .sum();
+    int dropped = 0;
+    for (ReplicaReport each : reports.toList()) {
+      if (each.intactNowhere()) {
+        each.files().forEach(file -> tables.endRecipesOf(file, sequence::next));
+      } else {
+        dropped += drop(each, (file, others) -> canDoWithout(each, file, others));
+      }
+    }
     if (dropped > 0) {
       emptyLostLayouts();
     }

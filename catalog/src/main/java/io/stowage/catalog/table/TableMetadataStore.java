@@ -350,6 +350,25 @@ public final class TableMetadataStore {
     }
   }
 
+  /** Has the jobs that made the tables with this file run in full the next time. */
+  public void endRecipesOf(FileId file, LongSupplier sequence) {
+    for (String key : tablesOf(file).sorted().toList()) {
+      table(key)
+          .flatMap(Table::recipe)
+          .flatMap(_ -> manifest(key))
+          .filter(
+              old ->
+                  old.files().stream()
+                      .flatMap(DataFile::storedFiles)
+                      .anyMatch(own -> own.id().equals(file)))
+          .map(
+              old ->
+                  new TableManifest(
+                      old.table().withRecipe(Optional.empty()), old.files(), old.layouts()))
+          .ifPresent(next -> publish(key, next, sequence.getAsLong()));
+    }
+  }
+
   /** Keeps the stored joins of a table current, which has just got the same rows in other files. */
   public void carryStoredJoinsOver(Table before, Table after, LongSupplier sequence) {
     for (String key : keysWithSecondLayouts(versionSets)) {

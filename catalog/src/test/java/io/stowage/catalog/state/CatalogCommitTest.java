@@ -19,6 +19,8 @@ import io.stowage.catalog.reply.CommitReply;
 import io.stowage.catalog.reply.PartitionSummary;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.JobCatalogCommand;
+import io.stowage.catalog.request.ReplicaCatalogCommand;
+import io.stowage.catalog.request.ReplicaReport;
 import io.stowage.catalog.request.WorkspaceCommand;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.layout.Routing;
@@ -103,6 +105,28 @@ class CatalogCommitTest {
     CatalogTestDriver.RunningJob late = s.start("t", "t");
     s.kill(w(0));
 
+    assertThat(s.commit(late, patch)).isInstanceOf(CommitReply.Conflict.class);
+  }
+
+  @Test
+  void aFileThatNoHolderCanReadIsKeptButEndsTheRecipe() {
+    TableChange.ChangeRows patch = patchThatKeepsAllOfANewTable();
+    DataFile file = s.files("t").getFirst();
+    CatalogTestDriver.RunningJob late = s.start("t", "t");
+
+    var _ =
+        catalog.call(
+            new ReplicaCatalogCommand.DropDamagedReplicas(
+                List.of(
+                    new ReplicaReport(
+                            w(0),
+                            s.worker(w(0)).incarnation(),
+                            catalog.call(new CatalogQuery.ListLiveAttempts()).asOf(),
+                            List.of(file.id()))
+                        .asIntactNowhere())));
+
+    assertThat(s.files("t")).containsExactly(file);
+    assertThat(s.table("t").recipe()).isEmpty();
     assertThat(s.commit(late, patch)).isInstanceOf(CommitReply.Conflict.class);
   }
 

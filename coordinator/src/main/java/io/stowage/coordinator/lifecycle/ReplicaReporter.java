@@ -9,6 +9,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.version.SoftwareRelease;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -107,8 +108,19 @@ final class ReplicaReporter implements AutoCloseable {
 
     return findIntactHolder(file, damaged, attemptContext)
         .thenAccept(
-            intactOn ->
-                offerDamaged(intactOn.isPresent() ? damaged : List.of(), intactOn, attemptContext));
+            intactOn -> {
+              if (intactOn.isPresent()) {
+                offerDamaged(damaged, intactOn, attemptContext);
+              } else if (attemptContext.topologyAtStart().clusterVersion()
+                  >= SoftwareRelease.UNREADABLE_FILES_VERSION) {
+                offer(
+                    new Report(
+                        List.of(),
+                        byWorker(damaged.stream(), attemptContext).stream()
+                            .map(ReplicaReport::asIntactNowhere)
+                            .toList()));
+              }
+            });
   }
 
   private static CompletableFuture<Optional<WorkerId>> findIntactHolder(

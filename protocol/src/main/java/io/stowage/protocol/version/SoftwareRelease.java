@@ -100,6 +100,9 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
    */
   public static final int DATED_GRANTS_VERSION = 7;
 
+  /** The cluster version from which the catalog is told of files that no holder can read. */
+  public static final int UNREADABLE_FILES_VERSION = 7;
+
   /** The cluster version from which restoring a folder lets workers delete all other files. */
   public static final int RESTORE_KEEPS_OWN_FILES_VERSION = 7;
 

@@ -129,7 +129,10 @@ public record SecondLayoutChooser(
       return summary.isStaleJoin(tables) && isWorthRebuilding(summary);
     }
     Optional<Table> table = tables.find(summary.table());
-    if (!layout.lags() || table.isEmpty()) {
+    // The table is read after the list of layouts, and may have lost columns in between.
+    if (!layout.lags()
+        || table.isEmpty()
+        || layout.fields().stream().anyMatch(field -> field >= table.get().fields().size())) {
       return false;
     }
     SecondLayoutCostBenefit account = accountOf(summary);

@@ -197,6 +197,20 @@ final class SecondLayoutChooserTest {
     assertThat(choose()).containsExactly(new LayoutAction.Refresh("t", "mine"));
   }
 
+  @Test
+  void aLayoutWhoseTableHasJustLostColumnsIsLeftAlone() {
+    add("mine", BY_A, ROWS / 10, false);
+    SecondLayout known = existing.removeLast().layout();
+    List<Integer> beyond =
+        known.fields().stream().map(field -> field + table().fields().size()).toList();
+    var former =
+        new SecondLayout(
+            "mine", beyond, known.layout(), 0, known.statistics(), List.of(), ROWS / 10, 1, false);
+    existing.add(new SecondLayoutSummary("t", List.of(), former, MB, 2));
+
+    assertThat(choose()).isEmpty();
+  }
+
   private List<LayoutAction> choose() {
     return choose(LayoutBudget.steady(budget));
   }

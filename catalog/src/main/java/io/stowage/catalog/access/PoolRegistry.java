@@ -39,6 +39,11 @@ public final class PoolRegistry {
     return poolOfUser.getOrDefault(user, DEFAULT);
   }
 
+  /** The jobs of a pool that has been dropped count for the default pool. */
+  public String orDefault(String pool) {
+    return pools.containsKey(pool) ? pool : DEFAULT;
+  }
+
   void execute(AccessCommand.PoolCommand command) {
     switch (command) {
       case AccessCommand.CreatePool(ResourcePool pool) -> create(pool);

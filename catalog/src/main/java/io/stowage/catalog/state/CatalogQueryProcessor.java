@@ -379,7 +379,7 @@ final class CatalogQueryProcessor {
                         && !job.submission().principal().equals(UserIdentity.SYSTEM))
             .collect(
                 Collectors.groupingBy(
-                    job -> accessControl.pools().poolOf(job.submission().user())));
+                    job -> accessControl.pools().orDefault(job.submission().pool())));
     return accessControl.pools().all().stream()
         .map(each -> PoolUsage.of(each, byPool.getOrDefault(each.pool().name(), List.of())))
         .toList();

@@ -144,6 +144,7 @@ public final class AdmissionQueue {
    */
   public final class Ticket implements AutoCloseable {
     private final UserQueue userQueue;
+    private Optional<String> keptPool = Optional.empty();
     private boolean isLarge;
     private volatile CountDownLatch decided = new CountDownLatch(1);
     private final JobUrgency urgency;
@@ -161,7 +162,18 @@ public final class AdmissionQueue {
 
     public ResourcePool pool() {
       synchronized (AdmissionQueue.this) {
-        return pools.poolOf(userQueue.user);
+        return keptPool.map(pools::named).orElseGet(() -> pools.poolOf(userQueue.user));
+      }
+    }
+
+    /** Ties the job to the pool in which the catalog has recorded it, wherever its user goes. */
+    public void keepPool(String name) {
+      synchronized (AdmissionQueue.this) {
+        boolean changes = !pool().name().equals(name);
+        keptPool = Optional.of(name);
+        if (changes) {
+          admit();
+        }
       }
     }
 
@@ -257,7 +269,9 @@ public final class AdmissionQueue {
               .orElseThrow(() -> refusal(user));
       leave(longest.waiting.getLast());
     }
-    return reenter(user, urgency, now);
+    Ticket ticket = new Ticket(queueOf(user), urgency, now);
+    startWaiting(ticket);
+    return ticket;
   }
 
   /** Likewise, for a job of normal priority without a deadline. */
@@ -297,20 +311,23 @@ public final class AdmissionQueue {
   }
 
   /** Starts a job that was already admitted by an earlier coordinator, even beyond the capacity. */
-  public synchronized Ticket readmit(String user) {
+  public synchronized Ticket readmit(String user, String pool) {
     Ticket ticket = new Ticket(queueOf(user), JobUrgency.NORMAL, Instant.EPOCH);
+    ticket.keptPool = Optional.of(pool);
     start(ticket);
     return ticket;
   }
 
-  /** Whether the user's pool limits how many jobs run at once. */
-  public synchronized boolean limitsJobsOf(String user) {
-    return pools.poolOf(user).limitsJobs();
+  /** Whether a pool limits how many jobs run at once. */
+  public synchronized boolean limitsJobsOf(String pool) {
+    return pools.named(pool).limitsJobs();
   }
 
   /** Queues a job that had been waiting at an earlier coordinator, even if this queue is full. */
-  public synchronized Ticket reenter(String user, JobUrgency urgency, Instant submitted) {
+  public synchronized Ticket reenter(
+      String user, String pool, JobUrgency urgency, Instant submitted) {
     Ticket ticket = new Ticket(queueOf(user), urgency, submitted);
+    ticket.keptPool = Optional.of(pool);
     startWaiting(ticket);
     return ticket;
   }
@@ -359,9 +376,10 @@ public final class AdmissionQueue {
 
   private Optional<Ticket> next() {
     Map<ResourcePool, Integer> busy = runningByPool();
+    Predicate<ResourcePool> hasPlace = pool -> busy.getOrDefault(pool, 0) < pools.placesOf(pool);
     Predicate<Ticket> mayStart =
         ticket ->
-            busy.getOrDefault(ticket.pool(), 0) < pools.placesOf(ticket.pool())
+            hasPlace.test(ticket.pool())
                 && (!ticket.isLarge || mayStartLarge(ticket.userQueue))
                 && placeRule.mayTake(ticket.userQueue.started.size(), running)
                 && (running < capacity || ticket.outranksOwnJobs());
@@ -375,7 +393,7 @@ public final class AdmissionQueue {
             .thenComparingLong(own -> own.lastTurn);
     Optional<Ticket> inTurn =
         userQueues.values().stream()
-            .flatMap(this::firstWaitingOf)
+            .flatMap(own -> firstWaitingOf(own, hasPlace))
             .filter(mayStart)
             .min(byPool.thenComparing(ticket -> ticket.userQueue, byUser));
     Optional<Ticket> atRisk =
@@ -396,8 +414,7 @@ public final class AdmissionQueue {
 
   private Map<ResourcePool, Integer> runningByPool() {
     Map<ResourcePool, Integer> busy = new HashMap<>();
-    userQueues.forEach(
-        (user, own) -> busy.merge(pools.poolOf(user), own.started.size(), Integer::sum));
+    started.forEach(ticket -> busy.merge(ticket.pool(), 1, Integer::sum));
     return busy;
   }
 
@@ -406,9 +423,11 @@ public final class AdmissionQueue {
         || own.started.stream().noneMatch(job -> job.isLarge);
   }
 
-  private Stream<Ticket> firstWaitingOf(UserQueue own) {
+  private Stream<Ticket> firstWaitingOf(UserQueue own, Predicate<ResourcePool> hasPlace) {
     boolean anySize = own.waiting.isEmpty() || mayStartLarge(own);
-    return own.waiting.stream().filter(ticket -> anySize || !ticket.isLarge).limit(1);
+    return own.waiting.stream()
+        .filter(ticket -> (anySize || !ticket.isLarge) && hasPlace.test(ticket.pool()))
+        .limit(1);
   }
 
   private void startWaiting(Ticket ticket) {
@@ -435,6 +454,7 @@ public final class AdmissionQueue {
   }
 
   private void start(Ticket ticket) {
+    ticket.keptPool = ticket.keptPool.or(() -> Optional.of(ticket.pool().name()));
     running++;
     largeJobs += ticket.isLarge ? 1 : 0;
     ticket.userQueue.started.add(ticket);
@@ -453,7 +473,7 @@ public final class AdmissionQueue {
       case WAITING -> stopWaiting(ticket);
       case RUNNING -> {
         stopRunning(ticket);
-        pools.jobEnded(userQueue.user);
+        pools.jobEnded(ticket.pool());
         typicalNanos += RECENT_WEIGHT * (nanoClock.getAsLong() - ticket.startedAt - typicalNanos);
       }
       case GONE -> {}

@@ -14,6 +14,7 @@ import java.util.Set;
  */
 public final class PoolDirectory {
   private final Map<String, ResourcePool> poolOfUser = new HashMap<>();
+  private final Map<String, ResourcePool> byName = new HashMap<>();
   private final Map<String, Integer> dealtPlaces = new HashMap<>();
   private ResourcePool usual = ResourcePool.DEFAULT;
 
@@ -22,6 +23,7 @@ public final class PoolDirectory {
       List<PoolUsage> pools, String coordinator, boolean hasPeers, Set<Long> delivering) {
     for (PoolUsage usage : pools) {
       ResourcePool pool = usage.pool();
+      byName.put(pool.name(), pool);
       usage.membership().users().forEach(user -> poolOfUser.put(user, pool));
       if (pool.name().equals(usual.name())) {
         usual = pool;
@@ -43,13 +45,18 @@ public final class PoolDirectory {
     return poolOfUser.getOrDefault(user, usual);
   }
 
+  /** The jobs of a pool that has been dropped count for the default pool. */
+  ResourcePool named(String pool) {
+    return byName.getOrDefault(pool, usual);
+  }
+
   /** How many of the pool's jobs may run at this coordinator. */
   long placesOf(ResourcePool pool) {
     Integer dealt = dealtPlaces.get(pool.name());
     return dealt == null ? pool.maxJobs() : dealt;
   }
 
-  void jobEnded(String user) {
-    dealtPlaces.computeIfPresent(poolOf(user).name(), (_, places) -> places - 1);
+  void jobEnded(ResourcePool pool) {
+    dealtPlaces.computeIfPresent(pool.name(), (_, places) -> places - 1);
   }
 }

@@ -55,6 +55,7 @@ public final class JobCatalogClient {
   private volatile OptionalLong id = OptionalLong.empty();
   private volatile OptionalLong firstUnderKey = OptionalLong.empty();
   private Optional<KeyHolder> holder = Optional.empty();
+  private Optional<String> pool = Optional.empty();
   private boolean sent;
   private int turn;
   private boolean suspect;
@@ -81,6 +82,7 @@ public final class JobCatalogClient {
   public void adopt(JobRecord job) {
     owner = job.owner();
     id = OptionalLong.of(job.id());
+    pool = Optional.of(job.submission().pool());
     sent = true;
     orphaned = job.attempt();
     suspect = job.crashHistory().needsIsolation();
@@ -91,6 +93,11 @@ public final class JobCatalogClient {
                 started ->
                     new JobCatalogCommand.StartPublishing(
                         job.id(), owner, job.attempt().orElseThrow().number(), started));
+  }
+
+  /** The job's pool, known once the job is recorded. */
+  public Optional<String> pool() {
+    return pool;
   }
 
   /** The job's id, known once the job is recorded. Safe to call from any thread. */
@@ -406,6 +413,7 @@ public final class JobCatalogClient {
     return switch (reply) {
       case SubmitReply.Recorded(JobRecord job, Optional<BeginReply> _) -> {
         id = OptionalLong.of(job.id());
+        pool = Optional.of(job.submission().pool());
         yield Optional.of(job).filter(JobRecord::ended);
       }
       case SubmitReply.Repeated(JobRecord first, SubmissionFingerprint earlier) -> {

@@ -174,6 +174,7 @@ final class JobLifecycle {
   private Optional<JobRecord> awaitTurn(AdmissionQueue.Ticket ticket, Consumer<Runnable> timer) {
     Optional<JobRecord> first = ticket.isFarBack() ? jobClient.submitBatched() : jobClient.submit();
     if (first.isEmpty()) {
+      jobClient.pool().ifPresent(ticket::keepPool);
       timer.accept(
           () -> monitor.waiting(ticket::describeWait, () -> cancellation.during(ticket::await)));
     }

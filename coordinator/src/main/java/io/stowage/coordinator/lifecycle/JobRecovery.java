@@ -115,7 +115,7 @@ final class JobRecovery implements AutoCloseable {
         taken++;
         jobClient.adopt(job);
         Optional<AdmissionQueue.Ticket> place =
-            job.attempt().map(_ -> queue.readmit(job.submission().user()));
+            job.attempt().map(_ -> queue.readmit(job.submission().user(), job.submission().pool()));
         retryUntilRecorded(
             () ->
                 resume(job.submission(), jobClient, Instant.ofEpochMilli(job.submittedAt()), place),
@@ -206,8 +206,9 @@ final class JobRecovery implements AutoCloseable {
             submission.user(),
             "is resumed without its client, after its coordinator or the catalog was lost");
     String user = submission.user();
+    String pool = jobClient.pool().orElse(submission.pool());
     if (!jobClient.hasBegun()
-        && queue.limitsJobsOf(user)
+        && queue.limitsJobsOf(pool)
         && !order.get().jobSettings().isMaintenance()) {
       queuedAgain.add(jobClient);
       try {
@@ -215,7 +216,7 @@ final class JobRecovery implements AutoCloseable {
             order.get(),
             jobClient,
             now,
-            () -> queue.reenter(user, order.get().jobSettings().urgency(), now));
+            () -> queue.reenter(user, pool, order.get().jobSettings().urgency(), now));
       } finally {
         queuedAgain.remove(jobClient);
       }
@@ -226,7 +227,10 @@ final class JobRecovery implements AutoCloseable {
             order.get(),
             jobClient,
             now,
-            () -> place.filter(AdmissionQueue.Ticket::mayRun).orElseGet(() -> queue.readmit(user)));
+            () ->
+                place
+                    .filter(AdmissionQueue.Ticket::mayRun)
+                    .orElseGet(() -> queue.readmit(user, pool)));
       } finally {
         resuming.release();
       }

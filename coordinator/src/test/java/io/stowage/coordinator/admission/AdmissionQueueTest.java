@@ -83,6 +83,21 @@ class AdmissionQueueTest {
   }
 
   @Test
+  void jobsKeepTheirPoolWhenTheirUserLeavesIt() {
+    AdmissionQueue queue = gate(10, 100);
+    PoolUsage limited = pool(1, 1, 0, "a");
+    queue.setPools(new PoolDirectory(List.of(limited), "here", false, Set.of()));
+    List<AdmissionQueue.Ticket> jobs = Stream.generate(() -> queue.enter("a")).limit(3).toList();
+    jobs.subList(1, 3).forEach(waiting -> waiting.keepPool("a"));
+    PoolUsage left = new PoolUsage(new PoolMembership(limited.pool(), List.of()), 1, 2, List.of());
+    queue.setPools(new PoolDirectory(List.of(left), "here", false, Set.of()));
+    assertThat(jobs).map(AdmissionQueue.Ticket::mayRun).containsExactly(true, false, false);
+    assertThat(queue.enter("a").mayRun()).isTrue();
+    jobs.getFirst().close();
+    assertThat(jobs).map(AdmissionQueue.Ticket::mayRun).containsExactly(false, true, false);
+  }
+
+  @Test
   void aNearDeadlinePassesOtherUsersAndPriorityOnlyOnesOwnJobs() {
     AdmissionQueue queue = gate(0, 100);
     Map<String, AdmissionQueue.Ticket> jobs = new HashMap<>();

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * side's values.
  */
 final class JoinBoundCodes {
-  private final JoinBounds.Bound bound;
+  final JoinBounds.Bound bound;
   private final Vector values;
 
   /** The build rows that are not NULL, by ascending value. Absent for whole numbers. */

@@ -4,13 +4,17 @@ import io.stowage.columns.compare.EqualKeyRuns;
 import io.stowage.columns.vector.Batch;
 import io.stowage.execution.memory.MemoryReservation;
 import io.stowage.execution.operator.TaskContext;
-import io.stowage.model.expr.CorrelatedComparison;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
 import io.stowage.model.plan.JoinBounds;
 import io.stowage.model.plan.JoinSide;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,11 +33,13 @@ final class JoinBoundsSearch {
   /** A semi or anti join needs one match, so it tests this many before it looks for more. */
   private static final int FIRST_CANDIDATES_OF_FILTER = 32;
 
+  /** Characters of texts that are too long to keep. The last fit even if each takes four bytes. */
+  private static final List<Integer> PREFIX_LENGTHS = List.of(248, 124, 62);
+
   private final TaskContext context;
   private final ProbeBuildJoinSpec roles;
   private final JoinBounds bounds;
-  private final JoinBoundValues buildValues;
-  private final JoinBoundValues probeValues;
+  private final Map<List<Expr>, JoinBoundValues> compiled = new HashMap<>();
   private final MemoryReservation memory;
   private final long bytesPerRow;
 
@@ -62,14 +68,6 @@ final class JoinBoundsSearch {
     this.context = context;
     this.roles = roles;
     this.bounds = bounds;
-    List<CorrelatedComparison> all =
-        bounds.branches().stream().flatMap(List::stream).map(JoinBounds.Bound::comparison).toList();
-    buildValues =
-        new JoinBoundValues(
-            all.stream().map(CorrelatedComparison::inner).toList(), roles.buildColumns());
-    probeValues =
-        new JoinBoundValues(
-            all.stream().map(CorrelatedComparison::outer).toList(), roles.probeColumns());
     memory = context.reserve();
     bytesPerRow = JoinSearchIndex.bytesPerRow(roles.join(), roles.buildColumns());
     limitsOfRow =
@@ -120,17 +118,37 @@ final class JoinBoundsSearch {
       index.make(context, this::makeTrees);
     }
     trees = Objects.requireNonNullElse(index.trees(), List.of());
-    Batch values = trees.isEmpty() ? null : probeValues.of(probe.slice(from, to), context);
-    if (values == null) {
-      return false;
-    }
+    List<JoinBoundCodes> coded = trees.stream().flatMap(tree -> tree.bounds.stream()).toList();
     limits.clear();
-    for (JoinIntervalTree tree : trees) {
-      tree.bounds.forEach(bound -> limits.add(bound.limitsOf(values.column(limits.size()))));
-    }
+    coded.forEach(_ -> limits.add(new long[to - from]));
     probeStart = from;
     row = -1;
+    return !trees.isEmpty() && findLimits(coded, probe, from, to);
+  }
+
+  /**
+   * Takes fewer rows at a time while their values are too long. False if one cannot be computed.
+   */
+  private boolean findLimits(List<JoinBoundCodes> coded, Batch probe, int from, int to) {
+    List<Expr> outer = coded.stream().map(codes -> codes.bound.comparison().outer()).toList();
+    Batch values = valuesOf(outer, roles.probeColumns(), probe.slice(from, to));
+    if (values == null) {
+      int middle = (from + to) >>> 1;
+      return to - from > 1
+          && findLimits(coded, probe, from, middle)
+          && findLimits(coded, probe, middle, to);
+    }
+    for (int i = 0; i < coded.size(); i++) {
+      System.arraycopy(
+          coded.get(i).limitsOf(values.column(i)), 0, limits.get(i), from - probeStart, to - from);
+    }
     return true;
+  }
+
+  private @Nullable Batch valuesOf(List<Expr> values, List<Column> columns, Batch rows) {
+    return compiled
+        .computeIfAbsent(values, _ -> new JoinBoundValues(values, columns))
+        .of(rows, context);
   }
 
   /**
@@ -206,9 +224,23 @@ final class JoinBoundsSearch {
     return false;
   }
 
-  /** None if a bound cannot be computed and kept for every row. */
   private List<JoinIntervalTree> makeTrees() {
-    Batch values = buildValues.of(build, context);
+    return Stream.concat(Stream.of(bounds), PREFIX_LENGTHS.stream().map(bounds::onPrefixes))
+        .distinct()
+        .map(this::treesOf)
+        .filter(made -> !made.isEmpty())
+        .findFirst()
+        .orElse(List.of());
+  }
+
+  /** None if a bound cannot be computed and kept for every row. */
+  private List<JoinIntervalTree> treesOf(JoinBounds searched) {
+    List<Expr> inner =
+        searched.branches().stream()
+            .flatMap(List::stream)
+            .map(bound -> bound.comparison().inner())
+            .toList();
+    Batch values = valuesOf(inner, roles.buildColumns(), build);
     if (values == null) {
       return List.of();
     }
@@ -217,7 +249,7 @@ final class JoinBoundsSearch {
     int[] runStarts = Arrays.copyOf(runs.starts(), runs.count() + 1);
     List<JoinIntervalTree> made = new ArrayList<>();
     int column = 0;
-    for (List<JoinBounds.Bound> ofBranch : bounds.branches()) {
+    for (List<JoinBounds.Bound> ofBranch : searched.branches()) {
       List<JoinBoundCodes> coded = new ArrayList<>();
       for (JoinBounds.Bound bound : ofBranch) {
         coded.add(new JoinBoundCodes(bound, values.column(column++)));

@@ -4,13 +4,16 @@ import io.stowage.model.expr.Column;
 import io.stowage.model.expr.CorrelatedComparison;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
+import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.type.DataType;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -51,6 +54,36 @@ public record JoinBounds(List<List<Bound>> branches) {
             bounds ->
                 bounds.stream().map(bound -> bound.comparison().isUpperBound()).distinct().count()
                     == 2);
+  }
+
+  /**
+   * Looser bounds, which compare only so many first characters wherever the inner value is a
+   * computed text. Texts that differ may have equal prefixes, so those bounds include their ends.
+   */
+  public JoinBounds onPrefixes(int characters) {
+    return new JoinBounds(
+        branches.stream()
+            .map(bounds -> bounds.stream().map(bound -> onPrefix(bound, characters)).toList())
+            .toList());
+  }
+
+  private static Bound onPrefix(Bound bound, int characters) {
+    CorrelatedComparison whole = bound.comparison();
+    if (whole.inner() instanceof Column
+        || !whole.inner().type().equals(DataType.TEXT)
+        || !whole.outer().type().equals(DataType.TEXT)) {
+      return bound;
+    }
+    UnaryOperator<Expr> prefix =
+        text ->
+            FunctionCall.of(ScalarFunction.LEFT, DataType.TEXT, text, Literal.bigint(characters));
+    return new Bound(
+        new CorrelatedComparison(
+            whole.isUpperBound() ? ScalarFunction.LESS_OR_EQUAL : ScalarFunction.GREATER_OR_EQUAL,
+            prefix.apply(whole.inner()),
+            prefix.apply(whole.outer())),
+        bound.innerNullPasses(),
+        bound.outerNullPasses());
   }
 
   /** Whether all bounds have the same value on one side, which is then a point in an interval. */

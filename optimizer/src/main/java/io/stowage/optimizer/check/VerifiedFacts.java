@@ -315,11 +315,15 @@ final class VerifiedFacts {
 
   private void addClass(BitSet members) {
     BitSet merged = (BitSet) members.clone();
+    int[] added = members.stream().toArray();
     for (Iterator<BitSet> others = classes.iterator(); others.hasNext(); ) {
       BitSet other = others.next();
-      if (other.intersects(members)) {
-        merged.or(other);
-        others.remove();
+      for (int member : added) {
+        if (other.get(member)) {
+          merged.or(other);
+          others.remove();
+          break;
+        }
       }
     }
     classes.add(merged);

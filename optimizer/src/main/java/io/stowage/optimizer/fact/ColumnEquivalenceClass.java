@@ -38,8 +38,10 @@ record ColumnEquivalenceClass(List<Column> members, ColumnSet set, Optional<Lite
     };
   }
 
-  boolean meets(ColumnEquivalenceClass other) {
-    return set.intersects(other.set) || (constant.isPresent() && constant.equals(other.constant));
+  List<? extends ColumnOrLiteral> operands() {
+    return constant.isEmpty()
+        ? members
+        : Stream.<ColumnOrLiteral>concat(members.stream(), constant.stream()).toList();
   }
 
   ColumnEquivalenceClass with(ColumnEquivalenceClass other) {

@@ -143,10 +143,8 @@ public final class LogicalFactDerivation {
   private static LogicalFacts inner(Join join, LogicalFacts left, LogicalFacts right) {
     LogicalFacts facts =
         matched(join, JoinSide.LEFT, left).pairedWith(matched(join, JoinSide.RIGHT, right));
-    for (Join.Key key : join.keys()) {
-      facts = facts.withEqual(key.left(), key.right());
-    }
-    return filter(join.residual(), facts);
+    return filter(
+        join.residual(), facts.withEqual(join.keysOn(JoinSide.LEFT), join.keysOn(JoinSide.RIGHT)));
   }
 
   private static LogicalFacts outer(Join join, JoinSide kept, List<LogicalFacts> inputs) {

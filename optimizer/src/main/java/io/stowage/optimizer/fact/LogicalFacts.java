@@ -7,6 +7,7 @@ import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -23,6 +24,9 @@ import java.util.stream.IntStream;
  * hashed by (a, b) are clustered by b, even once a is dropped.
  */
 public final class LogicalFacts {
+  private static final int FEW_COLUMNS = 8;
+  private static final int MOST_NEEDED_COLUMNS = 32;
+
   /** Every column that still has one value for each row, whether or not it is returned. */
   private final ColumnSet scope;
 
@@ -68,20 +72,22 @@ public final class LogicalFacts {
 
   private ColumnSet close(ColumnSet columns) {
     ColumnSet known = columns;
-    ColumnSet before;
+    ColumnSet afterEquivalences;
     do {
-      before = known;
+      List<Column> equal = new ArrayList<>();
       for (ColumnEquivalenceClass equivalence : equivalences) {
         if (equivalence.constant().isPresent() || known.intersects(equivalence.set())) {
-          known = known.with(equivalence.set());
+          equal.addAll(equivalence.members());
         }
       }
+      known = known.with(ColumnSet.of(equal));
+      afterEquivalences = known;
       for (Dependency dependency : dependencies) {
         if (known.containsAll(dependency.from())) {
           known = known.with(dependency.to());
         }
       }
-    } while (!known.equals(before));
+    } while (!known.equals(afterEquivalences));
     return key.isPresent() && known.containsAll(key.get()) ? known.with(scope) : known;
   }
 
@@ -94,10 +100,18 @@ public final class LogicalFacts {
     return key.isPresent() && closure(ColumnSet.of(columns)).containsAll(key.get());
   }
 
-  /** These columns without those that the rest determine, preferring to keep the first. */
+  /**
+   * These columns without those that the rest determine, preferring to keep the first. Each test is
+   * costly, so it stops once many columns have proved to be needed.
+   */
   public List<Column> essential(List<Column> columns) {
     List<Column> kept = new ArrayList<>(new LinkedHashSet<>(columns));
-    for (int i = kept.size() - 1; i >= 0; i--) {
+    for (int first = FEW_COLUMNS; first < kept.size(); first *= 2) {
+      if (determines(kept.subList(0, first), kept)) {
+        kept.subList(first, kept.size()).clear();
+      }
+    }
+    for (int i = kept.size() - 1; i >= 0 && kept.size() - i <= MOST_NEEDED_COLUMNS; i--) {
       RowSizeAndCancellationGuard.checkCancelled();
       Column tried = kept.remove(i);
       if (!determines(kept, List.of(tried))) {
@@ -114,6 +128,11 @@ public final class LogicalFacts {
   public boolean same(List<ColumnOrLiteral> a, List<ColumnOrLiteral> b) {
     return a.size() == b.size()
         && IntStream.range(0, a.size()).allMatch(i -> same(a.get(i), b.get(i)));
+  }
+
+  /** The columns that always have this one's value. */
+  public ColumnSet equivalents(Column column) {
+    return equivalenceOf(column).set();
   }
 
   /** The first column among {@code candidates} that always has the operand's value. */
@@ -150,7 +169,20 @@ public final class LogicalFacts {
       return this;
     }
     ColumnEquivalenceClass joined = ColumnEquivalenceClass.of(a).with(ColumnEquivalenceClass.of(b));
-    return new LogicalFacts(scope, merge(equivalences, joined), dependencies, key, notNull);
+    return new LogicalFacts(
+        scope, merge(equivalences, List.of(joined)), dependencies, key, notNull);
+  }
+
+  /** Each of the first columns equals the second at its position. */
+  LogicalFacts withEqual(List<Column> first, List<Column> second) {
+    List<ColumnEquivalenceClass> pairs =
+        IntStream.range(0, first.size())
+            .mapToObj(
+                i ->
+                    ColumnEquivalenceClass.of(first.get(i))
+                        .with(ColumnEquivalenceClass.of(second.get(i))))
+            .toList();
+    return new LogicalFacts(scope, merge(equivalences, pairs), dependencies, key, notNull);
   }
 
   LogicalFacts withNotNull(Collection<Column> columns) {
@@ -184,13 +216,10 @@ public final class LogicalFacts {
 
   /** The facts about pairs of one of these rows and one of the other's. */
   LogicalFacts pairedWith(LogicalFacts other) {
-    List<ColumnEquivalenceClass> all = equivalences;
-    for (ColumnEquivalenceClass equivalence : other.equivalences) {
-      all = merge(all, equivalence);
-    }
+
     return new LogicalFacts(
         scope.with(other.scope),
-        all,
+        merge(equivalences, other.equivalences),
         concat(dependenciesWithKey(), other.dependenciesWithKey()),
         key.flatMap(mine -> other.key.map(mine::with)),
         notNull.with(other.notNull));
@@ -227,19 +256,34 @@ public final class LogicalFacts {
         : concat(dependencies, List.of(new Dependency(key.get(), scope)));
   }
 
+  /**
+   * Each added class takes in those that it meets. An index finds them, since joins can have
+   * hundreds of keys.
+   */
   private static List<ColumnEquivalenceClass> merge(
-      List<ColumnEquivalenceClass> equivalences, ColumnEquivalenceClass added) {
-    List<ColumnEquivalenceClass> merged = new ArrayList<>(equivalences.size() + 1);
-    ColumnEquivalenceClass grown = added;
-    for (ColumnEquivalenceClass equivalence : equivalences) {
-      if (equivalence.meets(added)) {
-        grown = equivalence.with(grown);
-      } else {
-        merged.add(equivalence);
-      }
+      List<ColumnEquivalenceClass> equivalences, List<ColumnEquivalenceClass> added) {
+    if (added.isEmpty()) {
+      return equivalences;
     }
-    merged.add(grown);
-    return merged;
+    List<ColumnEquivalenceClass> all = new ArrayList<>();
+    Map<ColumnOrLiteral, Integer> positions = new HashMap<>();
+    BitSet takenIn = new BitSet();
+    for (ColumnEquivalenceClass next : concat(equivalences, added)) {
+      ColumnEquivalenceClass grown = next;
+      if (all.size() >= equivalences.size()) {
+        for (ColumnOrLiteral operand : next.operands()) {
+          Integer met = positions.get(operand);
+          if (met != null && !takenIn.get(met)) {
+            takenIn.set(met);
+            grown = all.get(met).with(grown);
+          }
+        }
+      }
+      Integer position = all.size();
+      grown.operands().forEach(operand -> positions.put(operand, position));
+      all.add(grown);
+    }
+    return IntStream.range(0, all.size()).filter(i -> !takenIn.get(i)).mapToObj(all::get).toList();
   }
 
   private static boolean isNullLiteral(ColumnOrLiteral operand) {

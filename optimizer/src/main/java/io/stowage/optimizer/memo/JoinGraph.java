@@ -19,6 +19,8 @@ import io.stowage.optimizer.estimate.SelectivityEstimator;
 import io.stowage.optimizer.fact.LogicalFacts;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -58,8 +60,9 @@ final class JoinGraph {
    * though the query linked them only through a third.
    *
    * @param members those that are returned anyway come first
+   * @param distinct for each relation, the distinct values of its member
    */
-  private record KeyClass(List<Column> members, long relations) {}
+  private record KeyClass(List<Column> members, long relations, List<Double> distinct) {}
 
   private record Condition(Expr test, long relations, double selectivity) {}
 
@@ -169,7 +172,10 @@ final class JoinGraph {
       }
     }
     classes.add(
-        new KeyClass(List.copyOf(members.values()), relationsOf(members.values().stream())));
+        new KeyClass(
+            List.copyOf(members.values()),
+            relationsOf(members.values().stream()),
+            distinctByRelation(members.values())));
     members.values().forEach(member -> classOfMember.put(member, classes.getLast()));
   }
 
@@ -376,9 +382,9 @@ final class JoinGraph {
     Arrays.fill(matched, Double.MAX_VALUE);
     for (KeyClass keyClass : classes) {
       double common = distinct(keyClass, set);
-      for (Column member : keyClass.members()) {
-        double share = common / estimate(member).distinct();
-        int owner = owner(member);
+      for (long rest = keyClass.relations() & set; rest != 0; rest &= rest - 1) {
+        int owner = Long.numberOfTrailingZeros(rest);
+        double share = common / keyClass.distinct().get(owner);
         if (share < 1) {
           matched[owner] = Math.min(matched[owner], Math.max(1, share * rows(1L << owner)));
         }
@@ -398,12 +404,17 @@ final class JoinGraph {
     return relations.get(owner(column)).estimate().column(column);
   }
 
+  private List<Double> distinctByRelation(Collection<Column> members) {
+    List<Double> distinct =
+        new ArrayList<>(Collections.nCopies(relations.size(), Double.MAX_VALUE));
+    members.forEach(member -> distinct.set(owner(member), estimate(member).distinct()));
+    return distinct;
+  }
+
   private double distinct(KeyClass keyClass, long set) {
     double fewest = Double.MAX_VALUE;
-    for (Column member : keyClass.members()) {
-      if (isIn(member, set)) {
-        fewest = Math.min(fewest, estimate(member).distinct());
-      }
+    for (long rest = keyClass.relations() & set; rest != 0; rest &= rest - 1) {
+      fewest = Math.min(fewest, keyClass.distinct().get(Long.numberOfTrailingZeros(rest)));
     }
     return fewest;
   }

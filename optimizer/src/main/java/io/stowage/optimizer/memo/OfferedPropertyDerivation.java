@@ -17,8 +17,11 @@ import io.stowage.optimizer.property.OfferedPartitioning;
 import io.stowage.optimizer.property.OfferedProperties;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Derives the properties that each logical operator can offer from those that its inputs offer. */
@@ -72,7 +75,7 @@ public final class OfferedPropertyDerivation {
       routings.add(fresh);
       routings.addAll(
           new OfferedProperties(List.of(fresh), List.of(), false, false)
-              .renamed(c -> partner(join, JoinSide.LEFT, left, c))
+              .renamed(partners(join, JoinSide.LEFT, left))
               .routings());
     }
     boolean replicated = left.offers().replicated() && right.offers().replicated();
@@ -88,15 +91,24 @@ public final class OfferedPropertyDerivation {
     MemoGroup input = side.of(inputs);
     return join.kind() == JoinKind.INNER
         ? OfferedProperties.NONE
-        : input.offers().renamed(column -> partner(join, side, input, column));
+        : input.offers().renamed(partners(join, side, input));
+  }
+
+  private static Function<Column, Optional<Column>> partners(
+      Join join, JoinSide side, MemoGroup input) {
+    Map<Column, Optional<Column>> found = new HashMap<>();
+    return column -> found.computeIfAbsent(column, _ -> partner(join, side, input, column));
   }
 
   private static Optional<Column> partner(
       Join join, JoinSide side, MemoGroup input, Column column) {
-    return join.keys().stream()
-        .filter(key -> input.facts().same(key.on(side), column))
-        .map(key -> key.on(side.other()))
-        .findFirst();
+    ColumnSet equivalents = input.facts().equivalents(column);
+    for (Join.Key key : join.keys()) {
+      if (equivalents.contains(key.on(side))) {
+        return Optional.of(key.on(side.other()));
+      }
+    }
+    return Optional.empty();
   }
 
   static OfferedProperties aggregate(

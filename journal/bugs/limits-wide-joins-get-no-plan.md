@@ -1,0 +1,13 @@
+# A job of 24 joins on 500 columns got no plan
+
+**Scripts.** `limits-wide-joins-get-no-plan`
+
+**Found by.** A model that tested plans and limits.
+
+**How it showed.** It was refused with 54001 after 3 s of planning.
+
+**Cause.** Equal columns were merged one key at a time, each by a pass over all classes. Finding the partner of a key took a pass over all classes for every other key, and estimates looked each member of each class up again for every set of tables.
+
+**Fix.** Classes are merged through an index, and the other two are computed once. The search for needless keys, which took a closure for each, stops once 32 have proved needed. The first plan that the search finds took 5.9 s of a cold JVM, and takes 1.5 s. Wider joins can still be refused.
+
+**Test.** The script was run. It depends on the speed of the machine, so it was not kept. Allocated bytes did not tell the two builds apart well enough for a test.

@@ -71,10 +71,13 @@ final class CoreAllocator {
 
   /** Charges the tasks that have run since the last call. It must come before every event. */
   void advanceTo(long time) {
+    boolean isCrowded = !places.hasRoom(TaskPlaces.Kind.SHORT);
     for (ScheduledTask task : places.holders()) {
       if (task.state != SUSPENDED) {
         order.charge(task, time - now);
       }
+      // Most first stages that go on are long, and in a crowd they are likely to be evicted.
+      task.job.isInShortStage &= task.job.hasEndedStage || !isCrowded;
     }
     order.timePassed(time - now);
     now = time;
@@ -116,6 +119,10 @@ final class CoreAllocator {
     if (runAgain) {
       task.job.queued.addFirst(task);
       jobsWithQueue.add(task.job);
+    } else if (task.job.started == 0 && task.job.queued.isEmpty()) {
+      task.job.stageNanos = 0;
+      task.job.isInShortStage = true;
+      task.job.hasEndedStage = true;
     }
     allocate(false);
   }
@@ -166,7 +173,7 @@ final class CoreAllocator {
         break;
       }
       places.release(promoted.get());
-      place(promoted.get());
+      place(promoted.get(), TaskPlaces.Kind.LONG);
     }
     for (Optional<ScheduledTask> next = next(); ; next = next()) {
       if (next.isEmpty() || count(RUNNING) >= cores) {
@@ -188,12 +195,19 @@ final class CoreAllocator {
 
   private Stream<ScheduledTask> withPlaceFree(Stream<ScheduledTask> tasks) {
     Optional<ScheduledTask> claimant = claimantOfLastPlace();
-    return tasks.filter(
-        task -> {
-          TaskPlaces.Kind kind = TaskPlaces.Kind.neededBy(task);
-          return places.hasRoom(kind)
-              && (kind == TaskPlaces.Kind.SHORT || claimant.orElse(task).equals(task));
-        });
+    return tasks.filter(task -> freePlaceFor(task, claimant).isPresent());
+  }
+
+  private Optional<TaskPlaces.Kind> freePlaceFor(
+      ScheduledTask task, Optional<ScheduledTask> claimant) {
+    TaskPlaces.Kind kind = TaskPlaces.Kind.neededBy(task);
+    if (places.hasRoom(kind)
+        && (kind == TaskPlaces.Kind.SHORT || claimant.orElse(task).equals(task))) {
+      return Optional.of(kind);
+    }
+    return Optional.of(TaskPlaces.Kind.SHORT)
+        .filter(_ -> task.mayBorrowShortPlace())
+        .filter(places::hasRoom);
   }
 
   /**
@@ -238,22 +252,24 @@ final class CoreAllocator {
   }
 
   private void run(ScheduledTask task) {
-    boolean starts = task.state == QUEUED;
-    task.state = RUNNING;
-    if (starts) {
+    if (task.state == QUEUED) { // Memory may have become short since the task was chosen.
+      TaskPlaces.Kind kind =
+          freePlaceFor(task, claimantOfLastPlace()).orElse(TaskPlaces.Kind.neededBy(task));
+      task.state = RUNNING;
       task.job.queued.removeFirst();
       if (task.job.queued.isEmpty()) {
         jobsWithQueue.remove(task.job);
       }
-      place(task);
+      place(task, kind);
       actions.start(task);
     } else {
+      task.state = RUNNING;
       actions.wake(task);
     }
   }
 
-  private void place(ScheduledTask task) {
-    places.take(task);
+  private void place(ScheduledTask task, TaskPlaces.Kind kind) {
+    places.take(task, kind);
     fullSince.remove(task.place);
     madeLongRoom &= task.place != TaskPlaces.Kind.LONG;
   }
@@ -281,7 +297,8 @@ final class CoreAllocator {
   }
 
   private void evictIfStuck(TaskPlaces.Kind kind) {
-    Stream<ScheduledTask> queued = queueHeads().filter(it -> TaskPlaces.Kind.neededBy(it) == kind);
+    Stream<ScheduledTask> queued =
+        queueHeads().filter(it -> TaskPlaces.Kind.neededBy(it) == kind || it.mayBorrowShortPlace());
     Optional<ScheduledTask> waiting =
         kind == TaskPlaces.Kind.LONG ? best(overstaying()).or(() -> best(queued)) : best(queued);
     if (waiting.isEmpty() || places.hasRoom(kind)) {
@@ -289,7 +306,7 @@ final class CoreAllocator {
       return;
     }
     places
-        .victimFor(waiting.get(), now - fullSince.computeIfAbsent(kind, _ -> now))
+        .victimFor(waiting.get(), kind, now - fullSince.computeIfAbsent(kind, _ -> now))
         .ifPresent(
             victim -> {
               fullSince.remove(kind);

@@ -32,6 +32,8 @@ final class FairShareOrder {
   /** A job is short until it has had this much of each core. */
   private static final long SHORT_NANOS = 250_000_000;
 
+  private static final long SHORT_STAGE_NANOS = 1_000_000_000;
+
   private static final int LEVEL_FACTOR = 8;
   private static final int LEVELS = 8;
 
@@ -64,7 +66,7 @@ final class FairShareOrder {
    * Small differences of service do not count, so that a started task is not left for a new one.
    */
   final Comparator<ScheduledTask> bestFirst =
-      Comparator.comparing(ScheduledTask::overstays)
+      Comparator.comparing(ScheduledTask::getsOnlyIdleCores)
           .thenComparing(byService(ServiceAccount::recentNanos, MARGIN_NANOS))
           .thenComparing(task -> task.state == ScheduledTask.State.QUEUED)
           .thenComparingInt(task -> task.job.level)
@@ -86,6 +88,8 @@ final class FairShareOrder {
     accountsOf(job).forEach(account -> account.add(nanos));
     task.ranNanos += nanos;
     job.serviceNanos += nanos;
+    job.stageNanos += nanos;
+    job.isInShortStage = job.stageNanos < SHORT_STAGE_NANOS * cores;
     int level = 0;
     for (long units = job.serviceNanos / (SHORT_NANOS * cores);
         units > 0 && level < LEVELS - 1;
@@ -120,8 +124,8 @@ final class FairShareOrder {
 
   /** Whether a running task should give its core to a waiting one. */
   boolean shouldReplace(ScheduledTask running, ScheduledTask waiting) {
-    if (running.overstays() != waiting.overstays()) {
-      return running.overstays();
+    if (running.getsOnlyIdleCores() != waiting.getsOnlyIdleCores()) {
+      return running.getsOnlyIdleCores();
     }
     for (int step = 0; step < STEPS; step++) {
       ServiceAccount own = accountsOf(running.job).get(step);

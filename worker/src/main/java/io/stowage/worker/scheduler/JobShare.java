@@ -30,6 +30,14 @@ public final class JobShare {
 
   long serviceNanos;
 
+  /** Its service since the last of its tasks ended, as they do between two stages. */
+  long stageNanos;
+
+  /** Whether that is little, so that it may use a place for short jobs although it is long. */
+  boolean isInShortStage = true;
+
+  boolean hasEndedStage;
+
   /** Zero for a short job, and one more each time that its service has grown eightfold. */
   int level;
 

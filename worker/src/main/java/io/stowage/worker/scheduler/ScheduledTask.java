@@ -39,6 +39,15 @@ class ScheduledTask {
     this.cancellation = cancellation;
   }
 
+  boolean getsOnlyIdleCores() {
+    return overstays() && !job.isInShortStage;
+  }
+
+  /** Whether it may start in a place for short jobs if there is none for long ones. */
+  boolean mayBorrowShortPlace() {
+    return state == State.QUEUED && job.hasEndedStage && job.isInShortStage;
+  }
+
   /** Whether it has a place for short jobs, although its job has turned out to be long. */
   boolean overstays() {
     return state != State.QUEUED && place == TaskPlaces.Kind.SHORT && job.level > 0;

@@ -15,6 +15,10 @@ import java.util.function.BooleanSupplier;
  * <p>Every job starts as a short one. When it turns out to be long, its tasks move to places for
  * long jobs. If there is none, they overstay: they run only on cores that nobody else wants, so
  * little is lost if they are evicted to make room for a short job, and run again later.
+ *
+ * <p>Endless tasks never give their places back, and take each one that a job leaves between two
+ * stages. So each stage of a long job may start in a place for short jobs, and gets its share there
+ * until the stage turns out to be long too.
  */
 final class TaskPlaces {
   enum Kind {
@@ -76,8 +80,8 @@ final class TaskPlaces {
                     && holder.job.user.equals(job.user));
   }
 
-  void take(ScheduledTask task) {
-    task.place = Kind.neededBy(task);
+  void take(ScheduledTask task, Kind kind) {
+    task.place = kind;
     taken.merge(task.place, 1, Integer::sum);
     task.job.started++;
     holders.add(task);
@@ -93,13 +97,16 @@ final class TaskPlaces {
    * Chooses the task to evict for one that has found no place for so long. The task that has run
    * longest is never evicted for a long job, so some task always ends.
    */
-  Optional<ScheduledTask> victimFor(ScheduledTask waiting, long waitedNanos) {
-    Kind kind = Kind.neededBy(waiting);
+  Optional<ScheduledTask> victimFor(ScheduledTask waiting, Kind kind, long waitedNanos) {
     return holders.stream()
         .filter(holder -> holder.place == kind)
         .sorted(BY_WASTE.reversed())
         .skip(kind == Kind.LONG ? 1 : 0)
-        .filter(holder -> holder.job.level > waiting.job.level || hasMorePlaces(holder, waiting))
+        .filter(
+            holder ->
+                kind == Kind.neededBy(waiting)
+                    ? holder.job.level > waiting.job.level || hasMorePlaces(holder, waiting)
+                    : holder.getsOnlyIdleCores())
         .min(BY_WASTE)
         .filter(victim -> waitedNanos >= kind.patienceNanos + victim.ranNanos / WASTE_PER_PATIENCE);
   }

@@ -178,6 +178,21 @@ class CoreAllocatorTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"5, 5000", "5, 600000", "20, 60000"})
+  void aJobOfShortStagesGetsItsShareBesideEndlessJobs(int endless, int headStartMillis) {
+    SimulatedWorker worker = new SimulatedWorker(1);
+    IntStream.range(0, endless).forEach(user -> worker.task("ann" + user, ENDLESS));
+    worker.pass(headStartMillis);
+    JobShare job = new JobShare("bob", worker.attempts, false);
+    for (int stage = 0; stage < 30; stage++) {
+      SimulatedTask task = new SimulatedTask(job, 100);
+      worker.allocator.submitted(task);
+      assertThat(worker.timeOf(task)).as("stage %d", stage).isLessThan(5000);
+      worker.pass(200);
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {1, 4})
   void usersGetEqualSharesHoweverManyJobsEachHas(int cores) {
     SimulatedWorker worker = new SimulatedWorker(cores);

@@ -248,6 +248,7 @@ public final class AdaptivePlanRunner {
       settleIfRepaid(wave);
       replanner.advance(
           wave, running, repaying.isEmpty() ? thresholds.replanning() : Duration.ZERO);
+      stopNeedlessStages();
       dispatcher.retireAllBut(
           Sets.union(kept, ReadyFragmentFinder.stillRead(replanner.plan(), replanner.finished())),
           thresholds.workerMemory() / LINGERING_OUTPUTS);
@@ -293,6 +294,27 @@ public final class AdaptivePlanRunner {
     }
     replanner = ofJob;
     progress.transformationsGivenUp();
+  }
+
+  /** Gives up the running stages whose rows could only meet an input that has turned out empty. */
+  private void stopNeedlessStages() throws InterruptedException {
+    Set<PhysicalPlan> needless = running.isEmpty() ? Set.of() : needlessFragments();
+    for (int i = 0; i < running.size(); i++) {
+      StageExecution stage = running.get(i);
+      List<PhysicalPlan> readers =
+          replanner
+              .plan()
+              .nodes()
+              .filter(
+                  node ->
+                      RecursiveRows.scansOf(node.operator())
+                          .anyMatch(scan -> scan.outputId() == stage.id()))
+              .toList();
+      if (!readers.isEmpty() && needless.containsAll(readers)) {
+        running.set(i, dispatcher.replaceByEmpty(stage));
+        budget.chargeAbandoned(stage);
+      }
+    }
   }
 
   private void settleIfRepaid(List<StageExecution> wave) {
@@ -351,9 +373,10 @@ public final class AdaptivePlanRunner {
   }
 
   private List<ReadyFragmentFinder.Fragment> readyFragments() {
-    return ReadyFragmentFinder.ready(
-            replanner.plan(), replanner.finished(), newAdapter()::isInputReady)
-        .stream()
+    List<ReadyFragmentFinder.Fragment> ready =
+        ReadyFragmentFinder.ready(
+            replanner.plan(), replanner.finished(), newAdapter()::isInputReady);
+    return Stream.concat(inputsWorthMeasuring(ready), ready.stream())
         .filter(
             fragment ->
                 repaying.isEmpty()
@@ -366,6 +389,18 @@ public final class AdaptivePlanRunner {
                     .flatMap(stage -> stage.plan().nodes())
                     .noneMatch(node -> ReadyFragmentFinder.isSame(node, fragment.plan())))
         .toList();
+  }
+
+  private Stream<ReadyFragmentFinder.Fragment> inputsWorthMeasuring(
+      List<ReadyFragmentFinder.Fragment> ready) {
+    return ReadyFragmentFinder.notStarted(
+            replanner.plan(),
+            Sets.union(replanner.finished(), RecursionRounds.repeatedIn(replanner.plan())),
+            Lists.transform(ready, ReadyFragmentFinder.Fragment::plan))
+        .stream()
+        .filter(_ -> !budget.extras().isPatch() && repaying.isEmpty())
+        .flatMap(NeedlessFragmentFinder::inputsWorthMeasuring)
+        .map(input -> new ReadyFragmentFinder.Fragment(input, Optional.empty()));
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.adaptive;
 
+import io.stowage.coordinator.taskplanning.NaiveExchangePointFinder;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.Filter;
 import io.stowage.model.plan.HashAggregate;
@@ -11,17 +12,21 @@ import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.MergeJoin;
 import io.stowage.model.plan.PartialAggregate;
 import io.stowage.model.plan.PartialLimit;
+import io.stowage.model.plan.PhysicalJoin;
 import io.stowage.model.plan.PhysicalOperator;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.Project;
 import io.stowage.model.plan.Sort;
 import io.stowage.model.plan.StreamAggregate;
+import io.stowage.model.plan.TableScan;
 import io.stowage.model.plan.TopN;
 import io.stowage.model.plan.Window;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Finds the parts of a plan that need not run, because their rows could only meet an input that has
@@ -32,6 +37,9 @@ import java.util.function.IntPredicate;
  * dividing by that would fail.
  */
 final class NeedlessFragmentFinder {
+  private static final long COSTLY_ROWS = 1_000_000_000;
+  private static final long GROWTH = 100;
+
   private final IntPredicate isEmptyOutput;
   private final Set<PhysicalPlan> needless = Collections.newSetFromMap(new IdentityHashMap<>());
 
@@ -45,6 +53,40 @@ final class NeedlessFragmentFinder {
     plan.materialized().values().forEach(finder::visit);
     finder.visit(plan.root());
     return finder.needless;
+  }
+
+  /**
+   * The small inputs that joins read in place, and whose other input has a join that is expected to
+   * multiply its rows into billions. They are worth running early, in case they are empty.
+   */
+  static Stream<PhysicalPlan> inputsWorthMeasuring(PhysicalPlan node) {
+    return IntStream.range(0, node.operator() instanceof PhysicalJoin ? 2 : 0)
+        .filter(input -> isEmptiedBy(node, input) && isCheap(node.inputs().get(input)))
+        .filter(
+            input ->
+                node.inputs()
+                    .get(1 - input)
+                    .nodes()
+                    .anyMatch(NeedlessFragmentFinder::multipliesRows))
+        .mapToObj(node.inputs()::get)
+        .map(input -> input.operator() instanceof Sort ? input.input() : input);
+  }
+
+  private static boolean isCheap(PhysicalPlan input) {
+    return switch (input.operator()) {
+      case TableScan _ ->
+          input.estimate().rows() <= COSTLY_ROWS / GROWTH
+              && !NaiveExchangePointFinder.isReplicated(input);
+      case Filter _, Project _, Sort _ -> isCheap(input.input());
+      case PhysicalOperator _ -> false;
+    };
+  }
+
+  private static boolean multipliesRows(PhysicalPlan node) {
+    long rows = node.estimate().rows();
+    return node.operator() instanceof PhysicalJoin
+        && rows >= COSTLY_ROWS
+        && node.inputs().stream().allMatch(input -> input.estimate().rows() <= rows / GROWTH);
   }
 
   /** Returns whether the node is known to have no rows. */

@@ -155,6 +155,16 @@ final class ShuffleBudget {
     return excess;
   }
 
+  /** Charges what a stage's tasks may have moved beyond what {@link #charge} counts without any. */
+  void chargeAbandoned(StageExecution stage) {
+    shuffledBytes +=
+        moved(stage.plan(), stage.assignments())
+            - moved(stage.plan(), List.of())
+            + granted.getOrDefault(stage.plan(), 0L);
+    granted.remove(stage.plan());
+    reserve(stage.plan(), List.of());
+  }
+
   /** Records that a node produces at least this much. */
   void recordLowerBound(PhysicalPlan node, DataSize atLeast) {
     measured.merge(node, atLeast, ShuffleBudget::larger);

@@ -162,6 +162,21 @@ public final class TaskDispatcher {
     return finished;
   }
 
+  /**
+   * Stops a started stage. Returns the one without tasks, and so without rows, that takes its
+   * place.
+   */
+  public StageExecution replaceByEmpty(StageExecution stage) throws InterruptedException {
+    forget(List.of(stage));
+    running.stream()
+        .filter(batch -> batch.tasks().stream().anyMatch(run -> run.stage().equals(stage)))
+        .toList()
+        .forEach(this::abandon);
+    var empty = new StageExecution(stage.id(), stage.plan(), stage.sampling(), List.of());
+    start(List.of(empty), ExchangeRelayPlan.Limits.NONE);
+    return empty;
+  }
+
   /** Gives up the stages that have not finished. */
   public void stop() {
     forget(List.copyOf(wave));

@@ -25,7 +25,10 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the runner changes once it has measured, and that no change breaks the byte bound. */
 final class AdaptiveExecutionTest {
@@ -104,6 +107,36 @@ final class AdaptiveExecutionTest {
 
     assertThat(stages).hasAtLeastOneElementOfType(PartialLimit.class);
     assertThat(exchanges(finished.executed().plan(), ExchangeKind.Broadcast.class)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"PARTITIONED BY HASH (k)", "UNPARTITIONED PARTITIONS 1"})
+  @Timeout(300)
+  void aRunningStageIsStoppedOnceItsRowsCanOnlyMeetAnEmptyInput(String layout)
+      throws InterruptedException {
+    fixture.run(
+        "CREATE TABLE t %s AS SELECT i AS n, -i AS k FROM generate_series(1, 1000) i"
+            .formatted(layout));
+    assertThat(
+            fixture
+                .run(
+                    "SELECT count(*) FROM (SELECT n FROM t WHERE md5(n::text) < '0') e JOIN (SELECT DISTINCT (a.n * b.n + c.n * d.n) % 1000 AS n FROM t a, t b, t c, t d) x USING (n)")
+                .rows())
+        .containsExactly("0");
+  }
+
+  /** Testing every pair would take hours. Ten texts at a time differ only after their prefixes. */
+  @Test
+  @Timeout(300)
+  void aJoinSearchesComputedBoundsThatAreTooLongToKeep() throws InterruptedException {
+    fixture.run(
+        "CREATE TABLE t AS SELECT repeat(md5((i / 10)::text), 12) || i % 10 AS x FROM generate_series(0, 59999) i");
+    assertThat(
+            fixture
+                .run(
+                    "SELECT count(*) FROM t a JOIN t b ON lower(a.x) > lower(b.x) AND lower(a.x) < left(b.x, 384) || '~'")
+                .rows())
+        .containsExactly("270000");
   }
 
   @Test

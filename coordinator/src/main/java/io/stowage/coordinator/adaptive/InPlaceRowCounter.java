@@ -3,6 +3,7 @@ package io.stowage.coordinator.adaptive;
 import io.stowage.coordinator.dispatch.AttemptDataTracker;
 import io.stowage.coordinator.dispatch.StageExecution;
 import io.stowage.coordinator.dispatch.TaskDispatcher;
+import io.stowage.coordinator.taskplanning.AssignedInput;
 import io.stowage.coordinator.taskplanning.ExchangeRelayPlan;
 import io.stowage.coordinator.taskplanning.TaskAssignment;
 import io.stowage.coordinator.taskplanning.TaskPlanner;
@@ -15,18 +16,33 @@ import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.plan.Aggregate;
+import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.Filter;
 import io.stowage.model.plan.HashAggregate;
+import io.stowage.model.plan.HashJoin;
+import io.stowage.model.plan.JoinKind;
+import io.stowage.model.plan.JoinSide;
+import io.stowage.model.plan.MergeJoin;
 import io.stowage.model.plan.PartialLimit;
+import io.stowage.model.plan.PhysicalJoin;
+import io.stowage.model.plan.PhysicalOperator;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.Project;
+import io.stowage.model.plan.Sort;
+import io.stowage.model.plan.TableScan;
+import io.stowage.model.property.DeliveredProperties;
+import io.stowage.model.property.Distribution;
 import io.stowage.model.stage.TaskReport;
 import io.stowage.model.type.DataSize;
 import io.stowage.model.type.DataType;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Proves facts about an input by running it where it is stored. No rows move, and none are kept.
@@ -38,10 +54,79 @@ record InPlaceRowCounter(
     IntSupplier stageIds,
     Consumer<StageExecution> onFinished) {
   private static final int POWERS_OF_FOUR = 16;
+  private static final int PARTS_OF_LAST_TABLE = 8;
 
   /** The size of an input's first rows, which are read until about {@code bytes} are proven. */
   DataSize firstRows(PhysicalPlan input, long bytes) throws InterruptedException {
-    List<TaskAssignment> tasks = tasksOf(limited(input, 1));
+    return firstRows(input, tasksOf(limited(input, 1)), bytes);
+  }
+
+  /**
+   * Whether an input only filters tables and inner-joins them. Parts of those then give a part of
+   * it.
+   */
+  static boolean onlyJoinsTables(PhysicalPlan input) {
+    return input
+        .nodes()
+        .allMatch(
+            node ->
+                switch (node.operator()) {
+                  case TableScan _, Filter _, Project _, Sort _, Exchange _ -> true;
+                  case PhysicalJoin joining -> joining.join().kind() == JoinKind.INNER;
+                  case PhysicalOperator _ -> false;
+                });
+  }
+
+  /**
+   * Like {@link #firstRows}, for such an input without its exchanges. Each task joins another
+   * combination of parts that its worker holds, one of each table.
+   */
+  DataSize firstLocalPairs(PhysicalPlan joins, long bytes) throws InterruptedException {
+    PhysicalPlan local = withoutExchanges(joins);
+    Iterator<List<TaskAssignment>> byScan =
+        tasksOf(limited(local, 1)).stream()
+            .collect(
+                Collectors.groupingBy(
+                    task -> task.inputs().keySet(), LinkedHashMap::new, Collectors.toList()))
+            .values()
+            .iterator();
+    List<TaskAssignment> tasks = byScan.hasNext() ? byScan.next() : List.of();
+    while (byScan.hasNext()) {
+      List<TaskAssignment> parts = byScan.next();
+      int most = byScan.hasNext() ? 1 : PARTS_OF_LAST_TABLE;
+      tasks = tasks.stream().flatMap(task -> withEachOf(parts, task).limit(most)).toList();
+    }
+    long scans = local.nodes().filter(node -> node.inputs().isEmpty()).count();
+    return firstRows(
+        local, tasks.stream().filter(task -> task.inputs().size() == scans).toList(), bytes);
+  }
+
+  private Stream<TaskAssignment> withEachOf(List<TaskAssignment> parts, TaskAssignment task) {
+    return parts.stream()
+        .filter(
+            part ->
+                AssignedInput.areReadableOn(
+                    task.preferred().getFirst(), part.inputs().values(), data))
+        .map(part -> task.with(part.inputs()));
+  }
+
+  private static PhysicalPlan withoutExchanges(PhysicalPlan node) {
+    List<PhysicalPlan> inputs =
+        node.inputs().stream().map(InPlaceRowCounter::withoutExchanges).toList();
+    if (node.operator() instanceof Exchange || node.operator() instanceof Sort) {
+      return inputs.getFirst();
+    }
+    return new PhysicalPlan(
+        node.operator() instanceof MergeJoin merge
+            ? new HashJoin(merge.join(), JoinSide.RIGHT)
+            : node.operator(),
+        inputs,
+        new DeliveredProperties(Distribution.SCATTERED, List.of()),
+        node.estimate());
+  }
+
+  private DataSize firstRows(PhysicalPlan input, List<TaskAssignment> tasks, long bytes)
+      throws InterruptedException {
     double rowBytes = (double) input.estimate().bytes() / input.estimate().rows();
     long rowsPerTask = (long) (1 + 2 / rowBytes * (double) bytes / tasks.size());
     return run(limited(input, rowsPerTask), tasks).stream()

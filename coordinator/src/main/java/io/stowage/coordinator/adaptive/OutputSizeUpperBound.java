@@ -228,6 +228,9 @@ record OutputSizeUpperBound(
       case Literal(Value.Text(String text), DataType type) -> type.width() + 3.0 * text.length();
       case Literal(Value.Exact(BigDecimal number), DataType _) ->
           Long.BYTES * Math.ceil((number.precision() + Math.abs((double) number.scale())) / 18);
+      case FunctionCall call
+          when isExactArithmetic(call) && call.function() == ScalarFunction.CAST ->
+          widest(call.argument(0));
       case FunctionCall call when isExactArithmetic(call) ->
           Long.BYTES + call.arguments().stream().mapToDouble(this::widest).sum();
       case Expr _ -> UNLIMITED;
@@ -235,7 +238,7 @@ record OutputSizeUpperBound(
   }
 
   private static boolean isExactArithmetic(FunctionCall call) {
-    return call.type() instanceof NumericType
+    return call.type().equals(NumericType.PLAIN)
         && ARITHMETIC.contains(call.function())
         && call.arguments().stream()
             .map(Expr::type)

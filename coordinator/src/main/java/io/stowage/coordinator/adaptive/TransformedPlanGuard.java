@@ -53,6 +53,14 @@ import java.util.stream.Stream;
  * the plain plan saves nothing, the job goes on with the plain plan before any row has moved.
  */
 final class TransformedPlanGuard {
+  /**
+   * Each task counts an equal share at first, and then so many times that, in case others have few
+   * rows.
+   */
+  private static final int MOST_SKEW = 64;
+
+  private static final int LEAST_GROWTH = 2;
+
   private final JobPlan plain;
   private final AttemptDataTracker data;
   private final ShuffleBudget plainBudget;
@@ -62,7 +70,7 @@ final class TransformedPlanGuard {
   /** The inputs that the naive plan moves, and of which something can be known before it runs. */
   private final List<PhysicalPlan> naiveInputs;
 
-  private final Set<PhysicalPlan> countedInFull = Sets.newIdentityHashSet();
+  private final Set<PhysicalPlan> exhausted = Sets.newIdentityHashSet();
   private final Map<Scan, KeyRepeats> countedKeys = new HashMap<>();
   private long movedBytes;
   private long spareBytes;
@@ -161,7 +169,10 @@ final class TransformedPlanGuard {
     }
     if (isSureToFinish
         || (double) (movedBytes + bytes) + rest.applyAsDouble(atBest)
-            > (double) naiveInputs.stream().mapToLong(this::expectedBytes).sum()) {
+            > (double)
+                naiveInputs.stream()
+                    .mapToLong(this::expectedBytes)
+                    .reduce(0, LongMath::saturatedAdd)) {
       return false;
     }
     for (var scan : uncounted.entrySet()) {
@@ -236,7 +247,7 @@ final class TransformedPlanGuard {
       throws InterruptedException {
     while (sum.getAsLong() < bytes) {
       long missing = LongMath.saturatedSubtract(bytes, sum.getAsLong());
-      if (missing == Long.MAX_VALUE
+      if (bytes == Long.MAX_VALUE
           || inputs.stream().mapToLong(this::expectedGain).reduce(0, LongMath::saturatedAdd)
               < missing) {
         return false;
@@ -251,15 +262,30 @@ final class TransformedPlanGuard {
                       .thenComparingLong(this::expectedGain))
               .orElseThrow();
       long wanted = LongMath.saturatedAdd(plainBudget.provenBytes(input), missing);
-      if (wanted < input.estimate().bytes() / 2) {
-        plainBudget.recordLowerBound(input, counter.firstRows(input, wanted));
-      }
-      if (plainBudget.provenBytes(input) < wanted) {
-        plainBudget.recordLowerBound(input, counter.firstRows(input, Long.MAX_VALUE));
-        countedInFull.add(input);
+      if (count(input, wanted) < wanted
+          && count(input, LongMath.saturatedMultiply(wanted, MOST_SKEW)) < wanted) {
+        exhausted.add(input);
       }
     }
     return true;
+  }
+
+  private long count(PhysicalPlan input, long bytes) throws InterruptedException {
+    plainBudget.recordLowerBound(
+        input,
+        NaiveExchangePointFinder.streams(input)
+            ? counter.firstRows(input, bytes)
+            : counter.firstLocalPairs(input, bytes));
+    return plainBudget.provenBytes(input);
+  }
+
+  /** Only of such joins are enough pairs to be found without an exchange. */
+  private static boolean multipliesRows(PhysicalPlan input) {
+    return InPlaceRowCounter.onlyJoinsTables(input)
+        && input
+            .nodes()
+            .filter(node -> node.inputs().isEmpty())
+            .allMatch(scan -> scan.estimate().rows() <= input.estimate().rows() / LEAST_GROWTH);
   }
 
   private long expectedGain(PhysicalPlan input) {
@@ -268,9 +294,9 @@ final class TransformedPlanGuard {
 
   private long expectedBytes(PhysicalPlan input) {
     boolean canBeCounted =
-        NaiveExchangePointFinder.streams(input)
+        (NaiveExchangePointFinder.streams(input) || multipliesRows(input))
             && !NaiveExchangePointFinder.isReplicated(input)
-            && !countedInFull.contains(input);
+            && !exhausted.contains(input);
     return Math.max(plainBudget.provenBytes(input), canBeCounted ? input.estimate().bytes() : 0);
   }
 

@@ -86,6 +86,19 @@ class TransformedPlanGuardTest {
   }
 
   @Test
+  void aJoinOfVeryManyPairsIsProvenToCostTheNaivePlanMore() throws InterruptedException {
+    fixture.run(
+        "CREATE TABLE offers PARTITIONED BY HASH (id) AS SELECT i AS id, i % 5 AS kg, 'r' || i % 11 AS region FROM generate_series(1, 200000) g(i)");
+    FinishedJob job =
+        fixture.run(
+            "SELECT region, sum(pallet) FROM weighings JOIN offers USING (kg) GROUP BY region ORDER BY region");
+
+    assertThat(job.executed().bytesGivenUp()).isEmpty();
+    assertThat(job.rows()).hasSize(11);
+    assertThat(job.shuffled()).isLessThan(100_000);
+  }
+
+  @Test
   void otherRulesEarnNothingEither() throws InterruptedException {
     for (String sql :
         List.of(

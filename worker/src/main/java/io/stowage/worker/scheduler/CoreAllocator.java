@@ -71,7 +71,7 @@ final class CoreAllocator {
 
   /** Charges the tasks that have run since the last call. It must come before every event. */
   void advanceTo(long time) {
-    boolean isCrowded = !places.hasRoom(TaskPlaces.Kind.SHORT);
+    boolean isCrowded = places.areCrowded();
     for (ScheduledTask task : places.holders()) {
       if (task.state != SUSPENDED) {
         order.charge(task, time - now);

@@ -64,9 +64,19 @@ final class TaskPlaces {
   /** Whether a place is free besides so many that are kept for others. */
   boolean hasRoomBeside(int kept, Kind kind) {
     int always = kind == Kind.SHORT ? 1 : cores;
+
     int most = kind == Kind.SHORT ? cores + 2 : 2 * cores + 2;
     int count = taken.getOrDefault(kind, 0) + kept;
     return count < always || (count < most && !memoryIsShort.getAsBoolean());
+  }
+
+  /** Whether the places for short jobs are full, also without the brief work that others await. */
+  boolean areCrowded() {
+    long awaited =
+        holders.stream()
+            .filter(holder -> holder.place == Kind.SHORT && holder.job.isAwaited)
+            .count();
+    return !hasRoomBeside((int) -awaited, Kind.SHORT);
   }
 
   /** Whether this job, or an older one of the same user and level, has a place for long jobs. */

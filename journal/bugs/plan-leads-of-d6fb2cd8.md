@@ -8,3 +8,4 @@
 | A patch meets an old deletion vector on other workers than its file | Not tried. |
 | REFRESH parses a layout in the refreshing session's time zone | Not tried. |
 | K24, K29, K30, K49 and K50 | Not tried. |
+| New: a join on OR with a narrowing cast in one key | It formed every pair in a unit test without transformations. The cast can fail, so the condition probably stays above the join. Not pursued. |

@@ -15,6 +15,7 @@ import io.stowage.model.type.Value;
 import io.stowage.optimizer.HotKeySplit;
 import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.optimizer.cost.ExchangeWidthPolicy;
+import io.stowage.optimizer.transform.TransformationMode;
 import io.stowage.protocol.engine.TaskOutcome;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -137,6 +138,20 @@ final class AdaptiveExecutionTest {
                     "SELECT count(*) FROM t a JOIN t b ON lower(a.x) > lower(b.x) AND lower(a.x) < left(b.x, 384) || '~'")
                 .rows())
         .containsExactly("270000");
+  }
+
+  /** Testing every pair would take hours. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"s.a = b.a AND s.b = b.b AND s.c = b.c", "s.code IS NOT DISTINCT FROM b.code"})
+  @Timeout(300)
+  void aJoinOnOrSearchesCompoundKeysAndThoseThatMatchNull(String key) throws InterruptedException {
+    fixture.run(
+        "CREATE TABLE t AS SELECT i % 2 AS a, i / 2 % 2 AS b, i / 4 AS c, nullif(i, 7) AS code, 3 * i AS label, 5 * i AS ticket FROM generate_series(1::bigint, 500000) i");
+    fixture.settings = fixture.settings.with(TransformationMode.OFF);
+    assertThat(
+            fixture.run("SELECT count(*) FROM t s JOIN t b ON s.label = b.ticket OR " + key).rows())
+        .containsExactly("600000");
   }
 
   @Test

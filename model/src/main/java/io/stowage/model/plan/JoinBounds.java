@@ -108,9 +108,51 @@ public record JoinBounds(List<List<Bound>> branches) {
       return Optional.empty();
     }
     return Optional.of(
-            call.arguments().stream().map(one -> boundsIn(one.conjuncts(), isInner)).toList())
+            call.arguments().stream()
+                .map(one -> boundsIn(withHashedKey(one.conjuncts(), isInner), isInner))
+                .toList())
         .filter(branches -> branches.stream().noneMatch(List::isEmpty))
         .map(JoinBounds::new);
+  }
+
+  /**
+   * Rows are sorted by one value, which is not NULL. So a key of several columns, or one in which
+   * NULLs match, is sought by its hash.
+   */
+  private static List<Expr> withHashedKey(List<Expr> conjuncts, Predicate<Column> isInner) {
+    List<CorrelatedComparison> key =
+        conjuncts.stream()
+            .flatMap(conjunct -> CorrelatedComparison.of(conjunct, isInner).stream())
+            .filter(c -> c.isEquality() && c.readsBothRows())
+            .filter(c -> c.inner().type().keyType().equals(c.outer().type().keyType()))
+            .toList();
+    if (key.size() < 2 && key.stream().allMatch(c -> c.function() == ScalarFunction.EQUAL)) {
+      return conjuncts;
+    }
+    Expr sameHash =
+        FunctionCall.predicate(
+            ScalarFunction.EQUAL,
+            hashOf(key, CorrelatedComparison::inner),
+            hashOf(key, CorrelatedComparison::outer));
+    return Stream.concat(Stream.of(sameHash), conjuncts.stream()).toList();
+  }
+
+  /** NULL for a row that matches nothing because of a NULL. */
+  private static Expr hashOf(
+      List<CorrelatedComparison> key, Function<CorrelatedComparison, Expr> side) {
+    List<Expr> present =
+        key.stream()
+            .filter(c -> c.function() == ScalarFunction.EQUAL)
+            .<Expr>map(c -> FunctionCall.predicate(ScalarFunction.IS_NOT_NULL, side.apply(c)))
+            .toList();
+    Expr hash =
+        new FunctionCall(ScalarFunction.KEY_HASH, key.stream().map(side).toList(), DataType.BIGINT);
+    return FunctionCall.of(
+        ScalarFunction.CASE,
+        DataType.BIGINT,
+        Expr.and(present),
+        hash,
+        Literal.nullOf(DataType.BIGINT));
   }
 
   /** Equalities come first, since the rows are sorted by the first bound. */

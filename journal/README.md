@@ -209,8 +209,9 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 ### Found at d6fb2cd8 or since
 - [`access-backup-through-link-lands-in-granted-location`](bugs/access-backup-through-link-lands-in-granted-location.md). A symbolic link led a backup into a granted location.
 - [`access-clone-settles-for-taken-name`](bugs/access-clone-settles-for-taken-name.md). A superuser's clone settled for a name that a user had taken.
+- [`access-clones-in-transaction-escape-stored-bytes-limit`](bugs/access-clones-in-transaction-escape-stored-bytes-limit.md). Clones in one transaction escaped max_stored_bytes.
 - [`access-dropped-user-reads-on-through-portal`](bugs/access-dropped-user-reads-on-through-portal.md). A dropped user read on through a driver's cursor.
-- [`access-erased-values-stay-in-catalog`](bugs/access-erased-values-stay-in-catalog.md). An erasure did not name the catalog.
+- [`access-erased-values-stay-in-catalog`](bugs/access-erased-values-stay-in-catalog.md). Erased values stayed in the catalog, and nothing said so.
 - [`access-erasure-misses-private-clone`](bugs/access-erasure-misses-private-clone.md). An erasure named no temporary or uncommitted clone.
 - [`access-grant-opens-history`](bugs/access-grant-opens-history.md). A GRANT opened what had been removed before it.
 - [`access-logout-keeps-token`](bugs/access-logout-keeps-token.md). Logging out did not end the token.
@@ -222,17 +223,21 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`access-retention-escapes-stored-bytes-limit`](bugs/access-retention-escapes-stored-bytes-limit.md). A retention kept any multiple of `max_stored_bytes`.
 - [`access-star-reads-rows-without-select`](bugs/access-star-reads-rows-without-select.md). `to_json(t.*)` read rows with only UPDATE or DELETE.
 - [`access-undrop-forgets-revoke-sent-with-drop`](bugs/access-undrop-forgets-revoke-sent-with-drop.md). A REVOKE or an OWNER TO was lost with a DROP in its transaction.
+- [`access-undrop-undoes-revoke-in-renamed-schema`](bugs/access-undrop-undoes-revoke-in-renamed-schema.md). UNDROP undid a REVOKE that was made under another name of the schema.
 - [`access-undrop-undoes-revoke-on-all-tables`](bugs/access-undrop-undoes-revoke-on-all-tables.md). UNDROP undid a REVOKE on ALL TABLES.
 - [`access-upgraded-cluster-stays-open`](bugs/access-upgraded-cluster-stays-open.md). An upgraded cluster stayed open to every user (open for its earlier users).
 - [`backup-broken-off-restore-refuses-to-run-again`](bugs/backup-broken-off-restore-refuses-to-run-again.md). A restore that broke off was refused once the folder had a newer backup.
 - [`backup-cancelled-job-runs-after-restore`](bugs/backup-cancelled-job-runs-after-restore.md). A cancelled job ran again after a catalog restore.
 - [`backup-catalog-replaces-symbolic-link`](bugs/backup-catalog-replaces-symbolic-link.md). `catalog backup` replaced a symbolic link.
 - [`backup-damaged-file-never-sent-again`](bugs/backup-damaged-file-never-sent-again.md). One damaged byte in a backup folder spoiled every later backup.
+- [`backup-failed-restore-stops-all-deletion`](bugs/backup-failed-restore-stops-all-deletion.md). A restore that had failed stopped all deletion.
+- [`backup-fails-while-leaders-disk-is-full`](bugs/backup-fails-while-leaders-disk-is-full.md). Backups failed while the leader's disk was full.
 - [`backup-fallen-leader-leaves-nameless-pin`](bugs/backup-fallen-leader-leaves-nameless-pin.md). A leader that died as a backup began left a pin for good.
 - [`backup-full-folder-never-recovers`](bugs/backup-full-folder-never-recovers.md). A full backup folder never recovered.
 - [`backup-keep-deletes-another-clusters-backups`](bugs/backup-keep-deletes-another-clusters-backups.md). `--keep` deleted another cluster's backups.
 - [`backup-late-deletion-breaks-next-backup`](bugs/backup-late-deletion-breaks-next-backup.md). A late deletion of `--keep` struck the next backup's files.
 - [`backup-restore-drops-location-of-same-name`](bugs/backup-restore-drops-location-of-same-name.md). A restore silently left out a location.
+- [`backup-restore-fails-for-one-full-worker`](bugs/backup-restore-fails-for-one-full-worker.md). A restore failed for one full worker of four.
 - [`backup-restore-forgets-other-folders`](bugs/backup-restore-forgets-other-folders.md). A restored cluster forgot its source's other folders.
 - [`backup-restored-catalog-forgets-backups-name`](bugs/backup-restored-catalog-forgets-backups-name.md). A named catalog backup lost its name when it was restored.
 - [`backup-restored-cluster-refused-its-folder`](bugs/backup-restored-cluster-refused-its-folder.md). A restored cluster was refused its folder.
@@ -242,28 +247,35 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`csv-code-loses-underscore`](bugs/csv-code-loses-underscore.md). The code `1001_2` became 10012.
 - [`csv-codes-become-numbers-or-dates`](bugs/csv-codes-become-numbers-or-dates.md). Lists, versions and latitudes were changed.
 - [`csv-copy-folder-delimiter-not-found`](bugs/csv-copy-folder-delimiter-not-found.md). A folder that COPY wrote with semicolons was one column.
-- [`csv-date-order-ignored-without-separators`](bugs/csv-date-order-ignored-without-separators.md). `date_order` was ignored for dates without separators.
 - [`csv-date-order-ignored`](bugs/csv-date-order-ignored.md). `date_order` was ignored for dots and names of months.
+- [`csv-date-order-ignored-without-separators`](bugs/csv-date-order-ignored-without-separators.md). `date_order` was ignored for dates without separators.
 - [`csv-first-row-with-code-taken-for-header`](bugs/csv-first-row-with-code-taken-for-header.md). A first row with a code was taken for a possible header.
 - [`csv-header-taken-for-title`](bugs/csv-header-taken-for-title.md). A header was passed over as a title.
 - [`csv-headers-and-totals-misread-as-rows`](bugs/csv-headers-and-totals-misread-as-rows.md). Totals above or among the rows, and a repeated header, were rows.
 - [`csv-labelled-last-total-doubles-sum`](bugs/csv-labelled-last-total-doubles-sum.md). A last row such as `Total 2026` doubled every sum.
 - [`csv-late-decimal-comma-read-as-thousands`](bugs/csv-late-decimal-comma-read-as-thousands.md). `1,250` below the sample was read as 1250.
 - [`csv-letters-and-versions-lose-their-text`](bugs/csv-letters-and-versions-lose-their-text.md). The code `F` became false.
+- [`csv-order-lines-refused-as-totals`](bugs/csv-order-lines-refused-as-totals.md). Order lines were refused as having totals.
+- [`csv-padding-and-day-numbers-kept`](bugs/csv-padding-and-day-numbers-kept.md). Padded CSV text keeps its spaces.
 - [`csv-row-equal-to-short-header-dropped`](bugs/csv-row-equal-to-short-header-dropped.md). Rows that equalled a header of single letters were dropped.
+- [`csv-rows-below-header-miscounted`](bugs/csv-rows-below-header-miscounted.md). `skip_after_header` and `header => true` dropped a row of data.
 - [`csv-third-row-taken-for-total`](bugs/csv-third-row-taken-for-total.md). The third of some numbered rows was taken for a total.
 - [`csv-thousands-read-as-fraction-between-commas`](bugs/csv-thousands-read-as-fraction-between-commas.md). Between commas, 1.250 was a fraction beside decimal commas.
 - [`csv-title-taken-for-header`](bugs/csv-title-taken-for-header.md). A title as wide as the table became its header.
 - [`csv-total-beside-averages-doubles-sum`](bugs/csv-total-beside-averages-doubles-sum.md). A total beside averages, or of terms that cancel, was read as a row.
 - [`engine-merge-of-dictionaries-fills-heap`](bugs/engine-merge-of-dictionaries-fills-heap.md). A merge of many files filled the heap with their dictionaries.
 - [`engine-wide-duplicates-fill-heap`](bugs/engine-wide-duplicates-fill-heap.md). Wide duplicates filled the heap.
+- [`external-append-changes-floats`](bugs/external-append-changes-floats.md). `import --append` cut the digits of Parquet's floats.
 - [`external-copy-onto-folder-in-doubt`](bugs/external-copy-onto-folder-in-doubt.md). A COPY to a folder's name ended in doubt.
+- [`external-copy-without-overwrite-fails-but-publishes`](bugs/external-copy-without-overwrite-fails-but-publishes.md). A COPY with OVERWRITE false failed, and yet published.
 - [`external-cut-off-answer-taken-for-success`](bugs/external-cut-off-answer-taken-for-success.md). An S3 answer that broke off counted as a success.
 - [`external-double-slash-names-another-object`](bugs/external-double-slash-names-another-object.md). Two slashes in an S3 key became one.
 - [`external-empty-page-hides-delta-log`](bugs/external-empty-page-hides-delta-log.md). An empty page hid a Delta Lake table's log.
+- [`external-file-without-overwrite-appears-twice`](bugs/external-file-without-overwrite-appears-twice.md). With OVERWRITE false, a file could appear twice.
 - [`external-json-key-like-folder-reads-null`](bugs/external-json-key-like-folder-reads-null.md). A key that resembled a folder's column was NULL.
 - [`external-json-late-key-overwrites-another`](bugs/external-json-late-key-overwrites-another.md). A late key `T` overwrote the column `t`.
 - [`external-json-late-key-refused`](bugs/external-json-late-key-refused.md). A late key failed a valid query.
+- [`external-parquet-times-ignore-session-zone`](bugs/external-parquet-times-ignore-session-zone.md). Parquet's times were converted in UTC.
 - [`external-replanned-query-never-runs-prepared`](bugs/external-replanned-query-never-runs-prepared.md). A prepared query of JSON Lines failed at every try.
 - [`external-s3-listing-never-ends`](bugs/external-s3-listing-never-ends.md). Listing many folders with unlike names never ended.
 - [`external-single-file-in-doubt-for-good`](bugs/external-single-file-in-doubt-for-good.md). A refused COPY to one file ended in doubt.
@@ -272,6 +284,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`files-copy-replaces-foreign-file-unasked`](bugs/files-copy-replaces-foreign-file-unasked.md). `OVERWRITE false` was ignored for a single file.
 - [`files-export-pads-char`](bugs/files-export-pads-char.md). An export by the client padded a CHAR(n).
 - [`files-folder-values-lose-their-text`](bugs/files-folder-values-lose-their-text.md). The folders `prefix=+49` and `release=1.10` gave numbers.
+- [`files-leads-of-d6fb2cd8`](bugs/files-leads-of-d6fb2cd8.md). Leads about files.
 - [`files-overlapping-exports-publish-half-a-file`](bugs/files-overlapping-exports-publish-half-a-file.md). An export published the unfinished file of another.
 - [`files-times-ignore-session-zone`](bugs/files-times-ignore-session-zone.md). Times in files ignored the session's zone.
 - [`files-underscore-name-silently-skipped`](bugs/files-underscore-name-silently-skipped.md). `_late.csv` was silently left out.
@@ -282,37 +295,63 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`history-erasure-misses-backup-of-source`](bugs/history-erasure-misses-backup-of-source.md). An erasure did not name the backup of a clone's source.
 - [`history-former-owner-pays-for-kept-files`](bugs/history-former-owner-pays-for-kept-files.md). A former owner paid for kept files.
 - [`history-late-packets-backdate-versions`](bugs/history-late-packets-backdate-versions.md). Late packets backdated versions.
+- [`history-leads-of-d6fb2cd8`](bugs/history-leads-of-d6fb2cd8.md). Leads about backups, history and upgrades.
 - [`history-listing-is-of-another-moment`](bugs/history-listing-is-of-another-moment.md). `system.table_history` was of another moment than the rows beside it.
 - [`history-one-wrong-clock-misdates-versions`](bugs/history-one-wrong-clock-misdates-versions.md). One wrong clock misdated versions.
+- [`history-open-drops-fill-catalog`](bugs/history-open-drops-fill-catalog.md). Open transactions that had dropped tables filled the catalog's heap.
 - [`history-pending-erasure-ends-later-versions`](bugs/history-pending-erasure-ends-later-versions.md). An unfinished erasure ended later versions.
+- [`history-purge-after-drop-in-transaction-does-nothing`](bugs/history-purge-after-drop-in-transaction-does-nothing.md). PURGE TABLE missed its own transaction's DROP.
+- [`history-purge-after-rename-and-drop-does-nothing`](bugs/history-purge-after-rename-and-drop-does-nothing.md). PURGE TABLE missed a table that one transaction had renamed and dropped.
 - [`history-restore-leaves-view-on-other-column`](bugs/history-restore-leaves-view-on-other-column.md). RESTORE left a view on another column.
 - [`history-retention-set-with-drop-is-ignored`](bugs/history-retention-set-with-drop-is-ignored.md). A retention or an erasure was lost with a DROP in its transaction.
+- [`history-revoke-after-drop-conflicts-with-nobody`](bugs/history-revoke-after-drop-conflicts-with-nobody.md). A transaction conflicted with its own REVOKE on ALL TABLES.
 - [`history-stale-undrop-loses-confirmed-rows`](bugs/history-stale-undrop-loses-confirmed-rows.md). A stale UNDROP lost confirmed rows.
 - [`history-undrop-transaction-skips-retention-and-erasure`](bugs/history-undrop-transaction-skips-retention-and-erasure.md). A retention or an erasure was lost with an UNDROP in its transaction.
+- [`iceberg-cast-keeps-overlong-text`](bugs/iceberg-cast-keeps-overlong-text.md). A cast did not cut the longer text of another engine.
 - [`iceberg-column-loses-declared-limit`](bugs/iceberg-column-loses-declared-limit.md). An Iceberg column lost its declared limit.
 - [`iceberg-cut-off-manifest-loses-rows`](bugs/iceberg-cut-off-manifest-loses-rows.md). A manifest that was cut off read as empty.
+- [`iceberg-failed-batch-keeps-earlier-rows`](bugs/iceberg-failed-batch-keeps-earlier-rows.md). A failed batch kept rows in Iceberg, under a definite error.
 - [`iceberg-filter-sees-deleted-rows`](bugs/iceberg-filter-sees-deleted-rows.md). A condition saw rows that an equality delete had removed.
 - [`iceberg-late-commit-names-deleted-files`](bugs/iceberg-late-commit-names-deleted-files.md). A late commit named deleted files.
 - [`iceberg-lazy-snapshots-fail-every-insert`](bugs/iceberg-lazy-snapshots-fail-every-insert.md). Lazily loaded snapshots failed every INSERT.
+- [`iceberg-moved-table-refused-as-cut-off`](bugs/iceberg-moved-table-refused-as-cut-off.md). A moved Iceberg table was refused as cut off.
 - [`iceberg-night-misses-changed-columns`](bugs/iceberg-night-misses-changed-columns.md). A night stayed done after an Iceberg table's columns had changed.
 - [`iceberg-read-only-catalog-job-never-ends`](bugs/iceberg-read-only-catalog-job-never-ends.md). A write to a read-only catalog never ended.
+- [`iceberg-redirected-commit-confirmed-but-lost`](bugs/iceberg-redirected-commit-confirmed-but-lost.md). A redirected commit was confirmed and lost.
 - [`iceberg-refused-create-in-doubt-for-good`](bugs/iceberg-refused-create-in-doubt-for-good.md). CREATE TABLE ends in doubt if a 504 is followed by a refusal.
 - [`iceberg-renamed-nested-field-reads-null`](bugs/iceberg-renamed-nested-field-reads-null.md). A renamed field of a struct was NULL.
 - [`iceberg-renamed-new-table-destroyed`](bugs/iceberg-renamed-new-table-destroyed.md). A new table that was renamed lost its metadata.
+- [`iceberg-replaced-table-gets-old-columns`](bugs/iceberg-replaced-table-gets-old-columns.md). An INSERT went into a table that had been replaced with other columns.
 - [`iceberg-silent-jdbc-catalog-hangs-commit`](bugs/iceberg-silent-jdbc-catalog-hangs-commit.md). A silent JDBC catalog held a commit for ever.
 - [`job-cursor-fails-after-rolling-restart`](bugs/job-cursor-fails-after-rolling-restart.md). An open cursor failed after the workers had restarted one at a time.
+- [`job-cursor-fails-after-workers-are-replaced`](bugs/job-cursor-fails-after-workers-are-replaced.md). An open cursor failed after its workers had been replaced.
+- [`job-cursor-fails-for-lost-second-layout`](bugs/job-cursor-fails-for-lost-second-layout.md). An open cursor failed for the loss of a second layout.
+- [`job-cursors-wait-out-outage-in-turn`](bugs/job-cursors-wait-out-outage-in-turn.md). COMMIT waited a minute for each open cursor while the catalog was down.
+- [`job-idle-suspect-keeps-others-waiting`](bugs/job-idle-suspect-keeps-others-waiting.md). A suspect query with an idle cursor kept all other suspects waiting.
+- [`job-takeover-restarts-timeout`](bugs/job-takeover-restarts-timeout.md). A takeover restarted `statement_timeout`.
+- [`job-write-waits-for-background-regroup`](bugs/job-write-waits-for-background-regroup.md). An INSERT waited for a whole background REGROUP.
+- [`layout-choice-fails-on-dropped-column`](bugs/layout-choice-fails-on-dropped-column.md). A round of choosing layouts failed on a column that had just been dropped.
+- [`layout-regroup-leaves-stored-join-stale`](bugs/layout-regroup-leaves-stored-join-stale.md). A background REGROUP left a stored join stale.
 - [`layout-stored-join-lost-to-wider-key`](bugs/layout-stored-join-lost-to-wider-key.md). A stored join was lost when a key changed its scale.
 - [`limits-ended-job-keeps-coordinator-busy`](bugs/limits-ended-job-keeps-coordinator-busy.md). Explaining a chain of shared subplans never ended.
+- [`limits-full-catalog-refuses-erasure`](bugs/limits-full-catalog-refuses-erasure.md). A full catalog refused an erasure (open for a TRUNCATE of several large tables).
+- [`limits-join-with-empty-input-runs-on`](bugs/limits-join-with-empty-input-runs-on.md). A join went on computing one input after the other had turned out empty.
+- [`limits-long-computed-bound-tests-every-pair`](bugs/limits-long-computed-bound-tests-every-pair.md). A join on long computed texts tested every pair.
 - [`limits-many-random-columns-plan-for-minutes`](bugs/limits-many-random-columns-plan-for-minutes.md). A thousand calls of random() were planned for minutes.
+- [`limits-moved-user-takes-jobs-to-other-pool`](bugs/limits-moved-user-takes-jobs-to-other-pool.md). A user who left a pool took her waiting jobs along.
 - [`limits-on-conflict-plans-for-ever`](bugs/limits-on-conflict-plans-for-ever.md). ON CONFLICT over a chain of shared subplans was planned for ever.
+- [`limits-stages-wait-behind-endless-jobs`](bugs/limits-stages-wait-behind-endless-jobs.md). Each stage of a job waited 20 s behind endless jobs.
 - [`limits-takeover-exceeds-max-jobs`](bugs/limits-takeover-exceeds-max-jobs.md). A pool ran too many jobs after a takeover.
 - [`limits-wait-for-memory-ignores-timeout`](bugs/limits-wait-for-memory-ignores-timeout.md). A wait for memory heeded no timeout.
+- [`limits-wide-joins-get-no-plan`](bugs/limits-wide-joins-get-no-plan.md). A job of 24 joins on 500 columns got no plan.
 - [`night-added-statement-shifts-identities`](bugs/night-added-statement-shifts-identities.md). An added statement took the key of an equal one.
 - [`night-append-applied-twice`](bugs/night-append-applied-twice.md). A corrected or moved INSERT was applied twice.
 - [`night-appends-twice-beside-table-of-same-name`](bugs/night-appends-twice-beside-table-of-same-name.md). A night appended twice beside a work table of the same name.
 - [`night-as-of-reader-runs-out-of-order`](bugs/night-as-of-reader-runs-out-of-order.md). A night purged a table before an earlier statement had read its history.
 - [`night-computed-url-reads-old-file`](bugs/night-computed-url-reads-old-file.md). A job with a computed URL did not wait for the COPY before it.
+- [`night-corrected-alter-reloads-into-altered-table`](bugs/night-corrected-alter-reloads-into-altered-table.md). A corrected ALTER TABLE had the rows loaded under the wrong one.
 - [`night-corrected-load-doubles-rows`](bugs/night-corrected-load-doubles-rows.md). A corrected load was added to the rows of its first spelling.
+- [`night-corrected-subpartition-keeps-the-former`](bugs/night-corrected-subpartition-keeps-the-former.md). A load that was moved to another subpartition was stored in both.
 - [`night-corrected-transaction-drops-anothers-table`](bugs/night-corrected-transaction-drops-anothers-table.md). A corrected DROP SCHEMA dropped somebody else's table.
 - [`night-corrected-while-running-appends-twice`](bugs/night-corrected-while-running-appends-twice.md). An INSERT that was corrected while it ran was applied twice.
 - [`night-done-after-catalog-restore`](bugs/night-done-after-catalog-restore.md). After a restore of the catalog, a night stayed done despite a correction.
@@ -320,13 +359,17 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`night-done-though-new-file-is-unreadable`](bugs/night-done-though-new-file-is-unreadable.md). A correction that could not be read left the night done.
 - [`night-drop-index-runs-out-of-order`](bugs/night-drop-index-runs-out-of-order.md). A night sent DROP INDEX before the statements above it.
 - [`night-earlier-file-saves-new-rows`](bugs/night-earlier-file-saves-new-rows.md). A file that was to save a table ran after the file that replaced it.
+- [`night-index-after-reload-cannot-be-mended`](bugs/night-index-after-reload-cannot-be-mended.md). A reload that was followed by an index could not be mended.
 - [`night-input-name-means-another-table`](bugs/night-input-name-means-another-table.md). A night stayed done after its input's name came to mean an older table.
 - [`night-late-file-loads-other-nights-rows`](bugs/night-late-file-loads-other-nights-rows.md). Finishing a night loaded the next night's staged rows again.
+- [`night-leads-of-d6fb2cd8`](bugs/night-leads-of-d6fb2cd8.md). Leads about nights, the console and clients.
+- [`night-like-keeps-former-type-and-rounds`](bugs/night-like-keeps-former-type-and-rounds.md). A late load was rounded into a table made LIKE its former source.
 - [`night-own-key-hides-changed-input`](bugs/night-own-key-hides-changed-input.md). A job with its own key stayed done after a correction.
 - [`night-query-of-catalogs-is-told-it-is-wrong`](bugs/night-query-of-catalogs-is-told-it-is-wrong.md). A night failed a valid query of the catalogs.
 - [`night-reader-sees-half-loaded-table`](bugs/night-reader-sees-half-loaded-table.md). A report ran in the middle of another file's load.
 - [`night-refreshed-view-makes-night-stale`](bugs/night-refreshed-view-makes-night-stale.md). Another session's REFRESH made a night stale.
 - [`night-rerun-empties-table-it-cannot-refill`](bugs/night-rerun-empties-table-it-cannot-refill.md). A mended night emptied a table that it could not fill again.
+- [`night-rerun-replaces-anothers-export`](bugs/night-rerun-replaces-anothers-export.md). A rerun replaced the files that somebody else had exported since.
 - [`night-rerun-replaces-table-it-never-made`](bugs/night-rerun-replaces-table-it-never-made.md). A mended night replaced and dropped a table that it never made.
 - [`night-rerun-undoes-later-writes`](bugs/night-rerun-undoes-later-writes.md). A mended night removed rows that another user had added.
 - [`night-rerun-undoes-other-nights-append`](bugs/night-rerun-undoes-other-nights-append.md). Mending a night removed what the next night had appended.
@@ -338,10 +381,16 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`night-select-into-cannot-run-again`](bugs/night-select-into-cannot-run-again.md). A night with SELECT INTO could not be mended.
 - [`night-transaction-hides-its-inputs`](bugs/night-transaction-hides-its-inputs.md). A transaction's reads were overlooked after IF NOT EXISTS.
 - [`night-transaction-that-deletes-all-is-stale`](bugs/night-transaction-that-deletes-all-is-stale.md). A transaction that deletes all rows and loads them could not be mended.
+- [`night-transaction-that-edits-its-source-misses-correction`](bugs/night-transaction-that-edits-its-source-misses-correction.md). A transaction that edited its source missed its correction.
+- [`night-transaction-that-indexes-its-source-misses-correction`](bugs/night-transaction-that-indexes-its-source-misses-correction.md). A transaction that indexed its source missed its correction.
 - [`night-undropped-view-refreshed-too-early`](bugs/night-undropped-view-refreshed-too-early.md). An undropped materialized view was refreshed before the INSERT above it.
+- [`night-view-reads-swapped-out-source`](bugs/night-view-reads-swapped-out-source.md). A night's view went on reading a source that had been swapped out.
 - [`night-work-schema-is-not-made-again`](bugs/night-work-schema-is-not-made-again.md). A night that drops its work schema could not be mended.
+- [`operator-catalog-restore-ends-way-back`](bugs/operator-catalog-restore-ends-way-back.md). A catalog restore ended the way back from an upgrade.
 - [`operator-catalog-restore-garbles-secrets`](bugs/operator-catalog-restore-garbles-secrets.md). A catalog restore garbled a secrets file that had no last line end.
+- [`operator-resume-keeps-files-of-forgotten-backup`](bugs/operator-resume-keeps-files-of-forgotten-backup.md). The files of a backup that a restore had forgotten stayed on the workers.
 - [`outcome-api-truncate-of-several-does-nothing`](bugs/outcome-api-truncate-of-several-does-nothing.md). The job API reported `TRUNCATE a, b` as done, and published nothing.
+- [`outcome-batch-with-rollback-cannot-be-resumed`](bugs/outcome-batch-with-rollback-cannot-be-resumed.md). A declared batch could not be resumed past a ROLLBACK.
 - [`outcome-early-error-drops-key-of-batch`](bugs/outcome-early-error-drops-key-of-batch.md). An error before the first write dropped the key.
 - [`outcome-key-covers-part-of-message`](bugs/outcome-key-covers-part-of-message.md). A key covered only the first query of its message.
 - [`outcome-key-forgotten-at-rollback`](bugs/outcome-key-forgotten-at-rollback.md). A key from before BEGIN was forgotten at ROLLBACK.
@@ -356,6 +405,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`outcome-repeat-takes-another-course`](bugs/outcome-repeat-takes-another-course.md). A repeat that looked for its table was told 22023.
 - [`patch-added-column-fails-new-view`](bugs/patch-added-column-fails-new-view.md). ADD COLUMN failed a CREATE MATERIALIZED VIEW.
 - [`patch-fails-on-row-that-query-filters-out`](bugs/patch-fails-on-row-that-query-filters-out.md). A patch failed on a row that its query drops.
+- [`patch-keeps-unreadable-output`](bugs/patch-keeps-unreadable-output.md). A job that was run again kept a file of its output that nobody could read.
+- [`patch-new-view-follows-swapped-view-or-column`](bugs/patch-new-view-follows-swapped-view-or-column.md). A new materialized view followed a swapped view or column.
 - [`patch-new-view-misses-change-of-its-input`](bugs/patch-new-view-misses-change-of-its-input.md). A new materialized view followed a table that it never read.
 - [`patch-night-reads-view-before-its-refresh`](bugs/patch-night-reads-view-before-its-refresh.md). A job read a materialized view between its CREATE and its REFRESH.
 - [`patch-night-sees-through-materialized-view`](bugs/patch-night-sees-through-materialized-view.md). A reader of a materialized view was stale when a table below it changed.
@@ -364,13 +415,26 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`patch-refresh-loses-order-by`](bugs/patch-refresh-loses-order-by.md). A materialized view lost its ORDER BY at its first REFRESH.
 - [`patch-shuffles-more-than-naive`](bugs/patch-shuffles-more-than-naive.md). A patch shuffled more than the naive plan.
 - [`patch-undropped-view-cannot-be-refreshed`](bugs/patch-undropped-view-cannot-be-refreshed.md). An undropped materialized view could never be refreshed.
+- [`patch-view-of-catalogs-conflicts-with-nobody`](bugs/patch-view-of-catalogs-conflicts-with-nobody.md). A view could not read pg_tables without its schema.
+- [`plan-early-aggregate-given-up-for-every-pair`](bugs/plan-early-aggregate-given-up-for-every-pair.md). A job gave up its early aggregate, and formed 200 billion pairs.
 - [`plan-early-aggregate-shuffles-more-than-naive`](bugs/plan-early-aggregate-shuffles-more-than-naive.md). An early aggregate shuffled twice the bytes of the naive plan.
 - [`plan-extract-filter-stays-above-join`](bugs/plan-extract-filter-stays-above-join.md). A condition on extract() stayed above a join.
+- [`plan-join-on-or-tests-every-pair-again`](bugs/plan-join-on-or-tests-every-pair-again.md). A join on OR tested every pair if a key had several columns or matched NULL.
+- [`plan-leads-of-d6fb2cd8`](bugs/plan-leads-of-d6fb2cd8.md). Leads and known rows about plans and limits.
 - [`plan-numeric-keys-of-two-scales-run-naive`](bugs/plan-numeric-keys-of-two-scales-run-naive.md). A join on NUMERIC keys of two scales ran again with the naive plan.
+- [`plan-scalar-subquery-fails-against-all-of-none`](bugs/plan-scalar-subquery-fails-against-all-of-none.md). A scalar subquery failed although it was compared with no rows.
+- [`raft-closing-log-deadlocks`](bugs/raft-closing-log-deadlocks.md). A member deadlocked while it closed its log.
+- [`raft-leads-of-d6fb2cd8`](bugs/raft-leads-of-d6fb2cd8.md). Leads about the catalog's members, from the review of d6fb2cd8.
+- [`raft-member-on-slow-link-never-catches-up`](bugs/raft-member-on-slow-link-never-catches-up.md). A member behind a slow link never caught up.
+- [`raft-restarted-member-waits-for-absent-one`](bugs/raft-restarted-member-waits-for-absent-one.md). A member that restarted while another was down never voted again.
+- [`raft-retries-choke-slow-link`](bugs/raft-retries-choke-slow-link.md). On a slow link, large requests choked the catalog with repeats of themselves.
+- [`raft-rollback-without-files-goes-unnoticed`](bugs/raft-rollback-without-files-goes-unnoticed.md). Forgotten changes that had written no file went unnoticed.
+- [`raft-stray-file-stops-catalog`](bugs/raft-stray-file-stops-catalog.md). One foreign file in a worker's folder stopped the catalog for good.
 - [`session-commit-misses-retyped-column-of-view`](bugs/session-commit-misses-retyped-column-of-view.md). COMMIT missed that the column of a new view had another type.
 - [`session-copy-outlives-change-of-its-columns`](bugs/session-copy-outlives-change-of-its-columns.md). A COPY outlived a change of its columns.
 - [`session-drivers-misread-keys`](bugs/session-drivers-misread-keys.md). Drivers misread keys and parameters.
 - [`session-execute-arguments-differ-from-statement`](bugs/session-execute-arguments-differ-from-statement.md). EXECUTE gave a NUMERIC other digits than INSERT.
+- [`session-idle-cancel-breaks-open-cursor`](bugs/session-idle-cancel-breaks-open-cursor.md). A cancel request to an idle session ended its cursor.
 - [`session-if-not-exists-hides-public-table`](bugs/session-if-not-exists-hides-public-table.md). IF NOT EXISTS and `import` hid a shared table.
 - [`session-null-parameter-loses-declared-type`](bugs/session-null-parameter-loses-declared-type.md). A NULL parameter lost its declared type.
 - [`session-parameter-loses-its-first-type`](bugs/session-parameter-loses-its-first-type.md). A parameter was read as its column's new type.
@@ -380,6 +444,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`session-sql-garbles-binary-copy`](bugs/session-sql-garbles-binary-copy.md). `stowage sql` changed the bytes of a binary COPY.
 - [`session-sql-runs-command-before-earlier-file`](bugs/session-sql-runs-command-before-earlier-file.md). `stowage sql` ran a -c before an earlier -f.
 - [`session-substring-takes-integer-parameter-for-pattern`](bugs/session-substring-takes-integer-parameter-for-pattern.md). `substring` described a pattern as an integer.
+- [`session-truncate-of-several-is-not-one-job`](bugs/session-truncate-of-several-is-not-one-job.md). A TRUNCATE of several tables did not behave as one statement.
 - [`sql-advised-layout-loses-tables-order`](bugs/sql-advised-layout-loses-tables-order.md). Advice lost a table's order, and overlooked views and the search path.
 - [`sql-catalog-query-garbles-arrays`](bugs/sql-catalog-query-garbles-arrays.md). A query of the catalogs garbled arrays.
 - [`sql-change-takes-unmatched-row-for-a-row`](bugs/sql-change-takes-unmatched-row-for-a-row.md). UPDATE, MERGE and DELETE took the padding of an outer join for a row.
@@ -391,7 +456,9 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`sql-intersect-shows-other-sides-digits`](bugs/sql-intersect-shows-other-sides-digits.md). Three NUMERICs had other digits than PostgreSQL's.
 - [`sql-json-of-joined-uuid-internal-error`](bugs/sql-json-of-joined-uuid-internal-error.md). JSON of a joined UUID column failed if it had a NULL.
 - [`sql-jsonb-extracted-from-text-not-normalized`](bugs/sql-jsonb-extracted-from-text-not-normalized.md). A jsonb that was extracted from a TEXT was not normalized.
+- [`sql-leads-of-d6fb2cd8`](bugs/sql-leads-of-d6fb2cd8.md). Leads about SQL and rights.
 - [`sql-plain-index-blocks-other-statements`](bugs/sql-plain-index-blocks-other-statements.md). The recorded name of a plain index failed other statements.
+- [`sql-plain-index-fails-open-load`](bugs/sql-plain-index-fails-open-load.md). CREATE INDEX failed an open load.
 - [`sql-recursive-with-reads-table-for-later-query`](bugs/sql-recursive-with-reads-table-for-later-query.md). WITH RECURSIVE read a table in place of a later query.
 - [`sql-search-path-ignores-information-schema`](bugs/sql-search-path-ignores-information-schema.md). The search path did not find the views of information_schema.
 - [`sql-series-draws-random-start-for-each-row`](bugs/sql-series-draws-random-start-for-each-row.md). A series with a random start drew it again for each row.
@@ -403,13 +470,30 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`sql-valid-syntax-called-an-error`](bugs/sql-valid-syntax-called-an-error.md). Valid statements were told that their syntax is wrong.
 - [`sql-view-of-whole-row-keeps-old-columns`](bugs/sql-view-of-whole-row-keeps-old-columns.md). Stored SQL meant something else after a change of columns.
 - [`store-background-rewrite-gives-up-third-copy`](bugs/store-background-rewrite-gives-up-third-copy.md). A split or a REGROUP turned three copies into two.
+- [`store-cancelled-compact-ends-history`](bugs/store-cancelled-compact-ends-history.md). A cancelled COMPACT had ended the history all the same.
+- [`store-change-of-type-gives-up-third-copy`](bugs/store-change-of-type-gives-up-third-copy.md). ALTER COLUMN TYPE turned three copies into two.
+- [`store-clone-confirmed-on-one-machine`](bugs/store-clone-confirmed-on-one-machine.md). CLONE and RESTORE were confirmed on one machine.
+- [`store-commit-brings-back-lost-layout`](bugs/store-commit-brings-back-lost-layout.md). A COMMIT brought back a second layout that had lost its files.
+- [`store-compact-returns-before-rows-are-erased`](bugs/store-compact-returns-before-rows-are-erased.md). COMPACT said nothing of a worker that still had the rows.
 - [`store-damaged-copy-spool-changes-rows`](bugs/store-damaged-copy-spool-changes-rows.md). Damage on the coordinator's disk changed the rows of a COPY.
 - [`store-failed-sync-leaves-files-for-good`](bugs/store-failed-sync-leaves-files-for-good.md). One failed sync left the other files of its batch on disk for good.
+- [`store-full-added-disk-keeps-worker-out`](bugs/store-full-added-disk-keeps-worker-out.md). A full added disk kept its worker out of the cluster.
 - [`store-full-disk-given-up-in-other-language`](bugs/store-full-disk-given-up-in-other-language.md). A full disk counted as a failed one on machines that speak German.
 - [`store-intact-copy-deleted-for-newer`](bugs/store-intact-copy-deleted-for-newer.md). A worker deleted the intact one of two copies on its disks.
+- [`store-leads-of-d6fb2cd8`](bugs/store-leads-of-d6fb2cd8.md). Leads on copies and running jobs.
 - [`store-open-cursor-blocks-repair`](bugs/store-open-cursor-blocks-repair.md). An open cursor kept damaged copies from being replaced.
+- [`store-open-transactions-keep-table-unsplit`](bugs/store-open-transactions-keep-table-unsplit.md). A table that always had an open transaction was never split.
+- [`test-ports-taken-before-start`](bugs/test-ports-taken-before-start.md). Tests gave their servers ports that anything could take first.
 - [`test-scheduler-races-system-call`](bugs/test-scheduler-races-system-call.md). A test of the task scheduler raced its own task.
 - [`test-stream-aggregate-compares-digits`](bugs/test-stream-aggregate-compares-digits.md). A test of the stream aggregate failed in about one run of fifty.
+- [`upgrade-erasure-names-no-backup`](bugs/upgrade-erasure-names-no-backup.md). An erasure did not name the files from before an upgrade.
+- [`upgrade-old-columns-round-and-miss-rows`](bugs/upgrade-old-columns-round-and-miss-rows.md). Columns of version 4 round new values, and compare as texts.
+- [`upgrade-repeat-of-old-key-loses-its-outcome`](bugs/upgrade-repeat-of-old-key-loses-its-outcome.md). The repeat of a key of version 5 does not get the first answers.
+- [`upgrade-restore-frees-newer-files-before-resume`](bugs/upgrade-restore-frees-newer-files-before-resume.md). Newer files were deleted before `catalog resume`, after a backup of version 4 was restored.
+- [`upgrade-restore-points-view-at-other-column`](bugs/upgrade-restore-points-view-at-other-column.md). RESTORE past a rename from before the upgrade left a view on another column.
+- [`upgrade-restored-views-keep-former-types`](bugs/upgrade-restored-views-keep-former-types.md). Views kept their former types after an older backup was restored.
+- [`upgrade-subpartition-keeps-former-digits`](bugs/upgrade-subpartition-keeps-former-digits.md). DROP SUBPARTITION took other rows than a WHERE after an upgrade from version 5.
+- [`upgrade-view-reads-clock-for-column`](bugs/upgrade-view-reads-clock-for-column.md). A stored view read the clock in place of a column named localtime.
 
 ### The 26 that were open at cbe1aa43
 [The known issues](../README.md#known-issues) lists what is open today.

@@ -1,12 +1,11 @@
 package io.stowage.catalog.table;
 
-import io.stowage.model.table.Table;
-
 import com.google.common.base.Suppliers;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.job.TableGoals;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.SecondLayout;
+import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.TablePart;
 import io.stowage.protocol.version.SoftwareRelease;

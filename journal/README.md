@@ -45,7 +45,7 @@ The entries also use these terms:
 - [Run-time filters](run-time-filters.md). A join filters one input by a bitmap of the other's keys within a task, and only exact key ranges cross an exchange.
 - [Reading real plans](plans.md). Estimates and costs were corrected by comparing them with the measured rows and times of 62 queries.
 - [Iceberg's buckets and order](iceberg-buckets.md). Each bucket is an interval of a hash function, and every claim that a plan relies on is checked to the file's last row.
-- [Rules that add operators](added-operators.md). They can break the byte bound, and switching them all off was worse.
+- [Rules that add operators](added-operators.md). A transformed plan gives way to the plain one where the byte bound cannot be proven.
 
 ### Execution
 - [NUMERIC in vectors, keys and files](numeric-vectors.md). A vector has one scale until its rows differ, and the hash is the value modulo a prime.
@@ -132,6 +132,8 @@ The entries also use these terms:
 - [Job keys](job-keys.md). A key stands for a digest of its statement and data, and expires only when a majority of clocks agree.
 - [Job history](job-history.md). Two days of jobs are kept as compressed, immutable blocks in the catalog's heap.
 - [Rejoining](rejoin.md). A restarted member invalidates its past with a higher term and catches up before it votes, because its disk may be old.
+- [Restarting while another member is down](member-exclusion.md). Members first promise each other to commit nothing with the absent one.
+- [Deadlines and progress](progress-deadlines.md). A call's deadline starts again while its bytes move.
 - [Faults on real members](catalog-faults.md). Members run as processes under pauses, kills and damaged files, because the models have no Ratis in them.
 - [Write errors](write-errors.md). After a failed write, a member restarts Raft and rejoins as if its process had restarted.
 - [Schemas](schemas.md). The catalog's records are bound to protobuf messages by reflection, so no Java name is stored or sent.

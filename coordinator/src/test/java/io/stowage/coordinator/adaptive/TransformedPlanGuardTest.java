@@ -99,6 +99,19 @@ class TransformedPlanGuardTest {
   }
 
   @Test
+  void aPlanWhoseRestHasNoBoundDoesNotGiveWayToBillionsOfPairs() throws InterruptedException {
+    fixture.run(
+        "CREATE TABLE offers PARTITIONED BY HASH (id) AS SELECT i AS id, i % 20 AS class, 'r' || i % 11 AS region FROM generate_series(1, 200000) g(i)");
+    FinishedJob job =
+        fixture.run(
+            "SELECT upper(a.region), count(b.id) FROM offers a LEFT JOIN offers b USING (class) GROUP BY 1 ORDER BY 1");
+
+    assertThat(job.executed().bytesGivenUp()).isEmpty();
+    assertThat(job.rows()).hasSize(11);
+    assertThat(job.shuffled()).isLessThanOrEqualTo(job.executed().metrics().naiveBytes());
+  }
+
+  @Test
   void otherRulesEarnNothingEither() throws InterruptedException {
     for (String sql :
         List.of(

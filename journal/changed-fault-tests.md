@@ -188,3 +188,25 @@ Seven stay weaker:
 - Five tests show the mechanism, and not the whole path. They stand for `history-late-packets-backdate-versions` (nothing shows that `QuorumClock` uses the round trip),
   `limits-takeover-exceeds-max-jobs` (the order, and not the count of running jobs), `engine-merge-of-dictionaries-fills-heap` (no real scans),
   `outcome-repeat-in-doubt-on-full-queue` (a planted refusal) and `iceberg-night-misses-changed-columns` (the fingerprint, and no night).
+
+## The changes from b04f5489 to 0e5692e9
+A model that wrote none of them read every changed test, and compared each removed script with its replacement. It ran seven of those scripts, and nothing on the old code.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `access-erased-values-stay-in-catalog` | Removed | **Fixed only in part.** Two of its checks held only by a notice that every COMPACT gives: the log still had one erased value, and a later backup seven. It is open again, and accepts no notice. |
+| `DeliveredPropertyVerifier` | Stages are told apart by their plan's identity. | It was **weaker**: each sending copies the plan, so tasks that were sent apart were not compared. That now goes only for jobs whose plan gave way. |
+| The promise check's P70 | ADD LAYOUT excuses a 40001. | Right for seed 12003, whose transaction had an UPDATE, but **too wide**: it is no conflict for appends, which are no longer excused. That record holds, and its forgery is caught. |
+| `night-done-after-catalog-restore`, `iceberg-failed-batch-keeps-earlier-rows`, `raft-member-on-slow-link-never-catches-up`, `limits-moved-user-takes-jobs-to-other-pool` | Removed | **Narrower**: no night, no extended protocol, no member, and no ALTER USER. All four hold, and are back. |
+| `limits-stages-wait-behind-endless-jobs` | Now `CoreAllocatorTest` | It was **weaker**, and passed a fix that failed the script. It has later stages of 2 s now. A first stage of 2 s still takes 42 s there, where an equal share gives 12, so that case was left out. |
+| `store-open-transactions-keep-table-unsplit`, `session-idle-cancel-breaks-open-cursor` | Removed | A split and the protocol's cancel request were missing. Both were added, and pass. |
+| `limits-wide-joins-get-no-plan` | Removed | It holds, but rests on the machine's speed. **No test** is left. |
+| `patch-keeps-unreadable-output` | Now `CatalogCommitTest` | **Narrower**: the report of damage is made by hand. The script holds, but sleeps for a fixed time, and stays out. |
+| `job-write-waits-for-background-regroup`, `raft-restarted-member-waits-for-absent-one` | Removed | **Narrower**: no limit on the wait for the last round, and the restart waits for the exclusion. |
+| The other removed scripts | The tests that their entries name | Their cases are covered, those of backups and upgrades on the catalog's state alone. |
+| `HousekeepingScenario` | The drain is undone again after the faults. | The test was wrong: two machines cannot hold three copies. Its seeds and checks stay, and repair has 45 s more than its ten minutes. |
+| `CatalogRollbackTest` | A file's name no longer stops the catalog. | The old one asserted the bug. As strict for the files that a worker has stored. |
+| `transformations.txt`, `SearchTest`, `AdaptiveExecutionTest`, `PlanAdaptationDetector`, `external-copy-needs-hard-links`, the choice of ports | Other plans, system calls and ports | As strict. Large windows are no longer split by default, which is a recorded cost. |
+| `SlowNetworkTest`, `MendedNightsFuzzTest`, `ResentBatchTest`, `RejoinSimulation`, `DifferentialJobCheck`, the verdict on refused repeats | Fewer excuses, and more cases | Stricter |
+
+A case that a new test had dropped because it failed is now the open `plan-join-on-or-with-cast-tests-every-pair`.

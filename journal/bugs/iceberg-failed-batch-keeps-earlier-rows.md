@@ -10,6 +10,6 @@
 
 **Fix.** Without a job key, the error has the code 40003 and its own text. So has that of a COMMIT. With one it keeps its code: the key prevents the doubling, and 40003 would have the client send the failing message for ever.
 
-**Test.** `IcebergWriteTest.aMessageThatFailsAfterAnAppendGetsNoDefiniteError`.
+**Test.** `IcebergWriteTest.aMessageThatFailsAfterAnAppendGetsNoDefiniteError`, and the script.
 
 **Cost.** A program that catches the former code after such a write must catch 40003.

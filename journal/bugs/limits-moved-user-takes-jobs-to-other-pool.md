@@ -10,4 +10,4 @@
 
 **Fix.** Both go by the pool in the job's record, also after a takeover. The jobs of a dropped pool count for the default one. A job that waits for its pool no longer holds up its user's jobs in another.
 
-**Test.** `AdmissionQueueTest.jobsKeepTheirPoolWhenTheirUserLeavesIt`.
+**Test.** `AdmissionQueueTest.jobsKeepTheirPoolWhenTheirUserLeavesIt`, and the script.

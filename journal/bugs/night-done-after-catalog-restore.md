@@ -10,4 +10,4 @@
 
 **Fix.** At first a restored table's state matched no [receipt](../night-receipts.md), so the night was stale. Now a backup keeps, for each table, the job that last changed its rows, and the restored history starts from that. States are the same as before the backup, which is about 30 bytes a table larger.
 
-**Test.** `BackupAndRestoreTest.aRestoredTableKeepsTheStateThatReceiptsName`
+**Test.** `BackupAndRestoreTest.aRestoredTableKeepsTheStateThatReceiptsName`, and the script.

@@ -10,4 +10,4 @@
 
 **Fix.** [A deadline now limits the time without progress](../progress-deadlines.md). That covers snapshots and the log that a member is sent without a leader too.
 
-**Test.** `RpcClientConnectionTest`. The script holds, and was removed.
+**Test.** `RpcClientConnectionTest`, and the script.

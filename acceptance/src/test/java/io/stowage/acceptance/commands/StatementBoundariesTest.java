@@ -78,6 +78,7 @@ final class StatementBoundariesTest {
                   "SELECT pg_cancel_backend(%d)"
                       .formatted(connection.unwrap(PGConnection.class).getBackendPID())))
           .containsExactly("t");
+      connection.unwrap(PGConnection.class).cancelQuery();
 
       assertThat(CommandTestbed.column(connection, "FETCH ABSOLUTE 500000 FROM c"))
           .containsExactly("500000");

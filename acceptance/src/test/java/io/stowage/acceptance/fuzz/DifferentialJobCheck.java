@@ -108,7 +108,7 @@ record DifferentialJobCheck(
       progress = () -> "plan as executed:\n" + PlanPrinter.tree(outcome.run().plan());
       properties.verifyTasks();
       if (outcome.ranWithoutFaults()) {
-        properties.verifyStages();
+        properties.verifyStages(outcome.run().bytesGivenUp().isPresent());
       }
       verifyAnswer(outcome);
       ByteBoundVerifier.verify(outcome);

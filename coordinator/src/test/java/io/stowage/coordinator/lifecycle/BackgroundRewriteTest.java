@@ -108,9 +108,13 @@ class BackgroundRewriteTest extends InMemoryClusterTestBase {
     assertThat(client.run("SELECT count(*), min(k) FROM t")).isEqualTo("998|3");
   }
 
-  @Test
-  void itGetsItsTurnBetweenTransactionsThatAlwaysOverlap() {
-    makeT("PARTITIONED BY HASH (k)");
+  @ParameterizedTest
+  @CsvSource({
+    "HASH (k), REGROUP SLICES 1",
+    "RANGE (k) BOUNDS (100), SPLIT LARGE PARTITIONS TARGET 300 ROWS"
+  })
+  void itGetsItsTurnBetweenTransactionsThatAlwaysOverlap(String layout, String action) {
+    makeT("PARTITIONED BY " + layout);
     InMemoryTestCluster.TestCoordinator second =
         cluster.addCoordinator(JobServiceOptions.DEFAULT_MAX_QUEUED);
     List<SessionTestClient> loaders = Arrays.asList(second.connect("ann"), second.connect("ann"));
@@ -129,7 +133,8 @@ class BackgroundRewriteTest extends InMemoryClusterTestBase {
 
     var regroup =
         CompletableFuture.runAsync(
-            () -> cluster.first().runAsSystem(REGROUP), Thread::startVirtualThread);
+            () -> cluster.first().runAsSystem("ALTER TABLE t " + action),
+            Thread::startVirtualThread);
     int added = 1;
     for (; !regroup.isDone(); added++) {
       loaders.getLast().run(append);
@@ -140,7 +145,12 @@ class BackgroundRewriteTest extends InMemoryClusterTestBase {
 
     assertThat(loaders.getFirst().run("COMMIT; SELECT count(*) FROM t"))
         .isEqualTo("" + (1000 + added));
-    assertThat(cluster.manifest("t").table().layout().slices().orElseThrow().partitions()).isOne();
+    var changed = cluster.manifest("t").table().layout();
+    if (action.startsWith("SPLIT")) {
+      assertThat(changed.partitioning().partitions()).isGreaterThan(2);
+    } else {
+      assertThat(changed.slices().orElseThrow().partitions()).isOne();
+    }
   }
 
   @Test

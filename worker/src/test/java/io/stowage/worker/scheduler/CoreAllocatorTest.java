@@ -178,16 +178,22 @@ class CoreAllocatorTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"5, 5000", "5, 600000", "20, 60000"})
-  void aJobOfShortStagesGetsItsShareBesideEndlessJobs(int endless, int headStartMillis) {
+  @CsvSource({
+    "5, 5000, 100, 5000",
+    "5, 600000, 100, 5000",
+    "20, 60000, 100, 5000",
+    "5, 5000, 2000, 17000"
+  })
+  void aJobOfShortStagesGetsItsShareBesideEndlessJobs(
+      int endless, int headStartMillis, int laterMillis, int mostMillis) {
     SimulatedWorker worker = new SimulatedWorker(1);
     IntStream.range(0, endless).forEach(user -> worker.task("ann" + user, ENDLESS));
     worker.pass(headStartMillis);
     JobShare job = new JobShare("bob", worker.attempts, false);
     for (int stage = 0; stage < 30; stage++) {
-      SimulatedTask task = new SimulatedTask(job, 100);
+      SimulatedTask task = new SimulatedTask(job, stage == 0 ? 100 : laterMillis);
       worker.allocator.submitted(task);
-      assertThat(worker.timeOf(task)).as("stage %d", stage).isLessThan(5000);
+      assertThat(worker.timeOf(task)).as("stage %d", stage).isLessThan(mostMillis);
       worker.pass(200);
     }
   }

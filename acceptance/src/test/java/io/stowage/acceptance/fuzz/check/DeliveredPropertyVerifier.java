@@ -27,6 +27,7 @@ import io.stowage.worker.core.OperatorObserverFactory;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
@@ -42,9 +43,8 @@ public final class DeliveredPropertyVerifier implements OperatorObserverFactory 
   private final AtomicReference<@Nullable String> firstViolation = new AtomicReference<>();
   private final Queue<OperatorRowChecker> observers = new ConcurrentLinkedQueue<>();
 
-  /** A plan that takes another's place uses the same ids for its own stages. */
   private record StageOperatorId(
-      long attempt, int stage, Equivalence.Wrapper<PhysicalPlan> plan, int node) {}
+      long attempt, int stage, Optional<Equivalence.Wrapper<PhysicalPlan>> sending, int node) {}
 
   @Override
   public OperatorOutputObserver of(Stage stage, Task task) {
@@ -69,8 +69,11 @@ public final class DeliveredPropertyVerifier implements OperatorObserverFactory 
   /**
    * Checks the claims that span the tasks of a stage, such as "all rows are in one task". It may
    * only be called if each task ran exactly once.
+   *
+   * @param reusesIds whether a plan took another's place, with the same ids for its own stages.
+   *     Only tasks that were sent together are then known to be of one stage.
    */
-  public void verifyStages() {
+  public void verifyStages(boolean reusesIds) {
     Map<StageOperatorId, OperatorRowChecker> firsts = new HashMap<>();
     for (OperatorRowChecker observer : observers) {
       OperatorRowChecker first =
@@ -78,7 +81,9 @@ public final class DeliveredPropertyVerifier implements OperatorObserverFactory 
               new StageOperatorId(
                   observer.stage.attempt(),
                   observer.stage.id(),
-                  Equivalence.identity().wrap(observer.stage.plan()),
+                  reusesIds
+                      ? Optional.of(Equivalence.identity().wrap(observer.stage.plan()))
+                      : Optional.empty(),
                   observer.node),
               observer);
       if (first != null) {

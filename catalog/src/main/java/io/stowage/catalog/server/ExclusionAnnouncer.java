@@ -53,12 +53,16 @@ final class ExclusionAnnouncer implements AutoCloseable {
   }
 
   private Duration step() {
+    ExclusionProtocol exclusions = replica.exclusions();
+    // An inherited exclusion lasts until its member answers.
     List<Integer> absent =
         watches.entrySet().stream()
-            .filter(each -> each.getValue().isAbsent())
+            .filter(
+                each ->
+                    each.getValue().isAbsent()
+                        || (exclusions.excludes(each.getKey()) && !each.getValue().answers()))
             .map(Map.Entry::getKey)
             .toList();
-    ExclusionProtocol exclusions = replica.exclusions();
     RejoinStatus now = status.get();
     if (now instanceof RejoinStatus.Inquiring
         || !replica.isAlive()

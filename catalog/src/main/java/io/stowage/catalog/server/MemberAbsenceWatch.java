@@ -22,7 +22,7 @@ final class MemberAbsenceWatch implements AutoCloseable {
   private final Runnable onChange;
   private final PeriodicTask task = new PeriodicTask("the watch of a member", this::step);
   private volatile boolean isAbsent;
-  private boolean answered;
+  private volatile boolean answered;
   private Duration silence = Duration.ZERO;
 
   MemberAbsenceWatch(RpcStub member, Runnable onChange) {
@@ -36,6 +36,10 @@ final class MemberAbsenceWatch implements AutoCloseable {
 
   boolean isAbsent() {
     return isAbsent;
+  }
+
+  boolean answers() {
+    return answered;
   }
 
   private Duration step() {

@@ -422,15 +422,18 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`plan-early-aggregate-shuffles-more-than-naive`](bugs/plan-early-aggregate-shuffles-more-than-naive.md). An early aggregate shuffled twice the bytes of the naive plan.
 - [`plan-extract-filter-stays-above-join`](bugs/plan-extract-filter-stays-above-join.md). A condition on extract() stayed above a join.
 - [`plan-join-on-or-tests-every-pair-again`](bugs/plan-join-on-or-tests-every-pair-again.md). A join on OR tested every pair if a key had several columns or matched NULL.
+- [`plan-join-on-or-with-cast-tests-every-pair`](bugs/plan-join-on-or-with-cast-tests-every-pair.md). A join on OR tests every pair if a key has a cast that can fail (open).
 - [`plan-leads-of-d6fb2cd8`](bugs/plan-leads-of-d6fb2cd8.md). Leads and known rows about plans and limits.
 - [`plan-numeric-keys-of-two-scales-run-naive`](bugs/plan-numeric-keys-of-two-scales-run-naive.md). A join on NUMERIC keys of two scales ran again with the naive plan.
 - [`plan-scalar-subquery-fails-against-all-of-none`](bugs/plan-scalar-subquery-fails-against-all-of-none.md). A scalar subquery failed although it was compared with no rows.
 - [`raft-closing-log-deadlocks`](bugs/raft-closing-log-deadlocks.md). A member deadlocked while it closed its log.
 - [`raft-leads-of-d6fb2cd8`](bugs/raft-leads-of-d6fb2cd8.md). Leads about the catalog's members, from the review of d6fb2cd8.
+- [`raft-majority-waits-after-long-pause`](bugs/raft-majority-waits-after-long-pause.md). Two members wait for the third after a long pause (open).
 - [`raft-member-on-slow-link-never-catches-up`](bugs/raft-member-on-slow-link-never-catches-up.md). A member behind a slow link never caught up.
 - [`raft-restarted-member-waits-for-absent-one`](bugs/raft-restarted-member-waits-for-absent-one.md). A member that restarted while another was down never voted again.
 - [`raft-retries-choke-slow-link`](bugs/raft-retries-choke-slow-link.md). On a slow link, large requests choked the catalog with repeats of themselves.
 - [`raft-rollback-without-files-goes-unnoticed`](bugs/raft-rollback-without-files-goes-unnoticed.md). Forgotten changes that had written no file went unnoticed.
+- [`raft-second-restart-waits-for-silent-member`](bugs/raft-second-restart-waits-for-silent-member.md). A member could restart only once a minute beside a silent one.
 - [`raft-stray-file-stops-catalog`](bugs/raft-stray-file-stops-catalog.md). One foreign file in a worker's folder stopped the catalog for good.
 - [`session-commit-misses-retyped-column-of-view`](bugs/session-commit-misses-retyped-column-of-view.md). COMMIT missed that the column of a new view had another type.
 - [`session-copy-outlives-change-of-its-columns`](bugs/session-copy-outlives-change-of-its-columns.md). A COPY outlived a change of its columns.

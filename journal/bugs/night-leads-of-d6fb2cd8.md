@@ -6,7 +6,7 @@ Models that tested d6fb2cd8, or reviewed its fixes, left these without scripts.
 | Lead | Cause and fix | Test |
 |---|---|---|
 | `BEGIN; RESET ALL` kept the key that a declared batch had lent, so the next borrower's write was skipped in a repeat | RESET ALL took any key for the transaction's own. A lent one now ends. | `ResentBatchTest.aResetOfAllEndsABatchAlsoAfterADriversBegin` |
-| The repeat of a declared batch with a temporary table was refused | Such a write by itself is tied to its session. As a part it is now a transaction. The test also found that a second repeat in one session wrote the rows twice, so a session remembers what it has written again. | `aDeclaredBatchWritesItsTemporaryTablesAgain` |
+| The repeat of a declared batch with a temporary table was refused | Such a write by itself is tied to its session. Making such a part a transaction [gave wrong rows](outcome-resumed-batch-has-other-temporary-table.md), so it is still refused. The test also found that a second repeat in one session wrote the rows twice, so a session remembers what it has written again. | `theTransactionsOfADeclaredBatchWriteTheirTemporaryTablesAgain` |
 | The repeat of a keyed ANALYZE of a missing table succeeded | Any job under the key excused the missing table. A failed one no longer does. | `theRepeatOfAnAnalyzeThatFailedFailsToo` |
 | A COPY whose listed column had gone got 42703 | The list was bound before it was compared. It gets 40001. | `ColumnsChangedDuringWriteTest` |
 | A job that another session cancelled had run for 0 ms | It ends without figures. The time now comes from its attempt's start. | `StatementBoundariesTest` |

@@ -600,6 +600,91 @@ final class NightReceiptsTest {
     assertThat(keysOf("r")).containsExactly("1.25");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        RELOAD
+            + "DELETE FROM t WHERE k < 0; DROP INDEX IF EXISTS i; CREATE UNIQUE INDEX i ON t (k)",
+        RELOAD
+            + "DROP INDEX IF EXISTS i; DELETE FROM t WHERE k < 0; CREATE UNIQUE INDEX i ON t (k)",
+        RELOAD
+            + "DELETE FROM t WHERE k < 0; ALTER TABLE t DROP CONSTRAINT IF EXISTS c; ALTER TABLE t ADD CONSTRAINT c CHECK (k > 0)",
+        RELOAD
+            + "CREATE TABLE n AS SELECT * FROM t WHERE k > 0; TRUNCATE t; INSERT INTO t TABLE n; ALTER TABLE t ALTER k SET NOT NULL"
+      })
+  void noLoadMeetsAConstraintThatItsFirstRunDidNot(String night) throws Exception {
+    run("monday", night).succeeded();
+    cluster.execute("INSERT INTO source VALUES (-1, 5), (-1, 5), (NULL, 5)");
+
+    assertStale(run("monday", night), "makes its table anew");
+    assertThat(keysOf("t")).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"k int | k numeric(9, 2)", "LIKE source | LIKE source"})
+  void anIfNotExistsDoesNotPassOverTheNightsFormerTable(String first, String second)
+      throws Exception {
+    String night =
+        "CREATE TABLE IF NOT EXISTS r (%s);\nTRUNCATE r;\nINSERT INTO r SELECT k FROM source";
+    run("monday", night.formatted(first)).succeeded();
+    cluster.execute("CREATE OR REPLACE TABLE source AS SELECT 2.25 AS k");
+
+    assertStale(run("monday", night.formatted(second)), "would keep r");
+    assertThat(keysOf("r")).containsExactly("1");
+
+    cluster.execute("ALTER TABLE r ALTER k TYPE numeric(9, 2)");
+    run("monday", night.formatted(second), "--rerun=r").succeeded();
+    assertThat(keysOf("r")).containsExactly("2.25");
+  }
+
+  @Test
+  void aViewFollowsTheNewMeaningOfAName() throws Exception {
+    String night =
+        "SET search_path = yard, public; CREATE VIEW public.v AS TABLE source; CREATE TABLE public.r AS TABLE public.v";
+    run("monday", night).succeeded();
+    cluster.execute("CREATE TABLE yard.source AS SELECT 7 AS k, 5 AS day");
+    run("monday", night).succeeded();
+
+    assertThat(keysOf("r")).containsExactly("7");
+    assertThat(run("monday", night).succeeded()).contains("has done 2 of the jobs");
+  }
+
+  @Test
+  void aLikeFollowsANewKey() throws Exception {
+    String night =
+        "CREATE TABLE r (LIKE source INCLUDING ALL); INSERT INTO r VALUES (7, 5), (7, 5) ON CONFLICT DO NOTHING";
+    run("monday", night).succeeded();
+    cluster.execute("ALTER TABLE source ADD UNIQUE (k)");
+    run("monday", night).succeeded();
+
+    assertThat(keysOf("r")).containsExactly("7");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "IF NOT EXISTS"})
+  void aCorrectedIndexGetsItsTableMadeAnew(String guard) throws Exception {
+    String night = "CREATE TABLE r AS TABLE source; CREATE %s INDEX %s i ON r (k)";
+    run("monday", night.formatted("", guard)).succeeded();
+    run("monday", night.formatted("UNIQUE", guard)).succeeded();
+
+    assertThat(cluster.column("SELECT indexdef FROM pg_indexes WHERE indexname = 'i'"))
+        .singleElement()
+        .asString()
+        .contains("UNIQUE");
+  }
+
+  @Test
+  void orIsStaleUntilTheFormerIsDropped() throws Exception {
+    String night = RELOAD + "\nCREATE %s INDEX i ON t (k)";
+    run("monday", night.formatted("")).succeeded();
+
+    assertStale(run("monday", night.formatted("UNIQUE")), "left an index");
+    cluster.execute("DROP INDEX i");
+    run("monday", night.formatted("UNIQUE"), "--rerun=monday.sql:2").succeeded();
+  }
+
   @Test
   void aJobThatIsHeldBackTellsWhyTheOtherIsStale() throws Exception {
     String night =

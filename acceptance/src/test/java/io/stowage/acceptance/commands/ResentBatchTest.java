@@ -284,9 +284,22 @@ final class ResentBatchTest {
   }
 
   @Test
-  void aDeclaredBatchWritesItsTemporaryTablesAgain() throws SQLException {
-    String create = "CREATE TEMP TABLE s (k int)";
-    String fill = "INSERT INTO s VALUES (7)";
+  void aBatchIsNotResumedFromAnotherTemporaryTable() throws SQLException {
+    String create =
+        "CREATE TEMP TABLE s AS SELECT k, random() < 0.5 AS chosen FROM generate_series(1, 1000) k";
+    String some = "INSERT INTO t SELECT k FROM s WHERE chosen";
+    assertThat(send(DECLARE, KEY, create, some)).isEmpty();
+    List<String> stored = cluster.column(COUNTS);
+
+    assertThat(send(DECLARE, KEY, create, some, "INSERT INTO t SELECT k FROM s WHERE NOT chosen"))
+        .contains("22023");
+    assertThat(cluster.column(COUNTS)).isEqualTo(stored);
+  }
+
+  @Test
+  void theTransactionsOfADeclaredBatchWriteTheirTemporaryTablesAgain() throws SQLException {
+    String create = "BEGIN; CREATE TEMP TABLE s (k int); COMMIT";
+    String fill = "BEGIN; INSERT INTO s VALUES (7); COMMIT";
     assertThat(send(DECLARE, KEY, create, fill)).isEmpty();
     for (int sending = 0; sending < 2; sending++) {
       assertThat(send(DECLARE, KEY, create, fill, KEY, create, fill, "INSERT INTO t TABLE s"))

@@ -53,6 +53,18 @@ public record ReceiptWriter(Namespace names) {
                     TableMessageCodec.encode(
                             new Field(field.name(), field.type(), field.rules(), Optional.empty()))
                         .toByteArray()));
+    objects.tables().table(key).stream()
+        .flatMap(table -> table.constraints().stream())
+        .filter(it -> it.kind().isEnforced())
+        .map(
+            it ->
+                it.kind().name()
+                    + it.fields()
+                    + it.keys()
+                    + it.condition().orElse("")
+                    + it.nullsEqual())
+        .sorted()
+        .forEach(digest::putUnencodedChars);
     return digest.hash().toString();
   }
 

@@ -51,14 +51,41 @@ record AlterationRule(RecordedNight night, int job, String name) {
       case ColumnAction.SetNotNull _ -> isOnlyLoadedBefore();
       case ColumnAction.AddColumn add -> add.ifNotExists() && isOnlyLoadedBefore();
       case ColumnAction.AddConstraint add ->
-          undoerOf(add).isPresent() || (isIndex && add.name().isPresent() && isOnlyLoadedBefore());
+          isDroppedBeforeLoads(add)
+              || ((undoerOf(add).isPresent() || (isIndex && add.name().isPresent()))
+                  && isOnlyLoadedBefore());
       default -> false;
     };
   }
 
+  private boolean isDroppedBeforeLoads(ColumnAction.AddConstraint add) {
+    Optional<Integer> undoer = undoerOf(add);
+    if (undoer.isEmpty()) {
+      return false;
+    }
+    String constraint = add.name().orElseThrow().value();
+    return Stream.concat(
+            IntStream.range(0, undoer.get())
+                .boxed()
+                .flatMap(earlier -> night.footprint(earlier).statements.stream()),
+            night.footprint(undoer.get()).statements.stream()
+                .takeWhile(it -> constraintsDroppedBy(it).noneMatch(constraint::equals)))
+        .filter(it -> it.changes().contains(name))
+        .noneMatch(
+            it -> StatementEffect.addsRows(it) || StatementExtents.of(it) == WriteExtent.EDIT);
+  }
+
+  /** A night may empty the table several times, and each of its loads may run again. */
   private boolean isOnlyLoadedBefore() {
+    int start =
+        night.makerOf(job, name).isEmpty()
+            ? 0
+            : night
+                .writersBefore(job, name)
+                .filter(writer -> night.footprint(writer).effectOn(name).discards())
+                .reduce(job, Math::min);
     return night
-        .usersAfter(night.makerOf(job, name).orElse(0) - 1, name)
+        .usersAfter(start - 1, name)
         .filter(user -> user <= job)
         .map(night::footprint)
         .noneMatch(
@@ -79,11 +106,15 @@ record AlterationRule(RecordedNight night, int job, String name) {
   }
 
   private Stream<String> constraintsDroppedBy(int other) {
+    return night.footprint(other).statements.stream().flatMap(this::constraintsDroppedBy);
+  }
+
+  private Stream<String> constraintsDroppedBy(SqlStatement statement) {
     return Stream.concat(
-        actionsOf(other)
+        actionsOf(statement)
             .filter(ColumnAction.DropConstraint.class::isInstance)
             .map(drop -> drop.column().value()),
-        night.footprint(other).statements.stream().flatMap(AlterationRule::indexesDroppedBy));
+        indexesDroppedBy(statement));
   }
 
   private static Stream<String> indexesDroppedBy(SqlStatement statement) {
@@ -110,11 +141,12 @@ record AlterationRule(RecordedNight night, int job, String name) {
   }
 
   private Stream<ColumnAction> actionsOf(int other) {
-    return night.footprint(other).statements.stream()
-        .flatMap(
-            it ->
-                it instanceof SqlStatement.AlterColumns alter && alter.table().equals(name)
-                    ? alter.actions().stream()
-                    : Stream.empty());
+    return night.footprint(other).statements.stream().flatMap(this::actionsOf);
+  }
+
+  private Stream<ColumnAction> actionsOf(SqlStatement statement) {
+    return statement instanceof SqlStatement.AlterColumns alter && alter.table().equals(name)
+        ? alter.actions().stream()
+        : Stream.empty();
   }
 }

@@ -6,7 +6,9 @@ import com.google.common.graph.Traverser;
 import io.stowage.catalog.job.JobReceipt;
 import io.stowage.cli.night.NightHistory.EarlierJob;
 import io.stowage.cli.night.NightLedger.Change;
+import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.WriteExtent;
+import io.stowage.sql.statement.StatementExtents;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.Map;
@@ -217,6 +219,8 @@ final class RerunTrial {
       checkContents(job, name);
       checkMovedLoad(job, name);
       checkWithdrawnAlteration(job, name);
+      checkFormerDefinition(job, name);
+      checkFormerIndex(job, name);
     }
     for (String name : guardedBy(job)) {
       checkDiscard(job, name);
@@ -412,6 +416,75 @@ final class RerunTrial {
           job,
           night.makerOf(job, name, it -> it.has(WriteExtent.OBJECT)),
           "altered " + name + "; put that back");
+    }
+  }
+
+  /** An IF NOT EXISTS must not pass over a table that the night has made by another definition. */
+  private void checkFormerDefinition(int job, String name) throws ObstacleException {
+    if (!night.footprint(job).effectOn(name).has(WriteExtent.IF_MISSING)
+        || effectOf(job, name).has(WriteExtent.OBJECT)
+        || ObjectNames.isSchema(name)
+        || name.startsWith(JobReceipt.OUTSIDE)) {
+      return;
+    }
+    boolean isOutdated =
+        writesSinceCreation(name)
+            .filter(it -> it.changesContents() && it.write().before().equals(JobReceipt.ABSENT))
+            .anyMatch(
+                it ->
+                    night.isWithdrawn(it)
+                        ? !night.isDone(job)
+                        : night.jobOf(it).equals(Optional.of(job)) && hasOtherTemplate(job, name));
+    if (!isOutdated) {
+      return;
+    }
+    Optional<Integer> maker = night.makerOf(job, name, it -> it.has(WriteExtent.OBJECT));
+    if (maker.isEmpty() && !forced.contains(job)) {
+      throw new ObstacleException(
+          "%1$s would keep %2$s, which this night has made by an earlier definition; alter it if that differs, and add --rerun %3$s to keep its rows, or --rerun %2$s to replace them"
+              .formatted(title(job), name, night.job(job).origin()));
+    }
+    maker.ifPresent(it -> takeAlong(it, job));
+  }
+
+  private boolean hasOtherTemplate(int job, String name) {
+    var triggers = new RerunTriggers(night, external, true);
+    return night.footprint(job).statements.stream()
+        .filter(it -> it.changes().contains(name))
+        .flatMap(it -> StatementExtents.templatesOf(it).stream())
+        .anyMatch(
+            template ->
+                night
+                        .receipt(job)
+                        .flatMap(it -> triggers.changeOfTemplate(job, template, it))
+                        .isPresent()
+                    || night
+                        .writersBefore(job, template)
+                        .filter(writer -> !night.isDone(writer))
+                        .map(writer -> effectOf(writer, template))
+                        .anyMatch(it -> it.has(WriteExtent.OBJECT) || it.altersDefinition()));
+  }
+
+  /** A receipt does not name a plain index, and shows it as a write that changes nothing. */
+  private void checkFormerIndex(int job, String name) throws ObstacleException {
+    if (night.isDone(job)
+        || effectOf(job, name).has(WriteExtent.OBJECT)
+        || night.footprint(job).statements.stream()
+            .noneMatch(
+                it ->
+                    it.changes().contains(name) && StatementEffect.indexNamedBy(it).isPresent())) {
+      return;
+    }
+    Optional<Change> left =
+        writesSinceCreation(name)
+            .filter(it -> night.isWithdrawn(it) && it.effect().keepsContents())
+            .findFirst();
+    if (left.isPresent()) {
+      undo(
+          left.get(),
+          job,
+          night.makerOf(job, name, it -> it.has(WriteExtent.OBJECT)),
+          "perhaps left an index on " + name + "; if so, drop it");
     }
   }
 

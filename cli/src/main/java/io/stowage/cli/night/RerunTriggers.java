@@ -113,7 +113,7 @@ record RerunTriggers(RecordedNight night, ExternalChanges external, boolean foll
   /**
    * New rows do not count. A view keeps to its table, and so misses another that takes the name.
    */
-  private Optional<String> changeOfTemplate(int job, String name, NightReceipt receipt) {
+  Optional<String> changeOfTemplate(int job, String name, NightReceipt receipt) {
     NightReceipt.Read read = receipt.reads().get(JobReceipt.COLUMNS + name);
     if (read == null) {
       return Optional.empty();
@@ -187,8 +187,12 @@ record RerunTriggers(RecordedNight night, ExternalChanges external, boolean foll
         .filter(
             _ ->
                 !receipt.reads().containsKey(lookup.meant())
+                    && !receipt.reads().containsKey(JobReceipt.COLUMNS + lookup.meant())
                     && !receipt.writes().containsKey(lookup.meant()))
-        .filter(inputsOf(job, receipt)::containsKey)
+        .filter(
+            name ->
+                inputsOf(job, receipt).containsKey(name)
+                    || receipt.reads().containsKey(JobReceipt.COLUMNS + name))
         .findFirst()
         .map(read -> "it read %s, whose name now means %s".formatted(read, lookup.meant()));
   }

@@ -632,12 +632,6 @@ public final class ClientSession implements AutoCloseable {
       if (settings.isReadOnly()) {
         ReadOnlyRule.requireAllowed(resolved.statement());
       }
-      if (batch.isDeclared()
-          && settings.hasKey()
-          && resolved.statement().changes().stream().anyMatch(ObjectNames::isTemporary)) {
-        // As a transaction it can be repeated in another session, whose later parts need the table.
-        transaction.beginImplicitly();
-      }
       Optional<KeyContext> context =
           transaction.hasKey() || transaction.isOpen()
               ? Optional.of(

@@ -330,6 +330,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`job-cursor-fails-for-lost-second-layout`](bugs/job-cursor-fails-for-lost-second-layout.md). An open cursor failed for the loss of a second layout.
 - [`job-cursors-wait-out-outage-in-turn`](bugs/job-cursors-wait-out-outage-in-turn.md). COMMIT waited a minute for each open cursor while the catalog was down.
 - [`job-idle-suspect-keeps-others-waiting`](bugs/job-idle-suspect-keeps-others-waiting.md). A suspect query with an idle cursor kept all other suspects waiting.
+- [`job-regroup-fails-inside-after-plain-index`](bugs/job-regroup-fails-inside-after-plain-index.md). A REGROUP meets an internal error after a plain index (open).
 - [`job-takeover-restarts-timeout`](bugs/job-takeover-restarts-timeout.md). A takeover restarted `statement_timeout`.
 - [`job-write-waits-for-background-regroup`](bugs/job-write-waits-for-background-regroup.md). An INSERT waited for a whole background REGROUP.
 - [`layout-choice-fails-on-dropped-column`](bugs/layout-choice-fails-on-dropped-column.md). A round of choosing layouts failed on a column that had just been dropped.
@@ -352,6 +353,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`night-as-of-reader-runs-out-of-order`](bugs/night-as-of-reader-runs-out-of-order.md). A night purged a table before an earlier statement had read its history.
 - [`night-computed-url-reads-old-file`](bugs/night-computed-url-reads-old-file.md). A job with a computed URL did not wait for the COPY before it.
 - [`night-corrected-alter-reloads-into-altered-table`](bugs/night-corrected-alter-reloads-into-altered-table.md). A corrected ALTER TABLE had the rows loaded under the wrong one.
+- [`night-corrected-index-fails-for-good`](bugs/night-corrected-index-fails-for-good.md). A corrected CREATE INDEX met its former index.
 - [`night-corrected-load-doubles-rows`](bugs/night-corrected-load-doubles-rows.md). A corrected load was added to the rows of its first spelling.
 - [`night-corrected-subpartition-keeps-the-former`](bugs/night-corrected-subpartition-keeps-the-former.md). A load that was moved to another subpartition was stored in both.
 - [`night-corrected-transaction-drops-anothers-table`](bugs/night-corrected-transaction-drops-anothers-table.md). A corrected DROP SCHEMA dropped somebody else's table.
@@ -361,6 +363,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`night-done-though-new-file-is-unreadable`](bugs/night-done-though-new-file-is-unreadable.md). A correction that could not be read left the night done.
 - [`night-drop-index-runs-out-of-order`](bugs/night-drop-index-runs-out-of-order.md). A night sent DROP INDEX before the statements above it.
 - [`night-earlier-file-saves-new-rows`](bugs/night-earlier-file-saves-new-rows.md). A file that was to save a table ran after the file that replaced it.
+- [`night-if-not-exists-keeps-former-type-and-rounds`](bugs/night-if-not-exists-keeps-former-type-and-rounds.md). IF NOT EXISTS kept a night's former table.
 - [`night-index-after-reload-cannot-be-mended`](bugs/night-index-after-reload-cannot-be-mended.md). A reload that was followed by an index could not be mended.
 - [`night-input-name-means-another-table`](bugs/night-input-name-means-another-table.md). A night stayed done after its input's name came to mean an older table.
 - [`night-late-file-loads-other-nights-rows`](bugs/night-late-file-loads-other-nights-rows.md). Finishing a night loaded the next night's staged rows again.
@@ -370,6 +373,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`night-query-of-catalogs-is-told-it-is-wrong`](bugs/night-query-of-catalogs-is-told-it-is-wrong.md). A night failed a valid query of the catalogs.
 - [`night-reader-sees-half-loaded-table`](bugs/night-reader-sees-half-loaded-table.md). A report ran in the middle of another file's load.
 - [`night-refreshed-view-makes-night-stale`](bugs/night-refreshed-view-makes-night-stale.md). Another session's REFRESH made a night stale.
+- [`night-reload-meets-index-that-is-dropped-later`](bugs/night-reload-meets-index-that-is-dropped-later.md). A reload met an index that the night drops only after it.
 - [`night-rerun-empties-table-it-cannot-refill`](bugs/night-rerun-empties-table-it-cannot-refill.md). A mended night emptied a table that it could not fill again.
 - [`night-rerun-replaces-anothers-export`](bugs/night-rerun-replaces-anothers-export.md). A rerun replaced the files that somebody else had exported since.
 - [`night-rerun-replaces-table-it-never-made`](bugs/night-rerun-replaces-table-it-never-made.md). A mended night replaced and dropped a table that it never made.
@@ -386,6 +390,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`night-transaction-that-edits-its-source-misses-correction`](bugs/night-transaction-that-edits-its-source-misses-correction.md). A transaction that edited its source missed its correction.
 - [`night-transaction-that-indexes-its-source-misses-correction`](bugs/night-transaction-that-indexes-its-source-misses-correction.md). A transaction that indexed its source missed its correction.
 - [`night-undropped-view-refreshed-too-early`](bugs/night-undropped-view-refreshed-too-early.md). An undropped materialized view was refreshed before the INSERT above it.
+- [`night-view-misses-new-meaning-and-like-new-key`](bugs/night-view-misses-new-meaning-and-like-new-key.md). A night missed a namesake below its view, and a new key behind its LIKE.
 - [`night-view-reads-swapped-out-source`](bugs/night-view-reads-swapped-out-source.md). A night's view went on reading a source that had been swapped out.
 - [`night-work-schema-is-not-made-again`](bugs/night-work-schema-is-not-made-again.md). A night that drops its work schema could not be mended.
 - [`operator-catalog-restore-ends-way-back`](bugs/operator-catalog-restore-ends-way-back.md). A catalog restore ended the way back from an upgrade.
@@ -405,6 +410,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`outcome-repeat-in-doubt-on-full-queue`](bugs/outcome-repeat-in-doubt-on-full-queue.md). A repeat got 40003 while the queue was full.
 - [`outcome-repeat-runs-copy-data-as-sql`](bugs/outcome-repeat-runs-copy-data-as-sql.md). A repeated COPY failed before it asked for its rows.
 - [`outcome-repeat-takes-another-course`](bugs/outcome-repeat-takes-another-course.md). A repeat that looked for its table was told 22023.
+- [`outcome-resumed-batch-has-other-temporary-table`](bugs/outcome-resumed-batch-has-other-temporary-table.md). A resumed batch read another temporary table than its first parts.
 - [`patch-added-column-fails-new-view`](bugs/patch-added-column-fails-new-view.md). ADD COLUMN failed a CREATE MATERIALIZED VIEW.
 - [`patch-fails-on-row-that-query-filters-out`](bugs/patch-fails-on-row-that-query-filters-out.md). A patch failed on a row that its query drops.
 - [`patch-keeps-unreadable-output`](bugs/patch-keeps-unreadable-output.md). A job that was run again kept a file of its output that nobody could read.
@@ -432,6 +438,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`raft-member-on-slow-link-never-catches-up`](bugs/raft-member-on-slow-link-never-catches-up.md). A member behind a slow link never caught up.
 - [`raft-restarted-member-waits-for-absent-one`](bugs/raft-restarted-member-waits-for-absent-one.md). A member that restarted while another was down never voted again.
 - [`raft-retries-choke-slow-link`](bugs/raft-retries-choke-slow-link.md). On a slow link, large requests choked the catalog with repeats of themselves.
+- [`raft-rollback-at-upgrade-goes-unnoticed`](bugs/raft-rollback-at-upgrade-goes-unnoticed.md). A rollback at the first start after an upgrade went unnoticed.
 - [`raft-rollback-without-files-goes-unnoticed`](bugs/raft-rollback-without-files-goes-unnoticed.md). Forgotten changes that had written no file went unnoticed.
 - [`raft-second-restart-waits-for-silent-member`](bugs/raft-second-restart-waits-for-silent-member.md). A member could restart only once a minute beside a silent one.
 - [`raft-stray-file-stops-catalog`](bugs/raft-stray-file-stops-catalog.md). One foreign file in a worker's folder stopped the catalog for good.

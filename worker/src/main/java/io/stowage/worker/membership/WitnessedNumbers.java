@@ -1,8 +1,10 @@
 package io.stowage.worker.membership;
 
+import io.stowage.model.table.FileId;
 import io.stowage.protocol.origin.HighWaterMarkFile;
 import io.stowage.protocol.origin.JoinedCatalogIdentityFile;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -24,6 +26,21 @@ public final class WitnessedNumbers {
 
   public WitnessedNumbers(JoinedCatalogIdentityFile joined) {
     this.joined = joined;
+  }
+
+  /**
+   * For disks that have joined but keep no number, as after an upgrade or damage. The names of
+   * their files are then the only evidence, and a false stop is better than an unnoticed loss.
+   */
+  public void fallBackOn(WorkerFileInventory inventory) {
+    if (joined.origin().isPresent() && toPresent().isEmpty()) {
+      inventory.list().stream()
+          .map(FileId::attempt)
+          .distinct()
+          .sorted(Comparator.reverseOrder())
+          .limit(MOST_UNVERIFIED)
+          .forEach(unverified::add);
+    }
   }
 
   /** Returns once the attempt of a file is as durable as the file on this disk will be. */

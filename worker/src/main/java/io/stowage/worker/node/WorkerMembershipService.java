@@ -67,6 +67,7 @@ public final class WorkerMembershipService implements AutoCloseable {
     this.inventory = inventory;
     this.joined = joined;
     witnessed = new WitnessedNumbers(joined);
+    witnessed.fallBackOn(inventory);
     coordinators =
         new CoordinatorDirectory(
             config.coordinators(),

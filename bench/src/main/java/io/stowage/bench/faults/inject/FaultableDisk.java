@@ -27,6 +27,7 @@ import java.util.TreeMap;
  */
 public record FaultableDisk(Path folder) {
   private static final String ROOMY = "size=4g";
+  private static final long WITNESSED_BYTES = 16;
   private static final int BALLAST_BLOCK = 4096;
   private static final long HEADROOM = 16 << 20;
   private static final Duration REFILL_INTERVAL = Duration.ofMillis(5);
@@ -56,12 +57,13 @@ public record FaultableDisk(Path folder) {
   }
 
   /**
-   * The size of all files but {@code origin}, the small file in which a node remembers its catalog
-   * whatever tables exist.
+   * The size of all files but {@code origin} and {@code witnessed}, the small files in which a node
+   * remembers its catalog whatever tables exist.
    */
   long bytesBesideOrigin() throws IOException {
     SortedMap<Path, Long> sizes = files();
     sizes.remove(Path.of("origin"));
+    sizes.remove(Path.of("witnessed"), WITNESSED_BYTES);
     return sizes.values().stream().mapToLong(Long::longValue).sum();
   }
 

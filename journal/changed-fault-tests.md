@@ -212,3 +212,4 @@ A model that wrote none of them read every changed test, and compared each remov
 A case that a new test had dropped because it failed is now the open `plan-join-on-or-with-cast-tests-every-pair`.
 
 Workers now keep a file `witnessed` of 16 bytes, which the fault runs' check of garbage counted, so three of them failed by 16 bytes a worker. The check leaves it out, as it does `origin`, but only at exactly that size.
+A model that had not written that change found the check as strict as before. It found `ResentBatchTest` weaker by one case, a batch's lone write to a temporary table, whose fix was undone.

@@ -364,6 +364,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`night-drop-index-runs-out-of-order`](bugs/night-drop-index-runs-out-of-order.md). A night sent DROP INDEX before the statements above it.
 - [`night-earlier-file-saves-new-rows`](bugs/night-earlier-file-saves-new-rows.md). A file that was to save a table ran after the file that replaced it.
 - [`night-if-not-exists-keeps-former-type-and-rounds`](bugs/night-if-not-exists-keeps-former-type-and-rounds.md). IF NOT EXISTS kept a night's former table.
+- [`night-if-not-exists-misses-remade-source`](bugs/night-if-not-exists-misses-remade-source.md). IF NOT EXISTS misses a source that the night makes anew (open).
 - [`night-index-after-reload-cannot-be-mended`](bugs/night-index-after-reload-cannot-be-mended.md). A reload that was followed by an index could not be mended.
 - [`night-input-name-means-another-table`](bugs/night-input-name-means-another-table.md). A night stayed done after its input's name came to mean an older table.
 - [`night-late-file-loads-other-nights-rows`](bugs/night-late-file-loads-other-nights-rows.md). Finishing a night loaded the next night's staged rows again.
@@ -411,6 +412,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`outcome-repeat-runs-copy-data-as-sql`](bugs/outcome-repeat-runs-copy-data-as-sql.md). A repeated COPY failed before it asked for its rows.
 - [`outcome-repeat-takes-another-course`](bugs/outcome-repeat-takes-another-course.md). A repeat that looked for its table was told 22023.
 - [`outcome-resumed-batch-has-other-temporary-table`](bugs/outcome-resumed-batch-has-other-temporary-table.md). A resumed batch read another temporary table than its first parts.
+- [`outcome-resumed-transactions-have-other-temporary-table`](bugs/outcome-resumed-transactions-have-other-temporary-table.md). Resumed transactions of a batch get another temporary table (open).
+- [`outcome-same-work-refused-as-other-work`](bugs/outcome-same-work-refused-as-other-work.md). The same work is refused as other work (open).
 - [`patch-added-column-fails-new-view`](bugs/patch-added-column-fails-new-view.md). ADD COLUMN failed a CREATE MATERIALIZED VIEW.
 - [`patch-fails-on-row-that-query-filters-out`](bugs/patch-fails-on-row-that-query-filters-out.md). A patch failed on a row that its query drops.
 - [`patch-keeps-unreadable-output`](bugs/patch-keeps-unreadable-output.md). A job that was run again kept a file of its output that nobody could read.

@@ -1,6 +1,6 @@
 # CREATE INDEX failed an open load
 
-**Scripts.** `sql-plain-index-fails-open-load`
+**Scripts.** `sql-plain-index-fails-open-load`, `sql-plain-index-fails-open-load-of-keyed-table`
 
 **Found by.** A model that tested the fixes of SQL.
 

@@ -10,6 +10,6 @@
 
 **Fix.** A commit fails with 40001 if the table has none of its columns, or one whose type has changed other than by widening. Any other replacement counts as a change of the same table, and gets the rows.
 
-**Cost.** If that is found only after a lost answer, the job ends in doubt, as it does for a dropped table.
+**Cost.** If that is found only after a lost answer, the job [ended in doubt](iceberg-replaced-table-leaves-job-in-doubt.md), until that was fixed too.
 
 **Test.** `IcebergWriteTest.aTableThatIsReplacedWithOtherColumnsGetsNoRows`.

@@ -19,6 +19,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.StreamSupport;
 import org.apache.iceberg.AppendFiles;
@@ -63,6 +64,9 @@ public final class IcebergTestCatalog implements AutoCloseable {
   public volatile Runnable beforeLoad = () -> {};
 
   public volatile int statusOfFailedCommit = 500;
+
+  /** So many requests for a table get the 404 of a gateway that has lost its route. */
+  public final AtomicInteger unroutedLoads = new AtomicInteger();
 
   /** Unless it is zero, no table can be registered. */
   public volatile int statusOfRegistration;
@@ -213,6 +217,11 @@ public final class IcebergTestCatalog implements AutoCloseable {
       } else {
         if (request.getMethod().equals("GET") && request.getRequestURI().contains("/tables/")) {
           beforeLoad.run();
+          if (unroutedLoads.getAndUpdate(left -> Math.max(0, left - 1)) > 0) {
+            response.setStatus(404);
+            response.getWriter().write(unroutedLoads.get() % 2 == 0 ? "" : "404 page not found");
+            return;
+          }
         }
         super.service(request, response);
       }

@@ -111,6 +111,12 @@ final class CatalogConnection implements AutoCloseable {
     return status.getAndSet(0);
   }
 
+  /** Whether the last error says that the server has no such operation, for anybody. */
+  boolean lacksOperation() {
+    return status.get() == HttpStatus.SC_NOT_ACCEPTABLE
+        || status.get() == HttpStatus.SC_NOT_IMPLEMENTED;
+  }
+
   /** Whether the change that has just failed was not carried out, and will not be. */
   boolean hasRefused(RuntimeException failure) {
     int last = takeErrorStatus();

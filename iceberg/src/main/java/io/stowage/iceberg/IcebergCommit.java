@@ -51,6 +51,9 @@ public record IcebergCommit(
   private static final String JOB = "stowage.job";
   private static final String ATTEMPT = "stowage.attempt";
 
+  /** In the summary of a snapshot without files, names the attempt that it has called off. */
+  private static final String CALLED_OFF = "stowage.called-off";
+
   /** With the attempt, names the property whose value is the URL of the description. */
   private static final String COMMITTED = "stowage.committed.";
 
@@ -75,6 +78,12 @@ public record IcebergCommit(
 
     /** As {@link Refused}, by a catalog that will not register the table at a later try either. */
     record NotRegistered(StowageException error) implements Failure {}
+
+    /** As {@link Refused}, since the table has other columns by now. */
+    record Unsuited(StowageException error) implements Failure {}
+
+    /** As {@link Impossible} for as long as the catalog keeps what bars it, so the files stay. */
+    record Barred(StowageException error) implements Failure {}
 
     /** No try has succeeded, and none will. */
     record Impossible(StowageException error) implements Failure {}
@@ -104,6 +113,27 @@ public record IcebergCommit(
   }
 
   /**
+   * As {@link #tryCommit}, after a try that may still be on its way. That one expects the snapshot
+   * which it saw, so if the files no longer suit the table, an empty snapshot calls it off.
+   */
+  public Outcome commitOrCallOff() {
+    Outcome outcome = tryCommit();
+    if (!(outcome instanceof Outcome.Unsuited)) {
+      return outcome;
+    }
+    try (CatalogConnection connection = CatalogConnection.open(name.location())) {
+      Table table = connection.catalog().loadTable(name.identifier());
+      if (idOf(table).equals(tableId)) {
+        ManifestCheck.requireWhole(table.currentSnapshot(), table);
+        table.newFastAppend().set(CALLED_OFF, attempt()).commit();
+      }
+      return recorded().orElse(outcome);
+    } catch (RuntimeException e) {
+      return new Outcome.Unknown(name.translate(e));
+    }
+  }
+
+  /**
    * Throws only before it has sent anything. The description is read after the table was found
    * without the commit, and so shows that its property cannot have been removed by then.
    */
@@ -116,7 +146,7 @@ public record IcebergCommit(
       return register(registration().get(), connection);
     }
     if (found.filter(table -> !described.get().suits(table.schema())).isPresent()) {
-      return new Outcome.Forgotten(replaced());
+      return new Outcome.Unsuited(replaced());
     }
     Transaction transaction;
     try {
@@ -154,6 +184,7 @@ public record IcebergCommit(
     } catch (RuntimeException e) {
       failure = e;
     }
+    boolean isUnsupported = connection.lacksOperation();
     boolean isRefusal = connection.hasRefused(failure);
     Outcome outcome = outcomeAfter(failure, isRefusal);
     try {
@@ -162,6 +193,9 @@ public record IcebergCommit(
       }
       if (!registration.isWritten()) {
         return recorded().orElseGet(() -> new Outcome.Forgotten(replaced()));
+      }
+      if (isUnsupported) {
+        return recorded().orElseGet(() -> new Outcome.Barred(registration.refusal(failure)));
       }
       return (isRefusal
               && !(failure instanceof NotAuthorizedException
@@ -229,7 +263,7 @@ public record IcebergCommit(
       if (!idOf(current).equals(tableId)) {
         throw replaced();
       }
-      ManifestCheck.requireWhole(current.currentSnapshot(), current.io());
+      ManifestCheck.requireWhole(current.currentSnapshot(), current);
       transaction = current.newTransaction();
     }
     boolean merges = mayMergeManifests(transaction.table());
@@ -241,10 +275,12 @@ public record IcebergCommit(
             .set(ATTEMPT, attempt())
             .validateWith(
                 history -> {
-                  if (!described.suits(transaction.table().schema())) {
+                  if (!described.suits(transaction.table().schema())
+                      || isCalledOff(transaction.table())) {
                     throw replaced();
                   }
-                  return snapshotOf(job, history).isEmpty()
+                  // REPLACE TABLE starts a new history, but keeps the snapshots of the old one.
+                  return snapshotOf(job, transaction.table().snapshots()).isEmpty()
                       && reaches(seen, history)
                       && (!merges || mayMergeManifests(transaction.table()));
                 });
@@ -320,9 +356,16 @@ public record IcebergCommit(
     if (found.filter(this::hasExpiredCommit).isPresent()) {
       return Optional.of(new Outcome.Committed());
     }
+    if (found.filter(this::isCalledOff).isPresent()) {
+      return Optional.of(new Outcome.Barred(replaced()));
+    }
     return tableId.isEmpty()
         ? found.map(_ -> new Outcome.Impossible(name.alreadyExists()))
         : Optional.empty();
+  }
+
+  private boolean isCalledOff(Table table) {
+    return snapshotWith(CALLED_OFF, attempt(), table.snapshots()).isPresent();
   }
 
   private boolean hasExpiredCommit(Table table) {
@@ -367,8 +410,13 @@ public record IcebergCommit(
   }
 
   private static Optional<Snapshot> snapshotOf(String job, Iterable<Snapshot> snapshots) {
+    return snapshotWith(JOB, job, snapshots);
+  }
+
+  private static Optional<Snapshot> snapshotWith(
+      String key, String value, Iterable<Snapshot> snapshots) {
     return StreamSupport.stream(snapshots.spliterator(), false)
-        .filter(snapshot -> snapshot.summary() != null && job.equals(snapshot.summary().get(JOB)))
+        .filter(snapshot -> snapshot.summary() != null && value.equals(snapshot.summary().get(key)))
         .findAny();
   }
 }

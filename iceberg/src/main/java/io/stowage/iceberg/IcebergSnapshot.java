@@ -55,7 +55,7 @@ public final class IcebergSnapshot {
     Table table = snapshot.table();
     this.name = name;
     this.nanos = nanos;
-    ManifestCheck.requireWhole(snapshot.snapshot(), table.io());
+    ManifestCheck.requireWhole(snapshot.snapshot(), table);
     this.tableUuid =
         Optional.ofNullable(((HasTableOperations) table).operations().current().uuid());
     this.snapshot =

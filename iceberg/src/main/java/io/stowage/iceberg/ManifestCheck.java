@@ -5,6 +5,7 @@ import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -12,10 +13,11 @@ import org.apache.avro.file.DataFileReader;
 import org.apache.avro.file.DataFileStream;
 import org.apache.avro.file.SeekableByteArrayInput;
 import org.apache.avro.generic.GenericDatumReader;
+import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
-import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.Table;
 import org.apache.iceberg.io.InputFile;
 import org.jspecify.annotations.Nullable;
 
@@ -27,30 +29,71 @@ final class ManifestCheck {
   private ManifestCheck() {}
 
   /** Throws unless the list ends with a whole block, and lacks none that the snapshot needs. */
-  static void requireWhole(@Nullable Snapshot snapshot, FileIO files) {
+  static void requireWhole(@Nullable Snapshot snapshot, Table table) {
     if (snapshot == null || snapshot.manifestListLocation() == null) {
       return;
     }
     String url = snapshot.manifestListLocation();
-    InputFile list = files.newInputFile(url);
-    long dataFiles = totalOf(snapshot, SnapshotSummary.TOTAL_DATA_FILES_PROP);
+    InputFile list = table.io().newInputFile(url);
+    long dataFiles = sumOf(snapshot, SnapshotSummary.TOTAL_DATA_FILES_PROP);
     requireEntries(list, dataFiles > 0 ? 1 : 0);
-    long listed =
-        snapshot.allManifests(files).stream()
-            .mapToLong(it -> atMost(it.addedFilesCount()) + atMost(it.existingFilesCount()))
-            .sum();
+    long total = dataFiles + sumOf(snapshot, SnapshotSummary.TOTAL_DELETE_FILES_PROP);
+    long listed = filesOf(snapshot, table);
+    if (dataFiles > 0 && listed >= total) {
+      return;
+    }
     // Totals are carried from one snapshot to the next, so one writer's mistake stays in them.
-    if (listed < dataFiles + totalOf(snapshot, SnapshotSummary.TOTAL_DELETE_FILES_PROP)
-        && endsWithFullBlock(list)) {
+    if (listed < fewestFilesOf(snapshot, table) || (listed < total && endsWithFullBlock(list))) {
       throw LocationFileIo.cutOff(url);
     }
   }
 
-  private static long totalOf(Snapshot snapshot, String property) {
-    return Optional.ofNullable(snapshot.summary())
-        .map(summary -> summary.get(property))
-        .map(Longs::tryParse)
-        .orElse(0L);
+  private static long filesOf(Snapshot snapshot, Table table) {
+    return snapshot.allManifests(table.io()).stream()
+        .mapToLong(it -> atMost(it.addedFilesCount()) + atMost(it.existingFilesCount()))
+        .sum();
+  }
+
+  /** Those that it has added, and those of its parent that it is known to have kept. */
+  private static long fewestFilesOf(Snapshot snapshot, Table table) {
+    long added =
+        sumOf(snapshot, SnapshotSummary.ADDED_FILES_PROP, SnapshotSummary.ADDED_DELETE_FILES_PROP);
+    long removed =
+        sumOf(
+            snapshot,
+            SnapshotSummary.DELETED_FILES_PROP,
+            SnapshotSummary.REMOVED_DELETE_FILES_PROP);
+    if (removed == 0 && !DataOperations.APPEND.equals(snapshot.operation())) {
+      return added;
+    }
+    long listedAsRemoved =
+        snapshot.allManifests(table.io()).stream()
+            .filter(it -> Objects.equals(it.snapshotId(), snapshot.snapshotId()))
+            .mapToLong(it -> atMost(it.deletedFilesCount()))
+            .sum();
+    return added + Math.max(0, filesOfParent(snapshot, table) - Math.max(removed, listedAsRemoved));
+  }
+
+  /** Zero if that is not known. */
+  private static long filesOfParent(Snapshot snapshot, Table table) {
+    try {
+      return Optional.ofNullable(snapshot.parentId())
+          .map(id -> table.snapshot(id))
+          .map(parent -> filesOf(parent, table))
+          .filter(files -> files < Integer.MAX_VALUE)
+          .orElse(0L);
+    } catch (RuntimeException _) {
+      // It may be expired at any moment, and this snapshot does not need it.
+      return 0;
+    }
+  }
+
+  private static long sumOf(Snapshot snapshot, String... properties) {
+    Map<String, String> summary = Objects.requireNonNullElse(snapshot.summary(), Map.of());
+    return Stream.of(properties)
+        .flatMap(property -> Stream.ofNullable(Longs.tryParse(summary.getOrDefault(property, ""))))
+        .mapToLong(Long::longValue)
+        .sum();
   }
 
   /** Format version 1 need not have counts. */

@@ -68,7 +68,7 @@ final class IcebergPublication implements StartedPublication {
     if (renaming == IcebergCommit.Renaming.FOUND) {
       return Outcome.PUBLISHED;
     }
-    IcebergCommit.Outcome outcome = commit.tryCommit();
+    IcebergCommit.Outcome outcome = commit.commitOrCallOff();
     return switch (outcome) {
       case IcebergCommit.Outcome.Committed _, IcebergCommit.Outcome.CommittedByAnother _ ->
           published(
@@ -76,6 +76,10 @@ final class IcebergPublication implements StartedPublication {
               renaming == IcebergCommit.Renaming.NONE
                   && commit.findRenaming() == IcebergCommit.Renaming.NONE);
       case IcebergCommit.Outcome.Impossible(StowageException error) -> withdraw(error);
+      case IcebergCommit.Outcome.Barred(StowageException error) -> {
+        deleteDescription();
+        yield new Outcome.NotPublished(error);
+      }
       case IcebergCommit.Outcome.Forgotten(StowageException error) -> new Outcome.Unknowable(error);
       case IcebergCommit.Outcome.NotRegistered(StowageException error) ->
           new Outcome.Unknowable(error);
@@ -95,10 +99,14 @@ final class IcebergPublication implements StartedPublication {
   }
 
   /** If the job is still ours once the description is gone, no later owner can make the commit. */
-  private Outcome withdraw(StowageException reason) {
+  private void deleteDescription() {
     requireOwner.run();
     store.delete(commit.description());
     requireOwner.run();
+  }
+
+  private Outcome withdraw(StowageException reason) {
+    deleteDescription();
     TableRegistration.of(commit.name(), commit.description()).ifPresent(TableRegistration::delete);
     deleteFiles(store, commit.filePrefix());
     return new Outcome.NotPublished(reason);

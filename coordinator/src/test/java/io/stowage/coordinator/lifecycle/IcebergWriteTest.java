@@ -42,6 +42,8 @@ class IcebergWriteTest extends IcebergClusterTestBase {
       "CREATE TABLE lake.db.t PARTITIONED BY BUCKET (k) PARTITIONS 4 AS SELECT i AS k FROM generate_series(1, 100) g(i)";
   private static final String APPEND =
       "INSERT INTO lake.db.t SELECT i FROM generate_series(1, 50) g(i)";
+  private static final Schema DATES =
+      new Schema(Types.NestedField.optional(1, "k", Types.DateType.get()));
   private static final String COUNT = "SELECT count(*) FROM lake.db.t";
 
   private void onNextCommit(IcebergTestCatalog.CommitInterceptor once) {
@@ -757,10 +759,23 @@ class IcebergWriteTest extends IcebergClusterTestBase {
     }
   }
 
-  @Test
-  void aListThatIsCutBetweenTwoBlocksIsAnErrorButAWrongTotalIsNot() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"right", "wrong", "missing", "without a parent"})
+  void aListThatIsCutBetweenTwoBlocksIsAnErrorButAWrongTotalIsNot(String total) throws IOException {
     client.run(CREATE);
     client.run(APPEND);
+    if (total.equals("without a parent")) {
+      lake.table("db.t").expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+    } else if (!total.equals("right")) {
+      TableMetadata current = ((HasTableOperations) lake.table("db.t")).operations().current();
+      Path metadata = Path.of(URI.create(current.metadataFileLocation()));
+      Files.writeString(
+          metadata,
+          Files.readString(metadata)
+              .replace(
+                  "total-data-files\":\"",
+                  total.equals("wrong") ? "total-data-files\":\"9" : "other\":\""));
+    }
     String url = lake.table("db.t").currentSnapshot().manifestListLocation();
     Path list = Path.of(URI.create(url));
     List<GenericRecord> manifests;
@@ -785,7 +800,7 @@ class IcebergWriteTest extends IcebergClusterTestBase {
       Files.write(list, bytes.toByteArray());
       assertThat(client.run(COUNT)).isEqualTo("150");
       Files.write(list, Arrays.copyOf(bytes.toByteArray(), cut));
-      if (fillsBlock) {
+      if (fillsBlock || !total.equals("without a parent")) {
         assertThat(client.error(COUNT)).startsWith("22").contains(url);
       } else {
         assertThat(client.run(COUNT)).isEqualTo("50");
@@ -821,5 +836,86 @@ class IcebergWriteTest extends IcebergClusterTestBase {
         });
     assertThat(client.error(APPEND)).startsWith("40001").contains("replaced");
     assertThat(client.run(COUNT)).isEqualTo("0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aReplacementAfterALostAnswerLeavesNoDoubt(boolean hasCommitted) {
+    client.run(CREATE);
+    onNextCommit(
+        commit -> {
+          if (hasCommitted) {
+            commit.run();
+          }
+          lake.replace("db.t", DATES);
+          throw new IllegalStateException("the answer is lost");
+        });
+    if (hasCommitted) {
+      assertThat(client.run(APPEND)).isEqualTo("INSERT 0 50");
+    } else {
+      assertThat(client.error(APPEND)).doesNotStartWith("40003").doesNotContain("may exist");
+      assertThat(lake.table("db.t").currentSnapshot())
+          .as("a late request, which may expect no snapshot, finds one that it does not know")
+          .isNotNull();
+    }
+    assertThat(client.run(COUNT)).isEqualTo("0");
+  }
+
+  /** It has lost a race, and tries again on a history that no longer shows how its job ended. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCoordinatorThatWakesAddsNoRowsToAReplacedTable(boolean hasFailed) {
+    client.run(CREATE);
+    Schema original = lake.table("db.t").schema();
+    InMemoryTestCluster.TestCoordinator other =
+        cluster.addCoordinator(JobServiceOptions.DEFAULT_MAX_QUEUED);
+    String state = "SELECT state FROM system.jobs WHERE sql_text LIKE 'INSERT%'";
+    onNextCommit(
+        commit -> {
+          if (hasFailed) {
+            lake.replace("db.t", DATES);
+          }
+          cluster.declareDead(cluster.first());
+          other.tick();
+          InMemoryTestCluster.eventually(
+              () -> other.connect("ann").run(state).matches("done|failed"));
+          lake.replace("db.t", original);
+          lake.table("db.t").newAppend().commit();
+          commit.run();
+        });
+    assertThat(client.start(APPEND).handle((_, error) -> error != null).join())
+        .isEqualTo(hasFailed);
+    assertThat(lake.files("db.t")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {406, 501})
+  void aCatalogThatCannotRegisterLeavesNoDoubtAfterALostAnswer(int status) {
+    onNextCommit(
+        _ -> {
+          lake.statusOfRegistration = status;
+          throw new IllegalStateException("the gateway gives up");
+        });
+    assertThat(client.error(CREATE)).doesNotStartWith("40003").doesNotContain("may exist");
+    assertThat(client.error(COUNT)).startsWith("42P01");
+  }
+
+  @Test
+  void the404OfAGatewayIsNoDroppedTable() throws IOException {
+    client.run(CREATE);
+    lake.unroutedLoads.set(1000);
+    assertThat(client.error(COUNT)).startsWith("58030").contains("404");
+    assertThat(client.error(COUNT)).startsWith("58030").contains("404");
+    lake.unroutedLoads.set(0);
+    onNextCommit(
+        commit -> {
+          commit.run();
+          lake.unroutedLoads.set(4);
+          throw new IllegalStateException("the answer is lost");
+        });
+    String append = "SET job_key = 'k'; " + APPEND;
+    var _ = client.start(append).handle((_, _) -> "").join();
+    assertThat(client.run(append)).isEqualTo("INSERT 0 50");
+    assertTableHas(150, 2);
   }
 }

@@ -49,7 +49,7 @@ class Workloads:
         self.crowd, self.plans_kept = 3 if only else 1, set()
         self.held_back, self.finalized = tuple(held_back), threading.Event()
 
-    def set_up(self):
+    def set_up(self, default_retention):
         admin, ann = Client(self.shared, 'setup', 'admin'), Client(self.shared, 'setup')
         users = [f"CREATE USER ann PASSWORD '{PASSWORD}'", f"CREATE USER eve PASSWORD '{PASSWORD}'"]
         if any(isinstance(workload, Closed) for workload in self.active):
@@ -72,7 +72,7 @@ class Workloads:
             for sql, clauses in workload.setup:
                 statements.append((ann, f'{sql} {clauses}'))
                 # Kept files would hide a missing pin, and would never be deleted during a fault.
-                if not getattr(workload, 'keeps_history', False) and (made := re.match(r'CREATE TABLE ((?:yard\.)?\w+) ', sql)):
+                if not getattr(workload, 'keeps_history', default_retention) and (made := re.match(r'CREATE TABLE ((?:yard\.)?\w+) ', sql)):
                     statements.append((ann, f"ALTER TABLE {made[1]} SET RETENTION '0'"))
             if isinstance(workload, Past) and self.fills_disks:
                 # A full disk may evict history, unless its retention was set by hand.

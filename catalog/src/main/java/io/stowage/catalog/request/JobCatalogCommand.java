@@ -173,8 +173,12 @@ public sealed interface JobCatalogCommand<R> extends CatalogCommand<R> {
    * Makes a job the only suspect job that may run (see {@code JobCrashHistory}), unless another is
    * running or it must wait. It stays isolated until it ends or a node dies under it. Replies with
    * the job's resulting state.
+   *
+   * @param turn that of the attempt which is to follow. Once that has begun, this is a late copy,
+   *     whose isolation nobody would end.
    */
-  record Isolate(long job, CoordinatorId owner) implements JobCatalogCommand<JobRecord> {}
+  record Isolate(long job, CoordinatorId owner, Optional<Integer> turn)
+      implements JobCatalogCommand<JobRecord> {}
 
   /**
    * Says that a worker died under an attempt that ran in isolation. That ends the isolation, or on

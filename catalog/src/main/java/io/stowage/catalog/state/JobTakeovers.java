@@ -76,7 +76,11 @@ final class JobTakeovers {
 
   JobRecord isolate(JobCatalogCommand.Isolate command, CatalogTime now) {
     JobRecord job = jobStore.get(command.job());
+    boolean isLate =
+        job.attempt().stream()
+            .anyMatch(latest -> latest.turn() >= command.turn().orElse(Integer.MAX_VALUE));
     if (!job.ended()
+        && !isLate
         && job.owner().equals(command.owner())
         && !job.crashHistory().mustWait(now.millis())
         && jobStore.unfinished().stream().noneMatch(other -> other.crashHistory().isolated())) {

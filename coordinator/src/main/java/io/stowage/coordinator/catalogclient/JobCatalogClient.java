@@ -274,7 +274,8 @@ public final class JobCatalogClient {
    */
   public Optional<JobRecord> awaitIsolation(StatementCancellation cancellation) {
     while (!isolated) {
-      JobRecord job = catalog.call(new JobCatalogCommand.Isolate(id.orElseThrow(), owner));
+      JobRecord job =
+          catalog.call(new JobCatalogCommand.Isolate(id.orElseThrow(), owner, Optional.of(turn)));
       if (job.ended() || !job.owner().equals(owner)) {
         return Optional.of(job);
       }

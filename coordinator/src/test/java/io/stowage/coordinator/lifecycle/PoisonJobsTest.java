@@ -63,30 +63,37 @@ class PoisonJobsTest {
 
   @Test
   void aJobThatWasUnluckyTwiceSucceedsInIsolation() {
-    atEachTask(
-        worker -> {
-          if (killed.size() < 2) {
-            killUnderTask(worker);
-          }
-        });
+    killTwoWorkers();
     assertThat(client.run(ONE_TASK)).isEqualTo("5050");
     assertThat(bidsForIsolation).hasValue(1);
   }
 
   @Test
   void aSuspectWhoseRowsAreNotReadLetsTheNextOneRun() {
-    atEachTask(
-        worker -> {
-          if (killed.size() < 2) {
-            killUnderTask(worker);
-          }
-        });
+    killTwoWorkers();
 
     try (var _ = ((StatementReply.Rows) client.reply(ONE_TASK)).rows()) {
       assertThat(bidsForIsolation).hasValue(1);
       assertThat(cluster.catalog().allJobs().filter(job -> !job.ended()))
           .singleElement()
           .matches(job -> !job.crashHistory().isolated());
+    }
+  }
+
+  @Test
+  void aLateCopyOfItsBidDoesNotIsolateItAgain() {
+    List<JobCatalogCommand.Isolate> bids = new CopyOnWriteArrayList<>();
+    cluster.first().interceptor =
+        (request, call) -> {
+          if (request instanceof JobCatalogCommand.Isolate bid) {
+            bids.add(bid);
+          }
+          return call.get();
+        };
+    killTwoWorkers();
+
+    try (var _ = ((StatementReply.Rows) client.reply(ONE_TASK)).rows()) {
+      assertThat(cluster.catalog().call(bids.getFirst()).crashHistory().isolated()).isFalse();
     }
   }
 
@@ -202,5 +209,14 @@ class PoisonJobsTest {
 
   private static void breakConnection() {
     throw new StowageException(SqlState.CONNECTION_FAILURE, "the connection has closed");
+  }
+
+  private void killTwoWorkers() {
+    atEachTask(
+        worker -> {
+          if (killed.size() < 2) {
+            killUnderTask(worker);
+          }
+        });
   }
 }

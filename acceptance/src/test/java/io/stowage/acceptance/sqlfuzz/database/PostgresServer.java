@@ -48,6 +48,8 @@ public final class PostgresServer implements AutoCloseable {
       unix_socket_directories = ''
       max_connections = 500
       fsync = off
+      # A parallel plan returns the branches of a UNION ALL in any order.
+      max_parallel_workers_per_gather = 0
       jit = off
       statement_timeout = '5s'
       log_min_messages = fatal

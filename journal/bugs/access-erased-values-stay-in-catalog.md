@@ -15,6 +15,6 @@ At first we only added that notice. It satisfied the script while every value st
 
 Then we told lost rows from the statistics, which are exact again after an UPDATE of all rows. A model that tested the fix found that, and the keys in stored joins and among a layout's omitted keys. The table's goals now record the loss, and those layouts are named.
 
-**Test.** `HistoryRightsTest.anErasureClearsTheStatisticsAndHidesAndNamesTheBounds`. The script accepts no notice now, and stays open for the log and for the bounds in later backups.
+**Test.** `HistoryRightsTest.anErasureClearsTheStatisticsAndHidesAndNamesTheBounds`. The script accepts no notice now, and stays open for the log. Its later backup has no erased value any more, since [new bounds lie between keys](access-writer-probes-bounds.md).
 
 **Cost.** Such a table is planned without its ranges and frequent values, and other users' new tables no longer take over its bounds.

@@ -12,9 +12,10 @@
 the bound lies between her rows, also in a transaction that she rolls back. And with every figure hidden her clock would tell: six million rows of two keys took 168 ms if the bound lay between them and 215 ms if not, since two workers
 share the work. A single pair of such statements was right 18 times of 20, on a machine at a load of 60. So nothing was hidden.
 
-**Why no fix is possible.** None that keeps range tables as they are. Hiding the counts of files and rows would take back what docs/sql.md promises a grantee, and leave her own job's bytes and time, which grow with each file.
-Writing her rows elsewhere would end the layout that readers rely on. Bounds that are no keys would still have to lie between neighbouring keys. A hash layout, or declared bounds that never split, has no such keys.
+**Fix, in part.** A bound no longer is the key that starts its partition. `RangeBoundChooser` takes the roundest number or the shortest prefix between that key and the one before, and leaves out the later keys.
+The first write and both kinds of split use it. She still learns how the keys are spread.
 
-**Test.** The script, which is expected to fail.
+**What is left.** Consecutive keys have nothing between them, dates and times keep their keys so that a partition starts with its day, and stored bounds stay. No fix for that keeps range tables as they are.
+Hiding the counts of files and rows would take back what docs/sql.md promises a grantee, and leave her own job's bytes and time. Writing her rows elsewhere would end the layout that readers rely on.
 
-**Since then.** It is [a stated limit](../../docs/security.md#users-who-do-not-trust-each-other), and no longer a known issue. Its script is in commit cbe1aa43.
+**Test.** `ChosenBoundsTest`. The script's first case is now a control, and it is expected to fail for consecutive keys.

@@ -6,6 +6,7 @@ import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.layout.KeyHash;
+import io.stowage.model.layout.RangeBoundChooser;
 import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.RoutingPoint;
 import io.stowage.model.layout.Scheme;
@@ -83,7 +84,7 @@ record ExchangeKeySample(List<Column> keys, List<WeightedRow> rows, long total) 
    * a bound, so there may be fewer partitions than were asked for.
    */
   Scheme chooseBounds(ExchangeKind.Repartition open) {
-    Routing routing = open.scheme().routing();
+    var routing = (Routing.Range) open.scheme().routing();
     NavigableMap<RoutingPoint, Double> weights = new TreeMap<>(routing::compare);
     rows.forEach(
         row ->
@@ -95,7 +96,9 @@ record ExchangeKeySample(List<Column> keys, List<WeightedRow> rows, long total) 
       if (before > 0
           && bounds.size() + 1 < partitions
           && before + key.getValue() / 2 >= (bounds.size() + 1.0) * total / partitions) {
-        bounds.add(key.getKey());
+        bounds.add(
+            RangeBoundChooser.between(
+                routing, weights.headMap(key.getKey()).lastKey(), key.getKey()));
       }
       before += key.getValue();
     }

@@ -8,6 +8,7 @@ import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.layout.Layout;
+import io.stowage.model.layout.RangeBoundChooser;
 import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.RoutingPoint;
 import io.stowage.model.layout.TablePartitioning;
@@ -54,13 +55,33 @@ record PartitionRewriter(
   List<RoutingPoint> keysWhere(
       List<DataFile> files, List<Integer> keys, Routing.Range range, String choice)
       throws InterruptedException {
+    return neighboursWhere(files, keys, range, choice).stream().map(Neighbours::key).toList();
+  }
+
+  /**
+   * Like {@link #keysWhere}, but gives a bound between each chosen row and the smaller key before
+   * it.
+   */
+  List<RoutingPoint> boundsWhere(
+      List<DataFile> files, List<Integer> keys, Routing.Range range, String choice)
+      throws InterruptedException {
+    return neighboursWhere(files, keys, range, "ahead > previous AND " + choice).stream()
+        .map(row -> RangeBoundChooser.between(range, row.keyBefore(), row.key()))
+        .toList();
+  }
+
+  private record Neighbours(RoutingPoint key, RoutingPoint keyBefore) {}
+
+  private List<Neighbours> neighboursWhere(
+      List<DataFile> files, List<Integer> keys, Routing.Range range, String choice)
+      throws InterruptedException {
     TableManifest part = part(files);
     String text =
         """
         WITH a AS (SELECT %1$s FROM %2$s),
           b AS (SELECT *, rank() OVER (ORDER BY %3$s) - 1 AS ahead FROM a),
-          c AS (SELECT *, lag(ahead) OVER (ORDER BY %3$s) AS previous FROM b)
-        SELECT %4$s FROM c WHERE %5$s
+          c AS (SELECT *, lag(ahead) OVER w AS previous, %6$s FROM b WINDOW w AS (ORDER BY %3$s))
+        SELECT %4$s, %7$s FROM c WHERE %5$s
         """
             .formatted(
                 list(
@@ -70,11 +91,17 @@ record PartitionRewriter(
                 SqlIdentifiers.quoteTable(table.name()),
                 list(keys.size(), k -> "k" + k + range.directions().get(k).suffix()),
                 list(keys.size(), k -> "k" + k),
-                choice);
+                choice,
+                list(keys.size(), k -> "lag(k%1$d) OVER w AS p%1$d".formatted(k)),
+                list(keys.size(), k -> "p" + k));
     LogicalQuery query =
         snapshot.binder().bind((SqlStatement.Planned) StatementParser.parseOne(text));
     return attemptContext.runSideQuery(plan(query, part), part).stream()
-        .map(RoutingPoint::new)
+        .map(
+            row ->
+                new Neighbours(
+                    new RoutingPoint(row.subList(0, keys.size())),
+                    new RoutingPoint(row.subList(keys.size(), row.size()))))
         .toList();
   }
 

@@ -78,7 +78,7 @@ record SplitLargePartitionsPlanner(
       RoutingInterval interval = ranges.slices().interval(slice);
       if (aligned.partitionsOf(interval).count() == 1) {
         chosen.addAll(
-            rewriter.keysWhere(
+            rewriter.boundsWhere(
                 rewriter.filesWhere(file -> interval.contains(file.interval(), routing)),
                 ranges.keys(),
                 routing,

@@ -145,7 +145,7 @@ record SplitPartitionPlanner(
     List<RoutingPoint> bounds =
         partitions == 2 || each == 0
             ? List.of()
-            : rewriter.keysWhere(
+            : rewriter.boundsWhere(
                 files, keys, range, "ahead / %1$d > previous / %1$d".formatted(each));
     return bounds.isEmpty() ? median(files, keys, range, rewriter).stream().toList() : bounds;
   }
@@ -192,13 +192,13 @@ record SplitPartitionPlanner(
     return RoutingPoint.ofHash(middle.longValueExact());
   }
 
-  /** The key that has nearest to half of the rows before it, and at least one. */
+  /** The bound that has nearest to half of the rows before it, and at least one. */
   private static Optional<RoutingPoint> median(
       List<DataFile> files, List<Integer> keys, Routing.Range range, PartitionRewriter rewriter)
       throws InterruptedException {
     long rows = files.stream().mapToLong(DataFile::rows).sum();
     return rewriter
-        .keysWhere(
+        .boundsWhere(
             files,
             keys,
             range,

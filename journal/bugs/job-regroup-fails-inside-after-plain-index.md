@@ -1,13 +1,15 @@
-# A REGROUP meets an internal error after a plain index (open)
+# A plain index made healthy files unreadable
 
-**Scripts.** `job-regroup-fails-inside-after-plain-index`
+**Scripts.** `job-regroup-fails-inside-after-plain-index`, `table-unreadable-after-index-beside-transaction`
 
-**Found by.** A model that tested the fixes of the catalog.
+**Found by.** A model that tested the fixes of the catalog, and one that tested transactions.
 
-**How it showed.** CREATE INDEX and an INSERT during a background REGROUP made it start again. The rows stayed right.
+**How it showed.** CREATE INDEX and an INSERT during a background REGROUP made it start again. Worse, if an index was made and dropped beside a transaction, and another one inserted, every later read failed with XX000.
 
-**Cause.** `hasTypesOf` refuses the ids that the index gives the fields, although they equal the positions.
+**Cause.** The first index gives the fields ids under the same layout version. So one version has files with and without ids, and readers of both kinds. `hasTypesOf` refused ids where it expected none, although they equal the positions.
 
-**Fix.** None yet.
+**Fix.** It accepts those. Tables that had become unreadable are readable again.
 
-**Test.** The script, as an expected failure.
+**Test.** `FileLayoutStampTest.idsThatEqualThePositionsAreAsGoodAsNone`, and the scripts.
+
+**Cost.** None.

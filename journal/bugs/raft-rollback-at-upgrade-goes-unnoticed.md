@@ -8,6 +8,6 @@
 
 **Cause.** [Names of files had ceased to be evidence](raft-stray-file-stops-catalog.md), and the folders of earlier releases have no stored number.
 
-**Fix.** A worker that has joined, but has no number on any disk, presents the attempts of its files. A stray file can therefore still stop the catalog at that one start.
+**Fix.** A worker that has joined, but has no number on any disk, presents the attempts of its files. A stray file [could therefore stop the catalog](raft-stray-file-at-upgrade-stops-catalog.md) at that one start.
 
 **Test.** The script.

@@ -1,4 +1,3 @@
-# Open: rank 3, by a race.
 """Broken promise: a CREATE INDEX and then an INSERT during a background REGROUP end its attempt with an internal error
 about a healthy file, and the whole table is rewritten again under the naive plan.
 

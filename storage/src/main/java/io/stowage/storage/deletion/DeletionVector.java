@@ -18,6 +18,11 @@ import org.roaringbitmap.RoaringBitmap;
  * row of the file. For one thread.
  */
 public final class DeletionVector {
+  /** How the portable format begins. The second takes only two bytes. */
+  private static final int COOKIE_WITHOUT_RUNS = 12346;
+
+  private static final int COOKIE_WITH_RUNS = 12347;
+
   private final RoaringBitmap positions;
 
   private DeletionVector(RoaringBitmap positions) {
@@ -53,6 +58,11 @@ public final class DeletionVector {
       throw DamagedFileException.corrupt(stored.id(), "it lists the wrong number of rows");
     }
     return positions;
+  }
+
+  /** Whether a file's first four bytes, as a little-endian number, fit a deletion vector. */
+  public static boolean mayBeginWith(int word) {
+    return word == COOKIE_WITHOUT_RUNS || (word & 0xFFFF) == COOKIE_WITH_RUNS;
   }
 
   public long count() {

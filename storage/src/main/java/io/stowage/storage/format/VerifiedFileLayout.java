@@ -118,7 +118,9 @@ public record VerifiedFileLayout(
   /** Only the files of a table whose fields have ids may have more or fewer columns than it. */
   private boolean hasTypesOf(VerifiedFileLayout expected) {
     if (expected.fieldIds.isEmpty()) {
-      return fieldIds.isEmpty() && types.equals(expected.types);
+      // A table's first index turns the positions into ids without a new version.
+      return types.equals(expected.types)
+          && IntStream.range(0, fieldIds.size()).allMatch(column -> fieldIds.get(column) == column);
     }
     return IntStream.range(0, expected.types.size())
         .allMatch(

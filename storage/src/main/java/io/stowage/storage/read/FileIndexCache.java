@@ -70,7 +70,8 @@ final class FileIndexCache {
     return Value.characters(bound) == 0 ? 0 : STRING_BYTES + Value.characters(bound);
   }
 
-  private static DataFileIndex load(LocalFileReader file, FileReadBuffer buffer) {
+  /** Throws unless the file ends with an intact index that names it. */
+  static DataFileIndex load(LocalFileReader file, FileReadBuffer buffer) {
     long size = file.file().size();
     int guess = (int) Math.min(size, TAIL_BYTES);
     buffer.fetch(size - guess, guess, size);

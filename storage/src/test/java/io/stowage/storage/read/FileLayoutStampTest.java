@@ -13,14 +13,24 @@ import io.stowage.model.layout.SortField;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.table.DataFile;
+import io.stowage.model.table.Field;
+import io.stowage.model.table.FieldIdentity;
+import io.stowage.model.table.FileId;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.SortDirection;
+import io.stowage.model.type.Value;
 import io.stowage.storage.fixture.FileStoreFixture;
 import io.stowage.storage.fixture.RandomRowGenerator;
+import java.io.DataOutputStream;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.roaringbitmap.RoaringBitmap;
 
 class FileLayoutStampTest {
   private static final List<DataType> TYPES = List.of(DataType.BIGINT, DataType.BIGINT);
@@ -67,6 +77,52 @@ class FileLayoutStampTest {
         hashed(0, 1),
         new DataFile(
             file.id(), RoutingInterval.ALL, 0, 3, file.size(), file.checksum(), List.of()));
+  }
+
+  @Test
+  void idsThatEqualThePositionsAreAsGoodAsNone() {
+    assertThat(store.read(FileStoreFixture.shape(TYPES), fileWithIds(0, 1)))
+        .containsExactly(List.of(new Value.Whole(1), new Value.Whole(4)));
+    DataFile swapped = fileWithIds(1, 0);
+    assertThatThrownBy(() -> store.read(FileStoreFixture.shape(TYPES), swapped))
+        .hasMessageContaining("with ids [1, 0]");
+  }
+
+  @Test
+  void aFileIsRecognizedOnlyUnderTheNameThatItWasWrittenWith() throws IOException {
+    FileId other = new FileId(999_999, 0, 0);
+    Path stray = Files.copy(store.synced(file), store.store().pathOf(other));
+    assertThat(StoredFileRecognizer.recognizes(store.store(), file.id())).isTrue();
+    assertThat(StoredFileRecognizer.recognizes(store.store(), other)).isFalse();
+    for (String text : List.of("", "PAR1 of another program PAR1")) {
+      Files.writeString(stray, text);
+      assertThat(StoredFileRecognizer.recognizes(store.store(), other)).isFalse();
+    }
+    for (RoaringBitmap vector :
+        List.of(RoaringBitmap.bitmapOf(3), RoaringBitmap.bitmapOfRange(0, 200_000))) {
+      try (var out = new DataOutputStream(Files.newOutputStream(stray))) {
+        vector.serialize(out);
+      }
+      assertThat(StoredFileRecognizer.recognizes(store.store(), other)).isTrue();
+    }
+  }
+
+  private DataFile fileWithIds(int first, int second) {
+    List<Field> fields =
+        IntStream.of(first, second)
+            .mapToObj(
+                id ->
+                    new Field("c" + id, DataType.BIGINT)
+                        .withIdentity(Optional.of(FieldIdentity.original(id))))
+            .toList();
+    return store
+        .writeAll(
+            new Stage.FieldsAndLayout(fields, FileStoreFixture.PLAIN),
+            List.of(FileStoreFixture.destination(RoutingInterval.ALL, 0)),
+            List.of(Batch.of(1, LongVector.of(1), LongVector.of(4))))
+        .files()
+        .getFirst()
+        .file();
   }
 
   /** The file is intact, so calling it damaged would have repair throw good copies away. */

@@ -4,10 +4,11 @@ import io.stowage.model.table.FileId;
 import io.stowage.protocol.origin.HighWaterMarkFile;
 import io.stowage.protocol.origin.JoinedCatalogIdentityFile;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -21,6 +22,9 @@ import java.util.stream.Stream;
 public final class WitnessedNumbers {
   private static final int MOST_UNVERIFIED = 10_000;
 
+  /** Each costs a read before the worker can start. */
+  private static final int MOST_FROM_FILES = 100;
+
   private final JoinedCatalogIdentityFile joined;
   private final NavigableSet<Long> unverified = new ConcurrentSkipListSet<>();
 
@@ -29,17 +33,19 @@ public final class WitnessedNumbers {
   }
 
   /**
-   * For disks that have joined but keep no number, as after an upgrade or damage. The names of
-   * their files are then the only evidence, and a false stop is better than an unnoticed loss.
+   * For disks that have joined but keep no number, as after an upgrade or damage. Their newest
+   * files are then the only evidence, and a false stop is better than an unnoticed loss.
    */
   public void fallBackOn(WorkerFileInventory inventory) {
     if (joined.origin().isPresent() && toPresent().isEmpty()) {
       inventory.list().stream()
-          .map(FileId::attempt)
-          .distinct()
-          .sorted(Comparator.reverseOrder())
-          .limit(MOST_UNVERIFIED)
-          .forEach(unverified::add);
+          .collect(Collectors.groupingBy(FileId::attempt, TreeMap::new, Collectors.toList()))
+          .descendingMap()
+          .values()
+          .stream()
+          .filter(files -> files.stream().anyMatch(inventory::recognizes))
+          .limit(MOST_FROM_FILES)
+          .forEach(files -> unverified.add(files.getFirst().attempt()));
     }
   }
 

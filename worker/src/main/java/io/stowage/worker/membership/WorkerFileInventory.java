@@ -2,6 +2,7 @@ package io.stowage.worker.membership;
 
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
+import io.stowage.storage.read.StoredFileRecognizer;
 import io.stowage.storage.store.FileInventoryEntry;
 import io.stowage.storage.store.LocalDataFileStore;
 import java.util.List;
@@ -16,6 +17,11 @@ public interface WorkerFileInventory {
   List<FileId> list();
 
   boolean has(FileId file);
+
+  /** Whether a file's contents show that a worker has written it. */
+  default boolean recognizes(FileId file) {
+    return has(file);
+  }
 
   /** Reads these files whole, and gives those that are missing or damaged. */
   CompletableFuture<List<FileId>> verify(List<DataFile> files);
@@ -42,6 +48,11 @@ public interface WorkerFileInventory {
       @Override
       public boolean has(FileId file) {
         return store.hasSynced(file);
+      }
+
+      @Override
+      public boolean recognizes(FileId file) {
+        return StoredFileRecognizer.recognizes(store, file);
       }
 
       @Override

@@ -37,6 +37,6 @@ The larger run measured for 40 s and the smaller for 20, each after as long a wa
 the stand-ins list at most 500 stored files each. In both runs every stored file that lost a copy had it again within the measurement.
 
 ## What is left
-- A new leader examines absent workers' files at once, but the others at 150,000 a round. With 100 million, a missing copy of an old file may go unnoticed for over ten minutes.
+- A new leader examines absent workers' files at once, but the others at 150,000 a round. With 100 million, a missing copy of an old file may go unnoticed for over ten minutes. [Tables that lack copies now come first](bugs/store-new-leader-overlooks-missing-copy.md).
 - A worker still lists its whole folder when it gets a hint.
 - Snapshots are whole, and the log holds every file of a commit with the names of its holders.

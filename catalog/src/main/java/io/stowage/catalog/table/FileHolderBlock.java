@@ -19,11 +19,19 @@ final class FileHolderBlock {
   private static final int MOST_UNINDEXED_REPLICAS = 32;
 
   private final int files;
+  private final int fewestHolders;
   private final PackedColumns lists;
   private final @Nullable BitSet anyHolders;
 
   private FileHolderBlock(long[] starts, long[] workers) {
     files = starts.length - 1;
+    long fewest = Integer.MAX_VALUE;
+    for (int i = 0; i < files; i++) {
+      if (starts[i + 1] > starts[i]) {
+        fewest = Math.min(fewest, starts[i + 1] - starts[i]);
+      }
+    }
+    fewestHolders = (int) fewest;
     lists = new PackedColumns(starts, workers);
     BitSet any = new BitSet();
     for (long worker : workers) {
@@ -78,6 +86,10 @@ final class FileHolderBlock {
       holders[i] = WorkerNumbers.worker(numbers[i]);
     }
     return List.of(holders);
+  }
+
+  int fewestHolders() {
+    return fewestHolders;
   }
 
   /** Whether any of these {@link WorkerNumbers} holds a file. It never reads the disk. */

@@ -84,6 +84,11 @@ final class FileHolderLists extends AbstractList<List<WorkerId>> implements Rand
     return blocks.get(index / FILES_PER_BLOCK).get(index % FILES_PER_BLOCK);
   }
 
+  /** The length of the shortest list that is not empty. It never reads the disk. */
+  int fewestHolders() {
+    return blocks.stream().mapToInt(FileHolderBlock::fewestHolders).min().orElse(Integer.MAX_VALUE);
+  }
+
   /** Whether any of these {@link WorkerNumbers} holds a file. It never reads the disk. */
   boolean hasAnyOf(BitSet workers) {
     for (FileHolderBlock block : blocks) {

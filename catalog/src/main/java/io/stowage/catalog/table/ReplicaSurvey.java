@@ -2,6 +2,7 @@ package io.stowage.catalog.table;
 
 import com.google.common.collect.Sets;
 import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.catalog.placement.Copyset;
 import io.stowage.catalog.reply.ReplicaRepairList;
 import io.stowage.catalog.table.ReplicaRepairFinder.RankedRepair;
 import io.stowage.catalog.table.ReplicaRepairFinder.Urgency;
@@ -20,7 +21,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
 /**
@@ -30,7 +30,7 @@ import java.util.stream.Collectors;
  * <p>It remembers each table's unsettled files. After a change of the topology it examines only
  * those, and the files of the workers that have changed, which the index by worker names. A new
  * leader knows nothing yet. It starts with the absent workers' files, and gets through the others a
- * part at a time: the newest tables, and those that have waited longest.
+ * part at a time: tables that lack copies, the newest, and those that have waited longest.
  */
 public final class ReplicaSurvey {
   /** About half a second's work. */
@@ -41,6 +41,10 @@ public final class ReplicaSurvey {
   /** What is known of one table. */
   private static final class SurveyedTable {
     final String key;
+
+    /** Of the attempts that wrote its own files, until it is first complete. */
+    int fewestHolders;
+
     TableVersionSet files;
     long topologyVersion;
 
@@ -59,6 +63,11 @@ public final class ReplicaSurvey {
       this.key = key;
       this.lastTurn = turn;
       this.files = files;
+      fewestHolders =
+          files.versions().stream()
+              .flatMap(version -> version.ownFiles().positions().keySet().stream())
+              .mapToInt(attempt -> files.group(attempt).holderLists().fewestHolders())
+              .reduce(Copyset.COPIES, Math::min);
     }
   }
 
@@ -147,21 +156,21 @@ public final class ReplicaSurvey {
   }
 
   private void completeSome() {
-    completeInOrderOf(table -> -table.files.versions().getFirst().number());
+    completeInOrderOf(
+        Comparator.<SurveyedTable>comparingInt(table -> table.fewestHolders)
+            .thenComparingLong(table -> -table.files.versions().getFirst().number()));
     // Otherwise a large table that keeps changing would use up every call.
-    completeInOrderOf(table -> table.lastTurn);
+    completeInOrderOf(Comparator.comparingLong(table -> table.lastTurn));
   }
 
-  private void completeInOrderOf(ToLongFunction<SurveyedTable> rank) {
+  private void completeInOrderOf(Comparator<SurveyedTable> order) {
     Iterator<SurveyedTable> incomplete =
-        tables.values().stream()
-            .filter(table -> !table.complete)
-            .sorted(Comparator.comparingLong(rank))
-            .iterator();
+        tables.values().stream().filter(table -> !table.complete).sorted(order).iterator();
     for (long room = NEW_FILES_PER_CALL / 2; room > 0 && incomplete.hasNext(); ) {
       SurveyedTable table = incomplete.next();
       examine(table, allOf(table.files));
       table.complete = true;
+      table.fewestHolders = Copyset.COPIES;
       table.lastTurn = turns++;
       room -= MetadataSize.sum(table.files.groups().values(), AttemptFileGroup::size);
     }

@@ -29,6 +29,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -124,6 +125,24 @@ class ReplicaSurveyTest {
     var _ = find(ALL);
     s.deleteRow("large", w(0), w(1), w(2));
     assertThat(find(ALL)).extracting(repair -> repair.file().id()).containsExactly(waiting);
+  }
+
+  @Test
+  void aNewLeaderSeesAMissingCopyAtOnceAmongLargeHealthyTables() throws IOException {
+    var s = new CatalogTestDriver(catalog, 3);
+    List<FileId> lacking = new ArrayList<>();
+    for (int table = 0; table < 3; table++) {
+      lacking.add(s.write("t" + table, w(0), w(1)));
+      CatalogTestDriver.RunningJob job = s.start("t" + table + "large");
+      DataFile[] files =
+          IntStream.range(0, ReplicaSurvey.NEW_FILES_PER_CALL / 2)
+              .mapToObj(i -> CatalogTestDriver.file(job, i, RoutingInterval.ALL, w(0), w(1), w(2)))
+              .toArray(DataFile[]::new);
+      s.commit(job, new TableChange.Create(CatalogTestDriver.unpartitioned(files)));
+    }
+    assertThat(reloaded().read(new CatalogQuery.FindRepairs(ALL)).repairs())
+        .extracting(repair -> repair.file().id())
+        .isEqualTo(lacking);
   }
 
   @Test

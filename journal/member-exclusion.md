@@ -21,11 +21,32 @@ Only the last was built.
 
 `ExclusionProtocol` has the steps.
 
-## When to exclude
-An exclusion ends only with a witness's consent. If B dies and C then returns, A and C wait for B, where they could go on before.
-For a C that has stopped this costs nothing, since it would need B to rejoin anyway. So a refused connection counts at once. A silent C may be paused, and could vote
-at once on its return; but a dead machine is silent too. No rule serves both. We chose a minute, since a machine that stays dead is likelier than a long cut that ends during a second outage.
-A link that is cut by a firewall that rejects counts at once, and so pays that cost.
+## When an exclusion ends
+At first it ended only with a witness's consent, and silence counted after a minute. That was a wrong choice: if B died and a paused C woke, [A and C waited for B](bugs/raft-majority-waits-after-long-pause.md), although neither had restarted.
+
+**No rule serves every case.** Suppose that A and C always go on without B, and that A can always restart beside a silent C. Let C be silent, and then cut B off instead. A and C confirm a write. C dies, A comes back on
+its disk from before, and B's cut ends. B has seen only that C was silent and A was down for a while, so the two go on, and the write is lost. The histories differ in nothing but how long A must have been away.
+
+| | Why not |
+|---|---|
+| A notes on its disk that it has ended the exclusion | The old disk lacks the note |
+| Never exclude a silent member | A machine that is dead for days makes every restart an outage |
+| Exclude it only in an orderly stop | The same for every crash |
+| A lease by one clock | A wall clock can be set back, and a monotonic one stands still on a suspended machine, which is just when B seems dead |
+| **A lease by both** | |
+
+A renews its promise for 20 seconds at a time, and is free once it has not. B vouches only for an incarnation that began in time, by A's wall clock and also by B's monotonic clock (`ExclusionLease`).
+What counts is when it began, so a long log does no harm. Losing a write takes an old or empty disk, a silent member and two machines' wrong clocks, all at once. With good disks, no clock matters.
+
+The 20 seconds are both the time for a restart and the longest wait of A and C. They were chosen, not tuned. An orderly stop makes the exclusion last, so a reboot may take any time.
+
+These cases still wait for the third member:
+
+| Case | Why |
+|---|---|
+| A crashes beside a silent C, and stays down for longer | The history above |
+| A crashes before it has excluded C | The first history of this entry. Excluding sooner than after nine seconds would make every short pause cost a lease. |
+| C's port refuses connections although C runs, and B dies | It looks like a stopped C, whose exclusion lasts. A lease there would limit every restart beside a stopped member to 20 seconds, which is far commoner. |
 
 ## Simulation
 10,000 seeds for each row, with three and five members, which also suspect members that are only cut off, or for no reason.

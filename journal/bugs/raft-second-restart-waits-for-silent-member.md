@@ -10,4 +10,4 @@
 
 **Fix.** An exclusion lasts until its member answers.
 
-**Test.** The script, since it takes a minute of silence.
+**Test.** The script, since it takes a silent process.

@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
@@ -44,6 +45,7 @@ public final class RaftMessageGate {
   /** After this long the sender has given up. */
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(10);
 
+  private static final Duration LONGEST_TURN = Duration.ofSeconds(3);
   private static final Duration SYNC_POLL = Duration.ofMillis(1);
 
   private final RaftServer.Division division;
@@ -53,6 +55,7 @@ public final class RaftMessageGate {
   private final Predicate<RaftPeerId> isExcluded;
   private final RaftLogPosition committed;
   private final Lock turn = new ReentrantLock(true);
+  private volatile OptionalLong turnBegan = OptionalLong.empty();
 
   /** Something to do between two messages. */
   public interface Step<T> {
@@ -100,6 +103,11 @@ public final class RaftMessageGate {
     return machine.failure().isEmpty() && division.getInfo().isAlive();
   }
 
+  /** Whether one message has been holding up all others for seconds. */
+  public boolean isStuck() {
+    return turnBegan.stream().anyMatch(began -> System.nanoTime() - began > LONGEST_TURN.toNanos());
+  }
+
   /** Runs a step while no message is being handled. */
   public <T> T betweenMessages(Step<T> step) throws IOException {
     try {
@@ -111,11 +119,13 @@ public final class RaftMessageGate {
       throw new InterruptedIOException();
     }
     try {
+      turnBegan = OptionalLong.of(System.nanoTime());
       return step.run();
     } catch (IOException | RuntimeException e) {
       noteIfFromDisk(e);
       throw e;
     } finally {
+      turnBegan = OptionalLong.empty();
       turn.unlock();
     }
   }

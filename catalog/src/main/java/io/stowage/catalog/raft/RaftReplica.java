@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import io.stowage.catalog.disk.DurableFileOperations;
 import io.stowage.catalog.paging.BytePager;
 import io.stowage.catalog.rejoin.ExclusionProtocol;
+import io.stowage.catalog.rejoin.IncarnationTime;
 import io.stowage.catalog.rejoin.RaftLogPosition;
 import io.stowage.catalog.rejoin.RejoinStatus;
 import io.stowage.catalog.request.CatalogCommand;
@@ -94,6 +95,7 @@ public final class RaftReplica implements AutoCloseable {
   private final ClientId client = ClientId.randomId();
 
   private final RaftMessageGate gate;
+  private final Supplier<IncarnationTime> clock = IncarnationTime.startingNow();
   private final ExclusionProtocol exclusions;
   private final Path termFile;
   private final BytePager pager;
@@ -126,7 +128,8 @@ public final class RaftReplica implements AutoCloseable {
     }
     unreadableLog = new UnreadableLogReplacer(machine);
     exclusions =
-        new ExclusionProtocol(group.self(), group.members().size(), this::term, this::logEnd);
+        new ExclusionProtocol(
+            group.self(), group.members().size(), this::term, this::logEnd, clock);
     rpc =
         new RatisTransportAdapter(
             group, transport, status, this::excludes, snapshots::doubtLatest, unreadableLog::doubt);
@@ -186,6 +189,10 @@ public final class RaftReplica implements AutoCloseable {
   /** It decides with which members no messages are exchanged. */
   public ExclusionProtocol exclusions() {
     return exclusions;
+  }
+
+  public IncarnationTime time() {
+    return clock.get();
   }
 
   public long term() {

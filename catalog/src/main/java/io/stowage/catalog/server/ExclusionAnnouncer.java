@@ -3,9 +3,10 @@ package io.stowage.catalog.server;
 import io.stowage.catalog.raft.CatalogRaftGroup;
 import io.stowage.catalog.raft.RaftPeerRpcMethods;
 import io.stowage.catalog.raft.RaftReplica;
+import io.stowage.catalog.rejoin.ExclusionLease;
 import io.stowage.catalog.rejoin.ExclusionProtocol;
-import io.stowage.catalog.rejoin.MemberExclusion;
 import io.stowage.catalog.rejoin.RejoinStatus;
+import io.stowage.catalog.server.MemberAbsenceWatch.Presence;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.link.PeriodicTask;
 import io.stowage.protocol.rpc.RpcStub;
@@ -59,7 +60,7 @@ final class ExclusionAnnouncer implements AutoCloseable {
         watches.entrySet().stream()
             .filter(
                 each ->
-                    each.getValue().isAbsent()
+                    each.getValue().presence() != Presence.PRESENT
                         || (exclusions.excludes(each.getKey()) && !each.getValue().answers()))
             .map(Map.Entry::getKey)
             .toList();
@@ -69,22 +70,25 @@ final class ExclusionAnnouncer implements AutoCloseable {
         || !exclusions.isInUse(absent)) {
       return WHILE_UNUSED;
     }
+    boolean anyStopped =
+        watches.values().stream().anyMatch(watch -> watch.presence() == Presence.STOPPED);
     try {
       replica
           .gate()
-          .betweenMessages(() -> exclusions.announce(absent, now.votes()))
-          .ifPresent(it -> it.receivers().forEach(receiver -> send(it.exclusion(), receiver)));
+          .betweenMessages(() -> exclusions.announce(absent, anyStopped, now.votes()))
+          .forEach(this::send);
     } catch (IOException _) {
       // A slow disk holds up a message, and the next step tries again.
     }
     return WHILE_IN_USE;
   }
 
-  private void send(MemberExclusion exclusion, int receiver) {
+  private void send(int receiver, ExclusionLease lease) {
     try {
-      if (members.get(receiver).call(RaftPeerRpcMethods.EXCLUDE, exclusion, DEADLINE)) {
-        replica.exclusions().accepted(exclusion, receiver);
-      }
+      members
+          .get(receiver)
+          .call(RaftPeerRpcMethods.EXCLUDE, lease, DEADLINE)
+          .ifPresent(uptime -> replica.exclusions().accepted(lease.exclusion(), receiver, uptime));
     } catch (StowageException _) {
       // The next step sends it again.
     }
@@ -94,5 +98,6 @@ final class ExclusionAnnouncer implements AutoCloseable {
   public void close() {
     task.close();
     watches.values().forEach(MemberAbsenceWatch::close);
+    replica.exclusions().announceStop().forEach(this::send);
   }
 }

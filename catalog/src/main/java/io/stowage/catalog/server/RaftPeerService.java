@@ -7,6 +7,7 @@ import io.stowage.protocol.rpc.RpcService;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -51,15 +52,27 @@ final class RaftPeerService {
                         member.answer(RejoinRpcClient.REQUEST.decode(it)))))
         .answers(
             RaftPeerRpcMethods.EXCLUDE,
-            exclusion ->
-                runningMember.get().filter(member -> member.witness(exclusion)).isPresent())
+            lease ->
+                runningMember
+                    .get()
+                    .map(member -> member.witness(lease))
+                    .orElse(OptionalLong.empty()))
         .starts(
             RaftPeerRpcMethods.WATCH,
             waits ->
                 new CompletableFuture<Boolean>()
-                    .completeOnTimeout(true, waits ? 1 : 0, TimeUnit.SECONDS),
+                    .completeOnTimeout(true, waits ? 1 : 0, TimeUnit.SECONDS)
+                    .thenApply(_ -> isRunning()),
             answer -> answer)
         .answers(RaftPeerRpcMethods.TEACH, by(RaftPeerService::sendLog));
+  }
+
+  private boolean isRunning() {
+    Optional<CatalogMemberRuntime> member = runningMember.get();
+    if (member.isPresent() && member.get().replica().gate().isStuck()) {
+      throw new StowageException(SqlState.IO_ERROR, "this member's disk does not finish a write");
+    }
+    return member.isPresent();
   }
 
   private static long term(CatalogMemberRuntime member) throws IOException {

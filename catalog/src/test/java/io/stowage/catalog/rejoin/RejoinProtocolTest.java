@@ -42,12 +42,13 @@ class RejoinProtocolTest {
   })
   void continuesOnlyIfSilentMembersAndBadDisksAreAMinority(
       String members, boolean patient, boolean expected) {
-    RejoinProtocol rejoin = new RejoinProtocol(0, members.length(), 1, false);
+    RejoinProtocol rejoin =
+        new RejoinProtocol(0, members.length(), 1, false, IncarnationTime.startingNow());
     for (int member = 0; member < members.length(); member++) {
       RejoinResponse.DiskState diskState = MEMORIES.get(members.charAt(member));
       if (diskState != null) {
         rejoin.receive(
-            new RejoinResponse(rejoin.request(), member, 1, diskState, 1, WRITTEN, List.of()));
+            new RejoinResponse(rejoin.request(), member, 1, diskState, 1, WRITTEN, List.of(), 0));
       }
     }
     assertThat(rejoin.closeRound(patient)).isEqualTo(expected);
@@ -57,7 +58,7 @@ class RejoinProtocolTest {
   void foundingNeedsEveryMemberAndLogsThatWereNeverWritten() {
     BiPredicate<Integer, RaftLogPosition> founds =
         (answering, lastLog) -> {
-          RejoinProtocol rejoin = new RejoinProtocol(0, 3, 1, true);
+          RejoinProtocol rejoin = new RejoinProtocol(0, 3, 1, true, IncarnationTime.startingNow());
           IntStream.range(0, answering)
               .forEach(
                   member ->
@@ -69,7 +70,8 @@ class RejoinProtocolTest {
                               RejoinResponse.DiskState.BLANK,
                               0,
                               member == 2 ? lastLog : RaftLogPosition.EMPTY,
-                              List.of())));
+                              List.of(),
+                              0)));
           return rejoin.closeRound(false);
         };
     assertThat(founds.test(3, RaftLogPosition.EMPTY)).isTrue();
@@ -79,14 +81,14 @@ class RejoinProtocolTest {
 
   @Test
   void aMemberThatRestartsBetweenRoundsNoLongerCounts() {
-    RejoinProtocol rejoin = new RejoinProtocol(0, 3, 1, false);
+    RejoinProtocol rejoin = new RejoinProtocol(0, 3, 1, false, IncarnationTime.startingNow());
     assertThat(round(rejoin, 1, 1, RaftLogPosition.EMPTY)).isTrue();
     assertThat(round(rejoin, 2, 1, RaftLogPosition.EMPTY)).isFalse();
   }
 
   @Test
   void fencesAboveEveryEpochAndVotesOnlyAtTheBestLog() {
-    RejoinProtocol rejoin = new RejoinProtocol(0, 3, 1, false);
+    RejoinProtocol rejoin = new RejoinProtocol(0, 3, 1, false, IncarnationTime.startingNow());
     while (rejoin.status() instanceof RejoinStatus.Inquiring) {
       assertThat(round(rejoin, 1, 4, WRITTEN)).isTrue();
     }
@@ -111,7 +113,8 @@ class RejoinProtocolTest {
             RejoinResponse.DiskState.UNPROVEN,
             0,
             RaftLogPosition.EMPTY,
-            List.of()));
+            List.of(),
+            0));
     rejoin.receive(
         new RejoinResponse(
             rejoin.request(),
@@ -120,7 +123,8 @@ class RejoinProtocolTest {
             RejoinResponse.DiskState.UNPROVEN,
             0,
             RaftLogPosition.EMPTY,
-            List.of()));
+            List.of(),
+            0));
     rejoin.receive(
         new RejoinResponse(
             rejoin.request(),
@@ -129,7 +133,8 @@ class RejoinProtocolTest {
             RejoinResponse.DiskState.UNPROVEN,
             epoch,
             log,
-            List.of()));
+            List.of(),
+            0));
     return rejoin.closeRound(false);
   }
 }

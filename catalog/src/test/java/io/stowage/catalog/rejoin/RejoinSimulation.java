@@ -31,6 +31,13 @@ final class RejoinSimulation {
   /** Whether members exclude those that seem absent. */
   final boolean excludes;
 
+  /** Whether a member that is cut off seems to have stopped, so that its exclusion is lasting. */
+  boolean cutsRefuse = true;
+
+  final long[] wallClockLags = new long[5];
+
+  private boolean wallClocksJump;
+
   private final List<RejoinRequest.Step> rounds;
   private final List<SimulatedRaftMember> members = new ArrayList<>();
   private final List<List<SimulatedRaftDisk>> pastDisks = new ArrayList<>();
@@ -53,6 +60,16 @@ final class RejoinSimulation {
       members.add(new SimulatedRaftMember(this, i, SimulatedRaftDisk.FOUNDED, rounds));
       pastDisks.add(new ArrayList<>(List.of(SimulatedRaftDisk.FOUNDED)));
     }
+  }
+
+  /**
+   * Makes cuts silent, so that exclusions are leases. Either wall clocks are set back, or monotonic
+   * clocks stand still.
+   */
+  RejoinSimulation withLeases() {
+    cutsRefuse = false;
+    wallClocksJump = network.chance(0.5);
+    return this;
   }
 
   void run() {
@@ -149,12 +166,24 @@ final class RejoinSimulation {
     int second = network.random.nextInt(300);
     cutOff(minority, first);
     network.after(first, () -> cutOff(order.subList(size / 2, size - 1), second));
+    if (!cutsRefuse) {
+      hideTime(first, second, order.subList(size / 2, size - 1), order.getLast());
+    }
     network.after(
         first + second,
         () -> {
           crash(order.getLast());
           cutOff(minority, network.random.nextInt(900));
         });
+  }
+
+  /** Makes one of the two measures of a lease miss a time that begins after a delay. */
+  private void hideTime(int delay, int time, List<Integer> witnesses, int holder) {
+    if (wallClocksJump) {
+      network.after(delay + time, () -> wallClockLags[holder] += time);
+    } else {
+      network.after(delay, () -> witnesses.forEach(it -> member(it).freezeMonotonicClock(time)));
+    }
   }
 
   private void cutOff(List<Integer> side, int time) {
@@ -172,6 +201,9 @@ final class RejoinSimulation {
   private void crash(int number) {
     if (!member(number).alive) {
       return;
+    }
+    if (!cutsRefuse && network.chance(0.3)) {
+      member(number).announceStop();
     }
     member(number).alive = false;
     SimulatedRaftDisk disk = network.chance(0.7) ? spoil(number) : member(number).disk;

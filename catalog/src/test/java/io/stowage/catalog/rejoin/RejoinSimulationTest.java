@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -33,6 +34,15 @@ class RejoinSimulationTest {
   }
 
   @Test
+  void andIfExclusionsRunOutWhileOneKindOfClockIsWrong() {
+    assertThat(
+            violations(
+                seed -> new RejoinSimulation(seed, RejoinProtocol.ROUNDS, true).withLeases(),
+                SEEDS))
+        .isEmpty();
+  }
+
+  @Test
   void everyKindOfFaultFires() {
     List<RejoinSimulation> runs =
         LongStream.range(0, 20)
@@ -51,13 +61,18 @@ class RejoinSimulationTest {
   /** The seeds that broke each promise. */
   private static Map<String, List<Long>> violations(
       List<RejoinRequest.Step> rounds, boolean excludes, int seeds) {
+    return violations(seed -> new RejoinSimulation(seed, rounds, excludes), seeds);
+  }
+
+  private static Map<String, List<Long>> violations(
+      LongFunction<RejoinSimulation> simulation, int seeds) {
     return LongStream.range(0, seeds)
         .parallel()
         .boxed()
         .flatMap(
             seed -> {
               try {
-                new RejoinSimulation(seed, rounds, excludes).run();
+                simulation.apply(seed).run();
                 return Stream.empty();
               } catch (RejoinSimulation.Violation violation) {
                 return Stream.of(Map.entry(String.valueOf(violation.getMessage()), seed));

@@ -21,6 +21,7 @@ final class SimulatedRaftMember {
   private final SimulatedRaftNetwork network;
   private final int self;
   private final long incarnation;
+  private final long started;
   private final Optional<RejoinProtocol> rejoin;
   private final ExclusionProtocol exclusions;
   private final Set<Integer> votes = new HashSet<>();
@@ -33,6 +34,11 @@ final class SimulatedRaftMember {
   SimulatedRaftDisk disk;
   boolean alive = true;
 
+  /** Its monotonic clock stands still until then, as on a suspended machine. */
+  private long frozenUntil;
+
+  private long frozenFor;
+
   /** Without rounds of rejoining, the member trusts its disk, as plain Raft does. */
   SimulatedRaftMember(
       RejoinSimulation world, int self, SimulatedRaftDisk disk, List<RejoinRequest.Step> rounds) {
@@ -41,18 +47,33 @@ final class SimulatedRaftMember {
     this.disk = disk;
     network = world.network;
     incarnation = network.random.nextLong();
+    started = network.now();
     rejoin =
         rounds.isEmpty()
             ? Optional.empty()
-            : Optional.of(new RejoinProtocol(self, world.size, incarnation, false, rounds));
+            : Optional.of(
+                new RejoinProtocol(self, world.size, incarnation, false, this::time, rounds));
     exclusions =
-        new ExclusionProtocol(self, world.size, () -> this.disk.term(), () -> this.disk.end());
+        new ExclusionProtocol(
+            self, world.size, () -> this.disk.term(), () -> this.disk.end(), this::time);
     lastLed = network.now();
     roundStarted = network.now();
   }
 
   RejoinStatus status() {
     return rejoin.map(RejoinProtocol::status).orElseGet(RejoinStatus.Voting::new);
+  }
+
+  /** A step of the network counts as 200 ms, so that leases often run out within a fault. */
+  private IncarnationTime time() {
+    return new IncarnationTime(
+        200 * (Math.max(network.now(), frozenUntil) - frozenFor - started),
+        200 * (network.now() - world.wallClockLags[self]));
+  }
+
+  void freezeMonotonicClock(int time) {
+    frozenUntil = Math.max(network.now(), frozenUntil) + time;
+    frozenFor += time;
   }
 
   void tick() {
@@ -81,18 +102,20 @@ final class SimulatedRaftMember {
                     other != self && (!world.member(other).alive || network.seemsDown(self, other)))
             .boxed()
             .toList();
-    exclusions
-        .announce(absent, status().votes())
-        .ifPresent(it -> it.receivers().forEach(receiver -> announce(it.exclusion(), receiver)));
+    boolean anyStopped =
+        absent.stream().anyMatch(other -> world.cutsRefuse || !world.member(other).alive);
+    exclusions.announce(absent, anyStopped, status().votes()).forEach(this::announce);
   }
 
-  private void announce(MemberExclusion exclusion, int receiver) {
+  void announceStop() {
+    exclusions.announceStop().forEach(this::announce);
+  }
+
+  private void announce(int receiver, ExclusionLease lease) {
     call(
         receiver,
-        other ->
-            Optional.of(exclusion)
-                .filter(it -> other.exclusions.witness(it, other.status().votes())),
-        it -> exclusions.accepted(it, receiver));
+        other -> other.exclusions.witness(lease, other.status().votes()).stream().boxed().findAny(),
+        uptime -> exclusions.accepted(lease.exclusion(), receiver, uptime));
   }
 
   private <T> void sendRaftMessage(
@@ -110,8 +133,9 @@ final class SimulatedRaftMember {
         || network.now() - roundStarted > 20 + network.random.nextInt(600)) {
       inquiry.closeRound(network.chance(0.2));
       if (status() instanceof RejoinStatus.CatchingUp) {
-        exclusions.inherit(inquiry.excludedEarlier());
-        world.rejoinsDuringExclusions += inquiry.excludedEarlier().isEmpty() ? 0 : 1;
+        exclusions.inherit(inquiry.earlierExclusion());
+        world.rejoinsDuringExclusions +=
+            inquiry.earlierExclusion().filter(it -> !it.excluded().isEmpty()).isEmpty() ? 0 : 1;
       }
       roundStarted = network.now();
       lastTaught = network.now();
@@ -140,7 +164,8 @@ final class SimulatedRaftMember {
         RejoinResponse.DiskState.of(status(), disk.blank()),
         Math.max(disk.promised(), RaftTermEpochs.of(disk.term())),
         disk.end(),
-        exclusions.witnessed());
+        exclusions.witnessed(),
+        time().uptime());
   }
 
   private void learn(RejoinProtocol learner, RejoinStatus.CatchingUp catchingUp) {

@@ -5,6 +5,7 @@ import io.stowage.acceptance.simulation.machine.SimulatedProcess;
 import io.stowage.acceptance.simulation.machine.SimulationEventLoop;
 import io.stowage.acceptance.simulation.shim.TransportShims;
 import io.stowage.catalog.codec.CatalogRequestCodec;
+import io.stowage.catalog.rejoin.IncarnationTime;
 import io.stowage.catalog.rejoin.RaftTermEpochs;
 import io.stowage.catalog.rejoin.RejoinProtocol;
 import io.stowage.catalog.rejoin.RejoinRequest;
@@ -64,7 +65,9 @@ final class SimulatedCatalogMember {
     incarnation = simulation.random().nextLong();
     startedAt = simulation.nanos();
     roundStarted = startedAt;
-    rejoin = new RejoinProtocol(number, group.size(), incarnation, false);
+    rejoin =
+        new RejoinProtocol(
+            number, group.size(), incarnation, false, () -> new IncarnationTime(0, 0));
     raft = new SimulatedRaftNode(simulation, group, this, stored);
     TransportShims.listen(
         process,
@@ -198,7 +201,8 @@ final class SimulatedCatalogMember {
         RejoinResponse.DiskState.of(standing(), stored.blank()),
         Math.max(stored.promised(), RaftTermEpochs.of(stored.term())),
         stored.log().position(),
-        List.of());
+        List.of(),
+        0);
   }
 
   private void learn(RejoinStatus.CatchingUp catchingUp) {

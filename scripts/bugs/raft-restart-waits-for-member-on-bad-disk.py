@@ -1,0 +1,75 @@
+"""Hang: of three members, one that restarts never votes again while another's disk is full or hangs, or if another has
+fallen silent less than a minute before.
+
+Promise: P54, docs/guarantees.md: the catalog goes on with a minority of its members missing or on bad disks.
+Cause: a member on a bad disk answered the others' watch, so they never excluded it, and silence counted only after a minute.
+Needs a C compiler to run.
+"""
+import os
+import subprocess
+import tempfile
+import time
+
+import _raft
+from harness import Cluster, Session, cluster, expect_equal, main
+
+# A process's syncs hang or fail while a file with its id exists.
+BAD_SYNCS = r'''
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <stdio.h>
+#include <unistd.h>
+static int is(const char *fault) {
+  char flag[4096];
+  snprintf(flag, sizeof flag, FOLDER "/%s-%d", fault, getpid());
+  return !access(flag, F_OK);
+}
+static int pass(const char *call, int fd) {
+  while (is("hung")) usleep(10000);
+  if (is("full")) { errno = ENOSPC; return -1; }
+  return ((int (*)(int)) dlsym(RTLD_NEXT, call))(fd);
+}
+int fsync(int fd) { return pass("fsync", fd); }
+int fdatasync(int fd) { return pass("fdatasync", fd); }
+'''
+
+
+def write(url: str) -> object:
+    return _raft.within(40, lambda: Session(url).outcome('INSERT INTO t VALUES (1)'))
+
+
+def write_after_restart(c: Cluster, url: str, seconds: int) -> object:
+    assert write(url) is None
+    time.sleep(seconds)
+    _raft.kill(c, 'catalog-0')
+    _raft.empty(c, 'catalog-0')
+    _raft.start(c, 'catalog-0')
+    return write(url)
+
+
+def await_all(c: Cluster) -> None:
+    assert _raft.wait_for(lambda: all(node['state'] == 'up' for node in c.nodes()), 60, 1)
+
+
+def reproduce() -> None:
+    with tempfile.TemporaryDirectory() as folder:
+        subprocess.run(['cc', '-shared', '-fPIC', f'-DFOLDER="{folder}"', '-x', 'c', '-o', f'{folder}/bad.so', '-', '-ldl'], input=BAD_SYNCS, text=True, check=True)
+        os.environ['LD_PRELOAD'] = f'{folder}/bad.so'
+        with cluster(catalogs=3, workers=2, layout_budget=0) as c:
+            url = c.url()
+            Session(url).run('CREATE TABLE t (k int)')
+            for fault, seconds in ('full', 5), ('hung', 25):
+                flag = f'{folder}/{fault}-{_raft.pid(c, "catalog-2")}'
+                open(flag, 'w').close()
+                expect_equal(f'a member restarts beside one whose disk is {fault}', write_after_restart(c, url, seconds), None)
+                os.remove(flag)
+                await_all(c)
+            _raft.pause(c, 'catalog-2')
+            expect_equal('and beside one that has been silent for 15 s', write_after_restart(c, url, 15), None)
+            _raft.resume(c, 'catalog-2')
+            await_all(c)
+            expect_equal('no write is lost', _raft.within(40, lambda: Session(url).outcome('SELECT count(*) FROM t')), [(6,)])
+
+
+main(reproduce)

@@ -2,6 +2,7 @@ package io.stowage.coordinator.systemtables;
 
 import static io.stowage.coordinator.systemtables.SystemTable.bigint;
 import static io.stowage.coordinator.systemtables.SystemTable.measurement;
+import static io.stowage.coordinator.systemtables.SystemTable.nullableText;
 import static io.stowage.coordinator.systemtables.SystemTable.text;
 import static io.stowage.coordinator.systemtables.SystemTable.timestamp;
 import static io.stowage.coordinator.systemtables.SystemTable.truth;
@@ -66,7 +67,8 @@ final class ActivitySystemTables {
               measurement("tasks", row -> row.load().tasksPerCore(row.id()) * row.worker().cores()),
               measurement("link_pressure", row -> row.load().link(row.id()).pressure()),
               bigint(
-                  "sent_bytes_per_second", row -> (long) row.load().sentBytesPerSecond(row.id()))),
+                  "sent_bytes_per_second", row -> (long) row.load().sentBytesPerSecond(row.id())),
+              nullableText("disk_error", row -> row.load().activity(row.id()).diskError())),
           (sources, _) ->
               sources.activity().view().topology().up().stream()
                   .map(

@@ -275,6 +275,10 @@ async function nodes() {
   ]);
   const loadByName = new Map(loads.map((load) => [load.name, load]));
   const ofLoad = (title, cell) => [title, (node) => (loadByName.has(node.name) ? cell(loadByName.get(node.name)) : '–')];
+  const nodeState = (node) => {
+    const error = loadByName.get(node.name)?.disk_error;
+    return error ? badge(`cannot write: ${error}`, 'bad') : stateOf(node);
+  };
   const roleTile = (label, role) => {
     const all = found.filter((node) => node.role === role);
     return [label, `${all.filter((node) => node.state === 'up').length} of ${all.length}`, 'are up'];
@@ -288,7 +292,7 @@ async function nodes() {
       ['Priority', (repair) => (repair.urgent === 't' ? badge('urgent', 'bad') : badge('spare capacity'))],
       figure('Files', 'files', count), figure('Size', 'bytes', bytes), figure('Time', 'running_ms', duration)), cutOff(repairs)),
     card('All nodes', list(found, '',
-      ['Node', (node) => node.name], ['State', stateOf], ['Role', (node) => node.role], ['Machine', (node) => node.machine],
+      ['Node', (node) => node.name], ['State', nodeState], ['Role', (node) => node.role], ['Machine', (node) => node.machine],
       ['Rack', (node) => node.rack || '–'], ['Address', (node) => code(node.address)], ['Build', (node) => code(node.build)],
       ofLoad('Busy cores', (load) => meter(load.busy_cores / load.cores, `${load.busy_cores} of ${load.cores}`)),
       ofLoad('Link is full', (load) => meter(load.link_pressure, percent(load.link_pressure, 1))),

@@ -1,6 +1,7 @@
 package io.stowage.protocol.engine;
 
 import java.util.List;
+import java.util.Optional;
 
 /**
  * What a worker is doing, as its heartbeats say. It is shown to people, and tells which tasks hang.
@@ -10,9 +11,15 @@ import java.util.List;
  * @param stages how far it has come with the task batches that it has started and not yet answered
  * @param process a number that is new whenever the worker restarts, or zero if it is not known
  * @param spareDiskBytes its free space, and what its temporary files take
+ * @param diskError why a disk that it uses takes no writes
  */
 public record WorkerActivity(
-    int busyCores, long sentBytes, List<StageProgress> stages, long process, long spareDiskBytes) {
+    int busyCores,
+    long sentBytes,
+    List<StageProgress> stages,
+    long process,
+    long spareDiskBytes,
+    Optional<String> diskError) {
   public static final WorkerActivity NONE = new WorkerActivity(0, 0, List.of(), 0);
 
   public WorkerActivity {
@@ -21,7 +28,7 @@ public record WorkerActivity(
 
   /** For a worker whose disks are not known to be short of room. */
   public WorkerActivity(int busyCores, long sentBytes, List<StageProgress> stages, long process) {
-    this(busyCores, sentBytes, stages, process, Long.MAX_VALUE);
+    this(busyCores, sentBytes, stages, process, Long.MAX_VALUE, Optional.empty());
   }
 
   /**

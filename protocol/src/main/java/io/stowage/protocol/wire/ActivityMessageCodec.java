@@ -17,6 +17,7 @@ public final class ActivityMessageCodec {
             .setBusyCores(activity.busyCores())
             .setSentBytes(activity.sentBytes())
             .setSpareDiskBytes(activity.spareDiskBytes())
+            .setDiskError(activity.diskError().orElse(""))
             .setProcess(activity.process());
     for (WorkerActivity.StageProgress stage : activity.stages()) {
       message
@@ -47,7 +48,8 @@ public final class ActivityMessageCodec {
                         it.getDiskWaitMillis()))
             .toList(),
         message.getProcess(),
-        message.getSpareDiskBytes());
+        message.getSpareDiskBytes(),
+        Optional.of(message.getDiskError()).filter(error -> !error.isEmpty()));
   }
 
   public static ActivityProto.JobActivities encodeJobs(List<JobActivity> jobs) {

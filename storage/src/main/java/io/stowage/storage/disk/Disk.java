@@ -19,6 +19,7 @@ public final class Disk {
   private final Path folder;
   private final DiskScheduler scheduler = new DiskScheduler();
   private final AtomicBoolean suspected = new AtomicBoolean();
+  private volatile boolean probeFails;
   private volatile long freeBytes;
   private final LongAdder tempBytes = new LongAdder();
 
@@ -75,9 +76,12 @@ public final class Disk {
     requireSameFolder();
     freeBytes = Files.getFileStore(folder).getUsableSpace();
     spareBytes = freeBytes + tempBytes.sum();
-    if (!suspected.getAndSet(false)) {
+    boolean isSuspected = suspected.getAndSet(false);
+    if (!isSuspected) {
       spareAtError = UNMEASURED;
-    } else {
+    }
+    if (isSuspected || probeFails) {
+      probeFails = true;
       try (FileChannel probe =
           FileChannel.open(
               folder.resolve("probe"),
@@ -87,6 +91,7 @@ public final class Disk {
         probe.write(ByteBuffer.allocate(1));
         probe.force(false);
       }
+      probeFails = false;
     }
   }
 

@@ -1,15 +1,19 @@
 package io.stowage.storage.disk;
 
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 
 /**
  * A worker's disks. One that fails is given up until the worker restarts. The last one is never
@@ -25,6 +29,9 @@ public final class DiskSet {
 
   /** For each disk whose check is under way, how many have been due since it began. */
   private final Map<Disk, Integer> checking = new ConcurrentHashMap<>();
+
+  /** Why the last check of a disk has failed. */
+  private final Map<Disk, IOException> errors = new ConcurrentHashMap<>();
 
   private volatile List<Disk> working;
   private final int count;
@@ -58,6 +65,21 @@ public final class DiskSet {
   /** See {@link Disk#spareBytes}. It never waits for a disk. */
   public long spareBytes() {
     return working.stream().mapToLong(Disk::spareBytes).sum();
+  }
+
+  /** What is wrong with a disk that is still in use, because it is only full or is the last. */
+  public Optional<String> error() {
+    return working.stream()
+        .flatMap(disk -> Stream.ofNullable(errors.get(disk)))
+        .map(DiskSet::withoutPath)
+        .findFirst();
+  }
+
+  /** Any user may read it. */
+  private static String withoutPath(IOException error) {
+    return Objects.requireNonNullElse(
+        error instanceof FileSystemException named ? named.getReason() : error.getMessage(),
+        error.getClass().getSimpleName());
   }
 
   /** How many disks have been given up. */
@@ -122,21 +144,27 @@ public final class DiskSet {
     int due = checking.merge(disk, 1, Integer::sum);
     if (due > 1) {
       return CompletableFuture.completedFuture(
-          due > CHECKS_BEFORE_HUNG && giveUp(disk, new IOException("it does not answer")));
+          due > CHECKS_BEFORE_HUNG && failCheck(disk, new IOException("it does not answer")));
     }
     Thread.Builder threads = Thread.ofPlatform().name("disk-check").daemon();
     return CompletableFuture.supplyAsync(
         () -> {
           try {
             disk.check();
+            errors.remove(disk);
             return false;
           } catch (IOException e) {
-            return giveUp(disk, e);
+            return failCheck(disk, e);
           } finally {
             checking.remove(disk);
           }
         },
         threads::start);
+  }
+
+  private boolean failCheck(Disk disk, IOException cause) {
+    errors.put(disk, cause);
+    return giveUp(disk, cause);
   }
 
   /** Returns whether the disk is now out of use. */

@@ -16,6 +16,24 @@ class SpareDiskSpaceTest {
   private static final int QUARTER = 1 << 20;
 
   @Test
+  void aFullDiskIsReportedUntilItTakesWritesAgain() throws IOException {
+    try (var fileSystem =
+        Jimfs.newFileSystem(Configuration.unix().toBuilder().setMaxSize(QUARTER).build())) {
+      Path folder = Files.createDirectory(fileSystem.getPath("/data"));
+      DiskSet disks = DiskSet.of(List.of(folder));
+      Path filler = Files.write(folder.resolve("stored"), new byte[QUARTER]);
+      disks.working().getFirst().suspect();
+      for (int checks = 0; checks < 2; checks++) {
+        disks.check().join();
+        assertThat(disks.error()).contains("out of disk space");
+      }
+      Files.delete(filler);
+      disks.check().join();
+      assertThat(disks.error()).isEmpty();
+    }
+  }
+
+  @Test
   void storedFilesTakeSpareSpaceAndTemporaryOnesDoNot() throws IOException {
     try (var fileSystem =
         Jimfs.newFileSystem(Configuration.unix().toBuilder().setMaxSize(4 * QUARTER).build())) {

@@ -222,7 +222,8 @@ public final class Worker implements WorkerApi, AutoCloseable {
                 .limit(MOST_STAGES_IN_A_HEARTBEAT)
                 .toList(),
             process,
-            store.disks().spareBytes()));
+            store.disks().spareBytes(),
+            store.disks().error()));
   }
 
   public MemoryPool memory() {

@@ -62,3 +62,15 @@ These cases still wait for the third member:
 
 With the earlier faults alone, the second row had 0 of 3,000. It took a fault that leaves a member first with the witnesses, then with the excluded, and then restarts it.
 The small counts say that this is weak evidence about rare schedules.
+
+With leases, cuts are silent, members also stop in order, and in each run either wall clocks are set back or witnesses' monotonic clocks stand still. 3,000 seeds for each row:
+
+| Variant | Seeds that broke a promise |
+|---|---|
+| As built, with 6,754 rejoins that inherited an exclusion | 0 |
+| A lease that has run out still counts | 369 |
+| Only the monotonic clocks are asked | 141 |
+| Only the wall clock is asked | 146 |
+| A member does not wait for its lease to run out | 10 |
+
+At first the second row had 1 of 10,000, because a cut link delivered half its messages late, and so told the witness what it had missed. Most of these cuts now lose everything, and last longer.

@@ -68,6 +68,8 @@ final class RejoinSimulation {
    */
   RejoinSimulation withLeases() {
     cutsRefuse = false;
+    // Late messages would mostly tell a witness what it has missed.
+    network.lossRateWhileHeld = network.chance(0.8) ? 1 : 0.5;
     wallClocksJump = network.chance(0.5);
     return this;
   }
@@ -163,7 +165,7 @@ final class RejoinSimulation {
     Collections.shuffle(order, network.random);
     List<Integer> minority = order.subList(0, size / 2);
     int first = network.random.nextInt(300);
-    int second = network.random.nextInt(300);
+    int second = network.random.nextInt(cutsRefuse ? 300 : 600);
     cutOff(minority, first);
     network.after(first, () -> cutOff(order.subList(size / 2, size - 1), second));
     if (!cutsRefuse) {

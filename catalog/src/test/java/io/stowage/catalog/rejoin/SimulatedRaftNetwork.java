@@ -13,6 +13,9 @@ final class SimulatedRaftNetwork {
 
   final SplittableRandom random;
 
+  /** The other messages on a link that has failed arrive once it works again. */
+  double lossRateWhileHeld = 0.5;
+
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(Comparator.comparingLong(Event::at).thenComparingLong(Event::order));
   private final long[][] heldUntil;
@@ -42,7 +45,7 @@ final class SimulatedRaftNetwork {
     }
     long held = Math.max(0, heldUntil[from][to] - now);
     for (int copies = chance(0.05) ? 2 : 1; copies > 0; copies--) {
-      if (!chance(held > 0 ? 0.5 : lossRate)) {
+      if (!chance(held > 0 ? lossRateWhileHeld : lossRate)) {
         after(held + 1 + random.nextInt(chance(0.05) ? 600 : 4), delivery);
       }
     }

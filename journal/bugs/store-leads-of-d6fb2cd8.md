@@ -9,10 +9,11 @@
 | The system repeats a failing REGROUP for ever | True, and left so, since a full disk may get room. The pause doubles from 5 s to an hour (`MaintenanceJobsTest.aJobThatFailsIsRetriedEverMoreRarely`). It was not tried beside a real full disk. |
 | A drain and its undoing beside a cursor leave two copies | [Was fixed](store-open-cursor-blocks-repair.md). Every seed of the simulation below has that drain. |
 | After a takeover, a second plan may reuse adopted task ids | Not reproduced. Only an attempt's first plan used its own range of ids, and now all do. |
-| A deep recursion may use up a task's launches | Not tried. By the code, the job then starts again, which costs only time. |
-| `runUntil` looks only at a wave's last stage | Not tried. By the code, a wave is in the order of starting, and the last stage starts last. |
-| With 100 million files, a new leader is slow to see a missing copy | Not tried, and still a known issue |
-| A worker that cannot write shows as `up`, and some bytes are not counted | Not tried, and still a known issue |
+| A deep recursion may use up a task's launches | Not reproduced. A worker of four was killed a third of the way through 300 rounds, with UNION and with UNION ALL. Both jobs gave the right answer. |
+| `runUntil` looks only at a wave's last stage | Cannot happen, by reading: `TaskDispatcher.awaitStages` keeps the order of starting, and the last stage starts last. No case was found to try. |
+| With 100 million files, a new leader is slow to see a missing copy | [Fixed for tables, and not for their history](store-new-leader-overlooks-missing-copy.md) |
+| A worker that cannot write shows as `up`, and some bytes are not counted | See K60 among [the catalog's leads](raft-leads-of-d6fb2cd8.md) |
+| On a link of 60 Mbit/s, two jobs were retried without a fault | Not reproduced. All nodes shared such a link for 150 s, under twelve clients with shuffles and INSERTs of 900 KB. None of their 82 jobs had a retry. |
 
 ## The simulation
 `HousekeepingScenario` has an idle cursor, long transactions and several full disks beside all other faults. `CopyCountChecker` compares copies after each command of the catalog, and before each deletion.

@@ -36,7 +36,9 @@ final class HostileStatementClient implements AutoCloseable {
      * Fail with any error that blames the statement, or be refused because large ones are under
      * way.
      */
-    ERROR
+    ERROR,
+    /** Likewise, or for breaking a constraint. */
+    VIOLATION
   }
 
   private interface Call {
@@ -160,6 +162,7 @@ final class HostileStatementClient implements AutoCloseable {
           case NONE -> false;
           case LIMIT -> LIMITS.contains(state);
           case ERROR -> state.matches("(0A|22|42|54)...|53000");
+          case VIOLATION -> state.startsWith("23") || allows(AllowedErrors.ERROR, state);
         };
   }
 

@@ -64,7 +64,13 @@ public final class HostileStatementFuzzer implements Callable<Integer> {
           HugeStatementGenerator::run,
           LargeMetadataGenerator::run,
           ExpensivePlanGenerator::run,
-          HostileHttpConnections::run);
+          HostileHttpConnections::run,
+          LargeNestedValueGenerator::arrays,
+          LargeNestedValueGenerator::json,
+          ExpandingStatementGenerator::recursions,
+          ExpandingStatementGenerator::functions,
+          ConstraintAndHistoryGenerator::constraints,
+          ConstraintAndHistoryGenerator::history);
 
   private static final int TRACED_LINES = 14;
   private static final int JOBS_PER_NIGHT = 40;
@@ -82,7 +88,7 @@ public final class HostileStatementFuzzer implements Callable<Integer> {
       names = "--episodes",
       paramLabel = "N",
       description = "How many episodes, of up to ten statements each.")
-  int episodes = 450;
+  int episodes = 630;
 
   @Option(
       names = "--first",
@@ -93,7 +99,7 @@ public final class HostileStatementFuzzer implements Callable<Integer> {
   @Option(
       names = "--step",
       paramLabel = "N",
-      description = "From one episode's number to the next. 15 keeps to one kind.")
+      description = "From one episode's number to the next. 21 keeps to one kind.")
   int step = 1;
 
   @Option(names = "--seed", paramLabel = "N", description = "Decides the episodes.")

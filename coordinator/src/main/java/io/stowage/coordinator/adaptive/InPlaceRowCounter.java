@@ -20,9 +20,9 @@ import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.Filter;
 import io.stowage.model.plan.HashAggregate;
 import io.stowage.model.plan.HashJoin;
+import io.stowage.model.plan.Join;
 import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.JoinSide;
-import io.stowage.model.plan.MergeJoin;
 import io.stowage.model.plan.PartialLimit;
 import io.stowage.model.plan.PhysicalJoin;
 import io.stowage.model.plan.PhysicalOperator;
@@ -62,8 +62,8 @@ record InPlaceRowCounter(
   }
 
   /**
-   * Whether an input only filters tables and inner-joins them. Parts of those then give a part of
-   * it.
+   * Whether an input only filters tables and joins them. The inner joins of parts of those then
+   * give a part of it.
    */
   static boolean onlyJoinsTables(PhysicalPlan input) {
     return input
@@ -72,7 +72,7 @@ record InPlaceRowCounter(
             node ->
                 switch (node.operator()) {
                   case TableScan _, Filter _, Project _, Sort _, Exchange _ -> true;
-                  case PhysicalJoin joining -> joining.join().kind() == JoinKind.INNER;
+                  case PhysicalJoin joining -> !joining.join().kind().isFilter();
                   case PhysicalOperator _ -> false;
                 });
   }
@@ -117,12 +117,18 @@ record InPlaceRowCounter(
       return inputs.getFirst();
     }
     return new PhysicalPlan(
-        node.operator() instanceof MergeJoin merge
-            ? new HashJoin(merge.join(), JoinSide.RIGHT)
-            : node.operator(),
+        node.operator() instanceof PhysicalJoin joining ? matchesOf(joining) : node.operator(),
         inputs,
         new DeliveredProperties(Distribution.SCATTERED, List.of()),
         node.estimate());
+  }
+
+  /** A row that has no match in one part may have one in another, so it must not be padded. */
+  private static HashJoin matchesOf(PhysicalJoin joining) {
+    Join join = joining.join();
+    return new HashJoin(
+        new Join(JoinKind.INNER, join.keys(), join.residual(), join.output()),
+        joining instanceof HashJoin hash ? hash.build() : JoinSide.RIGHT);
   }
 
   private DataSize firstRows(PhysicalPlan input, List<TaskAssignment> tasks, long bytes)

@@ -35,6 +35,9 @@ record OutputSizeUpperBound(
     double rows, double bytes, Map<Column, ColumnBound> columns, List<KeyRepeats> keys) {
   static final double UNLIMITED = Double.POSITIVE_INFINITY;
 
+  /** More than the text of a digest, a whole number or a timestamp takes, with its length. */
+  private static final int SHORT_TEXT_BYTES = 64;
+
   /** Functions whose result has at most one digit more than all their arguments together. */
   private static final Set<ScalarFunction> ARITHMETIC =
       Set.of(
@@ -112,7 +115,8 @@ record OutputSizeUpperBound(
         bounds.put(target, column(source));
         renamed.put(source, target);
       } else {
-        bounds.put(target, new ColumnBound(UNLIMITED, widest(values.get(i)), UNLIMITED));
+        bounds.put(
+            target, new ColumnBound(bytesOf(values.get(i)), widest(values.get(i)), UNLIMITED));
       }
     }
     return of(
@@ -215,6 +219,51 @@ record OutputSizeUpperBound(
     return function == AggregateFunction.MIN || function == AggregateFunction.MAX
         ? new ColumnBound(bytes, widest(argument), UNLIMITED)
         : ColumnBound.ANY;
+  }
+
+  /** What the values of all rows take at most. Most texts are made of parts of their arguments. */
+  private double bytesOf(Expr value) {
+    if (value instanceof Column column) {
+      return column(column).bytes();
+    }
+    if (!(value instanceof FunctionCall call) || !value.type().equals(DataType.TEXT)) {
+      return times(rows, widest(value));
+    }
+    return switch (call.function()) {
+      case UPPER,
+          LOWER,
+          INITCAP,
+          REVERSE,
+          SUBSTRING,
+          LEFT,
+          RIGHT,
+          LTRIM,
+          RTRIM,
+          BTRIM,
+          SPLIT_PART,
+          REGEXP_SUBSTR,
+          CONCAT,
+          CASE,
+          COALESCE,
+          GREATEST,
+          LEAST ->
+          call.arguments().stream()
+              .filter(part -> part.type().isByteString())
+              .mapToDouble(this::bytesOf)
+              .sum();
+      case CAST -> bytesAsText(call.argument(0));
+      case MD5 -> times(rows, SHORT_TEXT_BYTES);
+      default -> UNLIMITED;
+    };
+  }
+
+  private double bytesAsText(Expr value) {
+    if (value.type().isText()) {
+      return bytesOf(value);
+    }
+    return value.type().isInteger() || value.type().isDateOrTime()
+        ? times(rows, SHORT_TEXT_BYTES)
+        : UNLIMITED;
   }
 
   /** What a value takes at most, also as a plain NUMERIC if it is an exact number. */

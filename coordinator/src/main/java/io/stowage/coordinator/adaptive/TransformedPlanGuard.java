@@ -76,9 +76,6 @@ final class TransformedPlanGuard {
   private long spareBytes;
   private boolean isSureToFinish;
 
-  /** Whether the plan runs on without a proof, because the plain one might take hours. */
-  private boolean isExempt;
-
   TransformedPlanGuard(
       JobPlan plain, AttemptDataTracker data, TaskPlacement placement, InPlaceRowCounter counter) {
     this.plain = plain;
@@ -129,7 +126,6 @@ final class TransformedPlanGuard {
       throws InterruptedException {
     boolean isAllowed;
     if (isSureToFinish
-        && !isExempt
         && launch
             .stage()
             .nodes()
@@ -138,21 +134,10 @@ final class TransformedPlanGuard {
     } else if (ReadyFragmentFinder.isSame(launch.subtree(), job.plan().root())) {
       isAllowed = allows(bytes, 0);
     } else {
-      isAllowed =
-          bytes == 0 || isExempt || allowsBeforeOthers(launch.subtree(), bytes, job, running);
+      isAllowed = bytes == 0 || allowsBeforeOthers(launch.subtree(), bytes, job, running);
     }
-    if (!isAllowed && !isSureToFinish && avoidsVeryManyPairs(job.plan())) {
-      isSureToFinish = true;
-      isExempt = true;
-    }
-    isAllowed |= isExempt;
     movedBytes += isAllowed ? bytes : 0;
     return isAllowed;
-  }
-
-  private boolean avoidsVeryManyPairs(JobPlan transformed) {
-    long largest = transformed.nodes().mapToLong(node -> node.estimate().rows()).max().orElse(0);
-    return plain.nodes().anyMatch(node -> NeedlessFragmentFinder.hasVeryManyPairs(node, largest));
   }
 
   /** As a last resort, it finds out how many rows of a table a semi join can keep for each key. */

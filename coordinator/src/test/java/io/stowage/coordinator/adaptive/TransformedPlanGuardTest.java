@@ -112,6 +112,16 @@ class TransformedPlanGuardTest {
   }
 
   @Test
+  void aJoinThatIsOnlyExpectedToHaveBillionsOfPairsEarnsNothing() throws InterruptedException {
+    fixture.run(
+        "CREATE OR REPLACE TABLE weighings PARTITIONED BY HASH (id) AS SELECT i AS id, i % 50 AS pallet, i % 97 AS kg, CASE WHEN i < 50 THEN 'final' ELSE 'trial ' || i END AS note FROM generate_series(0, 999999) g(i)");
+    fixture.run(
+        "CREATE TABLE crates PARTITIONED BY HASH (barcode) AS SELECT 7 * i AS barcode, i % 50 AS pallet, i AS customer FROM generate_series(0, 99999) g(i)");
+    withinBound(TOTALS.formatted("crates", FINAL_ONLY));
+    withinBound(TOTALS.formatted("crates", FINAL_ONLY).replace("JOIN", "LEFT JOIN"));
+  }
+
+  @Test
   void otherRulesEarnNothingEither() throws InterruptedException {
     for (String sql :
         List.of(

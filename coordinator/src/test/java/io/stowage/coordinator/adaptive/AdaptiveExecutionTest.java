@@ -154,6 +154,36 @@ final class AdaptiveExecutionTest {
         .containsExactly("600000");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "JOIN t b ON s.label = b.ticket OR s.id = b.id::integer",
+        "JOIN t b ON s.label = b.ticket OR s.doc = b.doc",
+        "JOIN t b ON s.label = b.ticket OR s.uid = b.digest::uuid",
+        "JOIN t b ON s.label = b.ticket OR s.uid = b.uid AND s.doc IS NOT DISTINCT FROM b.doc",
+        "JOIN t b ON s.odd = b.odd AND s.id <> -b.id AND (s.label = b.ticket OR s.doc = b.doc)",
+        "JOIN t b ON s.label = b.ticket OR b.odd AND s.id = b.ref::int OR NOT b.odd AND s.id = b.id",
+        "LEFT JOIN t b ON s.label = b.ticket OR s.odd AND s.ref::int = b.id OR NOT s.odd AND s.id = b.id",
+        "JOIN t b ON s.label = b.ticket OR s.doc = b.doc JOIN t c ON c.id = -b.id OR c.id = b.id::int",
+        ", t b, t c WHERE c.id = b.id AND (s.label = b.ticket OR s.id = b.id::int)"
+      })
+  void aJoinSearchesKeysThatCanFail(String join) throws InterruptedException {
+    fixture.run(
+        "CREATE TABLE t AS SELECT i AS id, i % 2 = 1 AS odd, CASE WHEN i % 2 = 1 THEN i::text ELSE 'none' END AS ref, to_jsonb(i) AS doc, md5(i::text) AS digest, md5(i::text)::uuid AS uid, 3 * i AS label, 5 * i AS ticket FROM generate_series(1::bigint, 100000) i");
+    PlanRunnerFixture.FinishedJob job = fixture.run("SELECT count(*) FROM t s " + join);
+    assertThat(job.rows()).containsExactly("120000");
+    assertThat(job.executed().measured().values()).allMatch(size -> size.rows() < 10_000_000);
+  }
+
+  @Test
+  void aSearchedKeyFailsOnlyForPairsThatReachIt() throws InterruptedException {
+    fixture.run(
+        "CREATE TABLE t AS SELECT i AS id, CASE WHEN i = 999 THEN 'none' ELSE i::text END AS ref FROM generate_series(1, 999) i");
+    String sql = "SELECT count(*) FROM t s JOIN t b ON %s (s.id = -b.id OR s.id = b.ref::int + 1)";
+    assertThat(fixture.run(sql.formatted("s.id > b.id AND")).rows()).containsExactly("998");
+    assertThatThrownBy(() -> fixture.run(sql.formatted(""))).hasMessageContaining("none");
+  }
+
   @Test
   void aProbeSideThatTurnsOutEmptyPaysForNoBroadcast() throws InterruptedException {
     PlanRunnerFixture.FinishedJob finished =

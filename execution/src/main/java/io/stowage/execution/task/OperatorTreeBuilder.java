@@ -138,7 +138,8 @@ final class OperatorTreeBuilder {
       case RecursiveRows _ ->
           throw new IllegalArgumentException("the coordinator supplies a recursion's rows");
       case GenerateSeries series -> RowGeneratorOperator.of(series, leaves.portion(node));
-      case Filter filter -> new FilterOperator(filter, input(node));
+      case Filter filter ->
+          new FilterOperator(filter, build(JoinFilterFusion.inputOf(filter, node.input())));
       case Project project -> ProjectOperator.of(project, input(node));
       case Unnest unnest -> new UnnestOperator(unnest, input(node));
       case Expand expand -> new ExpandOperator(expand, coalesced(node.input()));

@@ -37,7 +37,7 @@ public record JoinBounds(List<List<Bound>> branches) {
 
   /** Empty if the condition has nothing to search by. */
   public static Optional<JoinBounds> of(Expr condition, Predicate<Column> isInner) {
-    List<Bound> common = boundsIn(condition.conjuncts(), isInner);
+    List<Bound> common = boundsIn(guarded(condition, isInner), isInner);
     Stream<JoinBounds> disjunctions =
         condition.conjuncts().stream()
             .flatMap(conjunct -> ofDisjunction(conjunct, isInner).stream());
@@ -109,10 +109,48 @@ public record JoinBounds(List<List<Bound>> branches) {
     }
     return Optional.of(
             call.arguments().stream()
-                .map(one -> boundsIn(withHashedKey(one.conjuncts(), isInner), isInner))
+                .map(one -> boundsIn(withHashedKey(guarded(one, isInner), isInner), isInner))
                 .toList())
         .filter(branches -> branches.stream().noneMatch(List::isEmpty))
         .map(JoinBounds::new);
+  }
+
+  /**
+   * The conjuncts that read both rows. In {@code i.is_number AND o.id = i.code::int}, a search must
+   * not cast every code, so a computed value is NULL for rows that fail an earlier test of their
+   * own.
+   */
+  private static List<Expr> guarded(Expr condition, Predicate<Column> isInner) {
+    List<Expr> ofInner = new ArrayList<>();
+    List<Expr> ofOuter = new ArrayList<>();
+    List<Expr> conjuncts = new ArrayList<>();
+    for (Expr conjunct : condition.conjuncts()) {
+      if (conjunct.columns().allMatch(isInner)) {
+        ofInner.add(conjunct);
+      } else if (conjunct.columns().noneMatch(isInner)) {
+        ofOuter.add(conjunct);
+      } else {
+        conjuncts.add(
+            CorrelatedComparison.of(conjunct, isInner)
+                .<Expr>map(
+                    c ->
+                        FunctionCall.predicate(
+                            c.function(), onlyIf(ofInner, c.inner()), onlyIf(ofOuter, c.outer())))
+                .orElse(conjunct));
+      }
+    }
+    return conjuncts;
+  }
+
+  private static Expr onlyIf(List<Expr> tests, Expr value) {
+    return tests.isEmpty() || value instanceof Column
+        ? value
+        : FunctionCall.of(
+            ScalarFunction.CASE,
+            value.type(),
+            Expr.and(List.copyOf(tests)),
+            value,
+            Literal.nullOf(value.type()));
   }
 
   /**
@@ -147,12 +185,7 @@ public record JoinBounds(List<List<Bound>> branches) {
             .toList();
     Expr hash =
         new FunctionCall(ScalarFunction.KEY_HASH, key.stream().map(side).toList(), DataType.BIGINT);
-    return FunctionCall.of(
-        ScalarFunction.CASE,
-        DataType.BIGINT,
-        Expr.and(present),
-        hash,
-        Literal.nullOf(DataType.BIGINT));
+    return onlyIf(present, hash);
   }
 
   /** Equalities come first, since the rows are sorted by the first bound. */

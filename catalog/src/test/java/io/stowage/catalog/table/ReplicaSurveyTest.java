@@ -112,10 +112,15 @@ class ReplicaSurveyTest {
     assertThat(find(42).stream().map(repair -> repair.targets().getFirst()).distinct()).hasSize(21);
   }
 
-  @Test
-  void aLargeTableThatKeepsChangingHidesNoOtherTablesMissingCopy() {
-    var s = new CatalogTestDriver(catalog, 3);
-    FileId waiting = s.write("small", w(0), w(1));
+  @ParameterizedTest
+  @CsvSource({"3, 2", "4, 4"})
+  void aLargeTableThatKeepsChangingHidesNoOtherTablesMissingCopy(int workers, int holders) {
+    var s = new CatalogTestDriver(catalog, workers);
+    // A surplus copy does not put its table first, as a missing one does.
+    FileId waiting =
+        s.write(
+            "small",
+            IntStream.range(0, holders).mapToObj(CatalogTestDriver::w).toArray(WorkerId[]::new));
     CatalogTestDriver.RunningJob job = s.start("large");
     DataFile[] files =
         IntStream.range(0, ReplicaSurvey.NEW_FILES_PER_CALL)

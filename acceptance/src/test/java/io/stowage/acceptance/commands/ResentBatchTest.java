@@ -2,6 +2,8 @@ package io.stowage.acceptance.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.ObjectArrays;
 import io.stowage.acceptance.cluster.ExternalProcessRun;
 import io.stowage.catalog.job.JobSubmission;
 import java.net.URI;
@@ -14,6 +16,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -283,17 +286,100 @@ final class ResentBatchTest {
     assertThat(cluster.column(COUNTS)).containsExactly("3 1");
   }
 
-  @Test
-  void aBatchIsNotResumedFromAnotherTemporaryTable() throws SQLException {
-    String create =
-        "CREATE TEMP TABLE s AS SELECT k, random() < 0.5 AS chosen FROM generate_series(1, 1000) k";
-    String some = "INSERT INTO t SELECT k FROM s WHERE chosen";
-    assertThat(send(DECLARE, KEY, create, some)).isEmpty();
-    List<String> stored = cluster.column(COUNTS);
+  @ParameterizedTest
+  @ValueSource(strings = {"%s", "BEGIN; %s; COMMIT"})
+  void aBatchIsNotResumedFromAnotherTemporaryTable(String form) throws SQLException {
+    cluster.execute(
+        "CREATE VIEW drawn AS SELECT k, random() AS lot FROM generate_series(1, 1000) k");
+    String create = "CREATE TEMP TABLE s (k int, lot float8 DEFAULT random());";
+    for (String fill :
+        List.of(
+            "CREATE TEMP TABLE s AS SELECT k, random() AS lot FROM generate_series(1, 1000) k",
+            "CREATE TEMP TABLE s AS TABLE drawn",
+            create + "INSERT INTO s VALUES (1), (2)",
+            create + "INSERT INTO s VALUES (1, 0); UPDATE s SET lot = random()",
+            "CREATE TEMP TABLE s (k int, lot float8); INSERT INTO s VALUES (1, random())",
+            "CREATE TEMP TABLE s AS SELECT 1 AS k; ALTER TABLE s ADD lot float8 DEFAULT random()")) {
+      String first = fill + "; INSERT INTO t SELECT k FROM s WHERE lot < 0.5";
+      assertThat(send(batch(fill, form, first))).as(fill).isEmpty();
+      List<String> stored = cluster.column(COUNTS);
 
-    assertThat(send(DECLARE, KEY, create, some, "INSERT INTO t SELECT k FROM s WHERE NOT chosen"))
-        .contains("22023");
-    assertThat(cluster.column(COUNTS)).isEqualTo(stored);
+      assertThat(
+              send(batch(fill, form, first + "; INSERT INTO t SELECT k FROM s WHERE lot >= 0.5")))
+          .as(fill)
+          .containsExactly("42P01");
+      assertThat(cluster.column(COUNTS)).isEqualTo(stored);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"%s, true", "%s, false", "BEGIN; %s; COMMIT, true", "BEGIN; %s; COMMIT, false"})
+  void aBatchWithATemporaryTableIsResumedFromAnyPart(String form, boolean reconnects)
+      throws SQLException {
+    List<String> parts =
+        List.of(
+            "DROP TABLE IF EXISTS s",
+            "CREATE TEMP TABLE s (k int, kind int, at timestamptz DEFAULT now(), j jsonb, a int[], b bytea)",
+            "CREATE UNIQUE INDEX i ON s (kind)",
+            "ALTER INDEX i RENAME TO j",
+            "DROP INDEX j",
+            "INSERT INTO s SELECT k, 1 FROM generate_series(1, 9) k ON CONFLICT DO NOTHING",
+            "INSERT INTO t SELECT k, at::text FROM s WHERE k < 5",
+            "ALTER TABLE s RENAME TO r",
+            "INSERT INTO t SELECT k, at::text FROM r WHERE k >= 5",
+            "DROP TABLE r");
+    for (int cut = 1; cut <= parts.size(); cut++) {
+      String[] first = batch("cut " + cut, form, String.join(";", parts.subList(0, cut)));
+      String[] whole = batch("cut " + cut, form, String.join(";", parts));
+      if (reconnects) {
+        assertThat(send(first)).isEmpty();
+      }
+      assertThat(send(reconnects ? whole : ObjectArrays.concat(first, whole, String.class)))
+          .as("cut after %d", cut)
+          .isEmpty();
+      assertThat(cluster.column(COUNTS + " GROUP BY note")).containsExactly("9 9");
+      cluster.execute("TRUNCATE t");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DROP TABLE s", "BEGIN; DROP TABLE s; COMMIT"})
+  void theDropOfATemporaryTableCanBeRepeatedInItsSession(String drop) throws SQLException {
+    assertThat(send("CREATE TEMP TABLE s (k int)", KEY, drop, KEY, drop)).isEmpty();
+  }
+
+  @Test
+  void aTransactionThatWasCutOffAtAnErrorGetsThatErrorAgain() throws SQLException {
+    String failing = "BEGIN; SAVEPOINT p; INSERT INTO t VALUES (1 / 0)";
+    String other = "INSERT INTO t VALUES (9)";
+    assertThat(send(KEY, failing)).containsExactly("22012");
+
+    assertThat(send(KEY, failing, "ROLLBACK TO p", other, "COMMIT"))
+        .containsExactly("22012", "22012");
+    assertThat(send(KEY, "BEGIN", other, "COMMIT")).containsExactly("22023");
+    assertThat(cluster.column("TABLE t")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        KEY + "|DELETE FROM t; ROLLBACK",
+        "BEGIN; " + KEY + "|DELETE FROM t; ROLLBACK",
+        KEY + "; INSERT INTO t SELECT 1 WHERE false|DELETE FROM t; ROLLBACK"
+      })
+  void aMessageThatRollsBackKeepsItsOwnRowCount(String messages) throws SQLException {
+    cluster.execute("INSERT INTO t VALUES (1), (2), (3)");
+    for (int sending = 0; sending < 2; sending++) {
+      try (Connection connection = connectDeclared();
+          Statement statement = connection.createStatement()) {
+        for (String message : Splitter.on('|').split(messages)) {
+          statement.execute(message);
+        }
+        assertThat(statement.getUpdateCount()).isEqualTo(3);
+        statement.execute("INSERT INTO t VALUES (4)");
+      }
+    }
+    assertThat(cluster.column(COUNTS)).containsExactly("4 4");
   }
 
   @Test
@@ -306,6 +392,23 @@ final class ResentBatchTest {
           .isEmpty();
     }
     assertThat(cluster.column("TABLE t")).containsExactly("7");
+  }
+
+  @Test
+  void aDropOfIndexesThatFailsHasDroppedNone() throws SQLException {
+    cluster.execute("CREATE UNIQUE INDEX i ON t (k); ALTER TABLE t ADD CONSTRAINT c UNIQUE (note)");
+    for (int sending = 0; sending < 2; sending++) {
+      assertThat(
+              send(
+                  KEY,
+                  "BEGIN; SAVEPOINT p",
+                  "DROP INDEX i, c",
+                  "ROLLBACK TO p",
+                  "INSERT INTO t VALUES (1)",
+                  "COMMIT"))
+          .containsExactly("2BP01");
+    }
+    assertThat(send("INSERT INTO t VALUES (1)")).containsExactly("23505");
   }
 
   @Test
@@ -377,6 +480,13 @@ final class ResentBatchTest {
     } catch (SQLException e) {
       return e.getSQLState();
     }
+  }
+
+  private static String[] batch(String key, String form, String parts) {
+    return Stream.concat(
+            Stream.of(DECLARE, "SET job_key = '%s'".formatted(key)),
+            Splitter.on(';').splitToStream(parts).map(form::formatted))
+        .toArray(String[]::new);
   }
 
   /** Sends each text by itself on one connection, and returns the SQLSTATEs of those that fail. */

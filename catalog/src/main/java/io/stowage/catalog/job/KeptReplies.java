@@ -17,6 +17,7 @@ import java.util.Set;
  * @param temporarySources for each temporary write that read published objects, a digest of their
  *     versions
  * @param searchedTargets the objects that its writes changed, if a search path chose among schemas
+ * @param temporaryOutcomes for each temporary write of a declared batch that has succeeded
  */
 public record KeptReplies(
     List<Long> rowCounts,
@@ -25,9 +26,11 @@ public record KeptReplies(
     List<KeptResult> results,
     Set<Integer> failedInputs,
     Map<Integer, String> temporarySources,
-    Set<String> searchedTargets) {
+    Set<String> searchedTargets,
+    Map<Integer, TemporaryOutcome> temporaryOutcomes) {
   public static final KeptReplies NONE =
-      new KeptReplies(List.of(), Set.of(), List.of(), List.of(), Set.of(), Map.of(), Set.of());
+      new KeptReplies(
+          List.of(), Set.of(), List.of(), List.of(), Set.of(), Map.of(), Set.of(), Map.of());
 
   /**
    * An error, and the statements that ended in it. It has none if they failed before they ran.
@@ -36,7 +39,24 @@ public record KeptReplies(
    */
   public record RecoveredError(JobFailure failure, Set<Integer> writes, Set<String> queries) {}
 
+  /**
+   * What another session needs to write a temporary table again.
+   *
+   * @param nowMicros what {@code now()} gave, since 1970
+   * @param checksum of the table's rows after the write, or "" if the statement leaves no choice
+   */
+  public record TemporaryOutcome(long nowMicros, String checksum) {}
+
+  /** Whether all is equal but for what no client is told. */
+  public boolean tellsTheSameAs(KeptReplies other) {
+    return with(results, other.temporaryOutcomes).equals(other);
+  }
+
   public KeptReplies withResults(List<KeptResult> others) {
+    return with(others, temporaryOutcomes);
+  }
+
+  private KeptReplies with(List<KeptResult> others, Map<Integer, TemporaryOutcome> outcomes) {
     return new KeptReplies(
         rowCounts,
         temporaryWrites,
@@ -44,7 +64,8 @@ public record KeptReplies(
         others,
         failedInputs,
         temporarySources,
-        searchedTargets);
+        searchedTargets,
+        outcomes);
   }
 
   /** About the size of all but its results. */
@@ -54,6 +75,9 @@ public record KeptReplies(
         + failedInputs.size()
         + charsOf(temporarySources.values())
         + charsOf(searchedTargets)
+        + temporaryOutcomes.values().stream()
+            .mapToInt(it -> Long.BYTES + it.checksum().length())
+            .sum()
         + errors.stream()
             .mapToInt(
                 error ->

@@ -63,7 +63,8 @@ class ClaimKeyCommandTest {
             List.of(result),
             Set.of(1),
             Map.of(0, "sources"),
-            Set.of("s.t"));
+            Set.of("s.t"),
+            Map.of(0, new KeptReplies.TemporaryOutcome(1, "checksum")));
     JobSubmission sending = claimed();
     var commit =
         new JobSubmission(

@@ -1,11 +1,13 @@
 package io.stowage.coordinator.lifecycle;
 
 import io.stowage.catalog.job.JobFailure;
+import io.stowage.catalog.job.JobFilter;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobSubmission;
 import io.stowage.catalog.job.KeyHolder;
 import io.stowage.catalog.job.SourceObject;
 import io.stowage.catalog.reply.ClaimReply;
+import io.stowage.catalog.reply.TableSummary;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.request.WorkspaceCommand;
@@ -20,7 +22,9 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.NameSearch;
+import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.SessionScope;
+import io.stowage.model.table.Table;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -94,6 +98,52 @@ record CatalogSessionWorkspaces(CoordinatorContext context, JobRecovery recovery
   @Override
   public boolean isPublished(String table) {
     return context.catalog().tables(List.of(table)).find(table).isPresent();
+  }
+
+  @Override
+  public Optional<Table> findTable(SessionScope scope, String name) {
+    return context.catalog().within(scope).tables(List.of(name)).find(name);
+  }
+
+  @Override
+  public boolean hasTemporaryIndex(SessionScope scope, String name) {
+    return context
+        .catalog()
+        .within(scope)
+        .allTables()
+        .map(TableSummary::table)
+        .filter(table -> ObjectNames.isTemporary(table.name()))
+        .flatMap(table -> table.constraints().stream())
+        .anyMatch(each -> each.kind().isIndex() && each.name().equals(name));
+  }
+
+  @Override
+  public List<JobRecord> jobsOfTransaction(long commit) {
+    Optional<JobSubmission> last =
+        context
+            .catalog()
+            .call(new CatalogQuery.ReadJob(commit))
+            .map(JobRecord::submission)
+            .filter(it -> it.transaction().isPresent());
+    if (last.isEmpty()) {
+      return List.of();
+    }
+    var earlier =
+        new JobFilter(
+            new JobFilter.Range(0, commit - 1),
+            JobFilter.Range.ALL,
+            List.of(),
+            List.of(last.get().user()),
+            List.of(),
+            List.of());
+    return context
+        .catalog()
+        .jobs(new CatalogQuery.ListJobs(earlier, false, true, CatalogQuery.MAX_PAGE))
+        .filter(
+            job ->
+                earlier.accepts(job)
+                    && job.submission().transaction().equals(last.get().transaction()))
+        .toList();
   }
 
   @Override

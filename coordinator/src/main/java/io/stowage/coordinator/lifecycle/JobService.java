@@ -214,8 +214,13 @@ public final class JobService implements StatementExecutor, AutoCloseable {
 
   @Override
   public void requireTarget(JobSettings jobSettings, SqlStatement statement) {
-    StatementPlanner.requireTarget(
-        context.snapshot(statement, jobSettings, Instant.now()), statement);
+    PlanningSnapshot snapshot = context.snapshot(statement, jobSettings, Instant.now());
+    if (statement instanceof SqlStatement.ChangeIndex index) {
+      StatementPlanner.requireChangeable(
+          context.catalogFor(jobSettings), snapshot, index, jobSettings.resolution());
+    } else {
+      StatementPlanner.requireTarget(snapshot, statement);
+    }
   }
 
   @Override

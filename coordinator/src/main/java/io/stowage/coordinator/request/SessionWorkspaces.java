@@ -8,6 +8,7 @@ import io.stowage.model.access.UserIdentity;
 import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.schema.SessionScope;
+import io.stowage.model.table.Table;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.List;
 import java.util.Optional;
@@ -54,6 +55,14 @@ public interface SessionWorkspaces {
 
   /** Whether a table of this name has been published. */
   boolean isPublished(String table);
+
+  /** A table as a session sees it. */
+  Optional<Table> findTable(SessionScope scope, String name);
+
+  boolean hasTemporaryIndex(SessionScope scope, String name);
+
+  /** The jobs that a COMMIT has published, oldest first, as far as the history has them. */
+  List<JobRecord> jobsOfTransaction(long commit);
 
   /** What a statement would read now, as its session sees that. */
   List<SourceObject> sourcesOf(StatementRequest request);

@@ -105,6 +105,19 @@ public record StatementRequest(
         transaction);
   }
 
+  /** The same request, in a transaction that began at another time. */
+  public StatementRequest startedAt(Instant now) {
+    return new StatementRequest(
+        jobSettings,
+        statement,
+        parameters,
+        parsing,
+        Optional.of(now),
+        statementStart,
+        context,
+        transaction);
+  }
+
   /** The same request, whose key is also to keep these replies to earlier statements. */
   public StatementRequest after(KeptReplies replies) {
     return new StatementRequest(

@@ -448,7 +448,7 @@ public final class ClientSession implements AutoCloseable {
         transaction.begin(begin.modes());
         if (isNew) {
           batch.noteBegin(transaction.upcomingKey(), transaction.needsKey());
-          batch.rollbacksBeforeBlock().ifPresent(transaction::recordRollbackAs);
+          batch.rollbacksBeforePart().ifPresent(transaction::recordRollbackAs);
         }
       }
       case SqlStatement.Commit _ -> {
@@ -489,9 +489,7 @@ public final class ClientSession implements AutoCloseable {
           command.queries().forEach(this::requireNamesOf);
       case SqlStatement.Several several -> {
         transaction.beginImplicitly();
-        several.parts().stream()
-            .filter(SqlStatement.Truncate.class::isInstance)
-            .forEach(this::requireTargetOf);
+        several.parts().forEach(this::requireTargetOf);
         several.parts().forEach(part -> dispatch(part, parameters, origin));
       }
       // Prepared statements and cursors are kept by the gateway, which works on them itself.
@@ -519,6 +517,9 @@ public final class ClientSession implements AutoCloseable {
           SqlStatement.SplitPartition _ -> {
         if (isJob(statement)) {
           batch.noteJob(statement, transaction.upcomingKey());
+          if (transaction.isOpen()) {
+            batch.rollbacksBeforePart().ifPresent(transaction::recordRollbackAs);
+          }
         }
         transaction.prepareFor(statement);
         return transaction.run(requestFor(statement, parameters, origin));
@@ -527,7 +528,7 @@ public final class ClientSession implements AutoCloseable {
     return new StatementReply.Done(CommandTag.of(statement, 0));
   }
 
-  /** A TRUNCATE must fail before its first part has run, since no savepoint could undo that. */
+  /** A statement must fail before its first part has run, since no savepoint could undo that. */
   private void requireTargetOf(SqlStatement part) {
     try {
       var resolved = resolve(part, Map.of());
@@ -632,11 +633,17 @@ public final class ClientSession implements AutoCloseable {
       if (settings.isReadOnly()) {
         ReadOnlyRule.requireAllowed(resolved.statement());
       }
+      boolean isTemporary =
+          !transaction.isOpen() && settings.hasKey() && writesTemporaryTable(resolved.statement());
+      if (isTemporary && batch.isDeclared()) {
+        // As a transaction it can be repeated in another session, whose later parts need the table.
+        transaction.beginImplicitly();
+      }
       Optional<KeyContext> context =
           transaction.hasKey() || transaction.isOpen()
               ? Optional.of(
                   new KeyContext(
-                      contextOf(resolved),
+                      contextOf(resolved, isTemporary),
                       origin.arguments(),
                       origin.describedTypes(),
                       KeptReplies.NONE))
@@ -657,15 +664,30 @@ public final class ClientSession implements AutoCloseable {
     }
   }
 
+  /** So does a keyed write whose earlier sending did, though that table has gone since. */
+  private boolean writesTemporaryTable(SqlStatement statement) {
+    long own = names.scope(0).temporary();
+    return statement.changes().stream().anyMatch(ObjectNames::isTemporary)
+        || (own != 0
+            && !statement.changes().isEmpty()
+            && transaction
+                .earlierSending()
+                .filter(first -> outcomes.hasTemporaryTablesOf(first.job(), own))
+                .filter(
+                    first ->
+                        !first.replies().temporaryWrites().isEmpty()
+                            || first.job().target().filter(ObjectNames::isTemporary).isPresent())
+                .isPresent());
+  }
+
   /** A write to a temporary table is tied to its session, but in a transaction a replay runs it. */
-  private String contextOf(SessionNameResolver.ResolvedStatement resolved) {
+  private String contextOf(SessionNameResolver.ResolvedStatement resolved, boolean isTemporary) {
     List<Object> parts = new ArrayList<>();
 
     if (!settings.searchPath().equals(SessionNameResolver.ONLY_PUBLIC)) {
       parts.add(settings.searchPath());
     }
-    if (!transaction.isOpen()
-        && resolved.statement().changes().stream().anyMatch(ObjectNames::isTemporary)) {
+    if (!transaction.isOpen() && isTemporary) {
       parts.add(resolved.settings().scope().temporary());
     }
     return KeyContext.digestOf(timeZone(), parts);

@@ -17,6 +17,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.SessionScope;
+import io.stowage.model.table.Table;
 import io.stowage.sql.statement.SqlStatement;
 import java.time.Duration;
 import java.util.HashMap;
@@ -83,7 +84,21 @@ final class KeyOutcomes {
   }
 
   boolean hasTemporaryTablesOf(JobRecord job, long workspace) {
-    return workspace != 0 && rewrittenJobs.getOrDefault(job.id(), 0L) == workspace;
+    return workspace != 0
+        && (job.submission().temporaryTables() == workspace
+            || rewrittenJobs.getOrDefault(job.id(), 0L) == workspace);
+  }
+
+  boolean isBatchDeclared() {
+    return settings.get(SettingDefinition.JOB_KEY_SCOPE).equals("batch");
+  }
+
+  Optional<Table> findTable(SessionScope scope, String name) {
+    return executor.workspaces().findTable(scope, name);
+  }
+
+  List<JobRecord> jobsOfTransaction(JobRecord commit) {
+    return executor.workspaces().jobsOfTransaction(commit.id());
   }
 
   boolean isPublished(String table) {

@@ -139,9 +139,9 @@ final class KeyedBatch {
     noteOtherWork();
   }
 
-  /** For a transaction that has begun as a part of a declared batch, the rollbacks before it. */
-  OptionalInt rollbacksBeforeBlock() {
-    return precedesBlock && isDeclared() ? OptionalInt.of(rollbacks) : OptionalInt.empty();
+  /** For a transaction that is a part of a declared batch, the rollbacks before it. */
+  OptionalInt rollbacksBeforePart() {
+    return current.isPresent() && isDeclared() ? OptionalInt.of(rollbacks) : OptionalInt.empty();
   }
 
   /** For each job, with the key that names it. */
@@ -263,7 +263,7 @@ final class KeyedBatch {
   }
 
   boolean isDeclared() {
-    return settings.get(SettingDefinition.JOB_KEY_SCOPE).equals("batch");
+    return outcomes.isBatchDeclared();
   }
 
   private boolean mayContinue(SqlStatement write) {

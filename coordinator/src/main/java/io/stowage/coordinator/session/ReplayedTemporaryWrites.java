@@ -1,5 +1,6 @@
 package io.stowage.coordinator.session;
 
+import io.stowage.catalog.job.KeptReplies;
 import io.stowage.coordinator.reply.CommandTag;
 import io.stowage.coordinator.reply.ResultRowStream;
 import io.stowage.coordinator.reply.StatementReply;
@@ -12,6 +13,8 @@ import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.SchemaCommand;
 import io.stowage.sql.statement.SqlStatement;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -25,16 +28,42 @@ record ReplayedTemporaryWrites(TransactionWorkspace workspace, KeyOutcomes outco
    * Empty if it has left a placeholder. The first sending noted its {@code sources} before it read
    * them, and these are compared afterwards, so no change between the two reads is missed.
    */
-  Optional<StatementReply> write(StatementRequest request, String sources, OptionalLong firstRows) {
+  Optional<StatementReply> write(
+      StatementRequest sent,
+      String sources,
+      OptionalLong firstRows,
+      Optional<KeptReplies.TemporaryOutcome> outcome) {
+    StatementRequest request =
+        outcome
+            .map(it -> sent.startedAt(Instant.EPOCH.plus(it.nowMicros(), ChronoUnit.MICROS)))
+            .orElse(sent);
+    String checksum = outcome.map(KeptReplies.TemporaryOutcome::checksum).orElse("");
     Optional<StatementReply> reply = write(request);
-    if (reply.isPresent() && !isAsFirst(request, reply.get(), sources, firstRows)) {
-      if (reply.get() instanceof StatementReply.Rows(ResultRowStream plan)) {
-        plan.close();
-      }
-      leavePlaceholder(request);
+    if (reply.isEmpty()) {
+      return reply;
+    }
+    if (checksum.isEmpty() && isAsFirst(request, reply.get(), sources, firstRows)) {
+      return reply;
+    }
+    Runnable verify =
+        () -> {
+          if (checksum.isEmpty()
+              || !new TemporaryTableChecksum(workspace, outcomes).matches(request, checksum)) {
+            leavePlaceholder(request);
+          }
+        };
+    if (reply.get() instanceof StatementReply.Rows(ResultRowStream plan)) {
+      plan.close();
+      verify.run();
       return Optional.empty();
     }
-    return reply;
+    return Optional.of(
+        ForwardingCopyInSink.mappingTag(
+            reply.get(),
+            tag -> {
+              verify.run();
+              return tag;
+            }));
   }
 
   private boolean isAsFirst(

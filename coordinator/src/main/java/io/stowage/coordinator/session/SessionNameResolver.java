@@ -90,6 +90,13 @@ final class SessionNameResolver {
       return NameResolution.PUBLIC;
     }
     List<String> names = unqualified(statement);
+    if (statement instanceof SqlStatement.ChangeIndex change
+        && change.written().size() == 1
+        && temporaryTables.number() != 0
+        && executor.workspaces().hasTemporaryIndex(scope(transaction), change.index())) {
+      return NameResolution.PUBLIC.withSchemas(
+          Map.of(change.index(), ObjectNames.TEMPORARY_SCHEMA));
+    }
     // Any view may call current_schema(), which needs the path too.
     boolean needsPath =
         statement.names().findAny().isPresent()

@@ -47,10 +47,10 @@ final class TransactionFingerprint {
   }
 
   /** Returns the number of the write, from 0. */
-  int addWrite(StatementRequest write) {
+  int addWrite(StatementRequest write, TransactionSending sending) {
     add(writes, write);
     // A write to a temporary table is tied to its session if it is sent by itself.
-    writes.only = writes.only.filter(_ -> !TransactionWorkspace.isTemporary(write.statement()));
+    writes.only = writes.only.filter(_ -> !sending.startsWithTemporary(write));
     return writes.count - 1;
   }
 

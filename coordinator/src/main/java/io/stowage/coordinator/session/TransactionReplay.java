@@ -38,6 +38,7 @@ final class TransactionReplay implements TransactionSending {
   private final QueryOccurrences queries = new QueryOccurrences();
   private final ReplayedTemporaryWrites temporaryWrites;
   private final List<KeptResult> unread;
+  private final ReplayedRowCounts rowCounts;
 
   /** The latest error, as one that says that the key has been committed. */
   private Optional<StowageException> lastError = Optional.empty();
@@ -73,6 +74,7 @@ final class TransactionReplay implements TransactionSending {
     this.workspace = workspace;
     this.outcomes = outcomes;
     this.temporaryWrites = new ReplayedTemporaryWrites(workspace, outcomes);
+    this.rowCounts = new ReplayedRowCounts(check, outcomes);
     this.unread = new ArrayList<>(first.replies().results());
   }
 
@@ -115,7 +117,7 @@ final class TransactionReplay implements TransactionSending {
     }
     SqlStatement statement = request.statement();
     check.requireSameTargets(statement, outcomes::isPublished);
-    long rows = RepeatedReply.rowCountOf(first, number);
+    long rows = rowCounts.of(statement, number);
     CommandTag tag = CommandTag.of(statement, rows);
     return writeTemporaryTables(request, number)
         .map(reply -> ForwardingCopyInSink.mappingTag(reply, _ -> tag))
@@ -124,6 +126,18 @@ final class TransactionReplay implements TransactionSending {
                 request.input().isPresent()
                     ? new StatementReply.CopyIn(0, new DiscardingSink(() -> tag))
                     : RepeatedReply.of(statement, first.job().id(), rows));
+  }
+
+  /** The first sending may have gone on to drop a temporary table of that name, or to make one. */
+  @Override
+  public boolean startsWithTemporary(StatementRequest write) {
+    boolean wasTemporary = first.replies().temporaryWrites().contains(0);
+    return outcomes.isBatchDeclared() && !check.isOld()
+        ? wasTemporary
+        : TransactionWorkspace.isTemporary(write.statement())
+            || (wasTemporary
+                && outcomes.hasTemporaryTablesOf(
+                    first.job(), write.jobSettings().scope().temporary()));
   }
 
   private Optional<StowageException> firstError(
@@ -141,8 +155,7 @@ final class TransactionReplay implements TransactionSending {
     boolean isTemporary = TransactionWorkspace.isTemporary(statement);
     boolean wasTemporary =
         check.isOld() ? isTemporary : first.replies().temporaryWrites().contains(number);
-    if ((session != 0 && session == first.job().submission().temporaryTables())
-        || outcomes.hasTemporaryTablesOf(first.job(), session)) {
+    if (outcomes.hasTemporaryTablesOf(first.job(), session)) {
       return Optional.empty();
     }
     if (!isTemporary) {
@@ -156,7 +169,8 @@ final class TransactionReplay implements TransactionSending {
             first.replies().temporarySources().getOrDefault(number, ""),
             check.isOld()
                 ? OptionalLong.empty()
-                : OptionalLong.of(RepeatedReply.rowCountOf(first, number)))
+                : OptionalLong.of(RepeatedReply.rowCountOf(first, number)),
+            Optional.ofNullable(published.holder().replies().temporaryOutcomes().get(number)))
         : Optional.empty();
   }
 
@@ -206,7 +220,7 @@ final class TransactionReplay implements TransactionSending {
       throw part.job().failure().get().toException();
     }
     if (!first.sent().data().equals(fingerprint.data())
-        || !part.replies().equals(first.replies())) {
+        || !part.replies().tellsTheSameAs(first.replies())) {
       throw published.committed("has had the replies of a try that was rolled back");
     }
   }
@@ -240,6 +254,9 @@ final class TransactionReplay implements TransactionSending {
       }
     } catch (StowageException e) {
       throw KeyOutcomes.outcomeOf(first.job(), e);
+    }
+    if (!rowCounts.wereAllKnown()) {
+      throw check.committed("has a write whose row count was not kept");
     }
   }
 }

@@ -12,6 +12,8 @@ import io.stowage.coordinator.request.KeptRowStream;
 import io.stowage.coordinator.request.SessionWorkspaces;
 import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.model.error.StowageException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -33,6 +35,7 @@ final class TransactionRun implements TransactionSending {
   private final List<Long> rowCounts = new ArrayList<>();
   private final Set<Integer> temporaryWrites = new TreeSet<>();
   private final Map<Integer, String> temporarySources = new TreeMap<>();
+  private final Map<Integer, KeptReplies.TemporaryOutcome> temporaryOutcomes = new TreeMap<>();
   private final Set<String> targets = new TreeSet<>();
   private boolean hasSearched;
 
@@ -130,6 +133,7 @@ final class TransactionRun implements TransactionSending {
       failedInputs.add(number);
     }
     if (reply instanceof StatementReply.Rows) {
+      noteTemporaryOutcome(request, number);
       openWrite = OptionalInt.empty();
     }
     return ForwardingCopyInSink.mappingTag(
@@ -137,9 +141,23 @@ final class TransactionRun implements TransactionSending {
         tag -> {
           rowCounts.set(number, tag.rows().orElse(0));
           failedInputs.remove(number);
+          noteTemporaryOutcome(request, number);
           openWrite = OptionalInt.empty();
           return tag;
         });
+  }
+
+  /** Later parts of a batch may run in another session, and must find the same rows there. */
+  private void noteTemporaryOutcome(StatementRequest write, int number) {
+    if (temporaryWrites.contains(number)
+        && write.jobSettings().key().isPresent()
+        && outcomes.isBatchDeclared()) {
+      temporaryOutcomes.put(
+          number,
+          new KeptReplies.TemporaryOutcome(
+              ChronoUnit.MICROS.between(Instant.EPOCH, write.now()),
+              new TemporaryTableChecksum(workspace, outcomes).after(write)));
+    }
   }
 
   /** For an error from which the transaction may recover. */
@@ -173,6 +191,7 @@ final class TransactionRun implements TransactionSending {
         results,
         failedInputs,
         temporarySources,
-        hasSearched ? targets : Set.of());
+        hasSearched ? targets : Set.of(),
+        temporaryOutcomes);
   }
 }

@@ -14,6 +14,11 @@ sealed interface TransactionSending permits TransactionRun, TransactionReplay {
   /** The request has the transaction's key, if there is one. */
   StatementReply query(StatementRequest request);
 
+  /** Whether a transaction's first write counts as one to a temporary table. */
+  default boolean startsWithTemporary(StatementRequest write) {
+    return TransactionWorkspace.isTemporary(write.statement());
+  }
+
   /** The write's number is as in {@link KeptReplies}. */
   StatementReply write(StatementRequest request, int number);
 

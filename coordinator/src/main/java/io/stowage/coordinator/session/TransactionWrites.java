@@ -43,6 +43,9 @@ final class TransactionWrites {
   private long startedAtNanos;
   private boolean hasReadCatalogs;
 
+  /** The first write that was told the failure of the key's job, and stands for those after it. */
+  private Optional<SqlStatement> refusedWrite = Optional.empty();
+
   /** Present in a declared batch, as is the key once the transaction has started. */
   private Optional<RolledBackPart> rollback = Optional.empty();
 
@@ -73,6 +76,7 @@ final class TransactionWrites {
   /** Until it starts, a transaction can be given a key, or another one. */
   void adopt(String other) {
     if (!hasStarted()) {
+      refusedWrite = refusedWrite.filter(_ -> givenKey.equals(Optional.of(other)));
       givenKey = Optional.of(other);
       key = givenKey;
     }
@@ -146,7 +150,7 @@ final class TransactionWrites {
       key.ifPresent(_ -> fingerprint.addQuery(request));
       return own.query(request);
     }
-    StatementReply reply = own.write(request, fingerprint.addWrite(request));
+    StatementReply reply = own.write(request, fingerprint.addWrite(request, own));
 
     return fingerprint.addingInput(request, reply);
   }
@@ -256,7 +260,9 @@ final class TransactionWrites {
         beginAfter(rolledBack);
         replay().orElseThrow().commitAs(taken.orElseThrow());
       } else if (taken.isPresent() && taken.get().holder().job().failure().isPresent()) {
-        throw KeyOutcomes.failureFor(first, taken.get());
+        refusedWrite =
+            refusedWrite.or(() -> Optional.of(first).filter(it -> !it.changes().isEmpty()));
+        throw KeyOutcomes.failureFor(refusedWrite.orElse(first), taken.get());
       } else {
         beginAfter(taken);
         rollbackKey = key.flatMap(part -> rollback.map(it -> it.keyOf(part, first)));

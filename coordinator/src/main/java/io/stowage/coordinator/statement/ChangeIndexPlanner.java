@@ -27,11 +27,25 @@ import java.util.stream.Stream;
  * unique ones were recorded.
  */
 record ChangeIndexPlanner(
-    Catalog catalog,
-    PlanningSnapshot snapshot,
-    OptimizerSettings settings,
-    SqlStatement.ChangeIndex statement) {
-  PlannedStatement plan(NameResolution resolution) {
+    Catalog catalog, PlanningSnapshot snapshot, SqlStatement.ChangeIndex statement) {
+  PlannedStatement plan(NameResolution resolution, OptimizerSettings settings) {
+    ColumnAction action =
+        new ColumnAction.ChangeIndex(statement.written().getLast(), statement.newName());
+    return findTable(resolution)
+        .map(
+            table ->
+                new AlterColumnsPlanner(
+                        catalog,
+                        snapshot.with(table),
+                        settings,
+                        new SqlStatement.AlterColumns(
+                            statement.text(), table.name(), false, List.of(action)))
+                    .planStatement())
+        .orElseGet(() -> PlannedStatement.withKnownResult(Optional.empty(), AttemptResult.NOTHING));
+  }
+
+  /** Throws if the user may not change the index in this way. */
+  Optional<Table> findTable(NameResolution resolution) {
     SqlToken name = statement.written().getLast();
     Map<String, List<Table>> bySchema =
         catalog
@@ -46,7 +60,7 @@ record ChangeIndexPlanner(
             .findFirst()
             .orElse(List.of());
     if (found.isEmpty()) {
-      return PlannedStatement.withKnownResult(Optional.empty(), AttemptResult.NOTHING);
+      return Optional.empty();
     }
     var _ =
         catalog.call(
@@ -74,13 +88,7 @@ record ChangeIndexPlanner(
           "\"%s\" is a constraint of table \"%s\"; use ALTER TABLE ... DROP CONSTRAINT"
               .formatted(name.value(), table.name()));
     }
-    ColumnAction action = new ColumnAction.ChangeIndex(name, statement.newName());
-    return new AlterColumnsPlanner(
-            catalog,
-            snapshot.with(table),
-            settings,
-            new SqlStatement.AlterColumns(statement.text(), table.name(), false, List.of(action)))
-        .planStatement();
+    return Optional.of(table);
   }
 
   private Optional<TableConstraint> indexOf(Table table) {

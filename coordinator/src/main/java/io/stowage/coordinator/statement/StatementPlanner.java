@@ -98,6 +98,15 @@ public final class StatementPlanner {
     var _ = statement.writes().map(snapshot.tables()::get);
   }
 
+  /** Throws what planning the change of an index would, for want of a right or of clarity. */
+  public static void requireChangeable(
+      Catalog catalog,
+      PlanningSnapshot snapshot,
+      SqlStatement.ChangeIndex index,
+      NameResolution names) {
+    var _ = new ChangeIndexPlanner(catalog, snapshot, index).findTable(names);
+  }
+
   /** Plans a request. A COPY FROM also brings its input. */
   public PlannedStatement plan(
       StatementRequest request, Optional<CopyInputSpool> input, JobIdentity job) {
@@ -115,8 +124,8 @@ public final class StatementPlanner {
       snapshot.external().allowSlowPlanning();
     }
     if (statement instanceof SqlStatement.ChangeIndex index) {
-      return new ChangeIndexPlanner(catalog, snapshot, settings, index)
-          .plan(request.jobSettings().resolution());
+      return new ChangeIndexPlanner(catalog, snapshot, index)
+          .plan(request.jobSettings().resolution(), settings);
     }
     if (targets.isNeedless(statement)) {
       return PlannedStatement.withKnownResult(Optional.empty(), AttemptResult.NOTHING);

@@ -33,6 +33,7 @@ import io.stowage.model.limit.UserLimit;
 import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.SessionScope;
 import io.stowage.model.table.Field;
+import io.stowage.model.table.Table;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.SqlTimeZone;
 import io.stowage.model.type.Value;
@@ -272,6 +273,21 @@ final class GatewayWithFakeBackend implements StatementExecutor, AutoCloseable {
 
     @Override
     public List<SourceObject> sourcesOf(StatementRequest request) {
+      return List.of();
+    }
+
+    @Override
+    public Optional<Table> findTable(SessionScope scope, String name) {
+      return Optional.empty();
+    }
+
+    @Override
+    public boolean hasTemporaryIndex(SessionScope scope, String name) {
+      return false;
+    }
+
+    @Override
+    public List<JobRecord> jobsOfTransaction(long commit) {
       return List.of();
     }
 

@@ -330,6 +330,55 @@ final class WebConsoleTest {
     }
   }
 
+  @Test
+  void aTablesWritersFollowItThroughARename() throws IOException, SQLException {
+    CLUSTER.execute("CREATE TABLE former AS SELECT 'its first row' AS note");
+    CLUSTER.execute("ALTER TABLE former RENAME TO latter");
+    CLUSTER.execute(
+        "CREATE TABLE former AS SELECT 'a namesake %s' AS note".formatted("x".repeat(5000)));
+    ChromeDriver browser = openBrowser();
+    try {
+      browser.get(CONSOLE.toString());
+      logIn(browser, ADMIN);
+      awaitText(browser, "Log out");
+      visit(browser, "table/former", "a namesake");
+      assertThat(browser.findElement(By.tagName("main")).getText())
+          .doesNotContain("its first row")
+          .contains("x…");
+      visit(browser, "table/latter", "its first row");
+      visit(browser, "job/" + jobThatWrote("former"), "the first 4,096 characters");
+    } finally {
+      browser.quit();
+    }
+  }
+
+  @Test
+  void anOpenPageShowsARollbackAndKeepsItsUsersPlace() throws IOException, SQLException {
+    ChromeDriver browser = openBrowser();
+    try (Connection session = MultiProcessTestCluster.connect(CLUSTER.urls().getFirst());
+        Statement statement = session.createStatement()) {
+      statement.execute(
+          "BEGIN; CREATE TABLE undone AS "
+              + "SELECT max(id) FROM routes UNION ALL ".repeat(9)
+              + "SELECT 1");
+      browser.get(CONSOLE.toString());
+      logIn(browser, ADMIN);
+      awaitText(browser, "Log out");
+      visit(browser, "job/" + jobThatWrote("undone"), "Its row");
+      browser.executeScript(
+          "document.querySelector('main dd a').focus(); document.querySelector('.plan').scrollLeft = 70; scrollTo(0, 1e6)");
+      String place =
+          "return [document.activeElement.text, document.querySelector('.plan').scrollLeft, scrollY > 0].join()";
+      assertThat(browser.executeScript(place)).isEqualTo("undone,70,true");
+
+      statement.execute("ROLLBACK");
+      awaitText(browser, "cancelled");
+      await(() -> String.valueOf(browser.executeScript(place)), "undone,70,true");
+    } finally {
+      browser.quit();
+    }
+  }
+
   /** It runs last, because it kills the workers. */
   @Test
   @Order(Integer.MAX_VALUE)

@@ -639,6 +639,61 @@ final class NightReceiptsTest {
     assertThat(keysOf("r")).containsExactly("2.25");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE s AS SELECT k FROM source; CREATE TABLE IF NOT EXISTS r (LIKE s)",
+        "CREATE TABLE s AS SELECT k FROM source; CREATE TABLE IF NOT EXISTS r AS TABLE s",
+        "CREATE VIEW s AS SELECT k FROM source; CREATE TABLE IF NOT EXISTS r (LIKE s)",
+        "CREATE TABLE s AS SELECT k FROM source; CREATE TABLE IF NOT EXISTS r AS SELECT k FROM source"
+      })
+  void norOverOneWhoseTemplateTheNightMakesWithOtherTypes(String creation) throws Exception {
+    String night = creation + "; TRUNCATE r; INSERT INTO r TABLE s";
+    run("monday", night).succeeded();
+    correctSource();
+    run("monday", night).succeeded();
+    cluster.execute("CREATE OR REPLACE TABLE source AS SELECT 3.25 AS k");
+
+    for (int run = 0; run < 2; run++) {
+      assertStale(run("monday", night), "would keep r");
+      assertThat(keysOf("r")).containsExactly("2");
+    }
+
+    cluster.execute("ALTER TABLE r ALTER k TYPE numeric(9, 2)");
+    run("monday", night, "--rerun=r").succeeded();
+    assertThat(keysOf("r")).containsExactly("3.25");
+    assertThat(run("monday", night).succeeded()).contains("has done 4 of the jobs");
+  }
+
+  @Test
+  void norOverOneWhoseTemplateItsOwnTransactionMakes() throws Exception {
+    String night =
+        """
+        BEGIN; CREATE TABLE s AS SELECT k FROM source; CREATE TABLE IF NOT EXISTS r (LIKE s); COMMIT;
+        TRUNCATE r; INSERT INTO r TABLE s""";
+    run("monday", night).succeeded();
+    cluster.execute("CREATE OR REPLACE TABLE source AS SELECT 3.25 AS k");
+
+    assertStale(run("monday", night), "would keep r");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"%s", "BEGIN; %s; COMMIT"})
+  void aViewIsMadeAgainWithOtherColumns(String form) throws Exception {
+    String night =
+        form.formatted("CREATE VIEW v AS TABLE source; CREATE VIEW w AS TABLE v")
+            + "; CREATE TABLE r (LIKE w); INSERT INTO r TABLE w";
+    run("monday", night).succeeded();
+    cluster.execute("CREATE OR REPLACE TABLE source AS SELECT 'x' AS note, 2.25 AS k");
+    run("monday", night).succeeded();
+    assertThat(keysOf("r")).containsExactly("2.25");
+
+    run("monday", night.replace("TABLE source", "SELECT 'y' AS k")).succeeded();
+    assertThat(keysOf("r")).containsExactly("y");
+    assertThat(run("tuesday", "CREATE OR REPLACE VIEW v AS SELECT 1 AS other").out())
+        .contains("can only add columns");
+  }
+
   @Test
   void aViewFollowsTheNewMeaningOfAName() throws Exception {
     String night =

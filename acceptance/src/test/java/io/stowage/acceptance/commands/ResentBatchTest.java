@@ -15,6 +15,8 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -419,7 +421,7 @@ final class ResentBatchTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"extended, 1", "extended, 100", "simple, 1", "simple, 100"})
+  @CsvSource({"extended, 1", "extended, 100", "extended, 1000", "simple, 1", "simple, 100"})
   void aJdbcLoopOfPagesThatIsCutIsStoredOnce(String mode, int page) throws SQLException {
     int cut = 2;
     String url =
@@ -431,6 +433,59 @@ final class ResentBatchTest {
 
     assertThat(sendPages(url + "batch", page, 4)).isEqualTo("done");
     assertThat(cluster.column(COUNTS)).containsExactly(4 * page + " " + 4 * page);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"psql, 1", "psql, 100", "psql, 1000", "node, 1", "node, 100", "node, 1000"})
+  void soIsThatOfAnotherClient(String client, int page) throws SQLException {
+    int cut = ThreadLocalRandom.current().nextInt(1, 4);
+    sendBy(client, "transaction", page, cut).succeeded();
+
+    ExternalProcessRun undeclared = sendBy(client, "transaction", page, 4);
+    int stored = page * (undeclared.err().contains("SET job_key_scope = batch") ? cut : 4);
+    assertThat(cluster.column(COUNTS))
+        .as("cut after %d", cut)
+        .containsExactly(stored + " " + stored);
+    sendBy(client, "batch", page, 4).succeeded();
+    assertThat(cluster.column(COUNTS))
+        .as("cut after %d", cut)
+        .containsExactly(4 * page + " " + 4 * page);
+  }
+
+  private ExternalProcessRun sendBy(String client, String scope, int page, int pages) {
+    if (client.equals("node")) {
+      String modules =
+          "NODE_PATH=%s:/usr/share/nodejs"
+              .formatted(Path.of("../.ci/node_modules").toAbsolutePath());
+      ExternalProcessRun.run("env", modules, "node", "-e", "require('pg')")
+          .require("node and its package pg");
+      return ExternalProcessRun.run(
+          "env",
+          modules,
+          "node",
+          ODBC_SCRIPT.resolveSibling("node_keyed_batch.js"),
+          cluster.url(),
+          scope,
+          page,
+          pages);
+    }
+    ExternalProcessRun.run("env", "psql", "--version").require("psql");
+    List<Object> command =
+        new ArrayList<>(
+            List.of(
+                "psql",
+                cluster.url(),
+                "-X",
+                "-vON_ERROR_STOP=1",
+                "-cSET job_key_scope = " + scope,
+                "-c" + KEY));
+    for (int sent = 0; sent < pages; sent++) {
+      command.add(
+          IntStream.range(sent * page, (sent + 1) * page)
+              .mapToObj("(%d)"::formatted)
+              .collect(Collectors.joining(",", "-cINSERT INTO t VALUES ", "")));
+    }
+    return ExternalProcessRun.run(command.toArray());
   }
 
   private static String sendPages(String url, int page, int pages) {

@@ -12,6 +12,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -46,6 +47,26 @@ final class SessionValuesTest {
       for (int run = 0; run < 7; run++) {
         assertThat(column.getMetaData().getScale(1)).isEqualTo(2);
         assertThat(valueOf(column)).isEqualTo(new BigDecimal("1.25"));
+      }
+    }
+  }
+
+  @Test
+  void aStatementThatHasRunOftenDoesNotPadToAnEarlierScale() throws SQLException {
+    for (String value : List.of("1.125::numeric(9, 3)", "1.125")) {
+      cluster.execute("CREATE OR REPLACE TABLE t AS SELECT %s AS rate".formatted(value));
+      try (Connection connection = connect();
+          PreparedStatement plain = connection.prepareStatement("SELECT rate FROM t");
+          PreparedStatement filtered =
+              connection.prepareStatement("SELECT rate FROM t WHERE rate > ?")) {
+        filtered.setInt(1, 0);
+        for (int run = 0; run < 8; run++) {
+          assertThat(valueOf(plain)).isEqualTo(valueOf(filtered));
+        }
+        cluster.execute(
+            "CREATE OR REPLACE TABLE t AS SELECT %s AS rate"
+                .formatted(value.replace("125", "5").replace('3', '1')));
+        assertThat(List.of(valueOf(plain), valueOf(filtered))).containsOnly(new BigDecimal("1.5"));
       }
     }
   }

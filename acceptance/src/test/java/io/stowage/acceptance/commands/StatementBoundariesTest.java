@@ -3,6 +3,7 @@ package io.stowage.acceptance.commands;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.net.URI;
 import java.sql.Connection;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
 /** A statement on several tables is one statement, and a cancel request ends only one that runs. */
@@ -82,6 +84,39 @@ final class StatementBoundariesTest {
 
       assertThat(CommandTestbed.column(connection, "FETCH ABSOLUTE 500000 FROM c"))
           .containsExactly("500000");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  @Timeout(120)
+  void aCancelledJobKeepsItsProcessorTime(boolean isByItsClient) throws Exception {
+    cluster.execute(
+        "CREATE TABLE numbers PARTITIONED BY HASH (k) PARTITIONS 4 AS SELECT k FROM generate_series(1, 100000) k");
+    try (Connection connection = cluster.connect();
+        Statement statement = connection.createStatement()) {
+      var endless =
+          new FutureTask<>(
+              () ->
+                  statement.execute(
+"""
+CREATE TABLE endless AS SELECT max(md5(m || i))
+FROM (SELECT max(md5(k::text)) AS m FROM numbers) first, generate_series(1, 100000000000) i"""));
+      Thread.startVirtualThread(endless);
+      String busy = "SELECT id FROM system.jobs WHERE target = 'endless' AND cpu_ms > 0";
+      List<String> ids = List.of();
+      while (ids.isEmpty() && !endless.isDone()) {
+        Thread.sleep(20);
+        ids = cluster.column(busy);
+      }
+      if (isByItsClient) {
+        statement.cancel();
+      } else {
+        cluster.execute("CANCEL JOB " + ids.getFirst());
+      }
+
+      assertThatThrownBy(endless::get).hasMessageContaining("cancel");
+      assertThat(cluster.column(busy + " AND state = 'cancelled'")).isEqualTo(ids);
     }
   }
 

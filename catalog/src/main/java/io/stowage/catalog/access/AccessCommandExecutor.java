@@ -75,7 +75,7 @@ public final class AccessCommandExecutor {
           revoke(actor, privileges);
       case AccessCommand.LocationCommand change -> changeLocation(actor, change);
       case AccessCommand.PoolCommand change -> changePool(actor, change);
-      case AccessCommand.CancelJob(long id) -> cancel(actor, jobs.apply(id));
+      case AccessCommand.CancelJob(long id, long _) -> cancel(actor, jobs.apply(id));
     }
   }
 

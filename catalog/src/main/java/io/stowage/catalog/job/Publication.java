@@ -25,6 +25,7 @@ public sealed interface Publication {
    * @param replacedVersion that of the file which was at the URL before; empty if there was none
    * @param witness names a second pending file, which is never published; empty if there is none
    * @param ownVersion that which the file will have at the URL; empty if the store does not tell
+   * @param replacesNoOther whether any file but that of {@code replacedVersion} must stay
    */
   record SingleFile(
       String location,
@@ -33,8 +34,20 @@ public sealed interface Publication {
       String token,
       String replacedVersion,
       String witness,
-      String ownVersion)
-      implements Publication {}
+      String ownVersion,
+      boolean replacesNoOther)
+      implements Publication {
+    public SingleFile(
+        String location,
+        String url,
+        long rows,
+        String token,
+        String replacedVersion,
+        String witness,
+        String ownVersion) {
+      this(location, url, rows, token, replacedVersion, witness, ownVersion, false);
+    }
+  }
 
   /**
    * A COPY to a folder.

@@ -53,11 +53,15 @@ public record ReceiptRequest(List<String> discardable, String label, String nigh
     if (!state.equals(JobReceipt.ABSENT)
         && !discardable.contains(state)
         && !mayDiscardAnyStateOf(name)) {
-      throw new StowageException(
-          SqlState.RERUN_OVERTAKEN,
-          "somebody else has changed \"%s\" since this rerun was planned, so it was left as it is"
-              .formatted(name));
+      throw overtakenAt(name);
     }
+  }
+
+  public static StowageException overtakenAt(String name) {
+    return new StowageException(
+        SqlState.RERUN_OVERTAKEN,
+        "somebody else has changed \"%s\" since this rerun was planned, so it was left as it is"
+            .formatted(name));
   }
 
   @Override

@@ -214,10 +214,15 @@ public record ReceiptWriter(Namespace names) {
             .omitEmptyStrings()
             .splitToStream(
                 job.submission().settings().getOrDefault(ReceiptRequest.TEMPLATES_SETTING, ""));
+    // The rerun of an IF NOT EXISTS keeps its table, and so its columns, whatever rows it reads.
+    boolean mayKeep = extentOf(job).equals(WriteExtent.IF_MISSING.toString());
     return Maps.toMap(
-        Stream.concat(pinned.stream(), templates)
-            .filter(name -> !PastTableName.isOne(name))
-            .map(name -> pinned.contains(name) ? name : JobReceipt.COLUMNS + name)
+        Stream.concat(
+                pinned.stream(),
+                templates
+                    .filter(name -> mayKeep || !pinned.contains(name))
+                    .map(JobReceipt.COLUMNS::concat))
+            .filter(name -> !PastTableName.isOne(JobReceipt.describedBy(name).orElse(name)))
             .iterator(),
         this::stateOf);
   }

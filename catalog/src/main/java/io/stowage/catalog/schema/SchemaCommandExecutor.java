@@ -59,7 +59,8 @@ public final class SchemaCommandExecutor {
     names.requireOpenTransaction();
     switch (command) {
       case SchemaCommand.CreateSchema create -> createSchema(create);
-      case SchemaCommand.CreateView(View view, boolean orReplace) -> createView(view, orReplace);
+      case SchemaCommand.CreateView create ->
+          createView(create.view(), create.orReplace(), create.mayChangeColumns());
       case SchemaCommand.DropObjects drop -> drop(drop);
       case SchemaCommand.RenameObject rename -> rename(rename);
       case SchemaCommand.SetComment comment -> comment(comment);
@@ -102,14 +103,16 @@ public final class SchemaCommandExecutor {
     userSchemas.noteCreated(name, owner);
   }
 
-  private void createView(View view, boolean orReplace) {
+  private void createView(View view, boolean orReplace, boolean mayChangeColumns) {
     String name = view.name();
     boolean replaces = orReplace && names.kindOf(name).isPresent();
     if (view.isFunction() && names.kindOf(name).isPresent()) {
       requireReplaceable(view, orReplace);
     } else if (replaces) {
       editor.requireOwned(name, ObjectKind.VIEW);
-      requireSameFirstColumns(names.view(name).orElseThrow(), view);
+      if (!mayChangeColumns) {
+        requireSameFirstColumns(names.view(name).orElseThrow(), view);
+      }
       editor.requireNoCycle(view);
     } else {
       editor.requireFreeName(name);

@@ -33,6 +33,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.SchemaCommand;
+import io.stowage.model.stage.TaskCounters;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.version.SoftwareRelease;
 import java.util.List;
@@ -245,6 +246,10 @@ final class JobIntake {
   private void runAccessCommand(JobRecord job, AccessCommand accessCommand, CatalogTime now) {
     NamespaceEditor editor = editorFor(job);
     var users = new TransactionUserChanges(editor.names());
+    JobMetrics used =
+        accessCommand instanceof AccessCommand.CancelJob cancel
+            ? JobMetrics.ofLocalWork(TaskCounters.ofUsage(cancel.cpuMicros(), 0), 0, 0, 0)
+            : JobMetrics.NONE;
     AccessCommandExecutor executor =
         new AccessCommandExecutor(
             accessControl,
@@ -253,8 +258,7 @@ final class JobIntake {
             users,
             jobStore::get,
             () -> jobStore.unfinished().stream(),
-            (other, reason) ->
-                ender.endFromAfar(other, JobState.CANCELLED, reason, JobMetrics.NONE, now));
+            (other, reason) -> ender.endFromAfar(other, JobState.CANCELLED, reason, used, now));
 
     editor
         .onKeys(accessCommand, command -> executor.requireAllowed(command, job))

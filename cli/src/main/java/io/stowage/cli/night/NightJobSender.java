@@ -53,6 +53,13 @@ record NightJobSender(
     ScriptJob job = planned.sending();
     String key = planned.key();
     try {
+      for (KeptColumns kept : planned.keptColumns()) {
+        if (!submitter.stillHas(kept)) {
+          return new Result(
+              JobEndState.STALE,
+              "%s has other columns now, but %s".formatted(kept.template(), kept.staleness()));
+        }
+      }
       var label =
           new SendingLabel(
               job.fileDigest(),

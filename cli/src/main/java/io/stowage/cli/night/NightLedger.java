@@ -144,6 +144,7 @@ final class NightLedger {
             night,
             SendingLabel.NONE,
             Map.of(),
+            Map.of(),
             Maps.transformValues(
                 writes,
                 effect ->

@@ -59,6 +59,7 @@ public record NightPlan(
       String context,
       List<String> watchedInputs,
       DiscardGuard guard,
+      List<KeptColumns> keptColumns,
       boolean isRecorded) {
     public boolean runs() {
       return action == JobAction.RUN || action == JobAction.RERUN;
@@ -129,6 +130,7 @@ public record NightPlan(
               night.contextOf(job),
               external.watchedInputsOf(job),
               reruns.guardOf(job),
+              reruns.keptColumnsOf(job),
               night.receipt(job).isPresent()));
     }
     return new NightPlan(name, jobs, graph.turnedFiles(), history.firstRun());

@@ -1,5 +1,6 @@
 package io.stowage.cli.night;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
@@ -19,6 +20,8 @@ import java.util.stream.Collectors;
 /**
  * What the catalog has recorded of a done job of any night. The receipts of a transaction's
  * statements tell what it read and how it wrote, and that of its COMMIT what was published.
+ *
+ * @param templates by object, its looks at columns, also those of an IF NOT EXISTS that did nothing
  */
 record NightReceipt(
     long job,
@@ -26,6 +29,7 @@ record NightReceipt(
     String night,
     SendingLabel label,
     Map<String, Read> reads,
+    Map<String, Template> templates,
     Map<String, Write> writes) {
   /**
    * The job's first look at an object.
@@ -34,6 +38,9 @@ record NightReceipt(
    * @param feedsOthers whether a statement read it to write something else
    */
   record Read(long at, String state, boolean feedsOthers) {}
+
+  /** A statement's look at an object, and a digest of the columns that it found. */
+  record Template(long job, long at, String state, String columns) {}
 
   record Write(long at, String before, String after, WriteEffect effect) {}
 
@@ -106,8 +113,23 @@ record NightReceipt(
         }
       }
     }
+    Map<String, Template> templates = new TreeMap<>();
+    for (ReceiptRow row : rows) {
+      List<String> state = Splitter.on('#').splitToList(row.before());
+      JobReceipt.describedBy(row.name())
+          .ifPresent(
+              name ->
+                  templates.putIfAbsent(
+                      name, new Template(row.job(), row.at(), state.getFirst(), state.getLast())));
+    }
     ReceiptRow last = rows.getLast();
     return new NightReceipt(
-        last.job(), last.key(), last.night(), SendingLabel.parse(last.label()), reads, writes);
+        last.job(),
+        last.key(),
+        last.night(),
+        SendingLabel.parse(last.label()),
+        reads,
+        templates,
+        writes);
   }
 }

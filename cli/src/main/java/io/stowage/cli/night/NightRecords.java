@@ -131,6 +131,17 @@ final class NightRecords {
         row -> new JobReceipt.Write(row.getString(1), row.getString(2), row.getString(3)));
   }
 
+  boolean stillHas(KeptColumns kept) throws SQLException {
+    return query(
+            "SELECT state_now FROM system.job_receipts WHERE job_id = "
+                + kept.seen().job()
+                + " AND name = "
+                + SqlQuoting.literal(JobReceipt.COLUMNS + kept.template()),
+            row -> row.getString(1))
+        .stream()
+        .anyMatch(state -> state.endsWith(kept.seen().columns()));
+  }
+
   /** The latest jobs that wrote some tables, of each table the newest first. */
   List<PastDuration> durationsOf(Set<String> targets) throws SQLException {
     return queryIn(

@@ -3,6 +3,7 @@ package io.stowage.cli.night;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Sets;
+import io.stowage.catalog.job.JobReceipt;
 import io.stowage.cli.night.NightHistory.EarlierJob;
 import io.stowage.cli.night.NightLedger.Change;
 import io.stowage.model.schema.WriteExtent;
@@ -141,6 +142,14 @@ final class RecordedNight {
   /** Empty unless a job that is still in the files made the change. */
   Optional<Integer> jobOf(Change change) {
     return change.receipt().filter(_ -> change.isOwn()).map(it -> jobsByKey.get(it.key()));
+  }
+
+  /** Whether the job is an IF NOT EXISTS that has made the table which has this name now. */
+  boolean keepsWhatItMade(int job, String name) {
+    return footprint(job).effectOn(name).has(WriteExtent.IF_MISSING)
+        && ledger.standingWrites(name, Long.MAX_VALUE, it -> it.has(WriteExtent.OBJECT)).stream()
+            .filter(it -> it.changesContents() && it.write().before().equals(JobReceipt.ABSENT))
+            .anyMatch(it -> jobOf(it).equals(Optional.of(job)));
   }
 
   /** Whether this night made the change, by a job that is in none of the files any more. */

@@ -82,6 +82,10 @@ final class RerunPlanner {
     return night.job(job).replacing(trial().replacingStatements(job));
   }
 
+  List<KeptColumns> keptColumnsOf(int job) {
+    return trial().keptColumnsOf(job);
+  }
+
   /** What the catalog is to check when the job commits. */
   DiscardGuard guardOf(int job) {
     Map<String, String> states =

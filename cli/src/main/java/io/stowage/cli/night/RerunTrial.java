@@ -10,7 +10,9 @@ import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.WriteExtent;
 import io.stowage.sql.statement.StatementExtents;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
@@ -421,10 +423,7 @@ final class RerunTrial {
 
   /** An IF NOT EXISTS must not pass over a table that the night has made by another definition. */
   private void checkFormerDefinition(int job, String name) throws ObstacleException {
-    if (!night.footprint(job).effectOn(name).has(WriteExtent.IF_MISSING)
-        || effectOf(job, name).has(WriteExtent.OBJECT)
-        || ObjectNames.isSchema(name)
-        || name.startsWith(JobReceipt.OUTSIDE)) {
+    if (!passesOver(job, name)) {
       return;
     }
     boolean isOutdated =
@@ -440,24 +439,59 @@ final class RerunTrial {
     }
     Optional<Integer> maker = night.makerOf(job, name, it -> it.has(WriteExtent.OBJECT));
     if (maker.isEmpty() && !forced.contains(job)) {
-      throw new ObstacleException(
-          "%1$s would keep %2$s, which this night has made by an earlier definition; alter it if that differs, and add --rerun %3$s to keep its rows, or --rerun %2$s to replace them"
-              .formatted(title(job), name, night.job(job).origin()));
+      throw new ObstacleException(describeFormerDefinition(job, name));
     }
     maker.ifPresent(it -> takeAlong(it, job));
   }
 
-  private boolean hasOtherTemplate(int job, String name) {
-    var triggers = new RerunTriggers(night, external, true);
+  private boolean passesOver(int job, String name) {
+    return night.footprint(job).effectOn(name).has(WriteExtent.IF_MISSING)
+        && !effectOf(job, name).has(WriteExtent.OBJECT)
+        && !ObjectNames.isSchema(name)
+        && !name.startsWith(JobReceipt.OUTSIDE);
+  }
+
+  private String describeFormerDefinition(int job, String name) {
+    return "%1$s would keep %2$s, which this night has made by an earlier definition; alter it if that differs, and add --rerun %3$s to keep its rows, or --rerun %2$s to replace them"
+        .formatted(title(job), name, night.job(job).origin());
+  }
+
+  /** What is left to check when it is the job's turn. */
+  List<KeptColumns> keptColumnsOf(int job) {
+    List<KeptColumns> kept = new ArrayList<>();
+    Map<String, NightReceipt.Template> seen =
+        night.receipt(job).map(NightReceipt::templates).orElse(Map.of());
+    for (String name : night.footprint(job).writes.keySet()) {
+      if (!forced.contains(job) && passesOver(job, name) && night.keepsWhatItMade(job, name)) {
+        Maps.filterKeys(seen, templatesOf(job, name).toList()::contains)
+            .forEach(
+                (template, look) ->
+                    kept.add(new KeptColumns(template, look, describeFormerDefinition(job, name))));
+      }
+    }
+    return kept;
+  }
+
+  private Stream<String> templatesOf(int job, String name) {
     return night.footprint(job).statements.stream()
         .filter(it -> it.changes().contains(name))
-        .flatMap(it -> StatementExtents.templatesOf(it).stream())
+        .flatMap(it -> StatementExtents.templatesOf(it).stream());
+  }
+
+  /** No receipt shows the columns of a table that the job's own transaction makes of others. */
+  private boolean hasOtherTemplate(int job, String name) {
+    var triggers = new RerunTriggers(night, external, true);
+    return templatesOf(job, name)
         .anyMatch(
             template ->
                 night
                         .receipt(job)
                         .flatMap(it -> triggers.changeOfTemplate(job, template, it))
                         .isPresent()
+                    || (night.footprint(job).leaves.containsKey(template)
+                        && night.footprint(job).statements.stream()
+                            .anyMatch(
+                                it -> it.changes().contains(template) && !it.reads().isEmpty()))
                     || night
                         .writersBefore(job, template)
                         .filter(writer -> !night.isDone(writer))

@@ -1,12 +1,10 @@
 package io.stowage.cli.night;
 
-import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import io.stowage.catalog.job.JobReceipt;
 import io.stowage.cli.night.NightLedger.Change;
 import io.stowage.model.schema.WriteExtent;
 import java.sql.SQLException;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -114,16 +112,24 @@ record RerunTriggers(RecordedNight night, ExternalChanges external, boolean foll
    * New rows do not count. A view keeps to its table, and so misses another that takes the name.
    */
   Optional<String> changeOfTemplate(int job, String name, NightReceipt receipt) {
-    NightReceipt.Read read = receipt.reads().get(JobReceipt.COLUMNS + name);
-    if (read == null) {
+    NightReceipt.Template read = receipt.templates().get(name);
+    if (read == null
+        || !(receipt.reads().containsKey(JobReceipt.COLUMNS + name)
+            || receipt.writes().keySet().stream().anyMatch(it -> night.keepsWhatItMade(job, it)))) {
       return Optional.empty();
     }
-    List<String> stateAndColumns = Splitter.on('#').splitToList(read.state());
     boolean hasOtherColumns =
-        !night.ledger().stateOf(JobReceipt.COLUMNS + name).endsWith(stateAndColumns.getLast());
+        !night.ledger().stateOf(JobReceipt.COLUMNS + name).endsWith(read.columns());
+    if (hasOtherColumns
+        && earlierJobsWritesAfter(job, name, read.at())
+            .filter(Change::changesContents)
+            .anyMatch(
+                it -> it.effect().has(WriteExtent.OBJECT) || it.effect().altersDefinition())) {
+      return Optional.of(name + " has other columns now");
+    }
     boolean isFollowed = night.footprint(job).followed.contains(name);
     Stream<Change> untilReplacedByNight =
-        night.ledger().changesSince(name, read.at(), stateAndColumns.getFirst()).stream()
+        night.ledger().changesSince(name, read.at(), read.state()).stream()
             .takeWhile(it -> !(it.isOwn() && it.effect().has(WriteExtent.OBJECT)));
     return correctionsAmong(job, name, untilReplacedByNight)
         .filter(it -> hasOtherColumns || (isFollowed && it.movesName()))

@@ -142,6 +142,10 @@ public final class RetryingJobSubmitter implements AutoCloseable {
     return ask(connection -> new NightRecords(connection).writesUnder(key));
   }
 
+  boolean stillHas(KeptColumns kept) throws SQLException {
+    return ask(connection -> new NightRecords(connection).stillHas(kept));
+  }
+
   private interface Question<T> {
     T askOn(Connection connection) throws SQLException;
   }

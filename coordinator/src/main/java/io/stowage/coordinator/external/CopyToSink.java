@@ -1,6 +1,7 @@
 package io.stowage.coordinator.external;
 
 import com.google.common.collect.Iterables;
+import io.stowage.catalog.job.JobReceipt;
 import io.stowage.catalog.job.Publication;
 import io.stowage.catalog.job.ReceiptRequest;
 import io.stowage.columns.vector.Batch;
@@ -118,14 +119,16 @@ public final class CopyToSink implements ExternalSink {
     if (files.isEmpty()) {
       files = written.isEmpty() ? emptyFile() : written;
     }
-    receipt.ifPresent(request -> ExportStates.requireDiscardable(store, copy, request));
     if (!copy.isSingleFile()) {
+      requireDiscardable();
       return Optional.of(ofFolder());
     }
     replacedVersion =
         copy.overwrite()
             ? FilePublication.versionAt(store, copy.url())
             : FilePublication.requireAbsent(store, copy.url());
+    // It looks second, so a file that comes between the two looks fails one of their checks.
+    requireDiscardable();
     if (ownVersion.isEmpty()) {
       ownVersion = FilePublication.versionOf(store, Iterables.getOnlyElement(files));
     }
@@ -133,6 +136,10 @@ public final class CopyToSink implements ExternalSink {
       witness = FilePublication.newWitness(store, Iterables.getOnlyElement(files), replacedVersion);
     }
     return Optional.of(ofFile().file());
+  }
+
+  private void requireDiscardable() {
+    receipt.ifPresent(request -> ExportStates.requireDiscardable(store, copy, request));
   }
 
   private FilePublication ofFile() {
@@ -144,7 +151,12 @@ public final class CopyToSink implements ExternalSink {
             files.getFirst().token(),
             replacedVersion,
             witness,
-            ownVersion),
+            ownVersion,
+            copy.overwrite()
+                && receipt
+                    .filter(
+                        it -> !it.mayDiscardAnyStateOf(JobReceipt.nameOfExport(copy.url(), true)))
+                    .isPresent()),
         store);
   }
 
@@ -170,7 +182,7 @@ public final class CopyToSink implements ExternalSink {
     return copy.isSingleFile()
         ? ofFile().publish(requireOwner)
         : new FolderPublication(ofFolder(), store, job, requireOwner, noteAppeared)
-            .publish(files, copy.overwrite());
+            .publish(files, copy.overwrite(), this::requireDiscardable);
   }
 
   @Override

@@ -70,7 +70,7 @@ public final class ExportStates {
     }
   }
 
-  private static String stateAt(ObjectStore store, String url, boolean isSingleFile) {
+  static String stateAt(ObjectStore store, String url, boolean isSingleFile) {
     return digestOf(
         isSingleFile
             ? FilePublication.readVersion(store, url)

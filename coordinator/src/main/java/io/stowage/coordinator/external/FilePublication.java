@@ -1,6 +1,7 @@
 package io.stowage.coordinator.external;
 
 import io.stowage.catalog.job.Publication;
+import io.stowage.catalog.job.ReceiptRequest;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.external.StoredObject;
@@ -69,7 +70,7 @@ record FilePublication(Publication.SingleFile file, ObjectStore store)
   }
 
   private boolean mayReplace() {
-    return !file.replacedVersion().equals(NONE_ALLOWED);
+    return !file.replacedVersion().equals(NONE_ALLOWED) && !file.replacesNoOther();
   }
 
   /** What {@link Publication.SingleFile#ownVersion} is for a pending file. */
@@ -89,7 +90,7 @@ record FilePublication(Publication.SingleFile file, ObjectStore store)
   Outcome publish(Runnable requireOwner) {
     try {
       if (!mayReplace()) {
-        return publishIfAbsent() ? Outcome.PUBLISHED : outcomeOnceTaken(requireOwner);
+        return publishUnlessTaken() ? Outcome.PUBLISHED : outcomeOnceTaken(requireOwner);
       }
       if (store.publishUnlessGone(file.url(), file.token(), file.witness())) {
         return Outcome.PUBLISHED;
@@ -118,8 +119,14 @@ record FilePublication(Publication.SingleFile file, ObjectStore store)
         : Outcome.PUBLISHED;
   }
 
-  private boolean publishIfAbsent() {
-    boolean isPublished = store.publishIfAbsent(file.url(), file.token());
+  private boolean publishUnlessTaken() {
+    Optional<StoredObject> found =
+        file.replacesNoOther() ? store.find(file.url()) : Optional.empty();
+    boolean isPublished =
+        found.isEmpty()
+            ? store.publishIfAbsent(file.url(), file.token())
+            : asVersion(found).equals(file.replacedVersion())
+                && store.publishInPlaceOf(found.get(), file.token());
     if (isPublished) {
       store.mark(file.url(), file.witness());
       store.sync(file.url());
@@ -132,7 +139,7 @@ record FilePublication(Publication.SingleFile file, ObjectStore store)
     requireOwner.run();
     String version = readVersion(store, file.url());
     if (!store.isPending(file.url(), file.token())) {
-      return outcomeOnceGone(NONE_ALLOWED, DELETED);
+      return outcomeOnceGone(file.replacedVersion(), DELETED);
     }
     boolean isOwn = !version.isEmpty() && file.ownVersion().equals(version);
     store.discard(file.url(), file.token());
@@ -141,11 +148,13 @@ record FilePublication(Publication.SingleFile file, ObjectStore store)
       return Outcome.PUBLISHED;
     }
     // S3 also refuses a request while another for that name is under way.
-    if (version.isEmpty() && hasAppearedSince(version, readVersion(store, file.url()))) {
+    if ((version.isEmpty() || version.equals(file.replacedVersion()))
+        && hasAppearedSince(version, readVersion(store, file.url()))) {
       return unknowable(SqlState.DUPLICATE_OBJECT, "it was given up just as a file took that name");
     }
     forget();
-    return new Outcome.NotPublished(taken(file.url()));
+    return new Outcome.NotPublished(
+        file.replacesNoOther() ? ReceiptRequest.overtakenAt(file.url()) : taken(file.url()));
   }
 
   @Override
@@ -153,7 +162,7 @@ record FilePublication(Publication.SingleFile file, ObjectStore store)
     StowageException failure;
     try {
       if (!mayReplace()) {
-        return publishIfAbsent() ? Outcome.PUBLISHED : outcomeOnceTaken(() -> {});
+        return publishUnlessTaken() ? Outcome.PUBLISHED : outcomeOnceTaken(() -> {});
       }
       store.publish(file.url(), file.token(), file.witness());
       return Outcome.PUBLISHED;

@@ -68,7 +68,8 @@ final class FolderPublication implements StartedPublication {
     this.noteAppeared = noteAppeared;
   }
 
-  Outcome publish(List<WrittenObject> files, boolean overwrite) {
+  /** {@code check} may throw, and is run once no other COPY can change the folder. */
+  Outcome publish(List<WrittenObject> files, boolean overwrite, Runnable check) {
     Optional<CopyFolder.Marker> incomplete = folder.marker(INCOMPLETE);
     if (incomplete.isPresent() && folder.mayReplace(incomplete, Optional.empty(), overwrite, job)) {
       settleOther(incomplete.get());
@@ -103,6 +104,7 @@ final class FolderPublication implements StartedPublication {
       }
     }
     folder.requireReplaceable(mayReplace);
+    check.run();
     deleteSuccess.ifPresent(Runnable::run);
     ConcurrentFileActions.forEach(
         files, file -> store.publishUnderOwnName(file.url(), file.token()));

@@ -48,6 +48,7 @@ import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
 import io.stowage.protocol.disk.DiskCapacity;
 import io.stowage.protocol.engine.ExecutionEngine;
+import io.stowage.protocol.link.CoordinatorActivityApi;
 import io.stowage.sql.bind.StatementDescription;
 import io.stowage.sql.pgcatalog.DatabaseListing;
 import io.stowage.sql.pgtype.ResultColumn;
@@ -377,7 +378,23 @@ public final class JobService implements StatementExecutor, AutoCloseable {
     new FunctionSignatureCheck(context, request).requireMatches();
     var statement = (SqlStatement.Administer) request.statement();
     return jobClient.runAccessCommand(
-        statement.decree(), request.jobSettings().resolutionOf(statement));
+        statement.decree() instanceof AccessCommand.CancelJob cancel
+            ? new AccessCommand.CancelJob(cancel.id(), cpuMicrosOf(cancel.id()))
+            : statement.decree(),
+        request.jobSettings().resolutionOf(statement));
+  }
+
+  private long cpuMicrosOf(long id) {
+    return context
+        .catalog()
+        .call(new CatalogQuery.ReadJob(id))
+        .filter(job -> !job.ended())
+        .flatMap(job -> context.activity().ask(job.owner(), CoordinatorActivityApi::jobs))
+        .orElse(List.of())
+        .stream()
+        .filter(activity -> activity.job() == id)
+        .mapToLong(activity -> activity.counters().cpuMicros())
+        .sum();
   }
 
   private StatementReply admit(

@@ -76,9 +76,32 @@ record SchemaStatementRunner(
       drop.names().stream().filter(PgCatalogDatabase::hasRelation).forEach(this::requireStored);
     }
     return request.statement() instanceof SqlStatement.CreateView create
-        ? new SchemaCommand.CreateView(bind(create, snapshot), create.orReplace())
+        ? creation(create, snapshot)
         : new FunctionSignatureCheck(context, request)
             .checked(((SqlStatement.ChangeSchema) request.statement()).command());
+  }
+
+  /** A night's rerun names the view that it may replace, and makes it as a first run would. */
+  private SchemaCommand creation(SqlStatement.CreateView create, PlanningSnapshot snapshot) {
+    boolean isRerun =
+        create.orReplace()
+            && create.function().isEmpty()
+            && request
+                .jobSettings()
+                .receipt()
+                .filter(it -> !it.mayDiscardAnyStateOf(create.view()))
+                .isPresent();
+    var bound =
+        isRerun
+            ? new SqlStatement.CreateView(
+                create.text(),
+                create.view(),
+                false,
+                create.columns(),
+                create.query(),
+                Optional.empty())
+            : create;
+    return new SchemaCommand.CreateView(bind(bound, snapshot), create.orReplace(), isRerun);
   }
 
   private View bind(SqlStatement.CreateView create, PlanningSnapshot snapshot) {

@@ -193,7 +193,7 @@ public final class JobMetricsCollector {
         finished.queuedMs() + waited,
         finished.planningMs(),
         finished.runningMs() - waited,
-        finished.counters().plus(unfinished.map(PlanProgress::counters).orElse(TaskCounters.ZERO)),
+        counters().plus(unfinished.map(PlanProgress::counters).orElse(TaskCounters.ZERO)),
         finished.naiveBytes() + unfinished.map(PlanProgress::naiveBytes).orElse(0L),
         retries);
   }
@@ -273,7 +273,12 @@ public final class JobMetricsCollector {
         millis(start - arrivedAt),
         millis(parsing.toNanos() + planningNanos),
         millis(Math.max(0, now - start - planningNanos)),
-        counters(),
+        counters()
+            .plus(
+                latestRun()
+                    .filter(_ -> running)
+                    .map(run -> run.counters().usage())
+                    .orElse(TaskCounters.ZERO)),
         runs.stream().mapToLong(JobMetrics::naiveBytes).sum(),
         retryBytes,
         fetchedBytes + resultBytes,

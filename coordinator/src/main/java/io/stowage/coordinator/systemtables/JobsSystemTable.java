@@ -235,7 +235,7 @@ final class JobsSystemTable {
   /** A job that another session has cancelled ends without its coordinator's figures. */
   private static long runningMsOf(JobRecord job) {
     return job.state() == JobState.CANCELLED
-            && job.metrics().equals(JobMetrics.NONE)
+            && job.metrics().runningMs() == 0
             && job.attempt().isPresent()
         ? Math.max(0, job.outcome().orElseThrow().at() - job.attempt().get().begunAt())
         : job.metrics().runningMs();

@@ -5,11 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.catalog.job.Publication;
+import io.stowage.catalog.job.ReceiptRequest;
 import io.stowage.coordinator.external.StartedPublication.Outcome;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.external.ExternalColumn;
+import io.stowage.model.external.ExternalFileFormat;
+import io.stowage.model.external.ExternalSource;
 import io.stowage.model.external.Location;
 import io.stowage.model.external.WrittenObject;
+import io.stowage.model.type.DataType;
+import io.stowage.sql.statement.SqlStatement;
+import io.stowage.sql.statement.StatementParser;
 import io.stowage.storage.objectstore.ObjectReader;
 import io.stowage.storage.objectstore.ObjectStore;
 import java.lang.reflect.InvocationTargetException;
@@ -18,6 +25,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -37,13 +46,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FilePublicationTest {
   @Parameter boolean inS3;
   private S3TestServer server;
+  private Location location;
   private ObjectStore store;
   private String url;
 
   @BeforeEach
   void openStore(@TempDir Path root) throws Exception {
     server = new S3TestServer(root.resolve("s3"));
-    Location location =
+    location =
         inS3
             ? server.location("bucket")
             : new Location("lake", "file://" + root.toRealPath(), Map.of());
@@ -109,6 +119,76 @@ class FilePublicationTest {
     assertThat(new FilePublication(file, refusing("publish")).settle())
         .isInstanceOf(Outcome.Unknowable.class);
     assertThat(read()).isEqualTo("another's");
+  }
+
+  @Test
+  void aRerunKeepsWhatAppearsAfterItsLastCheck() {
+    for (String name : List.of("new.parquet", "old.parquet", "new", "old")) {
+      String target = location.url() + "/" + name;
+      if (name.startsWith("old")) {
+        export(target);
+      }
+      CopyToSink rerun = rerunOver(target);
+      Publication recorded = rerun.prepare(List.of()).orElseThrow();
+      if (recorded instanceof Publication.SingleFile file) {
+        store.publish(target, store.prepare(target, "another's".getBytes(UTF_8)));
+        String anothers = stateOf(target);
+        // A job's next owner knows only what the catalog has recorded.
+        assertThat(
+                name.startsWith("old")
+                    ? new FilePublication(file, store).settle()
+                    : rerun.publish(() -> {}, () -> {}))
+            .isInstanceOf(Outcome.NotPublished.class);
+        assertThat(stateOf(target)).isEqualTo(anothers);
+      } else {
+        export(target);
+        String anothers = stateOf(target);
+        assertThatThrownBy(() -> rerun.publish(() -> {}, () -> {}))
+            .hasMessageContaining("somebody else");
+        assertThat(stateOf(target)).isEqualTo(anothers);
+      }
+    }
+  }
+
+  @Test
+  void aRerunReplacesItsOwnFile() {
+    String target = location.url() + "/own.parquet";
+    store.publish(target, store.prepare(target, "own".getBytes(UTF_8)));
+    String before = stateOf(target);
+    CopyToSink rerun = rerunOver(target);
+    var file = (Publication.SingleFile) rerun.prepare(List.of()).orElseThrow();
+
+    assertThat(rerun.publish(() -> {}, () -> {})).isEqualTo(Outcome.PUBLISHED);
+    assertThat(new FilePublication(file, store).settle()).isEqualTo(Outcome.PUBLISHED);
+    assertThat(stateOf(target)).isNotEqualTo(before);
+  }
+
+  private void export(String target) {
+    CopyToSink sink = sinkOf(target, Optional.empty());
+    var _ = sink.prepare(List.of());
+    assertThat(sink.publish(() -> {}, () -> {})).isEqualTo(Outcome.PUBLISHED);
+  }
+
+  private CopyToSink rerunOver(String target) {
+    return sinkOf(target, Optional.of(new ReceiptRequest(List.of(stateOf(target)), "", "night")));
+  }
+
+  private CopyToSink sinkOf(String target, Optional<ReceiptRequest> receipt) {
+    return new CopyToSink(
+        (SqlStatement.CopyToLocation)
+            StatementParser.parseOne(
+                "COPY t TO '%s' (FORMAT parquet, OVERWRITE)".formatted(target)),
+        new ExternalSource(
+            location,
+            new ExternalFileFormat.Parquet(),
+            List.of(new ExternalColumn("k", DataType.TEXT))),
+        "",
+        UUID.randomUUID().toString(),
+        receipt);
+  }
+
+  private String stateOf(String target) {
+    return ExportStates.stateAt(store, target, target.endsWith(".parquet"));
   }
 
   @Test

@@ -303,7 +303,8 @@ class FolderPublicationTest {
                               List.of(),
                               List.of()))
                   .toList(),
-              true);
+              true,
+              () -> {});
     }
 
     FolderPublication publication(String id) {

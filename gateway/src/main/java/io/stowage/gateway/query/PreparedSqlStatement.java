@@ -3,6 +3,7 @@ package io.stowage.gateway.query;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import io.stowage.coordinator.reply.ResultRowStream;
 import io.stowage.coordinator.session.ClientSession;
 import io.stowage.coordinator.session.EvaluatedArguments;
 import io.stowage.gateway.wire.BackendMessageWriter;
@@ -12,6 +13,7 @@ import io.stowage.gateway.wire.ValueFormatCodes;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Literal;
+import io.stowage.model.table.Field;
 import io.stowage.model.type.ArrayType;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.PgArrayText;
@@ -57,7 +59,7 @@ final class PreparedSqlStatement {
   /** A hash of the result's columns as they were last described. Their names may take megabytes. */
   private Optional<HashCode> announced = Optional.empty();
 
-  /** JDBC rounds the numbers of later runs to these. */
+  /** JDBC rounds or pads the numbers of later runs to these. */
   private int[] announcedScales = {};
 
   PreparedSqlStatement(
@@ -199,11 +201,21 @@ final class PreparedSqlStatement {
         : Integer.MAX_VALUE;
   }
 
-  void requireAsAnnounced(List<ResultColumn> result) {
-    boolean wouldBeRounded =
+  /** A scale that nobody declared follows the rows, so padding is not worth an error there. */
+  private static boolean isMisread(int announcedScale, int scale, Field field) {
+    return scale > announcedScale
+        || (scale < announcedScale
+            && announcedScale != Integer.MAX_VALUE
+            && field.rules().fewestPlaces().isEmpty());
+  }
+
+  void requireAsAnnounced(ResultRowStream rows) {
+    List<ResultColumn> result = rows.columns();
+    List<Field> fields = rows.fields();
+    boolean hasOtherScale =
         IntStream.range(0, Math.min(announcedScales.length, result.size()))
-            .anyMatch(i -> scaleOf(result.get(i)) > announcedScales[i]);
-    if (wouldBeRounded
+            .anyMatch(i -> isMisread(announcedScales[i], scaleOf(result.get(i)), fields.get(i)));
+    if (hasOtherScale
         || (announced.isPresent() && !announced.get().equals(announcementOf(result)))) {
       throw new ResultChangedException();
     }

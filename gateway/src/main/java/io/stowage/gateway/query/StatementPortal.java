@@ -190,7 +190,7 @@ final class StatementPortal implements AutoCloseable {
 
   private ResultCursor cursorOver(ResultRowStream rows) {
     if (cursor == null) {
-      prepared.requireAsAnnounced(rows.columns());
+      prepared.requireAsAnnounced(rows);
       cursor = new ResultCursor(rows);
     }
     return cursor;

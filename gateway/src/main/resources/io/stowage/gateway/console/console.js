@@ -23,6 +23,25 @@ function showLoginState() {
   return user !== null;
 }
 
+/** Replaces the page, and keeps its user's place: the focus, and how far each part is scrolled. */
+function show(content) {
+  const main = find('main');
+  const boxes = () => [...main.querySelectorAll('.plan'), ...main.querySelectorAll('.card')];
+  const scrolled = boxes().map(({ className, scrollLeft }) => ({ className, scrollLeft }));
+  const focused = document.activeElement;
+  const namesakes = () => [...main.querySelectorAll('a, button')].filter((each) => each.isEqualNode(focused));
+  const place = namesakes().indexOf(focused);
+  // A graph has its height only later, and a shorter page would scroll up meanwhile.
+  main.style.minHeight = `${main.offsetHeight}px`;
+  requestAnimationFrame(() => setTimeout(() => main.style.removeProperty('min-height')));
+  main.replaceChildren(...content);
+  boxes().forEach((box, i) => {
+    // A plan has its width only later, and scrolls itself then.
+    if (scrolled[i]?.className === box.className) box.scrollLeft = box.dataset.scrolled = scrolled[i].scrollLeft;
+  });
+  namesakes()[place]?.focus({ preventScroll: true });
+}
+
 async function load() {
   const thisLoad = ++latestLoad;
   const started = performance.now();
@@ -33,7 +52,7 @@ async function load() {
   for (const link of document.querySelectorAll('nav a')) link.ariaCurrent = link.hash === page.section ? 'page' : null;
   const [outcome] = await Promise.allSettled([(async () => page.render(decodeURIComponent(argument), act, position))()]);
   if (thisLoad !== latestLoad) return;
-  if (outcome.value) find('main').replaceChildren(...outcome.value);
+  if (outcome.value) show(outcome.value);
   find('#loading')?.remove();
   report(outcome.reason?.message ?? failedAction);
   // A page that is slow to read is read less often, so that open consoles stay a small part of a cluster's load.

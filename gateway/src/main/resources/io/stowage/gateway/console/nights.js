@@ -162,7 +162,7 @@ export async function nightGraph(id) {
     card('Graph, with the critical path in orange', await draw(jobs.length > MOST_DRAWN ? path.slice(0, MOST_DRAWN) : jobs, new Set(path)),
       jobs.length > MOST_DRAWN && note('Of so many jobs, only the critical path is drawn.')),
     card('Failed, stale and skipped', jobList(blocked, 'There are none.')),
-    // The class tells the console to stop refreshing, which would scroll the graph back.
+    // The class tells the console to stop refreshing.
     element('div', { className: open.length > 0 ? '' : 'final' }, card('Jobs of the critical path', jobList(path, 'The night has no jobs.'))),
   ];
 }

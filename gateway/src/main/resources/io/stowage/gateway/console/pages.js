@@ -14,6 +14,8 @@ const PERIOD_SECONDS = { '15 minutes': 900, '1 hour': 3600, '12 hours': 43_200 }
 const BARS = 60;
 const MAX_JOBS = 100;
 const MAX_ROWS = 1000;
+// How much of a statement the catalog keeps, at first and later.
+const KEPT_CHARS = [4096, 120];
 const UNFINISHED = "state IN ('queued', 'running')";
 
 const sum = (rows, column) => rows.reduce((total, row) => total + row[column], 0);
@@ -28,11 +30,12 @@ const copies = (wanted) => [
 ];
 const isUnfinished = ({ state }) => state === 'queued' || state === 'running';
 const figure = (title, column, format) => [title, (row) => format(row[column]), 'number'];
+const statementOf = ({ sql_text: sql }) => code(sql.length > 200 ? `${sql.slice(0, 200)}…` : sql);
 const cutOff = (rows) => rows.length === MAX_ROWS && note(`Only the first ${count(MAX_ROWS)} are shown.`);
 
 function cancelButton(job, act) {
   const onclick = () => confirm(`Cancel job ${job.id} of ${job.user_name}?`) && act(() => query(`CANCEL JOB ${job.id}`));
-  return isUnfinished(job) && element('button', { className: 'cancel', onclick }, 'Cancel');
+  return isUnfinished(job) && element('button', { className: 'cancel', value: job.id, onclick }, 'Cancel');
 }
 
 const jobsWhere = (condition, order, ...parameters) =>
@@ -47,7 +50,7 @@ function jobList(jobs, whenEmpty, act) {
     ['Job', (job) => link('job', job.id)],
     ['State', stateOf],
     ['User', (job) => job.user_name],
-    ['Statement', (job) => code(job.sql_text.slice(0, 200)), 'wide'],
+    ['Statement', (job) => statementOf(job), 'wide'],
     figure('Submitted', 'submitted_at', time),
     onceDone('Ran for', (job) => duration(job.running_ms)),
     onceDone('Processor', (job) => duration(job.cpu_ms)),
@@ -65,7 +68,7 @@ const queueList = (jobs, act) =>
     ['Job', (job) => link('job', job.id)],
     ['State', stateOf],
     ['User', (job) => job.user_name],
-    ['Statement', (job) => code(job.sql_text.slice(0, 200)), 'wide'],
+    ['Statement', (job) => statementOf(job), 'wide'],
     ['Pool', (job) => job.pool],
     ['Progress', progressOf],
     ['Time', (job) => duration(job.queued_ms + job.running_ms), 'number'],
@@ -181,11 +184,12 @@ async function job(id, act) {
     heading([`Job ${id} `, stateOf(found)], `Submitted by ${found.user_name}`, cancelButton(found, act)),
     ...(isUnfinished(found) ? [card('Progress', progressOf(found))] : []),
     ...(error ? [card('Error', element('pre', {}, error))] : []),
-    card('Statement', element('pre', {}, sql)),
+    card('Statement', element('pre', {}, sql),
+      KEPT_CHARS.includes(sql.length) && note(`Anything after the first ${count(sql.length)} characters was not kept.`)),
     ...(plan ? [planTiles(found, plan)] : []),
     card('Plan', plan ? await planGraph(plan) : note(NO_PLAN)),
-    // The class tells the console to stop refreshing, which would scroll the plan back.
-    element('div', { className: isUnfinished(found) ? '' : 'final' },
+    // The class tells the console to stop refreshing. A write that is done may still be rolled back.
+    element('div', { className: isUnfinished(found) || (state === 'done' && found.target !== null) ? '' : 'final' },
       card('Its row in system.jobs', facts(known.map(([name, value]) => [name, formatted(name, value)])))),
   ];
 }
@@ -218,12 +222,23 @@ async function tables() {
   ];
 }
 
+/** A job's target is only a name, so the writers come from the history of the table's id. */
+async function writersOf(named) {
+  const current = named.find((row) => row.ended_at === null);
+  if (!current) return [];
+  const versions = await query(`SELECT job_id FROM system.table_history WHERE table_id = $1 AND job_id IS NOT NULL
+                                ORDER BY job_id DESC LIMIT ${MAX_JOBS}`, current.table_id)
+    // The history of all names may be more than one query may read.
+    .catch(() => named.filter((row) => row.table_id === current.table_id && row.job_id !== null));
+  return versions.length > 0 ? jobsWhere(`id IN (${versions.map((row) => row.job_id)})`, 'DESC') : [];
+}
+
 async function table(name, act) {
-  const [[found], partitions, layouts, writers, versions] = await Promise.all([
+  const [[found], partitions, layouts, unfinished, versions] = await Promise.all([
     query('SELECT * FROM system.tables WHERE name = $1', name),
     query(`SELECT * FROM system.partitions WHERE table_name = $1 ORDER BY partition_index LIMIT ${MAX_ROWS}`, name),
     query('SELECT * FROM system.layouts WHERE table_name = $1', name),
-    jobsWhere("target = $1 AND state IN ('queued', 'running', 'done')", 'DESC', name),
+    jobsWhere(`target = $1 AND ${UNFINISHED}`, 'DESC', name),
     query(`SELECT * FROM system.table_history WHERE name = $1 ORDER BY published_at DESC LIMIT ${MAX_ROWS}`, name),
   ]);
   const history = card('History', list(versions, 'None that you may see.',
@@ -234,6 +249,7 @@ async function table(name, act) {
     figure('Rows', 'row_count', count), figure('Size', 'bytes', bytes)), cutOff(versions));
   if (!found && versions.length > 0) return [heading(name, 'It has been dropped or renamed.'), history];
   if (!found) return [heading(name, 'There is no such table, or you may not see it.')];
+  const writers = [...unfinished, ...await writersOf(versions)];
   const column = (key) => partitions.map((partition) => partition[key]);
   return [
     heading(name, `Owned by ${found.owner}`),
@@ -246,7 +262,7 @@ async function table(name, act) {
       ['Size', TEAL, column('bytes')]), cutOff(partitions)),
     card('Second layouts', layoutList(layouts)),
     history,
-    card('Jobs that wrote it', jobList(writers, 'None that you may see.', act)),
+    card(['Jobs that wrote it', element('small', {}, 'as far as its history goes')], jobList(writers, 'None that you may see.', act)),
     card('Partitions', list(partitions, 'It has no files yet.',
       ['Partition', (partition) => partition.partition_index],
       ['Machines with a copy', (partition) => partition.machines.replaceAll(',', ', ')],

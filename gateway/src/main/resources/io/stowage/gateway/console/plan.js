@@ -84,7 +84,7 @@ function place(d3, root, canvas) {
     .attr('d', curve)
     .attr('class', ({ source }) => (EXCHANGES.has(source.data.operator.name) ? 'moved' : null))
     .attr('stroke-width', ({ target }) => thickness(rowsOf(target)));
-  canvas.parentElement.scrollLeft = centre(root) - canvas.parentElement.clientWidth / 2;
+  canvas.parentElement.scrollLeft = canvas.parentElement.dataset.scrolled ?? centre(root) - canvas.parentElement.clientWidth / 2;
 }
 
 export async function planGraph(plan) {

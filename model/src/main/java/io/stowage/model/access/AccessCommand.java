@@ -46,7 +46,12 @@ public sealed interface AccessCommand {
 
   record RevokePrivileges(Privileges privileges) implements AccessCommand {}
 
-  record CancelJob(long id) implements AccessCommand {}
+  /** The job ends without its coordinator's figures, so this brings its processor time so far. */
+  record CancelJob(long id, long cpuMicros) implements AccessCommand {
+    public CancelJob(long id) {
+      this(id, 0);
+    }
+  }
 
   /** A command about a pool, which only superusers may send. */
   sealed interface PoolCommand extends AccessCommand {}

@@ -14,8 +14,18 @@ public sealed interface SchemaCommand {
   record CreateSchema(String name, boolean ifNotExists, Optional<String> owner)
       implements SchemaCommand {}
 
-  /** The catalog gives the view its version. */
-  record CreateView(View view, boolean orReplace) implements SchemaCommand {}
+  /**
+   * The catalog gives the view its version.
+   *
+   * @param mayChangeColumns for a night's rerun. The views over it then fare as over a replaced
+   *     table.
+   */
+  record CreateView(View view, boolean orReplace, boolean mayChangeColumns)
+      implements SchemaCommand {
+    public CreateView(View view, boolean orReplace) {
+      this(view, orReplace, false);
+    }
+  }
 
   /** {@code cascade} also drops a schema's contents, and the views that read what is dropped. */
   record DropObjects(ObjectKind kind, List<String> names, boolean ifExists, boolean cascade)

@@ -114,6 +114,15 @@ public interface ObjectStore {
   /** As {@link #publish}, unless there is a file. Of several that try at once, one gets true. */
   boolean publishIfAbsent(String url, String token);
 
+  /**
+   * As {@link #publish}, unless the file that has just been found has been replaced. A file system
+   * cannot compare and rename in one step, so there it is always true.
+   */
+  default boolean publishInPlaceOf(StoredObject found, String token) {
+    publish(found.url(), token);
+    return true;
+  }
+
   /** A pending file with the version that it will keep, in a store that tells that beforehand. */
   default Optional<StoredObject> findPending(String url, String token) {
     return Optional.empty();

@@ -234,6 +234,17 @@ final class S3ObjectStore implements ObjectStore {
         Set.of(PRECONDITION_FAILED, CONFLICT));
   }
 
+  @Override
+  public boolean publishInPlaceOf(StoredObject found, String token) {
+    return bucket.succeeds(
+        "write",
+        found.url(),
+        key ->
+            client.completeMultipartUpload(
+                completion(key, token).ifMatch('"' + found.version() + '"').build()),
+        Set.of(PRECONDITION_FAILED, CONFLICT));
+  }
+
   /** A token is the upload's id and then the ETag of each part, one to a line. */
   private CompleteMultipartUploadRequest.Builder completion(String key, String token) {
     List<String> lines = token.lines().toList();

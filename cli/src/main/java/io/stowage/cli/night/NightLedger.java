@@ -87,6 +87,11 @@ final class NightLedger {
         present.put(row.name(), row.now());
       }
     }
+    for (ReceiptRow row : rows) {
+      JobReceipt.describedBy(row.name())
+          .filter(_ -> row.night().equals(night))
+          .ifPresent(name -> present.putIfAbsent(name, row.now().replaceFirst("#.*", "")));
+    }
     NightReceipt.allIn(rows).forEach(this::add);
     own.values().forEach(receipt -> history.requireRun(receipt.label().firstRun()));
   }

@@ -8,6 +8,7 @@ import io.stowage.cli.night.NightHistory.EarlierJob;
 import io.stowage.cli.night.NightLedger.Change;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.WriteExtent;
+import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementExtents;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -89,6 +90,7 @@ final class RerunTrial {
                   || dependentsOf(job).anyMatch(night::isDone)))) {
         requireInputs(job);
       }
+      requirePreparedInputs(job);
     }
     return added;
   }
@@ -136,7 +138,21 @@ final class RerunTrial {
                 night.isDone(job)
                     && StatementEffect.indexNamedBy(own.statements.get(at)).isPresent())
         .forEach(positions::add);
+    IntStream.range(0, own.statements.size())
+        .filter(
+            at ->
+                own.statements.get(at) instanceof SqlStatement.CopyToLocation copy
+                    && meetsOwnFiles(job, copy))
+        .forEach(positions::add);
     return positions;
+  }
+
+  private boolean meetsOwnFiles(int job, SqlStatement.CopyToLocation copy) {
+    String name = JobReceipt.nameOfExport(copy.url(), copy.isSingleFile());
+    return !copy.overwrite()
+        && night.writersBefore(job, name).findAny().isEmpty()
+        && discards.appliesTo(job, name)
+        && isLeftOver(job, name);
   }
 
   /** The objects that the job must find as the night has left them, or else leave alone. */
@@ -223,6 +239,7 @@ final class RerunTrial {
       checkWithdrawnAlteration(job, name);
       checkFormerDefinition(job, name);
       checkFormerIndex(job, name);
+      checkFormerIcebergTable(job, name);
     }
     for (String name : guardedBy(job)) {
       checkDiscard(job, name);
@@ -318,6 +335,18 @@ final class RerunTrial {
     }
     if (external.writersFor(job).noneMatch(this::isSent) && external.hasUnreadableInput(job)) {
       throw new ObstacleException(title(job) + " needs files that are gone or cannot be read");
+    }
+  }
+
+  private void requirePreparedInputs(int job) throws ObstacleException {
+    if (forced.contains(job) || !night.job(job).isWrite()) {
+      return;
+    }
+    Optional<String> other = new PreparedInputRule(night, job, this::runs).objection();
+    if (other.isPresent()) {
+      throw new ObstacleException(
+          "%s would read %s; give all the night's files, or see that this input is right and add --rerun %s"
+              .formatted(title(job), other.get(), night.job(job).origin()));
     }
   }
 
@@ -499,6 +528,22 @@ final class RerunTrial {
                         .anyMatch(it -> it.has(WriteExtent.OBJECT) || it.altersDefinition()));
   }
 
+  /** No receipt tells whether an IF NOT EXISTS has made its Iceberg table, or has found it. */
+  private void checkFormerIcebergTable(int job, String name) throws ObstacleException {
+    if (!name.startsWith(JobReceipt.OUTSIDE)
+        || !night.footprint(job).effectOn(name).has(WriteExtent.IF_MISSING)
+        || !(night.isDone(job) || ledger.ownWrites(name).stream().anyMatch(night::isWithdrawn))) {
+      return;
+    }
+    Optional<Integer> maker = night.makerOf(job, name, it -> it.has(WriteExtent.OBJECT));
+    if (maker.isEmpty() && !forced.contains(job)) {
+      throw new ObstacleException(
+          "%s would keep %s as it is; drop it if this night has made it, and add --rerun %s"
+              .formatted(title(job), name, night.job(job).origin()));
+    }
+    maker.ifPresent(it -> takeAlong(it, job));
+  }
+
   /** A receipt does not name a plain index, and shows it as a write that changes nothing. */
   private void checkFormerIndex(int job, String name) throws ObstacleException {
     if (night.isDone(job)
@@ -567,7 +612,7 @@ final class RerunTrial {
 
   private boolean isUnwanted(int job, WriteEffect effect, Change standing) {
     String name = standing.name();
-    boolean reads = night.footprint(job).reads.contains(name);
+    boolean reads = night.footprint(job).reads.contains(name) && !readsOnlySameColumns(job, name);
     if (!standing.changesContents() && !standing.effect().resets()) {
       return false;
     }
@@ -588,6 +633,18 @@ final class RerunTrial {
                         !night.isDone(it)
                             && !night.footprint(it).effectOn(name).given(true).keepsContents()
                             && !night.footprint(it).drops.containsKey(name)));
+  }
+
+  private boolean readsOnlySameColumns(int job, String name) {
+    return night
+            .receipt(job)
+            .filter(it -> !it.reads().containsKey(name))
+            .map(it -> it.templates().get(name))
+            .filter(seen -> ledger.stateOf(JobReceipt.COLUMNS + name).endsWith(seen.columns()))
+            .isPresent()
+        && night.footprint(job).statements.stream()
+            .allMatch(it -> it instanceof SqlStatement.CreateTable || it.reads().isEmpty())
+        && !night.footprint(job).writes.containsKey(name);
   }
 
   /** A table that another command's file has only created is there to be filled. */

@@ -139,15 +139,23 @@ record RerunTriggers(RecordedNight night, ExternalChanges external, boolean foll
 
   private Stream<Change> correctionsAmong(int job, String name, Stream<Change> changes) {
     boolean isWorkTable = night.makerOf(job, name).flatMap(night::receipt).isPresent();
+    boolean isMadeByAnotherFile =
+        night.ledger().standingWrites(name).stream()
+            .anyMatch(it -> it.effect().resets() && night.isOrphan(it) && !night.isWithdrawn(it));
     // A work table goes on to hold other rows, of this night or of another.
     return changes
         .takeWhile(it -> !(isWorkTable && it.effect().resets() && !night.isOrphan(it)))
+        .takeWhile(it -> !(isMadeByAnotherFile && it.effect().resets() && !it.isOwn()))
         .filter(it -> it.changesContents() && night.jobOf(it).isEmpty() && !isSharedUse(it));
   }
 
-  /** Nights that load one table side by side, as the days of a backfill do, correct nothing. */
+  /**
+   * Nights that load one table side by side, as the days of a backfill do, correct nothing. But a
+   * job may have read the rows of an earlier one.
+   */
   private boolean isSharedUse(Change change) {
     return !change.isOwn()
+        && change.receipt().filter(other -> isEarlierDate(other.night())).isEmpty()
         && night.ledger().ownWrites(change.name()).stream()
             .filter(own -> !own.effect().keepsContents())
             .anyMatch(
@@ -169,9 +177,10 @@ record RerunTriggers(RecordedNight night, ExternalChanges external, boolean foll
     boolean isResult =
         write.effect().resets()
             && night.ledger().exists(name)
-            && night
-                .usersAfter(job, name)
-                .noneMatch(it -> night.footprint(it).reads.contains(name));
+            && (isLastDateToWrite(name)
+                || night
+                    .usersAfter(job, name)
+                    .noneMatch(it -> night.footprint(it).reads.contains(name)));
     return last.receipt()
         .filter(
             other ->
@@ -181,10 +190,22 @@ record RerunTriggers(RecordedNight night, ExternalChanges external, boolean foll
         .map(other -> "the earlier %s has replaced %s".formatted(other.night(), name));
   }
 
+  private boolean isLastDateToWrite(String name) {
+    return night.ledger().recordedWrites(name).stream()
+        .filter(it -> !it.isOwn())
+        .map(it -> it.receipt().orElseThrow().night())
+        .filter(this::isOfSameBackfill)
+        .allMatch(this::isEarlierDate);
+  }
+
   private boolean isEarlierDate(String other) {
+    return isOfSameBackfill(other) && other.compareTo(night.ledger().night()) < 0;
+  }
+
+  private boolean isOfSameBackfill(String other) {
     String own = night.ledger().night();
     int at = own.lastIndexOf('@');
-    return at >= 0 && other.startsWith(own.substring(0, at + 1)) && other.compareTo(own) < 0;
+    return at >= 0 && other.startsWith(own.substring(0, at + 1));
   }
 
   private Optional<String> changeOfMeaning(

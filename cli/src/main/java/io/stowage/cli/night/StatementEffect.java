@@ -183,6 +183,9 @@ enum StatementEffect {
 
   /** The text of a plain CREATE or a SELECT INTO, for a run in which its object exists already. */
   static String overExisting(SqlStatement statement) {
+    if (withoutExplain(statement) instanceof SqlStatement.CopyToLocation) {
+      return overwriting(statement.text());
+    }
     StringBuilder text = new StringBuilder(statement.text());
     TokenCursor tokens = TokenCursor.of(statement.text());
     List<SqlToken> head =
@@ -241,5 +244,21 @@ enum StatementEffect {
     return change.verb() == RowChangeSyntax.Verb.DELETE && change.condition().isEmpty()
         ? REMOVES
         : EDITS;
+  }
+
+  /**
+   * A COPY that says {@code OVERWRITE false}, or has options without parentheses, stays as it is.
+   */
+  private static String overwriting(String copy) {
+    List<SqlToken> tokens = TokenCursor.of(copy).takeUntil(_ -> false);
+    SqlToken last = tokens.getLast();
+    List<SqlToken> afterTo =
+        tokens.reversed().stream().takeWhile(token -> !token.is("to")).toList();
+    if (afterTo.size() == 1) {
+      return copy.substring(0, last.end()) + " (OVERWRITE)";
+    }
+    return last.is(")") && afterTo.stream().noneMatch(token -> token.is("overwrite"))
+        ? copy.substring(0, last.start()) + ", OVERWRITE)"
+        : copy;
   }
 }

@@ -1,0 +1,195 @@
+package io.stowage.acceptance.commands;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.acceptance.cluster.ExternalProcessRun;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A job of a mended night finds its inputs as its own night has prepared them, or does not run. */
+final class NightInputsTest {
+  private static final String ROWS = "SELECT 0 AS feed, kg FROM scans WHERE day = ${DAY}";
+  private static final String BILL = "INSERT INTO bills SELECT kg / rate FROM %s, rates";
+
+  @AutoClose private final CommandTestbed cluster = new CommandTestbed();
+  @TempDir Path folder;
+
+  @BeforeEach
+  void createTables() throws Exception {
+    cluster.execute(
+        """
+        CREATE TABLE scans (day int, kg int); INSERT INTO scans VALUES (1, 10), (2, 20);
+        CREATE TABLE bills (kg int); CREATE TABLE rates AS SELECT 0 AS rate;
+        CREATE TABLE stage (feed int, kg int) UNPARTITIONED SUBPARTITIONED BY (feed);
+        CREATE TABLE days (day int, kg int) UNPARTITIONED SUBPARTITIONED BY (day)""");
+    cluster.execute(
+        inFolder(
+            "CREATE LOCATION lake '@' WITH (catalog 'jdbc', catalog_uri 'jdbc:sqlite:@/lake.db')"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      CREATE OR REPLACE TABLE made AS %s | made
+      COPY (%s) TO '@/made.parquet'      | read_parquet('@/made.parquet')
+      """)
+  void aFileThatIsMendedAloneDoesNotReadAnotherNightsRows(String making, String input)
+      throws Exception {
+    Path load = file("load", making.formatted(ROWS));
+    Path facts =
+        file(
+            "facts",
+            "ALTER TABLE days REPLACE SUBPARTITION (${DAY}) AS SELECT ${DAY}, kg FROM %s;\n"
+                    .formatted(input)
+                + BILL.formatted(input));
+    failMondayAndRunTuesday(load, facts);
+
+    assertStale(runDay(1, facts), "another night");
+    assertThat(kilosOf("days")).containsExactly("10", "20");
+    assertThat(kilosOf("bills")).containsExactly("20");
+
+    runDay(1, load, facts).succeeded();
+    assertThat(kilosOf("bills")).containsExactly("10", "20");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM stage WHERE feed = 0; INSERT INTO stage ",
+        "ALTER TABLE stage REPLACE SUBPARTITION (0) AS "
+      })
+  void norDoesOneWhoseNightClearsAPartOfItsStagingTable(String staging) throws Exception {
+    Path night = file("night", staging + ROWS + ";" + BILL.formatted("stage"));
+    failMondayAndRunTuesday(night);
+
+    assertStale(runDay(1, night), "another night may have removed");
+    assertThat(kilosOf("bills")).containsExactly("20");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {15, 50})
+  void aSourceThatIsDeliveredAnewIsNotReadUncleaned(int limit) throws Exception {
+    Path night =
+        file(
+            "night",
+            "DELETE FROM scans WHERE kg > %d;\nCREATE TABLE total AS SELECT sum(kg) AS kg FROM scans"
+                .formatted(limit));
+    runDay(1, night).succeeded();
+    List<String> first = kilosOf("total");
+    cluster.execute("CREATE OR REPLACE TABLE scans AS SELECT * FROM (VALUES (11), (999)) v (kg)");
+
+    assertStale(runDay(1, night), "since this night edited it");
+    assertThat(kilosOf("total")).isEqualTo(first);
+
+    cluster.execute("DELETE FROM scans WHERE kg > " + limit);
+    runDay(1, night, "--rerun=total").succeeded();
+    runDay(1, night).succeeded();
+    assertThat(kilosOf("total")).containsExactly("11");
+  }
+
+  @Test
+  void theLaterDaysOfABackfillFollowTheCorrectionOfAnEarlierOne() throws Exception {
+    cluster.execute(
+        "CREATE TABLE loads (day date, kg bigint) UNPARTITIONED SUBPARTITIONED BY (day); CREATE TABLE so_far CLONE loads");
+    Path day =
+        file(
+            "day",
+            """
+        CREATE OR REPLACE TABLE latest AS SELECT DATE '${DAY}' AS day, kg::bigint FROM read_csv('@/${DAY}.csv');
+        ALTER TABLE loads REPLACE SUBPARTITION ('${DAY}') AS TABLE latest;
+        ALTER TABLE so_far REPLACE SUBPARTITION ('${DAY}') AS SELECT DATE '${DAY}', sum(kg)::bigint FROM loads WHERE day <= '${DAY}'""");
+    Object[] command = {"run", "--night=january", "--backfill=DAY=2027-01-01..2027-01-03", day};
+    Files.writeString(folder.resolve("2027-01-02.csv"), "kg\n20\n");
+    Files.writeString(folder.resolve("2027-01-03.csv"), "kg\n30\n");
+    for (int kg : List.of(10, 100)) {
+      Files.writeString(folder.resolve("2027-01-01.csv"), "kg\n%d\n".formatted(kg));
+      cluster.stowage(command).succeeded();
+      assertThat(kilosOf("so_far")).map(Integer::valueOf).containsExactly(kg, kg + 20, kg + 50);
+      assertThat(kilosOf("latest")).containsExactly("30");
+    }
+    assertThat(cluster.stowage(command).succeeded()).doesNotContain("rerun");
+  }
+
+  @Test
+  void anIfNotExistsDoesNotPassOverItsIcebergTable() throws Exception {
+    Path night =
+        file(
+            "night",
+            "CREATE TABLE IF NOT EXISTS lake.reports.total AS SELECT max(kg) AS kg FROM scans");
+    runDay(1, night).succeeded();
+    cluster.execute("UPDATE scans SET kg = 11");
+    assertStale(runDay(1, night), "would keep");
+
+    cluster.execute("DROP TABLE lake.reports.total");
+    runDay(1, night, "--rerun=night.sql").succeeded();
+    assertThat(kilosOf("lake.reports.total")).containsExactly("11");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "COPY scans TO '@/out' (FORMAT parquet); CREATE OR REPLACE TABLE days AS SELECT * FROM read_parquet('@/out')",
+        "COPY scans TO '@/out'; CREATE OR REPLACE TABLE days AS SELECT * FROM read_parquet('@/out')",
+        "CREATE TABLE n (LIKE days); INSERT INTO n TABLE scans; BEGIN; DROP TABLE days; ALTER TABLE n RENAME TO days; COMMIT"
+      })
+  void anExportOrASwapIsMended(String text) throws Exception {
+    Path night = file("night", text);
+    runDay(1, night).succeeded();
+    cluster.execute("UPDATE scans SET kg = kg + 1");
+    runDay(1, night).succeeded();
+
+    assertThat(kilosOf("days")).containsExactly("11", "21");
+    assertThat(runDay(1, night).succeeded()).doesNotContain("rerun");
+  }
+
+  @Test
+  void aViewOfATableThatNoJobReadsStaysDone() throws Exception {
+    Path night = file("night", "CREATE VIEW v AS TABLE scans");
+    runDay(1, night).succeeded();
+    assertThat(runDay(1, night).succeeded()).doesNotContain("rerun");
+  }
+
+  private void failMondayAndRunTuesday(Object... files) throws SQLException {
+    assertThat(runDay(1, files).out()).contains("division by zero");
+    cluster.execute("UPDATE rates SET rate = 1");
+    runDay(2, files).succeeded();
+  }
+
+  private ExternalProcessRun runDay(int day, Object... arguments) {
+    return cluster.stowage(
+        Stream.concat(
+                Stream.of("run", "--night=day" + day, "--param=DAY=" + day), Stream.of(arguments))
+            .toArray());
+  }
+
+  private Path file(String name, String text) throws IOException {
+    return Files.writeString(folder.resolve(name + ".sql"), inFolder(text));
+  }
+
+  private String inFolder(String text) throws IOException {
+    return text.replace("@", folder.toRealPath().toString());
+  }
+
+  private List<String> kilosOf(String table) throws SQLException {
+    return cluster.column("SELECT kg FROM " + table);
+  }
+
+  private static void assertStale(ExternalProcessRun run, String reason) {
+    assertThat(run.out()).containsPattern("] stale .*" + reason);
+    assertThat(run.exit()).isEqualTo(1);
+  }
+}

@@ -1,0 +1,93 @@
+package io.stowage.cli.night;
+
+import io.stowage.catalog.job.JobReceipt;
+import io.stowage.cli.night.NightLedger.Change;
+import io.stowage.model.schema.WriteExtent;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntPredicate;
+
+/**
+ * Decides whether a job still finds an input as its night has prepared it, where no job in the
+ * files makes that input anew. Monday's bills must not be computed after
+ *
+ * <pre>
+ * Monday    DELETE FROM stage WHERE ...; INSERT INTO stage ...
+ * Tuesday   DELETE FROM stage WHERE ...; INSERT INTO stage ...
+ * </pre>
+ *
+ * @param runs tells the jobs that run again, and so prepare their tables anew
+ */
+record PreparedInputRule(RecordedNight night, int job, IntPredicate runs) {
+  /** Says what the job would read. */
+  Optional<String> objection() {
+    return night.footprint(job).reads.stream()
+        .filter(name -> night.makerOf(job, name).isEmpty() && !isAsLastRead(name))
+        .flatMap(name -> night.ledger().standingWrites(name).stream())
+        .filter(own -> !own.effect().keepsContents() && prepares(own))
+        .flatMap(own -> objectionTo(own).stream())
+        .findFirst()
+        .or(this::objectionToFiles);
+  }
+
+  private boolean isAsLastRead(String name) {
+    return night
+        .receipt(job)
+        .map(it -> it.reads().get(name))
+        .filter(read -> read.state().equals(night.ledger().stateOf(name)))
+        .isPresent();
+  }
+
+  private boolean prepares(Change own) {
+    return night
+        .jobOf(own)
+        .map(by -> by < job && !runs.test(by))
+        .orElseGet(() -> !night.isWithdrawn(own));
+  }
+
+  private Optional<String> objectionTo(Change own) {
+    String name = own.name();
+    boolean isMade = night.ledger().standingWrites(name).getFirst().effect().resets();
+    List<Change> others =
+        night.ledger().changesSince(name, own.at(), own.write().after()).stream()
+            .filter(it -> !it.isOwn() && it.changesContents())
+            .toList();
+    if (others.stream()
+        .map(Change::effect)
+        .anyMatch(it -> it.resets() || (!isMade && mayRemoveRowsOf(own.effect(), it)))) {
+      return Optional.of(name + ", from which another night may have removed this night's rows");
+    }
+    // A job that only goes on to edit the table itself makes nothing of the others' rows.
+    boolean feedsOthers = !night.footprint(job).writes.keySet().equals(Set.of(name));
+    return Optional.of(name + ", which others have written since this night edited it")
+        .filter(
+            _ -> feedsOthers && !isMade && own.effect().has(WriteExtent.EDIT) && !others.isEmpty());
+  }
+
+  private static boolean mayRemoveRowsOf(WriteEffect own, WriteEffect later) {
+    return !own.isOnly(WriteExtent.DEFINITION)
+        && (later.has(WriteExtent.EDIT) || later.has(WriteExtent.SUBPARTITION))
+        && !own.replacesOtherSubpartitionsThan(later);
+  }
+
+  /** Only the files of a run tell which job reads which export. */
+  private Optional<String> objectionToFiles() {
+    return night.ledger().names().stream()
+        .filter(name -> JobReceipt.isExport(name) && !ExternalInputs.of(night.job(job)).isEmpty())
+        .filter(
+            name ->
+                night.makerOf(job, name).isEmpty()
+                    && night.wasTakenByAnotherNight(name, Long.MAX_VALUE))
+        .filter(
+            name ->
+                night.ledger().standingWrites(name).stream()
+                    .anyMatch(it -> night.isOrphan(it) && prepares(it)))
+        .sorted()
+        .findFirst()
+        .map(
+            name ->
+                "files, and another night has replaced "
+                    + name.substring(JobReceipt.EXPORT.length()));
+  }
+}

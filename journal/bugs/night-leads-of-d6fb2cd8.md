@@ -12,6 +12,13 @@ Models that tested d6fb2cd8, or reviewed its fixes, left these without scripts.
 | A job that another session cancelled had run for 0 ms | It ends without figures. The time now comes from its attempt's start. | `StatementBoundariesTest` |
 | `#job/abc` loaded for ever, and "Jobs that wrote it" listed failed jobs | Corrected in the pages | `WebConsoleTest.aPageShowsWhatHasFailedAsSuch` |
 | A refresh removed the error of a failed Cancel | It stays until the next action or page. | None |
+| A prepared JDBC query showed 1.500 for 1.5 | Only a scale that had grown was refused. A declared one that has shrunk is too, and the driver prepares again. | `SessionValuesTest.aStatementThatHasRunOftenDoesNotPadToAnEarlierScale` |
+| A cancelled job showed `cpu_ms` 0 | Only plans that had ended counted, and CANCEL JOB brought no figures. It now asks the job's coordinator, for at most a second. As while a job runs, only tasks that have ended count. | `StatementBoundariesTest.aCancelledJobKeepsItsProcessorTime` |
+| An open page stayed `done` after a rollback, and a refresh lost the focus and the scroll position | The page of a done write goes on refreshing, and a refresh puts both back. | `WebConsoleTest.anOpenPageShowsARollbackAndKeepsItsUsersPlace` |
+| "Jobs that wrote it" went by the name, and a statement was cut with no sign | It goes by the history of the table's id, so it reads all names' history and ends with the retention. A cut is marked. | `aTablesWritersFollowItThroughARename` |
+| ROLLBACK TO could not undo a DROP INDEX of several that had failed | All are checked before the first is dropped. | `ResentBatchTest.aDropOfIndexesThatFailsHasDroppedNone` |
+| In a declared batch, the repeat of `DELETE; ROLLBACK` got the next part's row count | Only a BEGIN that already had its key kept a rollback's replies. | `aMessageThatRollsBackKeepsItsOwnRowCount` |
+| A mended CREATE VIEW failed with 42P16 | It became OR REPLACE, which keeps the columns. A rerun may now change them, and other views fare as over a replaced table. | `NightReceiptsTest.aViewIsMadeAgainWithOtherColumns` |
 
 ## No longer so
 | Lead | Why |
@@ -23,11 +30,3 @@ Models that tested d6fb2cd8, or reviewed its fixes, left these without scripts.
 | A query whose kept rows were evicted reads anew | By the code, `TransactionReplay` runs no query. |
 | The page of a run mixes two runs, and misjudges transactions, jobs without a row and skipped jobs | By the code, it now goes by the run's own notes. |
 | Log out ends nothing | [Fixed](access-logout-keeps-token.md) |
-
-## Left as they are
-None of these was reproduced again, and none has a script.
-
-- A prepared JDBC query shows 1.500 for 1.5 after its column's scale shrinks. The number is the same, and only a scale that would round is refused.
-- A job that was cancelled or timed out shows `cpu_ms` 0.
-- The console's refresh loses the focus and the scroll position. An open page stays `done` after its INSERT is rolled back. "Jobs that wrote it" goes by the name, and a long statement is cut with no sign.
-- A DROP INDEX of several that fails at a later one still cannot be undone by ROLLBACK TO.

@@ -6,7 +6,7 @@
 
 **Cause.** A COPY's target had no place in receipts.
 
-**Fix.** It is an object like a table, so the same rules decide. `ExportStates` gives it a state: a file's size and version, or the ids of the COPYs in a folder. The coordinator records that state with the job's end, shows the present one in `system.job_receipts`, and checks it before publishing. A note that the command leaves afterwards would have been simpler, but is lost with the command and may describe another's file. The check and the publication are two requests, so a file that appears between them is still replaced.
+**Fix.** It is an object like a table, so the same rules decide. `ExportStates` gives it a state: a file's size and version, or the ids of the COPYs in a folder. The coordinator records that state with the job's end, shows the present one in `system.job_receipts`, and checks it before publishing. A note that the command leaves afterwards would have been simpler, but is lost with the command and may describe another's file. The check and the publication are two requests, which [left a gap](night-copy-replaces-file-that-appears-last.md).
 
 The same was suspected of Iceberg tables. It cannot happen, since they can only be created and appended to, which `IcebergWriteTest` now checks. The notes of their fingerprints decided nothing, and are gone.
 

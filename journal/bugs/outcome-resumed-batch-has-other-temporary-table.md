@@ -6,6 +6,6 @@
 
 **Cause.** A part that writes a temporary table had been made a transaction, whose repeat reads `random()` anew and skips DROP INDEX.
 
-**Fix.** That is undone, so such a part gets 22023 in another session. Parts that the client itself puts within BEGIN and COMMIT still have both faults.
+**Fix.** That was undone, until [checksums](outcome-resumed-transactions-have-other-temporary-table.md) made it safe.
 
 **Test.** `ResentBatchTest.aBatchIsNotResumedFromAnotherTemporaryTable`

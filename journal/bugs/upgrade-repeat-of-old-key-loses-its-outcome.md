@@ -8,5 +8,10 @@
 
 **Cause.** Version 5 kept no row counts with a key, and ran a batch's later pages without one.
 
-**What is left.** This was read from the code, and nothing was built. No stored record ties those later pages to the key, so success would be a guess that could drop rows, and 40003 is the true answer.
-The counts could be looked up among the transaction's jobs, while the job history has them.
+**Fix.** `ReplayedRowCounts` takes the counts from the transaction's jobs. If the history has lost one, the COMMIT gets 40003 with "has been committed", so that a 0 is not taken for the answer.
+
+**Test.** The script asserts the count, and so breaks if that is wrong.
+
+**Cost.** Such a repeat reads its user's job history once.
+
+**What is left.** No fix is possible for the later pages. Nothing that version 5 stored ties them to the key, and an ended job has lost its parameters. An equal job may be another client's, so success could drop rows, and running could double them.

@@ -421,7 +421,13 @@ final class ResentBatchTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"extended, 1", "extended, 100", "extended, 1000", "simple, 1", "simple, 100"})
+  @CsvSource({
+    "extended, 1",
+    "extended, 100",
+    "extended&reWriteBatchedInserts=true, 1000",
+    "simple, 1",
+    "simple, 100"
+  })
   void aJdbcLoopOfPagesThatIsCutIsStoredOnce(String mode, int page) throws SQLException {
     int cut = 2;
     String url =

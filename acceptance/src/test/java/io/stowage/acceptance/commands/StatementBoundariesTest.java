@@ -109,11 +109,10 @@ FROM (SELECT max(md5(k::text)) AS m FROM numbers) first, generate_series(1, 1000
         Thread.sleep(20);
         ids = cluster.column(busy);
       }
-      if (isByItsClient) {
-        statement.cancel();
-      } else {
+      if (!isByItsClient) {
         cluster.execute("CANCEL JOB " + ids.getFirst());
       }
+      statement.cancel();
 
       assertThatThrownBy(endless::get).hasMessageContaining("cancel");
       assertThat(cluster.column(busy + " AND state = 'cancelled'")).isEqualTo(ids);

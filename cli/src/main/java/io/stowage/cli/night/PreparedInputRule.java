@@ -53,6 +53,9 @@ record PreparedInputRule(RecordedNight night, int job, IntPredicate runs) {
         night.ledger().changesSince(name, own.at(), own.write().after()).stream()
             .filter(it -> !it.isOwn() && it.changesContents())
             .toList();
+    if (others.stream().allMatch(it -> isCorrectionOf(own, it))) {
+      return Optional.empty();
+    }
     if (others.stream()
         .map(Change::effect)
         .anyMatch(it -> it.resets() || (!isMade && mayRemoveRowsOf(own.effect(), it)))) {
@@ -61,8 +64,15 @@ record PreparedInputRule(RecordedNight night, int job, IntPredicate runs) {
     // A job that only goes on to edit the table itself makes nothing of the others' rows.
     boolean feedsOthers = !night.footprint(job).writes.keySet().equals(Set.of(name));
     return Optional.of(name + ", which others have written since this night edited it")
-        .filter(
-            _ -> feedsOthers && !isMade && own.effect().has(WriteExtent.EDIT) && !others.isEmpty());
+        .filter(_ -> feedsOthers && !isMade && own.effect().has(WriteExtent.EDIT));
+  }
+
+  /** A night of other files that only edits the table corrects it, and takes no turn with it. */
+  private boolean isCorrectionOf(Change own, Change later) {
+    String file = own.receipt().orElseThrow().label().file();
+    return later.effect().isOnly(WriteExtent.EDIT)
+        && !night.isFromSameFile(later)
+        && !later.receipt().orElseThrow().label().file().equals(file);
   }
 
   private static boolean mayRemoveRowsOf(WriteEffect own, WriteEffect later) {

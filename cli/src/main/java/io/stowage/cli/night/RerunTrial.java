@@ -530,18 +530,14 @@ final class RerunTrial {
 
   /** No receipt tells whether an IF NOT EXISTS has made its Iceberg table, or has found it. */
   private void checkFormerIcebergTable(int job, String name) throws ObstacleException {
-    if (!name.startsWith(JobReceipt.OUTSIDE)
-        || !night.footprint(job).effectOn(name).has(WriteExtent.IF_MISSING)
-        || !(night.isDone(job) || ledger.ownWrites(name).stream().anyMatch(night::isWithdrawn))) {
-      return;
-    }
-    Optional<Integer> maker = night.makerOf(job, name, it -> it.has(WriteExtent.OBJECT));
-    if (maker.isEmpty() && !forced.contains(job)) {
+    if (name.startsWith(JobReceipt.OUTSIDE)
+        && night.footprint(job).effectOn(name).has(WriteExtent.IF_MISSING)
+        && (night.isDone(job) || ledger.ownWrites(name).stream().anyMatch(night::isWithdrawn))
+        && !forced.contains(job)) {
       throw new ObstacleException(
-          "%s would keep %s as it is; drop it if this night has made it, and add --rerun %s"
+          "%s would keep %s as it is; if this night has made it, drop it in its catalog, and add --rerun %s"
               .formatted(title(job), name, night.job(job).origin()));
     }
-    maker.ifPresent(it -> takeAlong(it, job));
   }
 
   /** A receipt does not name a plain index, and shows it as a write that changes nothing. */

@@ -250,7 +250,8 @@ enum StatementEffect {
    * A COPY that says {@code OVERWRITE false}, or has options without parentheses, stays as it is.
    */
   private static String overwriting(String copy) {
-    List<SqlToken> tokens = TokenCursor.of(copy).takeUntil(_ -> false);
+    List<SqlToken> withEnd = TokenCursor.of(copy).takeUntil(_ -> false);
+    List<SqlToken> tokens = withEnd.subList(0, withEnd.size() - 1);
     SqlToken last = tokens.getLast();
     List<SqlToken> afterTo =
         tokens.reversed().stream().takeWhile(token -> !token.is("to")).toList();

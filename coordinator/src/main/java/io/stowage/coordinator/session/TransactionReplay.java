@@ -132,12 +132,12 @@ final class TransactionReplay implements TransactionSending {
   @Override
   public boolean startsWithTemporary(StatementRequest write) {
     boolean wasTemporary = first.replies().temporaryWrites().contains(0);
-    return outcomes.isBatchDeclared() && !check.isOld()
-        ? wasTemporary
-        : TransactionWorkspace.isTemporary(write.statement())
-            || (wasTemporary
-                && outcomes.hasTemporaryTablesOf(
-                    first.job(), write.jobSettings().scope().temporary()));
+    if (outcomes.isBatchDeclared() && !check.isOld()) {
+      return wasTemporary;
+    }
+    return TransactionWorkspace.isTemporary(write.statement())
+        || (wasTemporary
+            && outcomes.hasTemporaryTablesOf(first.job(), write.jobSettings().scope().temporary()));
   }
 
   private Optional<StowageException> firstError(

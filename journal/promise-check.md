@@ -570,3 +570,20 @@ Three runs with other clients and another verdict used the check's cluster and f
 ## Seeds 12001 to 12007
 A model that tested the core ran them at b04f54890. Six held. Seed 12003 reported a 40001 with no conflict, as 9202 had: in both, a client's ADD LAYOUT overlapped the transaction, which is a listed conflict.
 The verdict now counts that as it does a REGROUP. It no longer accepts 40003 for a committed repeat on a full queue, since that is fixed.
+
+## Seeds 13001 to 13018
+A model that tested the core ran all but 13017 at 00b20f13c: 17 runs with 275 faults and 118,821 requests. Together they named every workload and fault that comes only when named, and 13011 upgraded from d6fb2cd8. Thirteen held.
+
+| Seed | Reported | Why, and what was changed |
+|---|---|---|
+| 13006 | A 40001 with no conflict | The only writer had left its transaction open, and sent its next INSERT. The verdict now counts that as a conflict. |
+| 13007 | A restored table could not be read | The check sent DISTINCT for a json column, which PostgreSQL refuses too. It now reads whole rows as JSON. |
+| 13008 | Unequal shares | `crowded` ran as one of the rivals. Seed 13016 had the same faults without it, and held. |
+| 13018 | A client never learned an outcome | It was told 700 times that its work "has been committed", since a COMPACT had ended its query's kept rows. It now stops there, and the verdict demands that COMPACT. |
+
+Other changes make the check stricter:
+- A sending that its client had left excused "a later sending took its key" at any later time. It now does for two seconds, or beside a fault.
+- `max_jobs` is also judged during faults of coordinators and members.
+- `--default-retention` keeps the tables' history, and `drain` first adds the workers that have not joined, for one of which seed 9104 had waited. Seed 13101 had both and a closed `public`, and held.
+
+A pair of byte counts is still taken again if a layout changed within it. Its `aware` job is held to its own `naive_bytes` all the same.

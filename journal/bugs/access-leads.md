@@ -20,4 +20,4 @@ The others were cleared by reading:
   It starts no job, and a new Bind is refused.
 - **A key's fingerprint of a password** [is fixed](access-key-password-salt.md).
 - **Guesses from many loopback addresses.** A local process can use any of 127.0.0.0/8, and gets four guesses a second from each. One queue for them all would let it lock out every other local client, which is
-  `access-http-login-lockout`. Each is logged.
+  `access-http-login-lockout`. Each is logged. `access-guesses-from-many-loopback-addresses` shows it.

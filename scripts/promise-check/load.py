@@ -173,7 +173,7 @@ class Workloads:
         """Every file of every table must be there, and the ledger must be as it was when the backup was taken."""
         client = Client(self.shared, 'restored reader', 'admin')
         for name, in client.insist(lambda: client.other("SELECT name FROM system.tables WHERE name NOT LIKE 'pg_temp%'"))['rows']:
-            last = client.insist(lambda: client.other(f'SELECT count(*) FROM (SELECT DISTINCT * FROM {name}) s', restored=True), 10)
+            last = client.insist(lambda: client.other(f'SELECT count(DISTINCT md5(to_json(whole)::text)) FROM {name} whole', restored=True), 10)
             self.shared.history.add('restored table', name=name, code=last.get('code'), message=last.get('message'))
         client.insist(lambda: client.read(self.ledger.QUERY, model='ledger', object='restored ledger'), 20)
 

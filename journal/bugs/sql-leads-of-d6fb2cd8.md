@@ -12,3 +12,9 @@
 | A view calls a function that its reader may not execute | Kept, and stated. Its owner chose to show those results, as with a table. | `BoundNamesRightsTest` |
 | `DROP FUNCTION IF EXISTS f(xml)` | A clear 0A000, as for any use of that type. | |
 | `percentile_cont` of `array_fill`, `to_jsonb` of a row with `[1e1500]`, the code of FOR UPDATE, a nested `approx_count_distinct` | No longer show. | |
+| A DEFAULT that ALTER TYPE converted to or from TIMESTAMPTZ kept that session's zone | Fixed. Each write converts it, as in PostgreSQL. | `stored-sql.sql` |
+| ANALYZE in a resumed batch got 42P01 if a later part had dropped its table | Fixed. | `ResentBatchTest` |
+| A branch of UNION ALL loses its ORDER BY on the way to a client | Kept, and stated. PostgreSQL does not keep that order either in a parallel plan, as fuzzer seed 8300065 showed. | |
+| `DictionaryAwareEvaluator` gives kernels the placeholders of NULLs | By the code, it no longer does: it passes them as NULL. | |
+| After ALTER TYPE, a CHECK's quoted numbers and texts are read as the new type | Left. Only dates and times keep their type. | |
+| `DROP SUBPARTITION (current_date - 400)` says that there is no such type | Left. It takes only constants, and changes nothing. | |

@@ -577,4 +577,54 @@ final class ResentBatchTest {
     return DriverManager.getConnection(
         "jdbc:postgresql://127.0.0.1:%d/stowage".formatted(port), "admin", CommandTestbed.PASSWORD);
   }
+
+  @Test
+  void aKeyWhoseSetIsCommittedNamesTheWorkThatFollows() throws SQLException {
+    String insert = INSERT.replace('?', '1');
+    for (int sending = 0; sending < 2; sending++) {
+      assertThat(
+              send(
+                  "BEGIN",
+                  KEY,
+                  "SELECT count(*) FROM pg_class",
+                  "COMMIT",
+                  "BEGIN",
+                  insert,
+                  "COMMIT"))
+          .isEmpty();
+    }
+    assertThat(cluster.column(COUNTS)).containsExactly("1 1");
+
+    assertThat(send("BEGIN", DECLARE, KEY, "COMMIT", "BEGIN", insert, "COMMIT", insert)).isEmpty();
+    assertThat(cluster.column(COUNTS)).containsExactly("2 1");
+  }
+
+  @Test
+  void aQueryOfADeclaredBatchGetsItsFirstAnswer() throws SQLException {
+    String insert = INSERT.replace('?', '1');
+    String failsForTwoRows = "SELECT 1 / (2 - count(*)) FROM t";
+    assertThat(send(DECLARE, KEY, insert, failsForTwoRows, insert)).isEmpty();
+
+    assertThat(
+            send(
+                DECLARE,
+                KEY,
+                insert,
+                "SELECT 1",
+                "TABLE system.pools",
+                failsForTwoRows,
+                insert,
+                insert))
+        .isEmpty();
+    assertThat(cluster.column(COUNTS)).containsExactly("3 1");
+  }
+
+  @Test
+  void aResumedBatchMayAnalyzeATableThatItHasDropped() throws SQLException {
+    for (int sending = 0; sending < 2; sending++) {
+      assertThat(
+              send(DECLARE, KEY, "CREATE TABLE stage (k int)", "ANALYZE stage", "DROP TABLE stage"))
+          .isEmpty();
+    }
+  }
 }

@@ -123,3 +123,12 @@ MERGE INTO cut USING (VALUES ('ab  '), ('c')) s (x) ON code = x WHEN NOT MATCHED
 MERGE INTO cut USING (VALUES (timestamp '2020-01-01 00:00:00.2'), (NULL)) s (x) ON at = x WHEN NOT MATCHED THEN INSERT (at) VALUES (x);
 SELECT count(*) FROM cut;
 DROP TABLE cut;
+CREATE TABLE covered (gone int, id int, code int, note text, UNIQUE (code) INCLUDE (note));
+CREATE INDEX covering ON covered (id) INCLUDE (note) WITH (fillfactor = 70);
+CREATE INDEX ON covered (id) INCLUDE (missing);
+ALTER TABLE covered DROP gone;
+ALTER TABLE covered DROP note;
+INSERT INTO covered VALUES (1, 5), (2, 5);
+CREATE UNIQUE INDEX IF NOT EXISTS covering ON covered (id);
+INSERT INTO covered VALUES (1, 6);
+DROP TABLE covered;

@@ -65,12 +65,13 @@ public record ObjectDefinition(
   /** What its view reads, as in {@link StorageKeys#referenceTo}. */
   Stream<String> references() {
     List<View.Input> inputs = view.map(View::inputs).orElse(List.of());
+    boolean isByName = inputIds.isEmpty() || view.orElseThrow().isFunction();
     return IntStream.range(0, inputs.size())
         .mapToObj(
             i ->
                 StorageKeys.referenceTo(
                     inputs.get(i).relation(),
-                    inputIds.isEmpty() ? ObjectIds.NONE : inputIds.get(i).object()));
+                    isByName ? ObjectIds.NONE : inputIds.get(i).object()));
   }
 
   /** The version with which its view was created or replaced, or 0 if it has none. */

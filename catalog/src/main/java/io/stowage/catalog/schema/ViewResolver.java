@@ -2,6 +2,7 @@ package io.stowage.catalog.schema;
 
 import com.google.common.collect.Streams;
 import io.stowage.model.schema.ObjectIds;
+import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.View;
 import java.util.List;
 import java.util.Optional;
@@ -15,7 +16,8 @@ record ViewResolver(Namespace names) {
 
   /** The ids of what a view's inputs mean now. */
   List<ObjectDefinition.InputIds> idsOf(View view) {
-    return names.objects().hasIds() && !view.isFunction()
+    boolean knowsColumns = view.inputs().stream().anyMatch(input -> !input.columns().isEmpty());
+    return names.objects().hasIds() && (!view.isFunction() || knowsColumns)
         ? view.inputs().stream().map(this::idsOf).toList()
         : List.of();
   }
@@ -41,8 +43,22 @@ record ViewResolver(Namespace names) {
                         Streams.zip(
                                 view.inputs().stream(),
                                 definition.inputIds().stream(),
-                                this::resolve)
+                                view.isFunction() ? this::resolveInFunction : this::resolve)
                             .toList()));
+  }
+
+  /**
+   * A function follows the functions that it calls. It reads whichever table has the name, and
+   * follows the columns of the one that it knew.
+   */
+  private View.Input resolveInFunction(View.Input bound, ObjectDefinition.InputIds ids) {
+    return names
+            .nameOfId(ids.object())
+            .filter(
+                name -> name.equals(bound.relation()) || name.endsWith(ObjectNames.FUNCTION_MARK))
+            .isPresent()
+        ? resolve(bound, ids)
+        : bound;
   }
 
   private View.Input resolve(View.Input bound, ObjectDefinition.InputIds ids) {

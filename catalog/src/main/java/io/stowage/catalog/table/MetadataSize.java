@@ -74,7 +74,7 @@ public final class MetadataSize {
   }
 
   private static long of(TableConstraint constraint) {
-    return ENTRY * (1L + constraint.fields().size())
+    return ENTRY * (1L + constraint.fields().size() + constraint.included().size())
         + of(constraint.name())
         + sum(constraint.keys(), MetadataSize::of)
         + of(constraint.condition().orElse(""))

@@ -238,6 +238,7 @@ public final class ClientSession implements AutoCloseable {
   public void beginStep(
       SqlStatement statement, BooleanSupplier isLast, Supplier<List<SqlStatement>> upcoming) {
     expect(statement, upcoming);
+    expectQuery(statement, isLast);
     if (ImplicitTransactionRule.mayWrite(statement)) {
       batch.noteStep(statement);
     }
@@ -289,6 +290,15 @@ public final class ClientSession implements AutoCloseable {
       throw settle(e);
     } finally {
       endPart();
+    }
+  }
+
+  /**
+   * Only a query that ends its transaction gets a key of its own, lest a write be stored under it.
+   */
+  void expectQuery(SqlStatement statement, BooleanSupplier isLast) {
+    if (!transaction.isOpen() && statement instanceof SqlStatement.Select query) {
+      batch.expectQuery(query, isLast);
     }
   }
 
@@ -547,6 +557,7 @@ public final class ClientSession implements AutoCloseable {
     } catch (StowageException e) {
       // PostgreSQL, too, passes over the tables that the user may not analyze.
       if (e.state() != SqlState.INSUFFICIENT_PRIVILEGE
+          && !batch.isRepeating()
           && transaction.earlierSending().filter(it -> it.job().failure().isEmpty()).isEmpty()) {
         throw e;
       }

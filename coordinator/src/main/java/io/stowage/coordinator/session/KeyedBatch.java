@@ -37,9 +37,14 @@ import java.util.stream.Stream;
 final class KeyedBatch {
   private static final int MOST_SHAPES = 1000;
 
-  private record Part(String batch, int number) {
+  /** {@code query} is empty, or else names a query that comes before this part. */
+  private record Part(String batch, int number, String query) {
+    Part(String batch, int number) {
+      this(batch, number, "");
+    }
+
     String key() {
-      return number == 1 ? batch : partOf(batch, "batch part " + number);
+      return number == 1 && query.isEmpty() ? batch : partOf(batch, query + "batch part " + number);
     }
   }
 
@@ -73,6 +78,9 @@ final class KeyedBatch {
   /** How many transactions have been rolled back since a part last had an outcome. */
   private int rollbacks;
 
+  /** How many queries have been recorded since then. */
+  private int queries;
+
   /** Digests of the kinds and tables of the batch's writes. */
   private final Set<String> shapes = new HashSet<>();
 
@@ -105,6 +113,26 @@ final class KeyedBatch {
                           .anyMatch(token -> token.value().equalsIgnoreCase(word)));
       default -> false;
     };
+  }
+
+  /**
+   * A declared batch may go by what its queries answer, so each is recorded beside the parts. It
+   * takes no part's number, since not every sending need have it.
+   */
+  void expectQuery(SqlStatement.Select query, BooleanSupplier isAlone) {
+    if (current.isEmpty()
+        && next.isPresent()
+        && isDeclared()
+        && !settings.hasKey()
+        && !query.reads().isEmpty()
+        && ClientSession.isJob(query)
+        && !isEndedBy(query)
+        && isAlone.getAsBoolean()) {
+      String label =
+          "query %d, %s, before "
+              .formatted(++queries, JobSubmissionCodec.digestOf(query.text()).substring(0, 8));
+      lend(new Part(next.get().batch(), next.get().number(), label));
+    }
   }
 
   /**
@@ -192,7 +220,9 @@ final class KeyedBatch {
   void endPart() {
     if (current.isPresent()) {
       Part part = current.get();
-      if (!settings.key().equals(Optional.of(part.key()))) {
+      boolean hasTakenKey = !settings.key().equals(Optional.of(part.key()));
+      if (hasTakenKey && part.query().isEmpty()) {
+        queries = isUnspent ? queries : 0;
         next = Optional.of(isUnspent ? part : new Part(part.batch(), part.number() + 1));
         rollbacks = isUnspent ? rollbacks : 0;
         isRetry = false;
@@ -200,7 +230,7 @@ final class KeyedBatch {
         if (isBlock) {
           shapes.clear();
         }
-      } else if (isLent) {
+      } else if (!hasTakenKey && isLent) {
         var _ = settings.takeKey();
       }
     }
@@ -231,6 +261,7 @@ final class KeyedBatch {
     isRetry = false;
     precedesBlock = false;
     rollbacks = 0;
+    queries = 0;
   }
 
   /** For a key that is being taken, by a job or by an error on the way to one. */
@@ -255,6 +286,11 @@ final class KeyedBatch {
     if (!isRetry && !isDeclared()) {
       next = Optional.empty();
     }
+  }
+
+  /** Whether an earlier sending of this declared batch has got further. */
+  boolean isRepeating() {
+    return isDeclared() && next.map(Part::key).flatMap(outcomes::holderOf).isPresent();
   }
 
   /** Whether the present key was set here, and not by the client. */

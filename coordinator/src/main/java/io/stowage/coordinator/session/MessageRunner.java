@@ -105,6 +105,9 @@ record MessageRunner<E extends Exception>(
         .filter(ImplicitTransactionRule::mayWrite)
         .findFirst()
         .ifPresent(write -> session.expect(write, () -> statements));
+    if (statements.size() == 1) {
+      session.expectQuery(statements.getFirst(), () -> true);
+    }
     if (ImplicitTransactionRule.appliesTo(statements, settings.hasKey())) {
       transaction.beginImplicitly();
     }

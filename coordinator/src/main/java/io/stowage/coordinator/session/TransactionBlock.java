@@ -383,12 +383,22 @@ final class TransactionBlock {
     postponed.forEach(this::runAfterCommit);
   }
 
-  /** Rolls back in place of a COMMIT, which must not hide that another sending may be committed. */
+  /**
+   * Rolls back in place of a COMMIT, which must not hide that another sending may be committed. Nor
+   * may it hide a refused ROLLBACK TO: drivers send that by themselves, and pass on neither its
+   * error nor the tag of a COMMIT.
+   */
   void commitAfterFailure() {
     Optional<StowageException> unknown = failureIfUnknown();
+    boolean wasRefused = writes.changes().hasRefusedReturn();
     rollBack();
     if (unknown.isPresent()) {
       throw unknown.get();
+    }
+    if (wasRefused) {
+      throw new StowageException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "the whole transaction was rolled back, because ROLLBACK TO cannot undo a write that has succeeded");
     }
   }
 
@@ -450,7 +460,9 @@ final class TransactionBlock {
 
   private void end(boolean committed) {
     // A key that was set again after the transaction had taken it must not name the next job.
-    if (writes.givenKey().equals(settings.key())) {
+    // One that no work has used lasts like any other SET that is committed.
+    boolean lasts = committed && !writes.hasStarted() && userChanges.requests().isEmpty();
+    if (!lasts && writes.givenKey().equals(settings.key())) {
       var _ = settings.takeKey();
     }
     workspace.close();

@@ -35,6 +35,7 @@ final class TransactionChanges {
   private long changes;
   private Optional<String> firstPublished = Optional.empty();
   private boolean hasPublishedRows;
+  private boolean hasRefusedReturn;
 
   boolean hasPublishedRows() {
     return hasPublishedRows;
@@ -120,13 +121,18 @@ final class TransactionChanges {
   /** A savepoint can only be returned to over statements that failed or changed nothing. */
   Savepoint returnTo(String name) {
     int position = positionOf(name);
-    if (savepoints.get(position).changes() != changes) {
+    savepoints.subList(position + 1, savepoints.size()).clear();
+    if (savepoints.getLast().changes() != changes) {
+      hasRefusedReturn = true;
       throw new StowageException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "ROLLBACK TO cannot undo a write that has succeeded; roll the whole transaction back");
     }
-    savepoints.subList(position + 1, savepoints.size()).clear();
     return savepoints.getLast();
+  }
+
+  boolean hasRefusedReturn() {
+    return hasRefusedReturn;
   }
 
   private static StatementReply run(Supplier<StatementReply> job, Runnable count) {

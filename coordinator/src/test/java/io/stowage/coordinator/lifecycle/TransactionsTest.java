@@ -164,7 +164,8 @@ class TransactionsTest extends InMemoryClusterTestBase {
 
     client.run("BEGIN; SAVEPOINT a; INSERT INTO t VALUES (0, 0)");
     assertThat(client.error("ROLLBACK TO SAVEPOINT a")).startsWith("0A000");
-    assertThat(client.run("COMMIT")).isEqualTo("ROLLBACK");
+    assertThat(client.error("COMMIT")).startsWith("0A000 the whole transaction was rolled back");
+    assertThat(client.run(COUNT)).isEqualTo("1001");
   }
 
   @Test

@@ -23,6 +23,7 @@ import java.util.function.IntUnaryOperator;
  * @param timeZone the zone of the session that declared it, in which its literals are read and a
  *     key is computed
  * @param references what follows REFERENCES in a foreign key, as it was written, or else empty
+ * @param included the positions of the fields after INCLUDE, which it does not read
  */
 public record TableConstraint(
     String name,
@@ -32,7 +33,8 @@ public record TableConstraint(
     Optional<String> condition,
     boolean nullsEqual,
     String timeZone,
-    String references) {
+    String references,
+    List<Integer> included) {
 
   /**
    * A foreign key and an index that is not unique are only recorded. Nothing enforces them or
@@ -62,6 +64,7 @@ public record TableConstraint(
   public TableConstraint {
     fields = List.copyOf(fields);
     keys = List.copyOf(keys);
+    included = List.copyOf(included);
   }
 
   /** The field that one of its keys is, unless that key is computed. */
@@ -85,17 +88,17 @@ public record TableConstraint(
 
   public TableConstraint named(String other) {
     return new TableConstraint(
-        other, kind, fields, keys, condition, nullsEqual, timeZone, references);
+        other, kind, fields, keys, condition, nullsEqual, timeZone, references, included);
   }
 
   public TableConstraint withCondition(String other) {
     return new TableConstraint(
-        name, kind, fields, keys, Optional.of(other), nullsEqual, timeZone, references);
+        name, kind, fields, keys, Optional.of(other), nullsEqual, timeZone, references, included);
   }
 
   public TableConstraint as(Kind other) {
     return new TableConstraint(
-        name, other, fields, keys, condition, nullsEqual, timeZone, references);
+        name, other, fields, keys, condition, nullsEqual, timeZone, references, included);
   }
 
   /** The same, where its fields are at other positions. */
@@ -108,6 +111,7 @@ public record TableConstraint(
         condition,
         nullsEqual,
         timeZone,
-        references);
+        references,
+        included.stream().map(position::applyAsInt).toList());
   }
 }

@@ -26,7 +26,8 @@ import java.util.stream.Stream;
  * @param version changes when the view is replaced; never reused
  * @param isFunction whether it is a function in SQL. Its text then starts at the function's name,
  *     and its fields are its parameters and results. Its inputs are only names, as in PostgreSQL:
- *     they follow no renames, and are read with the caller's rights.
+ *     they follow no renames, except of the columns and functions in a body that is no string, and
+ *     are read with the caller's rights.
  * @param materialization present if it is the query of a materialized view, and so shares its name
  *     with the table of its rows
  */
@@ -80,6 +81,11 @@ public record View(
       String written, String relation, List<InputColumn> columns, long viewVersion) {
     public Input(String written, String relation, List<InputColumn> columns) {
       this(written, relation, columns, 0);
+    }
+
+    /** How a view writes the table whose rows are returned by a function that it writes so. */
+    public static String rowsOf(String function) {
+      return "rows of " + function.replace('.', ' ');
     }
 
     /** {@code newName} gives a column's name from now on, or empty if it was dropped. */

@@ -224,6 +224,7 @@ public final class TableMessageCodec {
         .setNullsEqual(constraint.nullsEqual())
         .setTimeZone(constraint.timeZone())
         .setReferences(constraint.references())
+        .addAllIncluded(constraint.included())
         .build();
   }
 
@@ -236,7 +237,8 @@ public final class TableMessageCodec {
         Optional.of(message.getCondition()).filter(_ -> message.hasCondition()),
         message.getNullsEqual(),
         message.getTimeZone(),
-        message.getReferences());
+        message.getReferences(),
+        message.getIncludedList());
   }
 
   public static ModelProto.SecondLayout encode(SecondLayout layout) {

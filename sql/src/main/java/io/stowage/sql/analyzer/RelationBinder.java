@@ -27,8 +27,10 @@ import io.stowage.sql.planbuilder.WindowPlanner;
 import io.stowage.sql.typing.BoundExpression;
 import io.stowage.sql.typing.ComparisonKeys;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -58,15 +60,15 @@ record RelationBinder(StatementBindingContext context) {
     BoundQuery present = bind(input.get().relation());
     onPresent.accept(present);
     return context.isInFunction()
-        ? withoutCaptures(input.get(), present)
+        ? asKnownToFunction(input.get(), present)
         : asKnownTo(input.get(), present);
   }
 
   /**
-   * Leaves out the columns that were added later under a name to which the function's body has
-   * given another meaning.
+   * Gives renamed columns the names by which the function's body knows them, and leaves out those
+   * that were added later under a name to which it has given another meaning.
    */
-  private BoundQuery withoutCaptures(View.Input input, BoundQuery present) {
+  private BoundQuery asKnownToFunction(View.Input input, BoundQuery present) {
     if (input.columns().isEmpty()) {
       return present;
     }
@@ -74,7 +76,15 @@ record RelationBinder(StatementBindingContext context) {
     TokenCursor.of(context.expanding.getFirst().query()).takeUntil(_ -> false).stream()
         .filter(SqlToken::isName)
         .forEach(token -> taken.add(token.value()));
-    input.columns().forEach(column -> taken.remove(column.field().name()));
+    Map<String, String> knownAs = new HashMap<>();
+    for (View.InputColumn column : input.columns()) {
+      String known = column.field().name();
+      column
+          .presentName()
+          .filter(present.names()::contains)
+          .ifPresentOrElse(name -> knownAs.put(name, known), () -> taken.remove(known));
+    }
+    taken.removeAll(knownAs.keySet());
     List<Integer> kept =
         IntStream.range(0, present.names().size())
             .filter(i -> !taken.contains(present.names().get(i)))
@@ -82,8 +92,23 @@ record RelationBinder(StatementBindingContext context) {
             .toList();
     return BoundQuery.of(
         new RelationPlan(present.plan(), kept.stream().map(present.fields()::get).toList()),
-        kept.stream().map(present.names()::get).toList(),
+        kept.stream()
+            .map(present.names()::get)
+            .map(name -> knownAs.getOrDefault(name, name))
+            .toList(),
         present.order());
+  }
+
+  /** The rows of a call, with the columns that they had when the view that calls it was created. */
+  BoundQuery asKnownToCaller(List<SqlToken> function, BoundQuery rows) {
+    String written = View.Input.rowsOf(CanonicalTableName.spelling(function));
+    return context.expanding.stream()
+        .limit(1)
+        .flatMap(view -> view.inputs().stream())
+        .filter(input -> input.written().equals(written))
+        .findAny()
+        .map(input -> asKnownTo(input, rows))
+        .orElse(rows);
   }
 
   /** The schema that may stand before this name where it qualifies a column. */
@@ -127,7 +152,7 @@ record RelationBinder(StatementBindingContext context) {
                     .orElseThrow());
   }
 
-  private BoundQuery bind(String relation) {
+  BoundQuery bind(String relation) {
     if (!context.mayRead(relation)) {
       throw new StowageException(
           SqlState.INSUFFICIENT_PRIVILEGE,
@@ -174,12 +199,17 @@ record RelationBinder(StatementBindingContext context) {
       List<SqlToken> tokens = new StoredViewText(view).tokens();
       context.ids.budget().spendOnView(view.query().length(), tokens.size());
       ParsedQuery parsed = ParsedQuery.parseStored(tokens);
-      return forReader
-          .apply(
-              context.withLiteralsIn(
-                  SqlTimeZone.ofSetting(view.timeZone()),
-                  () -> new QueryBinder(context).bind(parsed.tree(), NameScope.outermost())))
-          .withNames(view.fields().stream().map(Field::name).toList());
+      BoundQuery query =
+          context.withLiteralsIn(
+              SqlTimeZone.ofSetting(view.timeZone()),
+              () -> new QueryBinder(context).bind(parsed.tree(), NameScope.outermost()));
+      if (query.fields().size() != view.fields().size()) {
+        throw new StowageException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "a function that view \"%s\" calls has other columns now; create the view again"
+                .formatted(view.name()));
+      }
+      return forReader.apply(query).withNames(view.fields().stream().map(Field::name).toList());
     } catch (SqlTextException e) {
       if (context.expanding.size() > 1) {
         throw e;

@@ -244,7 +244,10 @@ public final class SqlFunctionBinder {
         && !arguments.stream().allMatch(BoundExpression::isConstant)) {
       throw call.name().unsupported("a random argument here", "compute it in a subquery");
     }
-    BoundQuery query = within(() -> query(tree(), arguments));
+    BoundQuery query =
+        new RelationBinder(context)
+            .asKnownToCaller(
+                CanonicalTableName.asFunction(call.name()), within(() -> query(tree(), arguments)));
     LogicalPlanBuilder rows =
         new LogicalPlanBuilder(context.ids, query.plan()).filter(strictness(arguments));
     List<BoundExpression> fields = new ArrayList<>(query.fields());
@@ -283,8 +286,9 @@ public final class SqlFunctionBinder {
         new QueryBinder(context)
             .bind(declared.returnsSet() ? tree : firstRowOf(tree), scope(arguments));
     List<Field> results = declared.results();
-    if (!declared.rowsOf().isEmpty()) {
-      BoundQuery table = new RelationBinder(context).bind(declared.rowsOf());
+    Optional<String> rowsOf = declared.tableOfRows(function);
+    if (rowsOf.isPresent()) {
+      BoundQuery table = new RelationBinder(context).bind(rowsOf.get());
       results =
           Streams.zip(
                   table.names().stream(),

@@ -7,6 +7,7 @@ import io.stowage.model.table.FieldConstraints;
 import io.stowage.model.table.FieldIdentity;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableConstraint;
+import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.sql.analyzer.AnalyzedQuery;
 import io.stowage.sql.analyzer.BindingEnvironment;
@@ -210,7 +211,8 @@ public final class ColumnActionBinder {
         LiteralTyping.require(TypeCoercion.assign(BoundExpression.of(before), field), old.name())
             .value();
     Optional<FieldConstraints.ZonedDefault> written = old.rules().zonedDefault();
-    if (written.isEmpty() && !fallback.equals(before.value())) {
+    if (written.isEmpty()
+        && (!fallback.equals(before.value()) || takesZone(old.type(), field.type()))) {
       written = Optional.of(new FieldConstraints.ZonedDefault(before.value(), before.type()));
     }
     return field.withRules(
@@ -218,7 +220,15 @@ public final class ColumnActionBinder {
             .rules()
             .withFallback(fallback)
             .withZonedDefault(
-                written.filter(_ -> TypeCoercion.isOnlyRounded(old.type(), field.type()))));
+                written.filter(
+                    it ->
+                        TypeCoercion.isOnlyRounded(old.type(), field.type())
+                            || takesZone(it.type(), field.type()))));
+  }
+
+  private static boolean takesZone(DataType from, DataType to) {
+    return (from.kind() == DataType.Kind.TIMESTAMPTZ) != (to.kind() == DataType.Kind.TIMESTAMPTZ)
+        && TypeCoercion.isAssignable(from, to);
   }
 
   private static Literal unroundedDefault(Field field) {

@@ -80,7 +80,8 @@ final class ConstraintEditor {
             written.condition().map(condition -> condition.withPlaceholders(names)),
             written.nullsEqual(),
             SqlTimeZone.current().name(),
-            written.references()));
+            written.references(),
+            written.included().stream().map(positionOf::applyAsInt).toList()));
   }
 
   /** One with an empty name gets the name that PostgreSQL would choose. */
@@ -131,7 +132,9 @@ final class ConstraintEditor {
 
   /** As in PostgreSQL, a constraint goes with any of its columns. */
   void dropField(int position) {
-    constraints.removeIf(constraint -> constraint.fields().contains(position));
+    constraints.removeIf(
+        constraint ->
+            constraint.fields().contains(position) || constraint.included().contains(position));
     constraints.replaceAll(
         constraint -> constraint.renumbered(field -> field > position ? field - 1 : field));
   }

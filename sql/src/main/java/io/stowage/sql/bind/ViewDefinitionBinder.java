@@ -22,7 +22,9 @@ import io.stowage.sql.rewrite.PlanNormalizer;
 import io.stowage.sql.statement.LazilyParsedQuery;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -54,7 +56,7 @@ public record ViewDefinitionBinder(StatementBinder binder) {
         IntStream.range(0, names.size())
             .mapToObj(i -> new Field(names.get(i), types.get(i)))
             .toList(),
-        query.references().entrySet().stream()
+        withTablesOfRows(query.references()).entrySet().stream()
             .map(
                 name ->
                     new View.Input(
@@ -64,6 +66,23 @@ public record ViewDefinitionBinder(StatementBinder binder) {
                         binder.tables().findView(name.getValue()).map(View::version).orElse(0L)))
             .toList(),
         0);
+  }
+
+  /** A function that returns a table's rows lends the view that table's columns. */
+  private Map<String, String> withTablesOfRows(Map<String, String> references) {
+    Map<String, String> all = new LinkedHashMap<>(references);
+    references.forEach(
+        (written, name) ->
+            binder
+                .tables()
+                .findView(name)
+                .filter(View::isFunction)
+                .flatMap(
+                    function ->
+                        FunctionDeclaration.parse(TokenCursor.of(function.query()))
+                            .tableOfRows(function))
+                .ifPresent(table -> all.put(View.Input.rowsOf(written), table)));
+    return all;
   }
 
   /** Without its schema, the catalog would look for a table of pg_catalog in public. */
@@ -147,7 +166,7 @@ public record ViewDefinitionBinder(StatementBinder binder) {
     return binder
         .tables()
         .findView(relation)
-        .map(view -> view.isFunction() ? List.<Field>of() : view.fields())
+        .map(View::fields)
         .or(() -> binder.tables().find(relation).map(Table::fields))
         .orElse(List.of())
         .stream()

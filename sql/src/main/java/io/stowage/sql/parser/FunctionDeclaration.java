@@ -2,6 +2,7 @@ package io.stowage.sql.parser;
 
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.Field;
+import io.stowage.model.table.View;
 import io.stowage.model.type.DataType;
 import io.stowage.sql.lexer.CanonicalTableName;
 import io.stowage.sql.lexer.SqlTextException;
@@ -52,6 +53,14 @@ public record FunctionDeclaration(
       all.put(CanonicalTableName.spelling(rowsOf), CanonicalTableName.of(rowsOf));
     }
     return all;
+  }
+
+  /** The catalog's name for the table or view whose rows this stored function returns. */
+  public Optional<String> tableOfRows(View function) {
+    return function.inputs().stream()
+        .filter(input -> input.written().equals(CanonicalTableName.spelling(rowsOf)))
+        .map(View.Input::relation)
+        .findAny();
   }
 
   /** What a function must keep when it is replaced. */

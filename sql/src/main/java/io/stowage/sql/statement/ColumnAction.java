@@ -55,6 +55,7 @@ public sealed interface ColumnAction {
       Optional<ParsedExpression> condition,
       boolean nullsEqual,
       String references,
+      List<SqlToken> included,
       boolean ifNotExists)
       implements ColumnAction {}
 

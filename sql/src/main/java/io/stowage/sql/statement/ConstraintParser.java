@@ -38,7 +38,7 @@ record ConstraintParser(TokenCursor tokens) {
       tokens.accept("no", "inherit");
       requireEnforced();
       return new ColumnAction.AddConstraint(
-          start, name, Kind.CHECK, List.of(), Optional.of(condition), false, "", false);
+          start, name, Kind.CHECK, List.of(), Optional.of(condition), false, "", List.of(), false);
     }
     if (start.is("references") || tokens.accept("foreign", "key")) {
       return new ColumnAction.AddConstraint(
@@ -49,6 +49,7 @@ record ConstraintParser(TokenCursor tokens) {
           Optional.empty(),
           false,
           references(),
+          List.of(),
           false);
     }
     if (start.is("exclude")) {
@@ -63,24 +64,26 @@ record ConstraintParser(TokenCursor tokens) {
     }
     boolean nullsEqual = nullsEqual();
     List<ParsedExpression> keys = keys(column);
-    skipIndexOptions();
+    List<SqlToken> included = indexOptions();
     requireEnforced();
     return new ColumnAction.AddConstraint(
-        start, name, kind, keys, Optional.empty(), nullsEqual, "", false);
+        start, name, kind, keys, Optional.empty(), nullsEqual, "", included, false);
   }
 
   boolean nullsEqual() {
     return !tokens.accept("nulls", "distinct") && tokens.accept("nulls", "not", "distinct");
   }
 
-  /** These say how PostgreSQL stores an index. */
-  void skipIndexOptions() {
-    while (tokens.accept("include") || tokens.accept("with")) {
+  /** These say how PostgreSQL stores an index. Returns the columns after INCLUDE. */
+  List<SqlToken> indexOptions() {
+    List<SqlToken> included = tokens.accept("include") ? tokens.list(tokens::name) : List.of();
+    if (tokens.accept("with")) {
       tokens.takeParenthesized();
     }
     if (tokens.accept("tablespace") || tokens.accept("using", "index", "tablespace")) {
       tokens.name();
     }
+    return included;
   }
 
   private List<ParsedExpression> keys(Optional<SqlToken> column) {

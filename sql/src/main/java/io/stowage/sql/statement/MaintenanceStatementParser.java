@@ -72,9 +72,9 @@ record MaintenanceStatementParser(TokenCursor tokens, String text) {
     }
     List<ParsedExpression> keys = tokens.list(this::indexKey);
     ConstraintParser options = new ConstraintParser(tokens);
-    options.skipIndexOptions();
+    List<SqlToken> included = new ArrayList<>(options.indexOptions());
     boolean nullsEqual = options.nullsEqual();
-    options.skipIndexOptions();
+    included.addAll(options.indexOptions());
     Optional<ParsedExpression> condition =
         tokens.accept("where")
             ? Optional.of(ParsedExpression.parse(tokens.takeUntil(_ -> false)))
@@ -92,6 +92,7 @@ record MaintenanceStatementParser(TokenCursor tokens, String text) {
                 condition,
                 nullsEqual,
                 "",
+                included,
                 ifNotExists)));
   }
 

@@ -20,6 +20,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A job of a mended night finds its inputs as its own night has prepared them, or does not run. */
 final class NightInputsTest {
   private static final String ROWS = "SELECT 0 AS feed, kg FROM scans WHERE day = ${DAY}";
+  private static final String REBUILD =
+      """
+      CREATE TABLE n${DAY} AS TABLE days UNION ALL SELECT * FROM scans WHERE day = ${DAY};
+      CREATE OR REPLACE TABLE days AS SELECT day, kg / rate AS kg FROM n${DAY}, rates""";
   private static final String BILL = "INSERT INTO bills SELECT kg / rate FROM %s, rates";
 
   @AutoClose private final CommandTestbed cluster = new CommandTestbed();
@@ -153,6 +157,59 @@ final class NightInputsTest {
 
     assertThat(kilosOf("days")).containsExactly("11", "21");
     assertThat(runDay(1, night).succeeded()).doesNotContain("rerun");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        REBUILD,
+        "CREATE TABLE n${DAY} AS SELECT * FROM scans WHERE day <= ${DAY} AND day NOT IN (SELECT day FROM days); INSERT INTO days SELECT day, kg / rate FROM n${DAY}, rates",
+        "INSERT INTO stage "
+            + ROWS
+            + "; INSERT INTO days SELECT ${DAY}, kg / rate FROM stage, rates; TRUNCATE stage",
+        "UPDATE today SET day = ${DAY}; INSERT INTO days SELECT day, kg / rate FROM scans JOIN today USING (day), rates"
+      })
+  void aNightThatIsFinishedLateKeepsTheNextOnesRows(String text) throws Exception {
+    cluster.execute("INSERT INTO days VALUES (-1, 0); CREATE TABLE today AS SELECT 0 AS day");
+    Path night = file("night", "DELETE FROM days WHERE day < 0;" + text);
+    failMondayAndRunTuesday(night);
+    List<String> before = kilosOf("days");
+
+    assertStale(runDay(1, night), "would read");
+    assertThat(kilosOf("days")).isEqualTo(before);
+  }
+
+  @Test
+  void soDoesOneThatIsMendedLate() throws Exception {
+    Path night = file("night", REBUILD);
+    cluster.execute("UPDATE rates SET rate = 1");
+    runDay(1, night).succeeded();
+    runDay(2, night).succeeded();
+    cluster.execute("UPDATE rates SET rate = 2");
+
+    assertStale(runDay(1, night), "what others have written to days");
+    assertThat(kilosOf("days")).containsExactly("10", "20");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 300})
+  void aLateFileDoesNotTakeThePlaceOfAnArchivedOne(int files) throws Exception {
+    Path night =
+        file("night", "CREATE TABLE total AS SELECT sum(kg) AS kg FROM read_csv('@/*.csv')");
+    for (int file = 0; file <= files; file++) {
+      if (file == files) {
+        runDay(1, night).succeeded();
+      }
+      Files.writeString(folder.resolve(file + ".csv"), "kg\n1\n");
+    }
+    runDay(1, night).succeeded();
+    Files.delete(folder.resolve("0.csv"));
+    Files.writeString(folder.resolve("late.csv"), "kg\n1000\n");
+
+    assertStale(runDay(1, night), "files that are gone");
+    assertThat(kilosOf("total")).map(Integer::valueOf).containsExactly(files + 1);
+    runDay(1, night, "--rerun=total").succeeded();
+    assertThat(kilosOf("total")).map(Integer::valueOf).containsExactly(files + 1000);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.stowage.cli.night;
 
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import io.stowage.cli.night.NightLedger.Change;
 import io.stowage.model.schema.WriteExtent;
 import java.util.ArrayList;
@@ -83,7 +85,18 @@ record DiscardRule(RecordedNight night) {
     return night.ledger().ownWrites(name).stream().filter(night::isOrphan).findFirst();
   }
 
+  /** A night that makes a table of that table's own rows would lose those of the other night. */
   private boolean isUsedInTurn(int job, Change change) {
+    boolean carriesRowsOver =
+        IntStream.range(0, job)
+            .filter(earlier -> night.footprint(earlier).reads.contains(change.name()) && night.makerOf(earlier, change.name()).isEmpty())
+            .mapToObj(night::receipt)
+            .flatMap(Optional::stream)
+            .flatMap(receipt -> Stream.ofNullable(receipt.reads().get(change.name())))
+            .anyMatch(NightReceipt.Read::feedsOthers);
+    if (carriesRowsOver) {
+      return false;
+    }
     return night.isFromSameFile(change)
         || night
             .usersAfter(job, change.name())

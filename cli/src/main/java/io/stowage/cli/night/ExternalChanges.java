@@ -20,7 +20,7 @@ final class ExternalChanges {
   /** For each job, its place in the order given. */
   private final List<Integer> given = new ArrayList<>();
 
-  private final Map<Integer, String> fingerprints = new HashMap<>();
+  private final Map<Integer, InputFingerprint> fingerprints = new HashMap<>();
 
   ExternalChanges(RecordedNight night, JobDependencyGraph graph, RetryingJobSubmitter cluster) {
     this.night = night;
@@ -53,7 +53,7 @@ final class ExternalChanges {
   }
 
   Optional<String> changeOfInputs(int job, SendingLabel label) throws SQLException {
-    return fingerprintOf(job).equals(label.inputs())
+    return fingerprintOf(job).isSameAs(label.inputs())
         ? Optional.empty()
         : Optional.of("its files have changed");
   }
@@ -61,7 +61,12 @@ final class ExternalChanges {
   /** What only looks like an input was unreadable when the job succeeded too. */
   boolean hasUnreadableInput(int job) throws SQLException {
     String then = night.receipt(job).map(it -> it.label().inputs()).orElse("");
-    return ExternalInputs.unreadableIn(fingerprintOf(job)) > ExternalInputs.unreadableIn(then);
+    return ExternalInputs.unreadableIn(fingerprintOf(job).digest()) > ExternalInputs.unreadableIn(then);
+  }
+
+  /** Whether a glob or folder may lack a file that the job has read. */
+  boolean mayHaveLostFile(int job) throws SQLException {
+    return !fingerprintOf(job).hasAllFilesOf(night.receipt(job).map(it -> it.label().inputs()).orElse(""));
   }
 
   /** Whether another night has replaced the files that a job has written. */
@@ -73,8 +78,7 @@ final class ExternalChanges {
                 JobReceipt.isExport(name) && night.wasTakenByAnotherNight(name, Long.MAX_VALUE));
   }
 
-  private String fingerprintOf(int job) throws SQLException {
-    String known = fingerprints.get(job);
+  private InputFingerprint fingerprintOf(int job) throws SQLException { InputFingerprint known = fingerprints.get(job);
     if (known == null) {
       known = cluster.fingerprintOf(night.job(job), watchedInputsOf(job));
       fingerprints.put(job, known);

@@ -1,5 +1,8 @@
 package io.stowage.cli.night;
 
+import java.util.Set;
+import java.util.HashSet;
+import com.google.common.base.Splitter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
@@ -61,17 +64,21 @@ final class ExternalInputs {
     return tokens.get(at);
   }
 
-  /** It starts with a mark for each input that is missing or cannot be read. */
-  static String fingerprint(Connection connection, List<String> inputs) throws SQLException {
+  static InputFingerprint fingerprint(Connection connection, List<String> inputs) throws SQLException {
     StringBuilder all = new StringBuilder();
-    int unreadable = 0;
+    int unreadable = 0; Set<Integer> files = new HashSet<>();
     for (String input : inputs) {
       try (Statement statement = connection.createStatement()) {
         statement.setEscapeProcessing(false);
         try (ResultSet plan = statement.executeQuery("EXPLAIN SELECT 1 FROM " + input)) {
           while (plan.next()) {
-            all.append(
-                plan.getString(1).startsWith(ExternalTable.FINGERPRINT) ? plan.getString(1) : "");
+            String line = plan.getString(1);
+            if (line.startsWith(ExternalTable.FINGERPRINT)) {
+              all.append(line);
+            } else if (line.startsWith(ExternalTable.URL_HASHES)) {
+              Splitter.on(' ').omitEmptyStrings().split(line.substring(ExternalTable.URL_HASHES.length()))
+                  .forEach(hash -> files.add(Integer.parseUnsignedInt(hash, 16)));
+            }
           }
         }
       } catch (SQLException e) {
@@ -81,7 +88,7 @@ final class ExternalInputs {
         unreadable++;
       }
     }
-    return UNREADABLE.repeat(unreadable) + digestOf(all);
+    return new InputFingerprint(UNREADABLE.repeat(unreadable) + digestOf(all), files);
   }
 
   static String digestOf(CharSequence all) {

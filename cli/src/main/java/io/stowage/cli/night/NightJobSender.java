@@ -64,7 +64,7 @@ record NightJobSender(
           new SendingLabel(
               job.fileDigest(),
               planned.context(),
-              submitter.fingerprintOf(job, planned.watchedInputs()),
+              submitter.fingerprintOf(job, planned.watchedInputs()).text(),
               ExternalInputs.digestOf(key),
               notes.firstRun(),
               job.subpartitionDigests());

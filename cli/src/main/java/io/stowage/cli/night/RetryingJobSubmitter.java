@@ -129,13 +129,14 @@ public final class RetryingJobSubmitter implements AutoCloseable {
   }
 
   /** Of some files and Iceberg tables, as a job with its settings finds them. */
-  String fingerprintOf(ScriptJob job, List<String> inputs) throws SQLException {
-    return inputs.isEmpty()
-        ? ""
+  InputFingerprint fingerprintOf(ScriptJob job, List<String> inputs) throws SQLException {
+ // Only an EXPLAIN that asks for a receipt tells the files apart.
+ var receipt = new ReceiptRequest(List.of(), "", "");
+ return inputs.isEmpty() ? InputFingerprint.NONE
         : ask(
             connection ->
                 ExternalInputs.fingerprint(
-                    prepare(connection, job.settings(), "", Optional.empty()), inputs));
+                    prepare(connection, job.settings(), "", Optional.of(receipt)), inputs));
   }
 
   List<JobReceipt.Write> writesUnder(String key) throws SQLException {

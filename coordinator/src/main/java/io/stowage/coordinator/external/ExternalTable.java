@@ -45,6 +45,9 @@ public interface ExternalTable {
   /** The start of the line of EXPLAIN that changes whenever the files that a query reads do. */
   String FINGERPRINT = "Fingerprint of the files: ";
 
+  /** The start of the line that tells a night a hash of each file's URL. */
+  String URL_HASHES = "Hashes of the files' URLs: ";
+
   /** The start of the note that tells an Iceberg table's UUID. */
   String UUID_NOTE = "The Iceberg table has the UUID ";
 

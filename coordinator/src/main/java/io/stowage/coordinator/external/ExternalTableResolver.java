@@ -1,5 +1,6 @@
 package io.stowage.coordinator.external;
 
+import io.stowage.storage.external.FolderMarkers;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Suppliers;
@@ -54,6 +55,7 @@ public final class ExternalTableResolver {
   private final Map<Optional<String>, PinnedFiles> listings = new HashMap<>();
 
   private List<Scan> scans = List.of();
+  private boolean notesUrlHashes;
   private boolean trustsClaims = true;
   private boolean limitsTime = true;
 
@@ -166,6 +168,24 @@ public final class ExternalTableResolver {
     return scans.isEmpty() ? "" : ExternalTable.FINGERPRINT + hasher.hash() + "\n";
   }
 
+  /** Adds a line to the {@link #notes}, by which a night tells its files apart. */
+  public void noteUrlHashes() {
+    notesUrlHashes = true;
+  }
+
+  /** It leaves out the files of Iceberg tables and of COPYs, whose names change with each write. */
+  private String urlHashes() {
+    return scans.stream()
+        .flatMap(scan -> {
+          ExternalTable table = Objects.requireNonNull(opened.get(scan.table()));
+          return table instanceof IcebergExternalTable ? Stream.empty() : table.files(scan).stream();
+        })
+        .map(file -> file.object().url())
+        .filter(url -> !FolderMarkers.isPartOfCopy(ExternalUrls.nameOf(url)))
+        .map(url -> Integer.toHexString(Hashing.murmur3_32_fixed().hashString(url, UTF_8).asInt()))
+        .collect(Collectors.joining(" ", ExternalTable.URL_HASHES, "\n"));
+  }
+
   /** The lines of EXPLAIN that say what was decided about the files. */
   public String notes() {
     return Stream.concat(
@@ -173,7 +193,7 @@ public final class ExternalTableResolver {
                 new TreeMap<>(opened).values().stream().flatMap(table -> table.notes().stream()))
             .map(note -> ExternalTable.NOTE + note.replaceAll("\\R", " ") + "\n")
             .collect(Collectors.joining())
-        + fingerprint();
+        + fingerprint() + (notesUrlHashes ? urlHashes() : "");
   }
 
   /** The tables that have been opened, by name. */

@@ -124,6 +124,9 @@ public final class StatementPlanner {
       // A fault may cost time, but must not have a job refused that was accepted.
       snapshot.external().allowSlowPlanning();
     }
+    if (request.jobSettings().receipt().isPresent()) {
+      snapshot.external().noteUrlHashes();
+    }
     if (statement instanceof SqlStatement.ChangeIndex index) {
       return new ChangeIndexPlanner(catalog, snapshot, index)
           .plan(request.jobSettings().resolution(), settings);
@@ -373,7 +376,7 @@ public final class StatementPlanner {
             explained(
                 explain,
                 PlanReport.estimated(checked, snapshot.tables()),
-                snapshot.external().notes() + note)));
+                snapshot.external().notes()  + note)));
   }
 
   private RowChangePlanner changePlanner(SqlStatement.ChangeRows change, StatementRequest request) {

@@ -28,5 +28,11 @@ Models that tested d6fb2cd8, or reviewed its fixes, left these without scripts.
 | An append is repeated once the night's first jobs have left the history | The night is refused (`aNightWhoseBeginningHasLeftTheHistoryIsRefused`). |
 | `preferQueryMode=simple` stores a batch twice | `ResentBatchTest.aJdbcLoopOfPagesThatIsCutIsStoredOnce` |
 | A query whose kept rows were evicted reads anew | By the code, `TransactionReplay` runs no query. |
-| The page of a run mixes two runs, and misjudges transactions, jobs without a row and skipped jobs | By the code, it now goes by the run's own notes. |
+| The page of a run mixes two runs, and misjudges transactions, jobs without a row and skipped jobs | It goes by the run's own notes (`WebConsoleTest.aRunsPageAgreesWithItsCommandAlsoAfterAMend`, in Chromium). |
 | Log out ends nothing | [Fixed](access-logout-keeps-token.md) |
+
+## Left as they are
+Neither was run again.
+
+- A night stays done after somebody has dropped its output. A change to a job's own target is no correction, as the manual says.
+- After a RESTORE has undone an append, the night stays stale and `--rerun` is refused. A write without a receipt does not show what it undid, and `--ignore-changes` finishes the night.

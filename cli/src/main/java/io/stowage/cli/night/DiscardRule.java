@@ -1,7 +1,5 @@
 package io.stowage.cli.night;
 
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import io.stowage.cli.night.NightLedger.Change;
 import io.stowage.model.schema.WriteExtent;
 import java.util.ArrayList;
@@ -10,6 +8,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Decides whether a job may remove what a table holds now. The first run of a statement does what
@@ -89,7 +89,10 @@ record DiscardRule(RecordedNight night) {
   private boolean isUsedInTurn(int job, Change change) {
     boolean carriesRowsOver =
         IntStream.range(0, job)
-            .filter(earlier -> night.footprint(earlier).reads.contains(change.name()) && night.makerOf(earlier, change.name()).isEmpty())
+            .filter(
+                earlier ->
+                    night.footprint(earlier).reads.contains(change.name())
+                        && night.makerOf(earlier, change.name()).isEmpty())
             .mapToObj(night::receipt)
             .flatMap(Optional::stream)
             .flatMap(receipt -> Stream.ofNullable(receipt.reads().get(change.name())))

@@ -61,12 +61,14 @@ final class ExternalChanges {
   /** What only looks like an input was unreadable when the job succeeded too. */
   boolean hasUnreadableInput(int job) throws SQLException {
     String then = night.receipt(job).map(it -> it.label().inputs()).orElse("");
-    return ExternalInputs.unreadableIn(fingerprintOf(job).digest()) > ExternalInputs.unreadableIn(then);
+    return ExternalInputs.unreadableIn(fingerprintOf(job).digest())
+        > ExternalInputs.unreadableIn(then);
   }
 
   /** Whether a glob or folder may lack a file that the job has read. */
   boolean mayHaveLostFile(int job) throws SQLException {
-    return !fingerprintOf(job).hasAllFilesOf(night.receipt(job).map(it -> it.label().inputs()).orElse(""));
+    return !fingerprintOf(job)
+        .hasAllFilesOf(night.receipt(job).map(it -> it.label().inputs()).orElse(""));
   }
 
   /** Whether another night has replaced the files that a job has written. */
@@ -78,7 +80,8 @@ final class ExternalChanges {
                 JobReceipt.isExport(name) && night.wasTakenByAnotherNight(name, Long.MAX_VALUE));
   }
 
-  private InputFingerprint fingerprintOf(int job) throws SQLException { InputFingerprint known = fingerprints.get(job);
+  private InputFingerprint fingerprintOf(int job) throws SQLException {
+    InputFingerprint known = fingerprints.get(job);
     if (known == null) {
       known = cluster.fingerprintOf(night.job(job), watchedInputsOf(job));
       fingerprints.put(job, known);

@@ -1,10 +1,8 @@
 package io.stowage.cli.night;
 
-import java.util.Set;
-import java.util.HashSet;
-import com.google.common.base.Splitter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
 import io.stowage.cli.client.SqlErrorClassifier;
 import io.stowage.coordinator.external.ExternalTable;
@@ -18,8 +16,10 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Has the cluster take the fingerprint of the files and Iceberg tables that a job reads. */
 final class ExternalInputs {
@@ -64,9 +64,11 @@ final class ExternalInputs {
     return tokens.get(at);
   }
 
-  static InputFingerprint fingerprint(Connection connection, List<String> inputs) throws SQLException {
+  static InputFingerprint fingerprint(Connection connection, List<String> inputs)
+      throws SQLException {
     StringBuilder all = new StringBuilder();
-    int unreadable = 0; Set<Integer> files = new HashSet<>();
+    int unreadable = 0;
+    Set<Integer> files = new HashSet<>();
     for (String input : inputs) {
       try (Statement statement = connection.createStatement()) {
         statement.setEscapeProcessing(false);
@@ -76,7 +78,9 @@ final class ExternalInputs {
             if (line.startsWith(ExternalTable.FINGERPRINT)) {
               all.append(line);
             } else if (line.startsWith(ExternalTable.URL_HASHES)) {
-              Splitter.on(' ').omitEmptyStrings().split(line.substring(ExternalTable.URL_HASHES.length()))
+              Splitter.on(' ')
+                  .omitEmptyStrings()
+                  .split(line.substring(ExternalTable.URL_HASHES.length()))
                   .forEach(hash -> files.add(Integer.parseUnsignedInt(hash, 16)));
             }
           }

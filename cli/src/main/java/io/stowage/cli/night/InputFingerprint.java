@@ -6,6 +6,7 @@ import com.google.common.math.IntMath;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+
 /**
  * A job's external inputs at one moment. A receipt has no room for the names of their files, so it
  * keeps the count and the sum of their hashes in a few groups. All of them are still there if each
@@ -23,7 +24,10 @@ record InputFingerprint(String digest, Set<Integer> files) {
   /** The form that a {@link SendingLabel} has. */
   String text() {
     StringBuilder text = new StringBuilder(digest);
-    groups().forEach((group, hashes) -> text.append("~%x.%x.%x".formatted(group, hashes.size(), sumOf(hashes))));
+    groups()
+        .forEach(
+            (group, hashes) ->
+                text.append("~%x.%x.%x".formatted(group, hashes.size(), sumOf(hashes))));
     return text.toString();
   }
 
@@ -37,8 +41,15 @@ record InputFingerprint(String digest, Set<Integer> files) {
     return Splitter.on('~')
         .splitToStream(earlier)
         .skip(1)
-        .map(group -> Splitter.on('.').splitToStream(group).map(it -> Integer.parseUnsignedInt(it, 16)).toList())
-        .allMatch(then -> hasSubset(groups.getOrDefault(then.get(0), Set.of()), then.get(1), then.get(2)));
+        .map(
+            group ->
+                Splitter.on('.')
+                    .splitToStream(group)
+                    .map(it -> Integer.parseUnsignedInt(it, 16))
+                    .toList())
+        .allMatch(
+            then ->
+                hasSubset(groups.getOrDefault(then.get(0), Set.of()), then.get(1), then.get(2)));
   }
 
   private static boolean hasSubset(Set<Integer> hashes, int count, int sum) {
@@ -50,7 +61,8 @@ record InputFingerprint(String digest, Set<Integer> files) {
   }
 
   private Map<Integer, Set<Integer>> groups() {
-    return files.stream().collect(Collectors.groupingBy(hash -> Math.floorMod(hash, GROUPS), Collectors.toSet()));
+    return files.stream()
+        .collect(Collectors.groupingBy(hash -> Math.floorMod(hash, GROUPS), Collectors.toSet()));
   }
 
   private static int sumOf(Set<Integer> hashes) {

@@ -336,7 +336,9 @@ final class RerunTrial {
     if (external.writersFor(job).noneMatch(this::isSent) && external.hasUnreadableInput(job)) {
       throw new ObstacleException(title(job) + " needs files that are gone or cannot be read");
     }
-    if (!forced.contains(job) && external.writersFor(job).noneMatch(this::isSent) && external.mayHaveLostFile(job)) {
+    if (!forced.contains(job)
+        && external.writersFor(job).noneMatch(this::isSent)
+        && external.mayHaveLostFile(job)) {
       throw new ObstacleException(
           "%s seems to have read files that are gone; bring them back, or add --rerun %s if their rows may go"
               .formatted(title(job), night.job(job).origin()));

@@ -146,7 +146,11 @@ record RerunTriggers(RecordedNight night, ExternalChanges external, boolean foll
     return changes
         .takeWhile(it -> !(isWorkTable && it.effect().resets() && !night.isOrphan(it)))
         .takeWhile(it -> !(isMadeByAnotherFile && it.effect().resets() && !it.isOwn()))
-        .filter(it -> it.changesContents() && night.jobOf(it).isEmpty() && (isToBeWrittenBack(job, name) || !isSharedUse(it)));
+        .filter(
+            it ->
+                it.changesContents()
+                    && night.jobOf(it).isEmpty()
+                    && (isToBeWrittenBack(job, name) || !isSharedUse(it)));
   }
 
   /**
@@ -166,8 +170,12 @@ record RerunTriggers(RecordedNight night, ExternalChanges external, boolean foll
 
   /** Whether a job that has yet to run writes the table, perhaps with what this one made of it. */
   private boolean isToBeWrittenBack(int job, String name) {
-    return night.usersAfter(job, name)
-        .anyMatch(later -> !night.isDone(later) && !night.footprint(later).effectOn(name).given(true).keepsContents());
+    return night
+        .usersAfter(job, name)
+        .anyMatch(
+            later ->
+                !night.isDone(later)
+                    && !night.footprint(later).effectOn(name).given(true).keepsContents());
   }
 
   private Optional<String> changeOfOutput(int job, String name, NightReceipt.Write write) {

@@ -130,9 +130,10 @@ public final class RetryingJobSubmitter implements AutoCloseable {
 
   /** Of some files and Iceberg tables, as a job with its settings finds them. */
   InputFingerprint fingerprintOf(ScriptJob job, List<String> inputs) throws SQLException {
- // Only an EXPLAIN that asks for a receipt tells the files apart.
- var receipt = new ReceiptRequest(List.of(), "", "");
- return inputs.isEmpty() ? InputFingerprint.NONE
+    // Only an EXPLAIN that asks for a receipt tells the files apart.
+    var receipt = new ReceiptRequest(List.of(), "", "");
+    return inputs.isEmpty()
+        ? InputFingerprint.NONE
         : ask(
             connection ->
                 ExternalInputs.fingerprint(

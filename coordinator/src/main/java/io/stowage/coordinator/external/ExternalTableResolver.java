@@ -1,6 +1,5 @@
 package io.stowage.coordinator.external;
 
-import io.stowage.storage.external.FolderMarkers;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Suppliers;
@@ -28,6 +27,7 @@ import io.stowage.model.table.Table;
 import io.stowage.model.table.TableStatistics;
 import io.stowage.sql.lexer.IcebergTableReference;
 import io.stowage.sql.statement.SqlStatement;
+import io.stowage.storage.external.FolderMarkers;
 import io.stowage.storage.objectstore.ObjectStore;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -176,10 +176,13 @@ public final class ExternalTableResolver {
   /** It leaves out the files of Iceberg tables and of COPYs, whose names change with each write. */
   private String urlHashes() {
     return scans.stream()
-        .flatMap(scan -> {
-          ExternalTable table = Objects.requireNonNull(opened.get(scan.table()));
-          return table instanceof IcebergExternalTable ? Stream.empty() : table.files(scan).stream();
-        })
+        .flatMap(
+            scan -> {
+              ExternalTable table = Objects.requireNonNull(opened.get(scan.table()));
+              return table instanceof IcebergExternalTable
+                  ? Stream.empty()
+                  : table.files(scan).stream();
+            })
         .map(file -> file.object().url())
         .filter(url -> !FolderMarkers.isPartOfCopy(ExternalUrls.nameOf(url)))
         .map(url -> Integer.toHexString(Hashing.murmur3_32_fixed().hashString(url, UTF_8).asInt()))
@@ -193,7 +196,8 @@ public final class ExternalTableResolver {
                 new TreeMap<>(opened).values().stream().flatMap(table -> table.notes().stream()))
             .map(note -> ExternalTable.NOTE + note.replaceAll("\\R", " ") + "\n")
             .collect(Collectors.joining())
-        + fingerprint() + (notesUrlHashes ? urlHashes() : "");
+        + fingerprint()
+        + (notesUrlHashes ? urlHashes() : "");
   }
 
   /** The tables that have been opened, by name. */

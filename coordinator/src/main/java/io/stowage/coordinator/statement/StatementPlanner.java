@@ -376,7 +376,7 @@ public final class StatementPlanner {
             explained(
                 explain,
                 PlanReport.estimated(checked, snapshot.tables()),
-                snapshot.external().notes()  + note)));
+                snapshot.external().notes() + note)));
   }
 
   private RowChangePlanner changePlanner(SqlStatement.ChangeRows change, StatementRequest request) {

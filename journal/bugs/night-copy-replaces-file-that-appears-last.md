@@ -2,7 +2,7 @@
 
 **Found by.** [The model that gave exports receipts](night-rerun-replaces-anothers-export.md), from the code.
 
-**How it showed.** In a test, a file or folder that was written between `prepare` and `publish` was replaced.
+**How it showed.** It was never seen. A file or folder that was written between `prepare` and `publish` would have been replaced.
 
 **Cause.** A request to the catalog lay between the check and the publication, and a job's next owner published with no check.
 

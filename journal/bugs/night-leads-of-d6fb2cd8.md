@@ -27,7 +27,7 @@ Models that tested d6fb2cd8, or reviewed its fixes, left these without scripts.
 | After 12 hours a corrected SET is reported as done | The receipt has the settings, whatever its age (`NightReceiptsTest.aCorrectedSettingRunsItsJobsAgain`). |
 | An append is repeated once the night's first jobs have left the history | The night is refused (`aNightWhoseBeginningHasLeftTheHistoryIsRefused`). |
 | `preferQueryMode=simple` stores a batch twice | `ResentBatchTest.aJdbcLoopOfPagesThatIsCutIsStoredOnce` |
-| A query whose kept rows were evicted reads anew | By the code, `TransactionReplay` runs no query. |
+| A query whose kept rows were evicted reads anew | `TransactionReplay` runs no query (`KeptRepliesTest.aQueryWhoseRowsWereNotKeptDoesNotReadThePresentTables`). |
 | The page of a run mixes two runs, and misjudges transactions, jobs without a row and skipped jobs | It goes by the run's own notes (`WebConsoleTest.aRunsPageAgreesWithItsCommandAlsoAfterAMend`, in Chromium). |
 | Log out ends nothing | [Fixed](access-logout-keeps-token.md) |
 

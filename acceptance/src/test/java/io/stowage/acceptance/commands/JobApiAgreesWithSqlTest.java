@@ -12,6 +12,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -57,6 +59,11 @@ final class JobApiAgreesWithSqlTest {
     CREATE VIEW v AS SELECT k FROM a
     CREATE MATERIALIZED VIEW m AS TABLE v
     CREATE TABLE c CLONE a
+    CREATE LOCATION lake '@' WITH (catalog 'jdbc', catalog_uri 'jdbc:sqlite:@/lake.db')
+    COPY a TO '@/a.parquet'
+    CREATE TABLE lake.n.t AS SELECT * FROM read_parquet('@/a.parquet')
+    INSERT INTO lake.n.t TABLE a
+    CREATE TABLE from_lake AS SELECT * FROM lake.n.t
     TRUNCATE a, missing
     TRUNCATE a, b
     REFRESH MATERIALIZED VIEW m
@@ -72,9 +79,9 @@ final class JobApiAgreesWithSqlTest {
           .lines()
           .toList();
 
-  /** These need a session, or a store outside the cluster. */
+  /** These need a session. */
   private static final String OTHER_KINDS =
-      "Begin Commit Rollback Savepoint SetSetting ResetSetting ShowSetting OnConnection Empty CopyIn CopyOut CreateTableFrom CopyToLocation WriteToIceberg";
+      "Begin Commit Rollback Savepoint SetSetting ResetSetting ShowSetting OnConnection Empty CopyIn CopyOut CreateTableFrom";
 
   @AutoClose private final CommandTestbed bySql = new CommandTestbed();
   @AutoClose private final CommandTestbed byApi = new CommandTestbed();
@@ -83,15 +90,20 @@ final class JobApiAgreesWithSqlTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void eachStatementHasTheSameEffect(boolean isKeyed) throws Exception {
+  void eachStatementHasTheSameEffect(boolean isKeyed, @TempDir Path sqlLake, @TempDir Path apiLake)
+      throws Exception {
     Set<String> kinds = new HashSet<>(Splitter.on(' ').splitToList(OTHER_KINDS));
     for (String sql : STATEMENTS) {
       String key = isKeyed ? "k" + STATEMENTS.indexOf(sql) : "";
       String expected = sql.contains("missing") ? "42P01" : "";
-      assertThat(errorBySql(sql, key)).as(sql).isEqualTo(expected);
-      assertThat(errorByApi(sql, key)).as(sql).isEqualTo(expected);
+      assertThat(errorBySql(sql.replace("@", sqlLake.toRealPath().toString()), key))
+          .as(sql)
+          .isEqualTo(expected);
+      assertThat(errorByApi(sql.replace("@", apiLake.toRealPath().toString()), key))
+          .as(sql)
+          .isEqualTo(expected);
       assertThat(contentsOf(byApi)).as(sql).isEqualTo(contentsOf(bySql));
-      kinds.add(StatementParser.parseOne(sql).getClass().getSimpleName());
+      kinds.add(StatementParser.parseOne(sql.replace("@", "/lake")).getClass().getSimpleName());
     }
     assertThat(kinds).containsAll(kindsOf(SqlStatement.class).toList());
   }

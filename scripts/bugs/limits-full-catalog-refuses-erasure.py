@@ -1,4 +1,3 @@
-# Open: rank 3.
 """Broken promise: a full catalog refuses a TRUNCATE of three tables whose definitions have megabytes, though not of each in turn.
 
 Promise: docs/catalog.md: a change that needs more room "fails with 53400; dropping, truncating, deleting and compacting still work".

@@ -85,7 +85,17 @@ public final class CatalogMemoryLimit {
   /** Throws unless there is room for a job's change, which turns the table into {@code next}. */
   public void requireRoomFor(String writer, String key, TableChange change, TableVersionSet next) {
     Optional<Table> old = objects.tables().table(key);
-    if (capacity == NONE || old.filter(table -> onlyRemoves(change, table)).isPresent()) {
+    if (capacity == NONE) {
+      return;
+    }
+    long unshared =
+        old.map(Table::fields).equals(next.current().map(version -> version.table().fields()))
+            ? 0
+            : objects.tables().sharedHeapBytesOf(key);
+    if (old.filter(table -> onlyRemoves(change, table)).isPresent()) {
+      if (unshared > 0) {
+        requireReserveToCopy(List.of(key));
+      }
       return;
     }
     requireSmallEnough(
@@ -97,7 +107,8 @@ public final class CatalogMemoryLimit {
             .orElse(0L));
     requireRoom(
         ownerOf(key, writer),
-        objects.tables().heapBytesOf(next)
+        unshared
+            + objects.tables().heapBytesOf(next)
             - objects.tables().heapBytesOf(objects.tables().versionsOf(key)));
   }
 
@@ -165,7 +176,7 @@ public final class CatalogMemoryLimit {
             own ->
                 StorageKeys.isPrivate(own)
                     && !ObjectNames.isTemporary(objects.directory().nameOf(own)))
-        .mapToLong(this::bytesOf)
+        .mapToLong(own -> bytesOf(own) - objects.tables().sharedHeapBytesOf(own))
         .sum();
   }
 

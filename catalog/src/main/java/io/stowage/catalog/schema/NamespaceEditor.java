@@ -284,9 +284,15 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
     List<String> changed = new ArrayList<>(renamed);
     renamed.forEach(
         name -> changed.addAll(names.objects().tracking().viewsRewrittenWith(names, name)));
+    long unshared =
+        renamed.stream()
+            .map(names::keyOf)
+            .mapToLong(names.objects().tables()::sharedHeapBytesOf)
+            .sum();
     names
         .memory()
-        .requireRoom(user.name(), (MetadataSize.of(to) - MetadataSize.of(from)) * changed.size());
+        .requireRoom(
+            user.name(), unshared + (MetadataSize.of(to) - MetadataSize.of(from)) * changed.size());
     names.requireRoomToChange(user.name(), Set.copyOf(changed));
   }
 

@@ -5,18 +5,20 @@ import com.google.common.collect.Interners;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.table.Field;
 import io.stowage.model.table.WorkerId;
 import io.stowage.model.type.Value;
 import java.util.List;
 
 /**
- * Interns schemes, lists of holders and the values of subpartitions, so that each is in memory once
- * however many tables use it.
+ * Interns schemes, lists of fields and of holders, and the values of subpartitions, so that each is
+ * in memory once however many tables use it.
  */
 final class MetadataInterner {
   private static final Interner<Scheme> SCHEMES = Interners.newWeakInterner();
   private static final Interner<List<WorkerId>> HOLDERS = Interners.newWeakInterner();
 
+  private static final Interner<List<Field>> FIELDS = Interners.newWeakInterner();
   private static final Interner<Value> SUBPARTITIONS = Interners.newWeakInterner();
 
   private MetadataInterner() {}
@@ -31,6 +33,10 @@ final class MetadataInterner {
 
   static List<WorkerId> holders(List<WorkerId> holders) {
     return HOLDERS.intern(List.copyOf(holders));
+  }
+
+  static List<Field> fields(List<Field> fields) {
+    return FIELDS.intern(fields);
   }
 
   static Layout layout(Layout layout) {

@@ -70,6 +70,7 @@ public final class TableMetadataStore {
   private final IntSupplier clusterVersion;
   private final PagedSortedMap historyPages;
   private final KeptVersionStore keptVersions;
+  private final SharedFieldCounter sharedFields = new SharedFieldCounter();
   private long heapBytes;
   private long pageableBytes;
 
@@ -126,7 +127,21 @@ public final class TableMetadataStore {
 
   /** The heap that all tables take. */
   public long heapBytes() {
-    return heapBytes - (clusterVersion.getAsInt() < PAGING_VERSION ? 0 : pageableBytes);
+    return heapBytes
+        - (clusterVersion.getAsInt() < PAGING_VERSION ? 0 : pageableBytes)
+        - (sharesFields() ? sharedFields.savedBytes() : 0);
+  }
+
+  /** The part of a table's size that it shares with a copy, until either is altered or renamed. */
+  public long sharedHeapBytesOf(String key) {
+    return table(key)
+        .filter(_ -> sharesFields())
+        .map(table -> sharedFields.savedBy(key, table))
+        .orElse(0L);
+  }
+
+  private boolean sharesFields() {
+    return clusterVersion.getAsInt() >= SoftwareRelease.SHARED_FIELDS_VERSION;
   }
 
   /** The heap that a table takes, if it shares nothing with others. */
@@ -548,6 +563,7 @@ public final class TableMetadataStore {
         changed.put(attempt, liveFiles.group(attempt));
       }
     }
+    sharedFields.replace(key, table(key), next.current().map(TableVersion::table));
     heapBytes += next.heapBytes() - versionsOf(key).heapBytes();
     pageableBytes += next.pageableBytes() - versionsOf(key).pageableBytes();
     setsFor(key).compute(key, (_, _) -> next.versions().isEmpty() ? null : next);

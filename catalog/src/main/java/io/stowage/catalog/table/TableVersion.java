@@ -50,7 +50,10 @@ public final class TableVersion {
       Map<String, LayoutFileSets> layouts,
       Optional<Scheme> formerCuts) {
     this.formerCuts = formerCuts.map(MetadataInterner::scheme);
-    this.table = table.with(MetadataInterner.layout(table.layout()));
+    this.table =
+        table
+            .with(MetadataInterner.layout(table.layout()))
+            .withFields(MetadataInterner.fields(table.fields()));
     this.number = number;
     this.files = files;
     this.deletionVectors = deletionVectors;

@@ -203,6 +203,61 @@ class CatalogMemoryLimitTest {
   }
 
   @Test
+  void aFullCatalogLetsOneTransactionTruncateAllTables() {
+    int tables = untilRefused(100, i -> createWide("mal", "t" + i, 2 * MB));
+    begin();
+    assertThat(untilRefused(tables, i -> change("mal", "t" + i, _ -> new TableChange.Truncate())))
+        .isEqualTo(tables);
+    SessionScope open = scope;
+
+    scope = SessionScope.NONE;
+    assertThat(createWide("ann", "a", MB)).isEqualTo(OK);
+    assertThat(new CatalogState(state.image()).usedBytes()).isEqualTo(state.usedBytes());
+
+    scope = open;
+    assertThat(run("mal", new SchemaCommand.CommitTransaction())).isEqualTo(OK);
+  }
+
+  @Test
+  void aTableThatStopsSharingItsColumnsWithACopyNeedsRoomForThem() {
+    int tables = untilRefused(100, i -> createWide("admin", "t" + i, 2 * MB));
+    begin();
+    var _ = untilRefused(tables, i -> change("admin", "t" + i, _ -> new TableChange.Truncate()));
+    scope = SessionScope.NONE;
+    var other =
+        TableChange.TableContents.empty(
+            List.of(new Field("y".repeat(2 * MB), DataType.BIGINT)), LOOSE);
+
+    assertThat(change("admin", "t0", _ -> new TableChange.Replace(other))).isEqualTo(NO_ROOM);
+    assertThat(run("admin", new SchemaCommand.RenameObject(ObjectKind.TABLE, "t0", "u0", false)))
+        .isEqualTo(NO_ROOM);
+    assertThat(state.usedBytes()).isLessThan(capacity);
+  }
+
+  @Test
+  void alteringNothingBetweenTruncatesDoesNotGrowAFullCatalog() {
+    createWide("admin", "t", MB);
+    capacity = state.usedBytes();
+    Field only = s.table("t").fields().getFirst();
+    Field same = only.withIdentity(Optional.of(only.identityAt(0)));
+    Field more = new Field("more", only.type()).withIdentity(Optional.of(only.identityAt(1)));
+    Function<List<Field>, String> alter =
+        fields ->
+            change(
+                "admin",
+                "t",
+                _ -> new TableChange.AlterFields(s.table("t").layoutVersion(), fields, false));
+
+    for (int round = 0; round < 20; round++) {
+      assertThat(change("admin", "t", _ -> new TableChange.Truncate())).isEqualTo(OK);
+      assertThat(alter.apply(List.of(same))).isEqualTo(OK);
+      assertThat(alter.apply(List.of(same, more))).isEqualTo(NO_ROOM);
+    }
+
+    assertThat(state.usedBytes()).isEqualTo(capacity);
+  }
+
+  @Test
   void theListOfOvergrownTablesRepeatsNoBounds() {
     Scheme original = ranges(DataType.BIGINT, 2, 0, Value.Whole::new);
     List<RoutingPoint> more = ranges(DataType.BIGINT, 1000, 1, Value.Whole::new).bounds();

@@ -67,6 +67,20 @@ public record Table(
         Optional.empty());
   }
 
+  public Table withFields(List<Field> others) {
+    return new Table(
+        name,
+        others,
+        layout,
+        layoutVersion,
+        dataVersion,
+        uniqueKeys,
+        statistics,
+        secondLayouts,
+        constraints,
+        recipe);
+  }
+
   /** This version as if it had another layout. */
   public Table with(Layout other) {
     return new Table(

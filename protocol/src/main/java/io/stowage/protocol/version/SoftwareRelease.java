@@ -72,6 +72,9 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
   /** The cluster version from which a change of layout keeps the number of a table's copies. */
   public static final int REWRITES_KEEP_COPIES_VERSION = 7;
 
+  /** The cluster version from which the fields that a table shares with a copy count once. */
+  public static final int SHARED_FIELDS_VERSION = 7;
+
   /** The cluster version from which CLONE and RESTORE need their rows on two live machines. */
   public static final int SAFE_CLONES_VERSION = 7;
 

@@ -1,5 +1,6 @@
 package io.stowage.catalog.client;
 
+import com.google.common.base.Throwables;
 import com.google.protobuf.UnsafeByteOperations;
 import io.stowage.catalog.codec.CatalogRequestCodec;
 import io.stowage.catalog.disk.CatalogImageFile;
@@ -10,7 +11,6 @@ import io.stowage.catalog.request.LargeRequestGate;
 import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.protocol.disk.OwnerOnlyFiles;
 import io.stowage.protocol.origin.HighWaterMarkFile;
 import io.stowage.protocol.origin.JoinedCatalogIdentityFile;
 import io.stowage.protocol.remote.CatalogRpcMethods;
@@ -31,7 +31,10 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -177,18 +180,24 @@ public final class RemoteCatalog implements Catalog {
     try {
       // Replacing a link would leave the earlier backup where it leads, without its files.
       Path file = Files.isSymbolicLink(target) ? target.toRealPath() : target;
-      Path draft = file.resolveSibling(file.getFileName() + ".part");
       // A wrong path must fail before anything is pinned.
-      Files.delete(OwnerOnlyFiles.newFile(draft));
-      pinned = pinsBackups();
-      atLeader(
-          SqlState.CONNECTION_FAILURE,
-          (member, _) -> {
-            backup.set(ThreadLocalRandom.current().nextLong());
-            return download(member, start.clone().setBackup(backup.get()), draft);
-          });
-      CatalogImageFile.verify(draft);
-      DurableFileOperations.move(draft, file);
+      BackupFileDraft draft = BackupFileDraft.of(file);
+      try (draft) {
+        pinned = pinsBackups();
+        atLeader(
+            SqlState.CONNECTION_FAILURE,
+            (member, _) -> {
+              backup.set(ThreadLocalRandom.current().nextLong());
+              return download(member, start.clone().setBackup(backup.get()), draft.path());
+            });
+        CatalogImageFile.verify(draft.path());
+        DurableFileOperations.move(draft.path(), file);
+      } catch (IOException | UncheckedIOException e) {
+        if (Throwables.getRootCause(e) instanceof NoSuchFileException) {
+          throw new IOException("another backup to that file has begun", e);
+        }
+        throw e;
+      }
     } catch (IOException | UncheckedIOException e) {
       throw new StowageException(
           SqlState.IO_ERROR,
@@ -245,7 +254,9 @@ public final class RemoteCatalog implements Catalog {
   }
 
   private CatalogReply download(NodeAddress member, BackupPosition.Builder position, Path file) {
-    try (OutputStream out = Files.newOutputStream(OwnerOnlyFiles.newFile(file))) {
+    try (OutputStream out =
+        Files.newOutputStream(
+            file, StandardOpenOption.TRUNCATE_EXISTING, LinkOption.NOFOLLOW_LINKS)) {
       while (true) {
         CatalogReply stretch =
             peer(member).call(CatalogRpcMethods.BACKUP, position.build(), BACKUP_DEADLINE);

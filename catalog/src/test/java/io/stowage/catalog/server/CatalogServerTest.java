@@ -2,6 +2,7 @@ package io.stowage.catalog.server;
 
 import static io.stowage.catalog.client.CatalogTestDriver.w;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
@@ -19,6 +20,7 @@ import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.catalog.request.ReplicaCatalogCommand;
+import io.stowage.catalog.state.BackedUpCluster;
 import io.stowage.catalog.state.CatalogState;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -40,6 +42,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -447,6 +451,35 @@ class CatalogServerTest {
       assertThat(group.catalog.call(later).dead()).isEmpty();
       group.catalog.call(new ReplicaCatalogCommand.SuspendGarbageCollection(false));
       assertThat(group.catalog.call(later).dead()).hasSize(1);
+    }
+  }
+
+  @Test
+  void overlappingBackupsToOneFileLeaveAWholeOneWhoseFilesAreKept() throws IOException {
+    try (InProcessCatalogGroup group = new InProcessCatalogGroup(root, 1).found();
+        var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      new CatalogTestDriver(group.catalog, 2).write("t", w(0), w(1));
+      Path file = root.resolve("backup");
+      group.catalog.backUp(file);
+      for (int round = 0; round < 20; round++) {
+        List<CompletableFuture<String>> backups =
+            IntStream.range(0, 2)
+                .mapToObj(
+                    _ ->
+                        CompletableFuture.supplyAsync(() -> group.catalog.backUp(file), threads)
+                            .handle((_, e) -> e == null ? "saved" : e.toString()))
+                .toList();
+        assertThat(backups)
+            .map(CompletableFuture::join)
+            .allMatch(outcome -> outcome.matches("saved|.*another backup.*"));
+
+        long pin = new BackedUpCluster(CatalogImageFile.read(file)).pin().orElseThrow();
+        assertThatCode(
+                () ->
+                    group.catalog.call(
+                        new ReplicaCatalogCommand.ReleaseBackups(OptionalLong.of(pin))))
+            .doesNotThrowAnyException();
+      }
     }
   }
 

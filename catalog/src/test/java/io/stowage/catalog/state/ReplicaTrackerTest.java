@@ -6,6 +6,7 @@ import static io.stowage.catalog.client.CatalogTestDriver.w;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
 import io.stowage.catalog.client.CatalogTestDriver;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.placement.ClusterPlacement;
@@ -200,6 +201,32 @@ class ReplicaTrackerTest {
     catalog.call(new ReplicaCatalogCommand.ConfirmDiscarded(copies(w(3), verdict.asOf(), file)));
     catalog.call(new ReplicaCatalogCommand.AddReplicas(List.of(copies(w(3), now(), file))));
     assertThat(holders("t")).contains(w(3));
+  }
+
+  @Test
+  void whileCollectionIsSuspendedAWorkerGivesUpMoreFilesThanMayBeRevokedAtOnce() {
+    CatalogTestDriver.RunningJob job = s.start("t");
+    DataFile[] files =
+        IntStream.range(0, 125_000)
+            .mapToObj(
+                i -> CatalogTestDriver.file(job, i, RoutingInterval.ALL, w(0), w(1), w(2), w(3)))
+            .toArray(DataFile[]::new);
+    s.commit(job, new TableChange.Create(CatalogTestDriver.unpartitioned(files)));
+    catalog.call(new ReplicaCatalogCommand.SuspendGarbageCollection(true));
+    Function<List<FileId>, ReplicaReport> report =
+        ids -> new ReplicaReport(w(3), s.worker(w(3)).incarnation(), now(), ids);
+
+    for (int revoked : List.of(100_000, 25_000)) {
+      List<ReplicaReport> surplus =
+          Lists.partition(filesOfT(w(3)), 25_000).stream().map(report).toList();
+      assertThat(catalog.call(new ReplicaCatalogCommand.DropSurplusReplicas(surplus)))
+          .isEqualTo(revoked);
+      catalog.call(
+          new ReplicaCatalogCommand.ConfirmDiscarded(
+              report.apply(garbage(w(3), List.of()).revoked())));
+    }
+
+    assertThat(filesOfT(w(3))).isEmpty();
   }
 
   @Test

@@ -111,6 +111,25 @@ class HousekeepingFaultsTest extends InMemoryClusterTestBase {
   }
 
   @Test
+  void aDropAfterACancelledCompactCanBeUndone() {
+    client.run("DELETE FROM t WHERE k = 9");
+    String rows = client.run("SELECT count(*), sum(k) FROM t");
+    cluster
+        .first()
+        .before(
+            CatalogQuery.FindUnmetGoals.class,
+            () -> {
+              throw new StowageException(SqlState.QUERY_CANCELED, "cancelled");
+            });
+    assertThat(client.error("ALTER TABLE t COMPACT")).startsWith("40003");
+
+    client.run("DROP TABLE t");
+    client.run("UNDROP TABLE t");
+
+    assertThat(client.run("SELECT count(*), sum(k) FROM t")).isEqualTo(rows);
+  }
+
+  @Test
   void aCompactNamesTheWorkerThatMayStillHaveTheRows() {
     cluster.killAndDeclareDead(new WorkerId("w2"));
     client.run("TRUNCATE t");

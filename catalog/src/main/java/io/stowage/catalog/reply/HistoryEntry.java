@@ -53,6 +53,7 @@ public record HistoryEntry(
    * @param charge empty only in what cluster version 6 has stored
    * @param erasingThrough the mark of an erasure that has not reached all its files, or else 0
    * @param doubt the bounds of {@code at}, if the members' clocks disagreed
+   * @param populatedView whether it is known to have been a populated materialized view
    */
   public record Ending(
       long at,
@@ -65,7 +66,8 @@ public record HistoryEntry(
       Optional<UserIdentity> keeperOfBounds,
       Optional<Charge> charge,
       long erasingThrough,
-      Optional<CatalogTime> doubt) {
+      Optional<CatalogTime> doubt,
+      boolean populatedView) {
     public long keptUntil() {
       return latest + retentionMillis;
     }
@@ -82,7 +84,8 @@ public record HistoryEntry(
           keeperOfBounds,
           Optional.of(newCharge),
           erasingThrough,
-          doubt);
+          doubt,
+          populatedView);
     }
 
     public Ending holdingMore(long moreBytes) {
@@ -97,7 +100,8 @@ public record HistoryEntry(
           keeperOfBounds,
           charge,
           erasingThrough,
-          doubt);
+          doubt,
+          populatedView);
     }
   }
 

@@ -2,6 +2,7 @@ package io.stowage.catalog.schema;
 
 import com.google.common.collect.Maps;
 import io.stowage.catalog.job.TableChange;
+import io.stowage.catalog.schema.ColumnIds.NamedId;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.Field;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Carries the renaming and dropping of a table's columns over to its views and its comments. */
@@ -70,6 +72,30 @@ final class ColumnChangePropagation {
         Map.copyOf(
             Maps.filterEntries(
                 newNames, each -> !each.getValue().equals(Optional.of(each.getKey())))));
+  }
+
+  /**
+   * For a table that has just got these earlier columns back. Each takes its former name, and a
+   * column that had taken that name meanwhile ends.
+   */
+  static void restore(Namespace names, String table, List<NamedId> columns) {
+    ObjectDefinitionStore definitions = names.objects().definitions();
+    var nameNow = definitions.of(names.keyOf(table)).columnIds().presentNames();
+    Map<String, Optional<String>> changes = new TreeMap<>();
+    List<NamedId> revived = new ArrayList<>();
+    for (NamedId then : columns) {
+      Optional<String> now = nameNow.apply(then.id());
+      if (!now.equals(Optional.of(then.name()))) {
+        now.ifPresentOrElse(
+            other -> changes.put(other, Optional.of(then.name())), () -> revived.add(then));
+        changes.putIfAbsent(then.name(), Optional.empty());
+      }
+    }
+    rename(names, table, changes);
+    if (!revived.isEmpty()) {
+      ObjectDefinition renamed = definitions.of(names.keyOf(table));
+      definitions.put(renamed.withColumnIds(renamed.columnIds().with(revived)));
+    }
   }
 
   /** {@code changes} has the new name of each column that has just got one, or has been dropped. */

@@ -64,6 +64,11 @@ public record ColumnIds(long changes, List<NamedId> older) {
             .toList());
   }
 
+  /** With ids that had ended, for names that have none. */
+  ColumnIds with(List<NamedId> revived) {
+    return new ColumnIds(changes, Stream.concat(older.stream(), revived.stream()).toList());
+  }
+
   long heapBytes() {
     return older.stream()
         .mapToLong(

@@ -1,5 +1,6 @@
 package io.stowage.catalog.schema;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.stowage.catalog.paging.PageKey;
 import io.stowage.catalog.paging.PagedSortedMap;
@@ -8,16 +9,19 @@ import java.nio.charset.StandardCharsets;
 import java.util.Optional;
 
 /**
- * Until when a name meant a table, for the names of which the history has no entry left. Otherwise
- * an earlier time would mean a namesake further down the search path.
+ * Until when a name meant a table, for the names of which the history has lost a later entry than
+ * its oldest, or all. Otherwise an earlier time would mean a namesake further down the search path.
  */
 final class ForgottenNames {
-  private static final int MOST_NAMES = 20_000;
+  static final int MOST_NAMES = 20_000;
 
   /** By name: the time, and the name's place in the queue. */
   private static final PageKey LAST_USES = PageKey.section('F').and("uses");
 
   private static final PageKey QUEUE = PageKey.section('F').and("queue");
+
+  /** Any name may have meant a table before this time. */
+  private static final PageKey UNKNOWN_UNTIL = PageKey.section('F').and("unknown");
 
   private record LastUse(long millis, long place) {}
 
@@ -48,13 +52,27 @@ final class ForgottenNames {
         .get(oldest)
         .ifPresent(
             other -> {
+              noteUnknownUntil(lastUseOf(other.toStringUtf8()).orElseThrow().millis);
               pages.remove(LAST_USES.and(other.toStringUtf8()));
               pages.remove(oldest);
             });
   }
 
-  boolean wasUsedAfter(String name, long millis) {
-    return lastUseOf(name).filter(use -> use.millis > millis).isPresent();
+  /** For a name that is not known, and was last used by this time. */
+  void noteUnknownUntil(long millis) {
+    pages.put(UNKNOWN_UNTIL, Longs.toByteArray(Math.max(millis, unknownUntil())));
+  }
+
+  boolean mayHaveBeenUsedAfter(String name, long millis) {
+    return unknownUntil() > millis
+        || lastUseOf(name).filter(use -> use.millis > millis).isPresent();
+  }
+
+  private long unknownUntil() {
+    return pages
+        .get(UNKNOWN_UNTIL)
+        .map(bytes -> Longs.fromByteArray(bytes.toByteArray()))
+        .orElse(Long.MIN_VALUE);
   }
 
   private Optional<LastUse> lastUseOf(String name) {

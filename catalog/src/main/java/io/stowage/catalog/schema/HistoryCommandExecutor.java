@@ -1,6 +1,5 @@
 package io.stowage.catalog.schema;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.TreeMultimap;
@@ -10,6 +9,7 @@ import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.job.TableGoals;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.reply.HistoryEntry;
+import io.stowage.catalog.schema.ColumnIds.NamedId;
 import io.stowage.catalog.schema.PendingHistoryChanges.PendingDrop;
 import io.stowage.catalog.table.TableMetadataStore;
 import io.stowage.catalog.table.TableVersion;
@@ -20,7 +20,6 @@ import io.stowage.model.schema.ObjectKind;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.PastTableName;
 import io.stowage.model.schema.SchemaCommand;
-import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.WorkerId;
 import java.util.ArrayList;
@@ -146,50 +145,28 @@ record HistoryCommandExecutor(NamespaceEditor editor, ObjLongConsumer<String> qu
     limits().requireRoomForVersionOf(name);
     requireRoom(access().ownerOf(names().keyOf(name)), name, source);
     objects().history().beforeChange(names().keyForChange(name));
-    Map<String, Optional<String>> renames = columnRenamesBackTo(name, source);
+    List<NamedId> columns = earlierColumnsOf(name, source);
     publish(name, source, withLayouts);
     noteKeptFiles(name);
-    ColumnChangePropagation.rename(names(), name, renames);
+    ColumnChangePropagation.restore(names(), name, columns);
   }
 
-  /**
-   * For each column that has been renamed since an earlier version of the same table, the name that
-   * it had then. A column that has meanwhile taken such a name, or that of a dropped column, gets
-   * none.
-   */
-  private Map<String, Optional<String>> columnRenamesBackTo(
-      String name, PastTableReader.ReadableVersion source) {
+  /** None unless the source is a version of the same table. */
+  private List<NamedId> earlierColumnsOf(String name, PastTableReader.ReadableVersion source) {
     if (!objects().history().followsOwners() || source.tableId() != names().idOf(name)) {
-      return Map.of();
+      return List.of();
     }
     Table earlier = source.version().table();
-    var idThen =
-        objects()
-            .history()
-            .columnIdsOf(source.tableId(), earlier.dataVersion())
-            .map(ColumnIds::ids);
-    var nameNow = objects().definitions().of(names().keyOf(name)).columnIds().presentNames();
-    Map<String, Optional<String>> renames = new TreeMap<>();
-    List<Field> present = objects().tables().table(names().keyOf(name)).orElseThrow().fields();
-    for (Field field : idThen.isPresent() ? earlier.fields() : List.<Field>of()) {
-      String then = field.name();
-      Optional<String> now = nameNow.apply(idThen.orElseThrow().apply(then));
-      if (now.isPresent() && !now.get().equals(then)) {
-        renames.put(now.get(), Optional.of(then));
-        renames.putIfAbsent(then, Optional.empty());
-      } else if (now.isEmpty() && isAnotherColumn(then, earlier.fields(), present)) {
-        renames.putIfAbsent(then, Optional.empty());
-      }
-    }
-    return renames;
-  }
-
-  /** By its id in the files, since an earlier RESTORE may have brought the very column back. */
-  private static boolean isAnotherColumn(String name, List<Field> earlier, List<Field> present) {
-    int then = Iterables.indexOf(earlier, field -> field.name().equals(name));
-    int now = Iterables.indexOf(present, field -> field.name().equals(name));
-    return now >= 0
-        && present.get(now).identityAt(now).id() != earlier.get(then).identityAt(then).id();
+    return objects()
+        .history()
+        .columnIdsOf(source.tableId(), earlier.dataVersion())
+        .map(ColumnIds::ids)
+        .stream()
+        .flatMap(
+            idOf ->
+                earlier.fields().stream()
+                    .map(field -> new NamedId(idOf.apply(field.name()), field.name())))
+        .toList();
   }
 
   private void undrop(String name) {
@@ -377,7 +354,8 @@ record HistoryCommandExecutor(NamespaceEditor editor, ObjLongConsumer<String> qu
                     tables
                         .nextVersions()
                         .withFilesOf(key, source.version().republished(name, 0), 0))
-                - tables.heapBytesOf(tables.versionsOf(key)));
+                - tables.heapBytesOf(tables.versionsOf(key))
+                + tables.sharedHeapBytesOf(key));
   }
 
   private void publish(String name, PastTableReader.ReadableVersion source, boolean withLayouts) {

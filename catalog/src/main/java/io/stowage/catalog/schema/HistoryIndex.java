@@ -170,11 +170,21 @@ final class HistoryIndex {
     return new ForgottenNames(pages);
   }
 
-  /** For a name that has just lost an entry which ended at this time. */
-  void noteIfForgotten(String name, long endedAt) {
-    if (pages.under(BY_NAME.and(name)).findAny().isEmpty()) {
-      forgottenNames().add(name, endedAt);
+  /** For an entry that has just been removed, and had ended by this time. */
+  void noteIfForgotten(HistoryEntry removed, long endedAt) {
+    boolean onlyLaterOnesRemain =
+        pages
+            .under(BY_NAME.and(removed.name()))
+            .limit(1)
+            .anyMatch(oldest -> oldest.key().lastNumber() > removed.serial());
+    if (!onlyLaterOnesRemain) {
+      forgottenNames().add(removed.name(), endedAt);
     }
+  }
+
+  /** Whether any entry has ever been removed, in a history that cluster version 6 has kept. */
+  boolean hasLostEntries() {
+    return pages.under(BY_TABLE).count() < total(Total.LAST_SERIAL);
   }
 
   void putColumnIds(HistoryEntry entry, ColumnIds ids) {

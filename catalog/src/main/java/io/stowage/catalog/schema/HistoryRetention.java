@@ -216,7 +216,7 @@ public final class HistoryRetention {
       tables.keptVersions().release(entry.serial());
       index.remove(entry);
       if (remembersNames.getAsBoolean()) {
-        index.noteIfForgotten(entry.name(), entry.ending().orElseThrow().latest());
+        index.noteIfForgotten(entry, entry.ending().orElseThrow().latest());
       }
     }
     if (index.newestFirst(table).findAny().isEmpty()) {

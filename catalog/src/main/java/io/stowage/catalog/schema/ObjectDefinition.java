@@ -62,6 +62,10 @@ public record ObjectDefinition(
     return new ObjectDefinition(key, view, comments, inputIds, other, firstVersion, history);
   }
 
+  Optional<View.Materialization> materialization() {
+    return view.flatMap(View::materialization);
+  }
+
   /** What its view reads, as in {@link StorageKeys#referenceTo}. */
   Stream<String> references() {
     List<View.Input> inputs = view.map(View::inputs).orElse(List.of());

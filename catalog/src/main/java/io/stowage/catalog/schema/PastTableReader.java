@@ -64,8 +64,20 @@ public record PastTableReader(CatalogObjects objects, UserIdentity user) {
     }
     if (entry.ending().isEmpty()) {
       requirePopulated(StorageKeys.of(0, entry.tableId()));
+    } else if (mayLackData(entry)) {
+      throw new StowageException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "materialized view \"%s\" has no rows as of %s, and is not known to have been populated then; choose another version in system.table_history"
+              .formatted(name.table(), name.point()));
     }
     return read(entry);
+  }
+
+  private boolean mayLackData(HistoryEntry kept) {
+    return objects.history().followsOwners()
+        && kept.rows() == 0
+        && !kept.ending().orElseThrow().populatedView()
+        && objects.history().definitionOf(kept.tableId()).materialization().isPresent();
   }
 
   /** Empty where {@link #read} would throw. */
@@ -94,7 +106,8 @@ public record PastTableReader(CatalogObjects objects, UserIdentity user) {
   boolean mayHaveExisted(PastTableName name) {
     return entryOf(name).isPresent()
         || (!name.byVersion()
-            && (index().forgottenNames().wasUsedAfter(name.table(), millisOf(name))
+            && !ObjectNames.isReserved(ObjectNames.schemaOf(name.table()))
+            && (index().forgottenNames().mayHaveBeenUsedAfter(name.table(), millisOf(name))
                 || index()
                     .list(Optional.of(name.table()), Optional.empty())
                     .limit(1)
@@ -107,8 +120,7 @@ public record PastTableReader(CatalogObjects objects, UserIdentity user) {
         && objects
             .definitions()
             .of(key)
-            .view()
-            .flatMap(View::materialization)
+            .materialization()
             .filter(how -> !how.populated())
             .isPresent()) {
       throw View.Materialization.unpopulated(objects.directory().nameOf(key));
@@ -267,7 +279,7 @@ public record PastTableReader(CatalogObjects objects, UserIdentity user) {
     }
     return new StowageException(
         SqlState.UNDEFINED_TABLE,
-        "no table \"%s\" is kept as of %s%s: there was none, or it has expired, or was erased, purged or evicted for room; system.table_history lists what is kept"
+        "no table \"%s\" is kept as of %s%s: there was none, or it has expired, or was erased, purged or evicted for room; system.table_history lists what is kept, and for a table that was in another schema, write that schema"
             .formatted(name.table(), name.byVersion() ? "version " : "", name.point()));
   }
 

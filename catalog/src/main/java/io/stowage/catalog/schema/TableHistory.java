@@ -19,6 +19,7 @@ import io.stowage.model.access.UserIdentity;
 import io.stowage.model.schema.ObjectIds;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.Table;
+import io.stowage.model.table.View;
 import io.stowage.protocol.version.SoftwareRelease;
 import java.util.Collection;
 import java.util.HashMap;
@@ -117,7 +118,7 @@ public final class TableHistory {
         .map(_ -> index.columnIdsOf(id, version).orElseGet(() -> definitionOf(id).columnIds()));
   }
 
-  private ObjectDefinition definitionOf(long id) {
+  ObjectDefinition definitionOf(long id) {
     return index
         .dropped(id)
         .map(DroppedTable::definition)
@@ -201,6 +202,13 @@ public final class TableHistory {
     return new PendingDrop(
         copy.attributes().renamedTo(newNameOf(id, copy)),
         Optional.of(new ErasedCopy(serial, copy.goals(), copy.keeperOfBounds())));
+  }
+
+  /** Cluster version 6 did not record the names whose history it ended. */
+  public void noteUnrecordedNames(CatalogTime now) {
+    if (index.hasLostEntries()) {
+      index.forgottenNames().noteUnknownUntil(now.latest());
+    }
   }
 
   /** Charges the versions that an earlier release has kept, and indexes its dropped tables anew. */
@@ -438,7 +446,7 @@ public final class TableHistory {
                 change.job,
                 change.now));
     if (!keeps && followsOwners()) {
-      index.noteIfForgotten(entry.name(), change.now.latest());
+      index.noteIfForgotten(entry, change.now.latest());
     }
   }
 
@@ -538,7 +546,14 @@ public final class TableHistory {
             former.keeperOfBounds(),
             Optional.empty(),
             followsOwners() && hasErasableData && change.isErasing() ? change.erasedThrough() : 0,
-            doubtOf(change.now));
+            doubtOf(change.now),
+            followsOwners()
+                && former
+                    .attributes()
+                    .definition()
+                    .materialization()
+                    .filter(View.Materialization::populated)
+                    .isPresent());
     ColumnIds columns = former.attributes().definition().columnIds();
     if (followsOwners() && !columns.equals(change.attributes.definition().columnIds())) {
       index.putColumnIds(entry, columns);

@@ -57,6 +57,7 @@ record ClusterMigration(
 
   private void toVersion7() {
     objects.history().chargeToOwners();
+    objects.history().noteUnrecordedNames(now);
     new KeptColumnIdsMigration(objects).apply();
     replicas.keepFilesForUpgrade(objects.directory().image().lastId());
     nodes.setUnboundViews(true);

@@ -14,12 +14,18 @@ import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.model.access.UserIdentity;
+import io.stowage.model.schema.NameSearch;
+import io.stowage.model.schema.PastTableName;
 import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.table.Field;
+import io.stowage.model.table.FieldIdentity;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.View;
+import io.stowage.model.type.Value;
 import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.version.SoftwareRelease;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -181,6 +187,77 @@ class ClusterVersionTest {
 
     View view = SchemaListing.read(s.catalog).views().getFirst().view().orElseThrow();
     assertThat(view.usedColumnsOf("t")).containsExactly("id");
+  }
+
+  @Test
+  void aViewShowsNoColumnThatVersion6DroppedBeforeItAddedANamesake() {
+    var s = new CatalogTestDriver(new ReplayCheckingCatalog(), 2, new SoftwareRelease("", 1, 6));
+    s.write("t", w(0), w(1));
+    keepFirstColumnAndAdd(s, "b");
+    String before = s.asOfNow("t");
+    keepFirstColumnAndAdd(s);
+    keepFirstColumnAndAdd(s, "b");
+    for (Field field : s.table("t").fields()) {
+      List<View.InputColumn> columns =
+          s.table("t").fields().stream()
+              .map(each -> new View.InputColumn(each, Optional.of(each.name()), each.equals(field)))
+              .toList();
+      var inputs = List.of(new View.Input("t", "t", columns));
+      s.run(
+          new SchemaCommand.CreateView(
+              new View("of_" + field.name(), "TABLE t", "UTC", List.of(field), inputs, 0), false));
+    }
+    s.catalog.call(MIGRATE);
+
+    s.run(new SchemaCommand.RestoreTable("t", before, false));
+
+    assertThat(SchemaListing.read(s.catalog).views())
+        .map(object -> object.view().orElseThrow())
+        .filteredOn(View::lacksUsedColumn)
+        .map(View::name)
+        .containsExactly("of_b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTimeBeforeTheUpgradeSkipsNoSchemaIfVersion6HasForgottenATable(boolean purges) {
+    var clocked = new ReplayCheckingCatalog();
+    var s = new CatalogTestDriver(clocked, 2, new SoftwareRelease("", 1, 6));
+    s.run(new SchemaCommand.CreateSchema("s.", false, Optional.empty()));
+    s.write("t", w(0), w(1));
+    if (purges) {
+      s.write("s.t", w(0), w(1));
+    }
+    long then = clocked.now;
+    clocked.now += 1000;
+    s.run(new SchemaCommand.PurgeTables(List.of("s.t"), true, true));
+    s.catalog.call(MIGRATE);
+
+    assertThat(formerSchemasOfT(s, then))
+        .containsExactlyElementsOf(purges ? List.of("s") : List.of());
+    assertThat(formerSchemasOfT(s, clocked.now + 1000)).isEmpty();
+  }
+
+  private static Collection<String> formerSchemasOfT(CatalogTestDriver s, long millis) {
+    String name = new PastTableName("t", false, millis * 1000).toString();
+    var search =
+        new NameSearch(List.of("pg_catalog", "s", "public"), List.of(name), Optional.empty());
+    return s.catalog
+        .call(new CatalogQuery.ResolveNames(UserIdentity.ADMIN, search))
+        .schemas()
+        .values();
+  }
+
+  private static void keepFirstColumnAndAdd(CatalogTestDriver s, String... names) {
+    long version = s.table("t").layoutVersion();
+    Field id = CatalogTestDriver.FIELDS.getFirst();
+    List<Field> fields = new ArrayList<>(List.of(id.withIdentity(Optional.of(id.identityAt(0)))));
+    for (String name : names) {
+      fields.add(
+          new Field(name, id.type())
+              .withIdentity(Optional.of(FieldIdentity.added(version, fields.size(), Value.NULL))));
+    }
+    s.commit(s.start("t", "t"), new TableChange.AlterFields(version, fields, false));
   }
 
   private static List<String> holdersAfterErasing(CatalogTestDriver s, String table) {

@@ -336,6 +336,68 @@ class TableHistoryTest extends InMemoryClusterTestBase {
   }
 
   @Test
+  void aPointMeansNoNamesakeOfAPurgedTableWhosePredecessorIsKept() {
+    client.run(
+        "CREATE TABLE t AS SELECT 'public' AS a; CREATE SCHEMA s; SET search_path = s, public");
+    client.run("CREATE TABLE s.t AS SELECT 'first' AS a");
+    client.run("DROP TABLE s.t");
+    client.run("CREATE TABLE s.t AS SELECT 'second' AS a");
+    String then = client.run("SELECT max(published_at) FROM system.table_history");
+    cluster.advanceClock(Duration.ofSeconds(1));
+    client.run("DROP TABLE s.t PURGE");
+
+    assertThat(client.error("SELECT * FROM t FOR TIMESTAMP AS OF '" + then + "'"))
+        .startsWith("42P01");
+  }
+
+  @Test
+  void aPointBeforeAMoveUpThePathTakesTheFormerSchemasName() {
+    client.run("CREATE TABLE t AS SELECT 1 AS k; CREATE SCHEMA s; SET search_path = s, public");
+    String then =
+        "t FOR TIMESTAMP AS OF '%s'"
+            .formatted(client.run("SELECT max(published_at) FROM system.table_history"));
+    cluster.advanceClock(Duration.ofSeconds(1));
+    client.run("ALTER TABLE t SET SCHEMA s");
+
+    assertThat(client.error("SELECT * FROM " + then))
+        .startsWith("42P01")
+        .contains("write that schema");
+    assertThat(client.run("SELECT * FROM public." + then)).isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"k, b", "k"})
+  void aReplacementDoesNotMakeALaterColumnItsDroppedNamesake(String columns) {
+    client.run("CREATE TABLE t AS SELECT 1 AS k, 'hidden' AS b");
+    String first = version("t");
+    client.run(
+        "ALTER TABLE t DROP b; ALTER TABLE t ADD b TEXT DEFAULT 'open'; CREATE VIEW v AS SELECT b FROM t");
+    String second = version("t");
+    client.run("CREATE OR REPLACE TABLE t AS SELECT " + columns + " FROM t");
+
+    client.run("ALTER TABLE t RESTORE FOR VERSION AS OF " + first);
+    assertThat(client.error("TABLE v")).startsWith("42703");
+    client.run("ALTER TABLE t RESTORE FOR VERSION AS OF " + second);
+    assertThat(client.run("TABLE v")).isEqualTo("open");
+  }
+
+  @Test
+  void anEarlierVersionWithoutDataDiffersFromAnEmptyOne() {
+    client.run("CREATE MATERIALIZED VIEW m AS SELECT 1 AS k WHERE false WITH NO DATA");
+    String unpopulated = "m FOR VERSION AS OF " + version("m");
+    client.run("REFRESH MATERIALIZED VIEW m");
+    String empty = "m FOR VERSION AS OF " + version("m");
+
+    for (String next :
+        List.of("REFRESH MATERIALIZED VIEW m WITH NO DATA", "DROP MATERIALIZED VIEW m")) {
+      client.run(next);
+      assertThat(client.error("SELECT * FROM " + unpopulated)).startsWith("55000");
+      assertThat(client.error("CREATE TABLE c CLONE " + unpopulated)).startsWith("55000");
+      assertThat(client.run("SELECT count(*) FROM " + empty)).isEqualTo("0");
+    }
+  }
+
+  @Test
   void aMaterializedViewWithoutDataIsNotTakenForEmpty() {
     client.run("CREATE MATERIALIZED VIEW m AS SELECT 1 AS k WITH NO DATA");
     assertThat(client.error("CREATE TABLE c CLONE m")).startsWith("55000");

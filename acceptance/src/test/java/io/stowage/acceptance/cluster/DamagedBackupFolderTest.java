@@ -2,16 +2,21 @@ package io.stowage.acceptance.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import io.stowage.coordinator.external.MinioTestServer;
 import io.stowage.model.external.Location;
 import io.stowage.storage.objectstore.ObjectReader;
 import io.stowage.storage.objectstore.ObjectStore;
+import java.io.File;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -45,6 +50,51 @@ class DamagedBackupFolderTest {
     }
   }
 
+  @Test
+  void aFileThatOnlyAnOlderBackupNeedsIsMendedOrElseThatBackupDoesNotCount(@TempDir Path folder)
+      throws Exception {
+    var location = new Location("backups", "file://" + folder.toRealPath(), Map.of());
+    ObjectStore store = ObjectStore.of(location);
+    String files = location.url() + "/files/";
+    try (var cluster = new BackupTestCluster(location)) {
+      cluster.sql.execute("CREATE TABLE a AS SELECT 1 AS k");
+      cluster.backUp(9);
+      Set<String> ofA = urlsUnder(store, files);
+      cluster.sql.execute("CREATE TABLE b AS SELECT 2 AS k");
+      cluster.backUp(9);
+      String ofB = Iterables.getOnlyElement(Sets.difference(urlsUnder(store, files), ofA));
+      Path copy = folder.resolve("files").resolve(ofB.substring(files.length()));
+      byte[] whole = Files.readAllBytes(copy);
+      List<String> older = cluster.folder.names();
+
+      cluster.sql.execute("DROP TABLE b");
+      damage(store, ofB, Damage.FLIP, new Random(SEED));
+      assertThat(cluster.backUp(9)).doesNotContain("cannot be restored");
+      assertThat(copy).hasBinaryContent(whole);
+
+      cluster.sql.execute("PURGE TABLE b");
+      String attempt = copy.getFileName().toString().replaceFirst("-.*", "-");
+      for (String worker : List.of("worker-0", "worker-1")) {
+        File held = cluster.sql.folder().resolve(worker).resolve("files").toFile();
+        for (int waits = 0;
+            Objects.requireNonNull(held.list((_, name) -> name.startsWith(attempt))).length > 0;
+            waits++) {
+          assertThat(waits).as("waits for the purged file to go").isLessThan(1200);
+          Thread.sleep(100);
+        }
+      }
+      damage(store, ofB, Damage.FLIP, new Random(SEED));
+      assertThat(cluster.backUp(3)).contains(older.getLast() + " cannot be restored", ofB);
+      assertThat(cluster.folder.names()).contains(older.getFirst());
+    }
+  }
+
+  private static Set<String> urlsUnder(ObjectStore store, String prefix) {
+    Set<String> urls = new ConcurrentSkipListSet<>();
+    store.list(prefix, object -> urls.add(object.url()));
+    return urls;
+  }
+
   private static void damageBetweenBackups(Location location, Random random) throws Exception {
     ObjectStore store = ObjectStore.of(location);
     try (var cluster = new BackupTestCluster(location)) {
@@ -76,9 +126,7 @@ class DamagedBackupFolderTest {
 
   /** Deals the kinds of damage out in turn, so that each is met. */
   private static void damageSome(ObjectStore store, String prefix, Random random) {
-    Set<String> listed = new ConcurrentSkipListSet<>();
-    store.list(prefix, object -> listed.add(object.url()));
-    List<String> urls = new ArrayList<>(listed);
+    List<String> urls = new ArrayList<>(urlsUnder(store, prefix));
     assertThat(urls).isNotEmpty();
     Collections.shuffle(urls, random);
     for (int i = 0; i < urls.size(); i++) {

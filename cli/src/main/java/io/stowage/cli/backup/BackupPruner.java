@@ -23,8 +23,12 @@ record BackupPruner(
     Consumer<String> progress) {
   private static final int DELETIONS_PER_CHECK = 100;
 
-  /** Another cluster's backups stay. Neither they nor damaged ones count among those to keep. */
-  void keep(int count, String latestName, BackedUpCluster latest) throws IOException {
+  /**
+   * Another cluster's backups stay. Neither they nor damaged or incomplete ones count among those
+   * to keep.
+   */
+  void keep(int count, String latestName, BackedUpCluster latest, Set<String> incomplete)
+      throws IOException {
     List<String> earlier =
         folder.names().stream().filter(name -> !name.equals(latestName)).toList();
     requireLatest.run();
@@ -42,7 +46,7 @@ record BackupPruner(
         outdated.add(name);
       } else if (backup.isPresent()) {
         spare.accept(backup.get());
-        kept++;
+        kept += incomplete.contains(name) ? 0 : 1;
       } else {
         unused.clear();
         progress.accept(

@@ -5,6 +5,7 @@ import com.google.common.collect.Maps;
 import io.stowage.catalog.client.RemoteCatalog;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.catalog.placement.Copyset;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -54,6 +55,16 @@ record BackupUpload(
       left = left.stream().filter(file -> failures.containsKey(file.id())).toList();
     }
     return sent.sum();
+  }
+
+  /** Returns the files that are still not whole. It waits for no holder, since most have none. */
+  List<DataFile> tryToMend(List<DataFile> all) throws InterruptedException {
+    List<DataFile> left = all;
+    for (int round = 0; round <= Copyset.COPIES && !left.isEmpty(); round++) {
+      var failures = runOnce(round == 0 ? left : withPresentHolders(left), round, new LongAdder());
+      left = left.stream().filter(file -> failures.containsKey(file.id())).toList();
+    }
+    return left;
   }
 
   /** A file whose holders are all down may be whole in the folder, which any worker can check. */

@@ -93,8 +93,12 @@ public record ClusterBackup(
         ifFailed.set(OptionalLong.empty());
         progress.accept(
             "Wrote backup %s of %,d tables. %s".formatted(name, cluster.tables(), sent));
+        Set<String> incomplete =
+            new OlderBackupCheck(
+                    catalog, new WorkerTransfers(transport, progress), folder, progress)
+                .findIncomplete(keep.orElse(Integer.MAX_VALUE), name, cluster);
         if (keep.isPresent()) {
-          pruner.keep(keep.getAsInt(), name, cluster);
+          pruner.keep(keep.getAsInt(), name, cluster, incomplete);
         }
       } catch (StowageException e) {
         if (e.state() == SqlState.OBJECT_IN_USE && !isKnown) {

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
@@ -36,6 +37,7 @@ public final class StageExecution {
   private List<TaskOutput> taskOutputs = List.of();
   private boolean retried;
   private boolean onlyForwards;
+  private OptionalLong measureUpTo = OptionalLong.empty();
   private LongPredicate budget = _ -> false;
 
   public StageExecution(
@@ -203,6 +205,22 @@ public final class StageExecution {
                 .toList());
     stage.onlyForwards = true;
     return stage;
+  }
+
+  /** A stage with the same tasks, which only measure the files that they would write. */
+  StageExecution measuring(long mostBytes, int measuringId) {
+    var stage =
+        new StageExecution(
+            measuringId,
+            planAsSent,
+            sampling,
+            runs.stream().map(TaskExecution::assignment).toList());
+    stage.measureUpTo = OptionalLong.of(mostBytes);
+    return stage;
+  }
+
+  OptionalLong measureUpTo() {
+    return measureUpTo;
   }
 
   List<TaskExecution> runs() {

@@ -4,9 +4,12 @@ import io.stowage.coordinator.taskplanning.ExchangeRelayPlan;
 import io.stowage.coordinator.taskplanning.SliceLeaders;
 import io.stowage.coordinator.taskplanning.TaskPlacement;
 import io.stowage.coordinator.taskplanning.WorkersUnavailableException;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.TableWrite;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.Task;
 import io.stowage.model.stage.TaskCounters;
@@ -29,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
@@ -380,13 +384,17 @@ public final class TaskDispatcher {
    * Starts tasks that the attempt cannot do without. Returns false if it gave up a worker instead,
    * because no route leads to its outputs.
    */
-  private boolean launchNeeded(Set<TaskExecution> runs) {
+  private boolean launchNeeded(Set<TaskExecution> runs) throws InterruptedException {
     Map<TaskExecution, TaskRouter.Route> routes = routesOf(runs);
     for (TaskExecution run : runs) {
       if (!routes.containsKey(run)) {
         Optional<WorkerId> holder = router.blockingHolder(run).filter(_ -> run.hasLaunchesLeft());
         if (holder.isEmpty()) {
-          throw faults.noWorkerFor(run);
+          WorkersUnavailableException refusal = faults.noWorkerFor(run);
+          if (faults.hasMetFullDisk() && data.roomListener().isPresent()) {
+            measureOutput(run.stage(), data.roomListener().get());
+          }
+          throw refusal;
         }
         faults.giveUp(holder.get());
         return false;
@@ -394,6 +402,35 @@ public final class TaskDispatcher {
     }
     launch(routes);
     return true;
+  }
+
+  /** For an attempt that is about to fail. The listener hears nothing if measuring fails too. */
+  private void measureOutput(StageExecution stage, OutputRoomListener room)
+      throws InterruptedException {
+    boolean storesTable =
+        stage.plan().operator() instanceof TableWrite
+            && data.externalSink().isEmpty()
+            && stage.measureUpTo().isEmpty();
+    OptionalLong most = storesTable ? room.mostBytesWorthMeasuring() : OptionalLong.empty();
+    if (most.isEmpty()) {
+      return;
+    }
+    stop();
+    listener.tasksRepeated("the disks are full, and the size of its output must be known");
+    var measurement =
+        new OutputMeasurement(stage, stage.measuring(most.getAsLong(), nextRelayId++));
+    try {
+      complete(measurement.tasks(), TaskExecution::isReported);
+    } catch (StowageException e) {
+      if (e instanceof WorkersUnavailableException
+          || e.state() == SqlState.PROGRAM_LIMIT_EXCEEDED) {
+        return;
+      }
+      throw e;
+    }
+    TaskPlacement placement = taskPlacement();
+    measurement.reportTo(
+        room, run -> messages.task(run, run.output().worker(), placement).destinations());
   }
 
   /** Leaves out the tasks that no worker can take. */

@@ -21,6 +21,7 @@ final class TaskFaultHandler {
   private final AttemptDataTracker data;
   private final DispatchListener listener;
   private final Map<TaskExecution, TaskExecution> originals;
+  private boolean hasMetFullDisk;
   private WorkersUnavailableException lastRefusal = WorkersUnavailableException.noWorker();
 
   /** {@code originals} has, for each task that forwards an output, the task that made it. */
@@ -43,6 +44,10 @@ final class TaskFaultHandler {
     run.soleDecliner().ifPresent(this::reportUnreachable);
     reportPoorCallers();
     return lastRefusal;
+  }
+
+  boolean hasMetFullDisk() {
+    return hasMetFullDisk;
   }
 
   void reportPoorCallers() {
@@ -69,6 +74,7 @@ final class TaskFaultHandler {
       }
       case TaskFault.Declined(SqlState state, String reason) -> {
         run.declinedBy(worker);
+        hasMetFullDisk |= state == SqlState.DISK_FULL;
         refuseCopy(run, worker);
         listener.tasksRepeated("%s declined them: %s".formatted(worker, reason));
         lastRefusal = new WorkersUnavailableException(state, reason);

@@ -112,7 +112,13 @@ final class TaskMessageBuilder {
           case PhysicalOperator _ -> List.of();
         };
     return new Task(
-        nextTask++, worker, run.assignment().partition(), sources, destinations, external);
+        nextTask++,
+        worker,
+        run.assignment().partition(),
+        sources,
+        destinations,
+        external,
+        run.stage().measureUpTo());
   }
 
   /**

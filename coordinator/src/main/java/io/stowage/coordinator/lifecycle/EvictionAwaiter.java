@@ -1,20 +1,25 @@
 package io.stowage.coordinator.lifecycle;
 
+import com.google.common.math.LongMath;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.reply.HistoryStatus;
 import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.coordinator.dispatch.OutputRoomListener;
 import io.stowage.coordinator.repair.HistoryEvictor;
 import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.model.table.WorkerId;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
 
-/** Has the tables' history make way for a job that found a disk full, and lets that job wait. */
-record EvictionAwaiter(
-    Catalog catalog, ToLongFunction<WorkerId> spareBytes, StatementCancellation cancellation) {
-  /** For a heartbeat to report the full disk. */
-  private static final Duration UNTIL_EVICTED = Duration.ofSeconds(5);
+/** Has the tables' history make way for one job's measured output, and lets that job wait. */
+final class EvictionAwaiter implements OutputRoomListener {
+  /** For the failed tasks' files to be deleted, and for the workers to measure and report that. */
+  private static final Duration UNTIL_CLEANED_UP = Duration.ofSeconds(10);
 
   private static final Duration UNTIL_DELETED = Duration.ofSeconds(40);
 
@@ -23,26 +28,86 @@ record EvictionAwaiter(
    */
   private static final Duration BETWEEN_EVICTIONS = Duration.ofSeconds(15);
 
-  /** Whether room is being freed, so that another attempt may succeed. */
-  boolean isRoomComing() {
-    var backoff = new RetryBackoff(Duration.ofMillis(500), Duration.ofSeconds(1), UNTIL_EVICTED);
-    while (true) {
-      HistoryStatus status = catalog.call(new CatalogQuery.ReadHistoryStatus());
-      Instant last = Instant.ofEpochMilli(status.lastEvictedAt());
-      if ((last.plus(BETWEEN_EVICTIONS).isBefore(Instant.now()) && evict(status) > 0)
-          || last.plus(UNTIL_DELETED).isAfter(Instant.now())) {
-        return true;
-      }
-      if (!status.hasEvictable()
-          || status.heldBytes() == 0
-          || !backoff.pauseUnlessExhausted(cancellation)) {
-        return false;
+  /** Other jobs may take the room meanwhile, so one measurement does not always settle it. */
+  private static final int MOST_MEASUREMENTS = 3;
+
+  private final Catalog catalog;
+  private final ToLongFunction<WorkerId> spareBytes;
+  private final StatementCancellation cancellation;
+
+  /** Of any worker, before the attempt took its room. */
+  private long mostSpare;
+
+  private int measurements;
+  private long outputBytes;
+  private Map<WorkerId, Long> needed = Map.of();
+
+  EvictionAwaiter(
+      Catalog catalog, ToLongFunction<WorkerId> spareBytes, StatementCancellation cancellation) {
+    this.catalog = catalog;
+    this.spareBytes = spareBytes;
+    this.cancellation = cancellation;
+  }
+
+  void beginAttempt(Collection<WorkerId> workers) {
+    mostSpare = workers.stream().mapToLong(spareBytes).reduce(mostSpare, Math::max);
+  }
+
+  @Override
+  public OptionalLong mostBytesWorthMeasuring() {
+    long evictable =
+        ++measurements > MOST_MEASUREMENTS
+            ? 0
+            : status().evictable().stream()
+                .mapToLong(HistoryStatus.EvictableShare::heldBytes)
+                .sum();
+    return evictable == 0
+        ? OptionalLong.empty()
+        : OptionalLong.of(LongMath.saturatedAdd(mostSpare, evictable));
+  }
+
+  @Override
+  public void measured(long bytes, Map<WorkerId, Long> byWorker) {
+    outputBytes = bytes;
+    needed = byWorker;
+  }
+
+  /** Whether history was evicted for the output of the attempt that has just failed. */
+  boolean makeRoom() {
+    Map<WorkerId, Long> output = needed;
+    needed = Map.of();
+    if (output.isEmpty()) {
+      return false;
+    }
+    BooleanSupplier fits =
+        () ->
+            output.entrySet().stream()
+                .allMatch(each -> each.getValue() <= spareBytes.applyAsLong(each.getKey()));
+    cancellation.sleep(UNTIL_CLEANED_UP);
+    await(() -> fits.getAsBoolean() || !hasJustEvicted(), BETWEEN_EVICTIONS);
+    if (new HistoryEvictor(catalog).makeRoomFor(outputBytes, output, spareBytes) == 0) {
+      return false;
+    }
+    await(fits, UNTIL_DELETED);
+    return true;
+  }
+
+  private void await(BooleanSupplier condition, Duration longest) {
+    var backoff = new RetryBackoff(Duration.ofMillis(500), Duration.ofSeconds(1), longest);
+    while (!condition.getAsBoolean()) {
+      if (!backoff.pauseUnlessExhausted(cancellation)) {
+        return;
       }
     }
   }
 
-  private int evict(HistoryStatus status) {
-    var evictor = new HistoryEvictor(catalog);
-    return evictor.freeDisks(status, evictor.measure(spareBytes));
+  private boolean hasJustEvicted() {
+    return Instant.ofEpochMilli(status().lastEvictedAt())
+        .plus(BETWEEN_EVICTIONS)
+        .isAfter(Instant.now());
+  }
+
+  private HistoryStatus status() {
+    return catalog.call(new CatalogQuery.ReadHistoryStatus());
   }
 }

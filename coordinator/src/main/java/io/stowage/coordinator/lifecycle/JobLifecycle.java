@@ -7,6 +7,7 @@ import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.job.KeptResult;
+import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.Copyset;
 import io.stowage.catalog.reply.BeginReply;
@@ -66,6 +67,7 @@ final class JobLifecycle {
   private final Runnable onDoubt;
   private final JobMonitor monitor;
   private final JobMetricsCollector metrics;
+  private final EvictionAwaiter eviction;
   private final PoisonJobDetector poisonDetector = new PoisonJobDetector();
   private final PositionalColumnsCheck columns = new PositionalColumnsCheck();
 
@@ -97,6 +99,11 @@ final class JobLifecycle {
     this.now = now;
     this.monitor = new JobMonitor(request, jobClient::id, context.log());
     this.metrics = monitor.metrics();
+    this.eviction =
+        new EvictionAwaiter(
+            context.catalog(),
+            worker -> context.activity().workerLoad().activity(worker).spareDiskBytes(),
+            cancellation);
   }
 
   /**
@@ -121,12 +128,7 @@ final class JobLifecycle {
                   monitor,
                   cancellation,
                   jobClient::isBehindOlderWriter,
-                  new EvictionAwaiter(
-                          context.catalog(),
-                          worker ->
-                              context.activity().workerLoad().activity(worker).spareDiskBytes(),
-                          cancellation)
-                      ::isRoomComing)
+                  eviction::makeRoom)
               .run(settings -> attempt(settings, ticket));
       if (outcome instanceof AttemptOutcome.Recorded recorded) {
         count(recorded.job());
@@ -347,6 +349,11 @@ final class JobLifecycle {
             begun.inputs(),
             metrics);
     jobClient.takeOrphanedAttempt().ifPresent(attemptContext::succeed);
+    if (planned.readWriteSet().target().isPresent() && !request.jobSettings().isMaintenance()) {
+      eviction.beginAttempt(
+          attemptContext.topologyAtStart().up().stream().map(RegisteredWorker::id).toList());
+      attemptContext.askForRoom(eviction);
+    }
     try {
       AttemptResult result =
           cancellation.polled(() -> cancellation.during(() -> planned.body().run(attemptContext)));

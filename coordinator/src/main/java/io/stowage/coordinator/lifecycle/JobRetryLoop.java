@@ -28,9 +28,6 @@ final class JobRetryLoop {
 
   private static final int STALE_PLANS_BEFORE_DISTRUST = 2;
 
-  /** History goes a fifth of a disk at a time, and a large write may need nearly all of it. */
-  private static final Duration UNTIL_ALL_EVICTED = Duration.ofMinutes(2);
-
   private static final Duration FIRST_PAUSE = Duration.ofMillis(100);
   private static final Duration LONGEST_PAUSE = Duration.ofSeconds(2);
 
@@ -39,10 +36,8 @@ final class JobRetryLoop {
   private final JobMetricsCollector metrics;
   private final StatementCancellation cancellation;
   private final BooleanSupplier isBehindOlderWriter;
-  private final BooleanSupplier isRoomComing;
+  private final BooleanSupplier makeRoom;
   private final RetryBackoff outage;
-  private final RetryBackoff eviction =
-      new RetryBackoff(LONGEST_PAUSE, LONGEST_PAUSE, UNTIL_ALL_EVICTED);
   private OptimizerSettings settings;
   private int lostRaces;
   private int stalePlans;
@@ -53,8 +48,8 @@ final class JobRetryLoop {
       JobMonitor monitor,
       StatementCancellation cancellation,
       BooleanSupplier isBehindOlderWriter,
-      BooleanSupplier isRoomComing) {
-    this.isRoomComing = isRoomComing;
+      BooleanSupplier makeRoom) {
+    this.makeRoom = makeRoom;
     this.isBehindOlderWriter = isBehindOlderWriter;
     this.request = request;
     this.monitor = monitor;
@@ -86,7 +81,8 @@ final class JobRetryLoop {
         }
       } catch (WorkersUnavailableException e) {
         if (!monitor.waiting(
-            () -> "workers: " + e.getMessage(), () -> outage.pauseUnlessExhausted(cancellation))) {
+            () -> "workers: " + e.getMessage(),
+            () -> makeRoom.getAsBoolean() || outage.pauseUnlessExhausted(cancellation))) {
           throw e;
         }
         monitor.log("is tried again: " + e.getMessage());
@@ -102,11 +98,6 @@ final class JobRetryLoop {
           metrics.replanned();
         } else if (e.state() == SqlState.INTERNAL_ERROR) {
           fallBack(e);
-        } else if (e.state() == SqlState.DISK_FULL
-            && isRoomComing.getAsBoolean()
-            && eviction.pauseUnlessExhausted(cancellation)) {
-          monitor.log("is tried again, since history has been evicted: " + e.getMessage());
-          metrics.retried();
         } else {
           throw e;
         }

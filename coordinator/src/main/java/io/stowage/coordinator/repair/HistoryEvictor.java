@@ -3,6 +3,7 @@ package io.stowage.coordinator.repair;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.placement.Copyset;
 import io.stowage.catalog.reply.EvictableVersion;
 import io.stowage.catalog.reply.HistoryStatus;
 import io.stowage.catalog.request.CatalogQuery;
@@ -37,6 +38,9 @@ public record HistoryEvictor(Catalog catalog) {
    */
   private static final int MOST_PARTS = 100;
 
+  /** An output gets one part in so many beyond its size, which may differ in the next attempt. */
+  private static final int PARTS_PER_MARGIN = 20;
+
   /** A worker that has not measured its disks reports more than this. */
   private static final long MOST_SPARE_BYTES = 1L << 51;
 
@@ -66,14 +70,65 @@ public record HistoryEvictor(Catalog catalog) {
   public int freeDisks(HistoryStatus status, Map<WorkerId, DiskUse> disks) {
     Map<WorkerId, DiskUse> full =
         new TreeMap<>(Maps.filterValues(disks, HistoryEvictor::isTooFull));
-    Map<WorkerId, Long> lacking =
-        new TreeMap<>(
+    Map<WorkerId, Long> gains = new TreeMap<>();
+    List<EvictableVersion> candidates =
+        choose(
+            status,
             Maps.transformValues(
                 full,
-                disk -> Math.max(disk.bytes - (long) (FULLEST * disk.space), leastGain(disk))));
+                disk -> Math.max(disk.bytes - (long) (FULLEST * disk.space), leastGain(disk))),
+            gains);
+    full.entrySet()
+        .removeIf(disk -> gains.getOrDefault(disk.getKey(), 0L) < leastGain(disk.getValue()));
+    candidates.removeIf(
+        version -> Collections.disjoint(version.freedBytes().keySet(), full.keySet()));
+    return evict(
+        candidates,
+        () ->
+            "on the disks of %d workers, such as %s; add workers or disks"
+                .formatted(full.size(), full.keySet().iterator().next()));
+  }
+
+  /**
+   * Likewise, for a job's output. It ends none unless workers for two copies of that then have
+   * room.
+   *
+   * @param byWorker the size of all the copies
+   */
+  public int makeRoomFor(
+      long bytes, Map<WorkerId, Long> byWorker, ToLongFunction<WorkerId> spareBytes) {
+    HistoryStatus status = catalog.call(new CatalogQuery.ReadHistoryStatus());
+    Map<WorkerId, Long> lacking = new TreeMap<>(byWorker);
+    lacking.replaceAll(
+        (worker, needed) -> needed + needed / PARTS_PER_MARGIN - spareBytes.applyAsLong(worker));
+    lacking.values().removeIf(more -> more <= 0);
     Map<WorkerId, Long> gains = new TreeMap<>();
+    var _ = choose(status, lacking, gains);
+    Map<WorkerId, Long> fitting =
+        Maps.filterEntries(
+            byWorker,
+            needed ->
+                needed.getValue() - gains.getOrDefault(needed.getKey(), 0L)
+                    <= spareBytes.applyAsLong(needed.getKey()));
+    if (fitting.size() < byWorker.size()
+        && fitting.values().stream().mapToLong(Long::longValue).sum()
+            < Copyset.SAFE_COPIES * (bytes - bytes / PARTS_PER_MARGIN)) {
+      return 0;
+    }
+    lacking.keySet().retainAll(fitting.keySet());
+    return evict(
+        choose(status, lacking, new TreeMap<>()),
+        () -> "for %,d more bytes of a job's output; add workers or disks".formatted(bytes));
+  }
+
+  /**
+   * The first versions that free what is lacking, or else all that help. It adds up their gains.
+   */
+  private List<EvictableVersion> choose(
+      HistoryStatus status, Map<WorkerId, Long> wanted, Map<WorkerId, Long> gains) {
+    Map<WorkerId, Long> lacking = new TreeMap<>(wanted);
     List<EvictableVersion> candidates = new ArrayList<>();
-    var order = new EvictionOrder(catalog, status, full.keySet());
+    var order = new EvictionOrder(catalog, status, wanted.keySet());
     while (!lacking.isEmpty() && order.hasNext()) {
       EvictableVersion version = order.next();
       if (!Collections.disjoint(version.freedBytes().keySet(), lacking.keySet())) {
@@ -88,15 +143,7 @@ public record HistoryEvictor(Catalog catalog) {
                 });
       }
     }
-    full.entrySet()
-        .removeIf(disk -> gains.getOrDefault(disk.getKey(), 0L) < leastGain(disk.getValue()));
-    candidates.removeIf(
-        version -> Collections.disjoint(version.freedBytes().keySet(), full.keySet()));
-    return evict(
-        candidates,
-        () ->
-            "on the disks of %d workers, such as %s; add workers or disks"
-                .formatted(full.size(), full.keySet().iterator().next()));
+    return candidates;
   }
 
   /** Likewise. The records of versions that are not evictable have a room of their own. */

@@ -2,13 +2,16 @@ package io.stowage.coordinator.repair;
 
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.reply.HistoryStatus;
+import io.stowage.catalog.reply.LiveAttempts;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.HistoryCatalogCommand;
 import io.stowage.coordinator.repair.HistoryEvictor.DiskUse;
 import io.stowage.model.table.WorkerId;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 
@@ -17,13 +20,13 @@ import java.util.function.ToLongFunction;
  * need their room. For one thread.
  *
  * <p>It takes a worker's space for the most that it has lately been. So neither another program's
- * brief use of a disk nor a file that is yet to be deleted evicts anything. A job that finds a disk
- * full meanwhile asks the {@link HistoryEvictor} itself.
+ * brief use of a disk, nor a running job's output, nor a file that is yet to be deleted evicts
+ * anything. A job that finds a disk full meanwhile asks the {@link HistoryEvictor} itself.
  */
 public final class HistoryTrimmer {
   private static final Duration PAUSE = Duration.ofSeconds(2);
 
-  /** A worker's space is remembered for one such period at least, and for two at most. */
+  /** A worker's space is remembered for one such period at least. */
   private static final int PAUSES_PER_PERIOD = 150;
 
   /** A search that finds nothing worth evicting may have read all versions. */
@@ -34,6 +37,7 @@ public final class HistoryTrimmer {
   private final ToLongFunction<WorkerId> spareBytes;
   private Map<WorkerId, Long> mostSpace = new TreeMap<>();
   private Map<WorkerId, Long> mostSpaceOfLastPeriod = Map.of();
+  private long lastAttemptBeforePeriod;
   private long pauses;
   private long nextSearch;
 
@@ -56,15 +60,40 @@ public final class HistoryTrimmer {
         || freeDisks(status) > 0) {
       return Duration.ZERO;
     }
-    if (++pauses % PAUSES_PER_PERIOD == 0) {
+    if (++pauses % PAUSES_PER_PERIOD == 0 && tryStartPeriod()) {
       mostSpaceOfLastPeriod = mostSpace;
       mostSpace = new TreeMap<>();
     }
     return PAUSE;
   }
 
+  /** The readings from before a running attempt began are kept, since it may never commit. */
+  private boolean tryStartPeriod() {
+    LiveAttempts live = catalog.call(new CatalogQuery.ListLiveAttempts());
+    if (live.numbers().stream().anyMatch(attempt -> attempt <= lastAttemptBeforePeriod)) {
+      return false;
+    }
+    lastAttemptBeforePeriod = live.asOf();
+    return true;
+  }
+
+  /** A job that is running may have taken any part of a worker's space already. */
+  private void distrustFirstReadings(Set<WorkerId> workers) {
+    List<WorkerId> unknown =
+        workers.stream()
+            .filter(
+                worker ->
+                    !mostSpace.containsKey(worker) && !mostSpaceOfLastPeriod.containsKey(worker))
+            .toList();
+    if (!unknown.isEmpty()
+        && !catalog.call(new CatalogQuery.ListLiveAttempts()).numbers().isEmpty()) {
+      unknown.forEach(worker -> mostSpace.put(worker, Long.MAX_VALUE));
+    }
+  }
+
   private int freeDisks(HistoryStatus status) {
     Map<WorkerId, DiskUse> disks = evictor.measure(spareBytes);
+    distrustFirstReadings(disks.keySet());
     disks.replaceAll(
         (worker, now) ->
             new DiskUse(

@@ -19,6 +19,7 @@ import io.stowage.coordinator.dispatch.DispatchClock;
 import io.stowage.coordinator.dispatch.ExchangeRequestBudget;
 import io.stowage.coordinator.dispatch.InheritedTasks;
 import io.stowage.coordinator.dispatch.LaterHolders;
+import io.stowage.coordinator.dispatch.OutputRoomListener;
 import io.stowage.coordinator.dispatch.StageExecution;
 import io.stowage.coordinator.dispatch.TaskDispatcher;
 import io.stowage.coordinator.external.ExternalSink;
@@ -73,6 +74,7 @@ public final class AttemptContext implements AutoCloseable {
   private static final int MOST_TURNS_ADOPTED = 100;
 
   private Optional<JobAttempt> orphaned = Optional.empty();
+  private Optional<OutputRoomListener> roomListener = Optional.empty();
   private int firstTaskOfTurn;
   private final List<DataFile> laterFiles = new ArrayList<>();
   private final long attempt;
@@ -122,6 +124,10 @@ public final class AttemptContext implements AutoCloseable {
     metrics.retried();
     orphaned = Optional.of(former).filter(_ -> former.turn() < MOST_TURNS_ADOPTED);
     firstTaskOfTurn = orphaned.isPresent() ? (former.turn() + 1) * TASK_IDS_PER_TURN : 0;
+  }
+
+  public void askForRoom(OutputRoomListener listener) {
+    roomListener = Optional.of(listener);
   }
 
   public long attempt() {
@@ -285,6 +291,7 @@ public final class AttemptContext implements AutoCloseable {
       throws InterruptedException {
     AttemptDataTracker data =
         new AttemptDataTracker(Map.of(input.table().name(), input), topologies);
+    roomListener.ifPresent(data::askForRoom);
     TaskDispatcher dispatcher =
         new TaskDispatcher(
             attempt,
@@ -321,6 +328,7 @@ public final class AttemptContext implements AutoCloseable {
       throws InterruptedException {
     AttemptDataTracker data =
         new AttemptDataTracker(manifests, plan.external(), plan.group(), topologies, holders);
+    roomListener.ifPresent(data::askForRoom);
     sink = plan.external().sink();
     if (orphaned.isPresent() && number == attempt && firstTask == 0) {
       data.inherit(InheritedTasks.collect(on, orphaned.get().number(), data.usableWorkers()));

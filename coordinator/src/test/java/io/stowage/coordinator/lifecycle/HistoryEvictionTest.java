@@ -2,12 +2,19 @@ package io.stowage.coordinator.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import io.stowage.catalog.reply.HistoryStatus;
 import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.coordinator.repair.HistoryEvictor;
 import io.stowage.coordinator.repair.HistoryTrimmer;
 import io.stowage.coordinator.request.StatementCancellation;
+import io.stowage.model.table.WorkerId;
 import java.time.Instant;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -80,11 +87,59 @@ class HistoryEvictionTest extends InMemoryClusterTestBase {
     }
     assertThat(evicted()).isZero();
 
-    assertThat(
-            new EvictionAwaiter(cluster.first(), _ -> 0, new StatementCancellation())
-                .isRoomComing())
-        .isTrue();
+    var awaiter =
+        new EvictionAwaiter(cluster.first(), _ -> evicted() * AMPLE, new StatementCancellation());
+    awaiter.measured(1 << 20, onEachWorker(1 << 20));
+    assertThat(awaiter.makeRoom()).isTrue();
     assertThat(evicted()).isOne();
+  }
+
+  @Test
+  void anOutputEvictsOnlyWhatItNeedsAndOnlyIfItThenFits() {
+    for (String table : List.of("a", "b")) {
+      makeLarge(table);
+      client.run("DROP TABLE " + table);
+    }
+    long kept = Long.parseLong(client.run("SELECT kept_bytes FROM system.history_totals"));
+    var evictor = new HistoryEvictor(cluster.first());
+
+    assertThat(evictor.makeRoomFor(kept + 1, onEachWorker(kept + 1), _ -> 0)).isZero();
+    assertThat(evictor.makeRoomFor(kept / 3, onEachWorker(kept / 3), _ -> 0)).isOne();
+    client.run("UNDROP TABLE b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theFilesOfARunningJobEvictNothingHoweverLongItRuns(boolean hasEarlierReading) {
+    makeLarge("t");
+    client.run("DROP TABLE t");
+    long[] spareBytes = {AMPLE};
+    var trimmer = new HistoryTrimmer(cluster.first(), _ -> spareBytes[0]);
+    if (hasEarlierReading) {
+      trimmer.step(Instant.now());
+    }
+    LongSupplier evictedInHalfAnHour =
+        () -> {
+          for (int step = 0; step < 900; step++) {
+            trimmer.step(Instant.now());
+          }
+          return cluster.first().call(new CatalogQuery.ReadHistoryStatus()).evictedVersions();
+        };
+    CompletableFuture<String> job;
+    try (InMemoryTestCluster.PausePoint hold = cluster.holdTasks()) {
+      job = client.start("CREATE TABLE u AS SELECT g FROM generate_series(1, 9) g");
+      hold.awaitArrival();
+      spareBytes[0] = 0;
+      assertThat(evictedInHalfAnHour.getAsLong()).isZero();
+    }
+    job.join();
+
+    assertThat(evictedInHalfAnHour.getAsLong()).isOne();
+  }
+
+  private Map<WorkerId, Long> onEachWorker(long bytes) {
+    return Maps.transformValues(
+        cluster.first().call(new CatalogQuery.SumReplicaBytesByWorker()), _ -> bytes);
   }
 
   @Test

@@ -85,6 +85,7 @@ final class RandomRecordGenerator {
           case "Instant" -> Instant.ofEpochMilli(random.nextLong());
           case "BigDecimal" -> BigDecimal.valueOf(random.nextLong(), random.nextInt(20));
           case "OptionalInt" -> random.ints(random.nextInt(2), 0, 3).findFirst();
+          case "OptionalLong" -> random.longs(random.nextInt(2)).findFirst();
           case "ImmutableBytes" -> ImmutableBytes.copyOf(new byte[] {(byte) random.nextInt()});
           case "DataType" -> pick(List.of(DataType.TEXT, DataType.BYTES, DataType.decimal(20, 3)));
           // The coordinator resolves parts before it sends a scan.

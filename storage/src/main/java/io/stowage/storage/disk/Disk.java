@@ -23,10 +23,8 @@ public final class Disk {
   private volatile long freeBytes;
   private final LongAdder tempBytes = new LongAdder();
 
-  /** Free space and temporary files together: at the last check, and at a recent error. */
+  /** Free space and temporary files together, at the last check. */
   private volatile long spareBytes = UNMEASURED;
-
-  private volatile long spareAtError = UNMEASURED;
 
   /** What the file system called the folder at the first check. */
   private volatile @Nullable Object identity;
@@ -42,17 +40,11 @@ public final class Disk {
   /** Notes an error that may be the whole disk's, so that its next check is thorough. */
   public void suspect() {
     suspected.set(true);
-    try {
-      // A write that has failed is about to free what it took.
-      spareAtError = Files.getFileStore(folder).getUsableSpace() + tempBytes.sum();
-    } catch (IOException | UnsupportedOperationException _) {
-      spareAtError = UNMEASURED;
-    }
   }
 
-  /** The least room that tables have lately had to grow, if temporary files made way. */
+  /** The room that tables have to grow, if temporary files made way. */
   long spareBytes() {
-    return Math.min(spareBytes, spareAtError);
+    return spareBytes;
   }
 
   void addTempBytes(long more) {
@@ -76,11 +68,7 @@ public final class Disk {
     requireSameFolder();
     freeBytes = Files.getFileStore(folder).getUsableSpace();
     spareBytes = freeBytes + tempBytes.sum();
-    boolean isSuspected = suspected.getAndSet(false);
-    if (!isSuspected) {
-      spareAtError = UNMEASURED;
-    }
-    if (isSuspected || probeFails) {
+    if (suspected.getAndSet(false) || probeFails) {
       probeFails = true;
       try (FileChannel probe =
           FileChannel.open(

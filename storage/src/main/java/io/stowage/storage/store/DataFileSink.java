@@ -4,7 +4,7 @@ import io.stowage.model.table.FileId;
 
 /** Takes the files that a task writes. */
 public interface DataFileSink {
-  LocalFileWriter create(FileId id);
+  DataFileOutput create(FileId id);
 
   /** Deletes a complete file if it is there. */
   void delete(FileId id);

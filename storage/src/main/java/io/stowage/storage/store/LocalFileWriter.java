@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
 /** A file being written. Closing it before {@link #complete} leaves nothing behind. */
-public final class LocalFileWriter implements AutoCloseable {
+public final class LocalFileWriter implements DataFileOutput {
   private final UnsyncedFile draft;
   private final WritableByteChannel channel;
   private final Consumer<ByteBuffer> onWritten;
@@ -31,6 +31,7 @@ public final class LocalFileWriter implements AutoCloseable {
   }
 
   /** Appends what remains of {@code bytes}. After a failure the file can no longer be completed. */
+  @Override
   public void write(ByteBuffer bytes) {
     size += bytes.remaining();
     checksum.update(bytes.duplicate());
@@ -56,16 +57,19 @@ public final class LocalFileWriter implements AutoCloseable {
     return bytes.flip();
   }
 
+  @Override
   public long size() {
     return size;
   }
 
   /** CRC32C of all that was written. */
+  @Override
   public int checksum() {
     return (int) checksum.getValue();
   }
 
   /** Adds the file to the store, where it can be read at once. It is not yet synced. */
+  @Override
   public void complete() {
     if (!channel.isOpen()) {
       throw new IllegalStateException("file " + draft.id() + " is already closed");

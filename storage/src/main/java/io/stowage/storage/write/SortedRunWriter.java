@@ -9,7 +9,7 @@ import io.stowage.model.stage.WriteDestination;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.type.Value;
-import io.stowage.storage.store.LocalFileWriter;
+import io.stowage.storage.store.DataFileOutput;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -22,7 +22,7 @@ final class SortedRunWriter implements AutoCloseable {
   private final FileId id;
   private final WriteDestination destination;
   private final Optional<Value> subpartition;
-  private final LocalFileWriter file;
+  private final DataFileOutput file;
   private final DataFileWriter writer;
   private final int[] sortFields;
   private final SortOrderVerifier order;
@@ -33,7 +33,7 @@ final class SortedRunWriter implements AutoCloseable {
       WriteDestination destination,
       Optional<Value> subpartition,
       List<SortField> order,
-      LocalFileWriter file,
+      DataFileOutput file,
       DataFileWriter writer) {
     this.id = id;
     this.destination = destination;

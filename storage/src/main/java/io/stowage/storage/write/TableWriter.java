@@ -14,8 +14,8 @@ import io.stowage.model.table.FileId;
 import io.stowage.model.type.Value;
 import io.stowage.storage.format.VerifiedFileLayout;
 import io.stowage.storage.statistics.ColumnStatisticsCollector;
+import io.stowage.storage.store.DataFileOutput;
 import io.stowage.storage.store.DataFileSink;
-import io.stowage.storage.store.LocalFileWriter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -277,7 +277,7 @@ public final class TableWriter implements AutoCloseable {
             ? new RowGroupPolicy.Large(policy::level)
             : new RowGroupPolicy.Recorded(nextRecorded(key).recipe().groups().iterator());
     WriteDestination destination = destinations.get(key.destination());
-    LocalFileWriter file = store.create(id);
+    DataFileOutput file = store.create(id);
     DataFileWriter writer =
         new DataFileWriter(
             stamp.forFile(id, destination.interval()), groups, collectors, buffers, file::write);

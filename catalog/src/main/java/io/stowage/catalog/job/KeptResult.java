@@ -14,13 +14,15 @@ import java.util.List;
  * @param statement a digest of the query's text
  * @param request a digest of all that was sent for it, with its parameters and settings
  * @param sources empty if a release before cluster version 7 kept it
+ * @param outsideSources the URLs of the files that it read, and the locations of its Iceberg tables
  */
 public record KeptResult(
     String statement,
     String request,
     List<Field> fields,
     List<Page> pages,
-    List<SourceObject> sources) {
+    List<SourceObject> sources,
+    List<String> outsideSources) {
   /** The most that the results of one key may take, by {@link #bytes}. */
   public static final int MOST_BYTES_PER_KEY = 1 << 20;
 
@@ -28,6 +30,16 @@ public record KeptResult(
   private static final int FIELD_OVERHEAD_BYTES = 200;
   private static final int PAGE_OVERHEAD_BYTES = 64;
   private static final int SOURCE_BYTES = 128;
+
+  /** For a query that has read nothing outside the cluster. */
+  public KeptResult(
+      String statement,
+      String request,
+      List<Field> fields,
+      List<Page> pages,
+      List<SourceObject> sources) {
+    this(statement, request, fields, pages, sources, List.of());
+  }
 
   /** Some encoded rows, compressed. */
   public record Page(int rows, ByteString compressed) {
@@ -54,6 +66,7 @@ public record KeptResult(
   public long bytes() {
     return RESULT_OVERHEAD_BYTES
         + (long) SOURCE_BYTES * sources.size()
+        + outsideSources.stream().mapToLong(place -> SOURCE_BYTES + (long) place.length()).sum()
         + fields.stream().mapToLong(field -> FIELD_OVERHEAD_BYTES + field.name().length()).sum()
         + pages.stream().mapToLong(Page::bytes).sum();
   }

@@ -1,6 +1,8 @@
 package io.stowage.catalog.schema;
 
+import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.RequiredPrivilege;
+import io.stowage.catalog.access.UsableLocation;
 import io.stowage.catalog.job.KeptResult;
 import io.stowage.catalog.job.SourceObject;
 import io.stowage.catalog.naming.StorageKeys;
@@ -47,16 +49,33 @@ public final class SourceObjectFinder {
   /**
    * Whether the rights behind a result still hold, and none of its tables has been erased since.
    */
-  public static boolean mayBeRepeated(CatalogObjects objects, KeptResult result) {
-    return result.sources().stream()
-        .allMatch(
-            source -> {
-              String key = StorageKeys.of(0, source.id());
-              return objects.directory().hasKey(key)
-                  ? objects.accessControl().mayRead(source.reader(), key)
-                      && erasedThrough(objects, key) <= source.erasedThrough()
-                  : source.wasOwn();
-            });
+  public static boolean mayBeRepeated(
+      CatalogObjects objects, UserIdentity user, KeptResult result) {
+    return result.outsideSources().stream()
+            .allMatch(place -> mayReadOutside(objects.accessControl(), user, place))
+        && result.sources().stream()
+            .allMatch(
+                source -> {
+                  String key = StorageKeys.of(0, source.id());
+                  return objects.directory().hasKey(key)
+                      ? objects.accessControl().mayRead(source.reader(), key)
+                          && erasedThrough(objects, key) <= source.erasedThrough()
+                      : source.wasOwn();
+                });
+  }
+
+  private static boolean mayReadOutside(AccessControl access, UserIdentity user, String place) {
+    return access
+        .find(user.name())
+        .filter(
+            reader ->
+                reader.superuser()
+                    || access.locations().usableBy(reader).stream()
+                        .filter(UsableLocation::readable)
+                        .map(UsableLocation::location)
+                        .anyMatch(
+                            location -> location.name().equals(place) || location.contains(place)))
+        .isPresent();
   }
 
   private static Optional<SourceObject> sourceOf(Namespace names, Read read) {

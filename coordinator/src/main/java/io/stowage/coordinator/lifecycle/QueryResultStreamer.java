@@ -112,6 +112,11 @@ final class QueryResultStreamer implements ResultRowStream {
   }
 
   @Override
+  public List<String> outsideSources() {
+    return attemptContext.outsideSources();
+  }
+
+  @Override
   public long inputBytes() {
     return attemptContext.inputBytes();
   }

@@ -43,6 +43,11 @@ public interface ResultRowStream extends AutoCloseable {
     return 0;
   }
 
+  /** As in {@link io.stowage.catalog.job.KeptResult}. */
+  default List<String> outsideSources() {
+    return List.of();
+  }
+
   /** Gives up the rows that have not been read. Safe from any thread, and more than once. */
   @Override
   void close();

@@ -35,6 +35,7 @@ public final class KeptRowStream implements ResultRowStream {
 
   private volatile @Nullable EncodedResultRows firstOfRest;
   private volatile boolean isClosed;
+  private volatile List<String> outsideSources = List.of();
 
   /** {@code endsKey} says that the key has its outcome as soon as all the rows are kept. */
   private KeptRowStream(List<Field> fields, List<SourceObject> sources, boolean endsKey) {
@@ -75,7 +76,8 @@ public final class KeptRowStream implements ResultRowStream {
 
   /** Reads the rows to their end, or until they take more than {@code room}. It takes them over. */
   public void readAhead(ResultRowStream rows, long room) {
-    long bytes = new KeptResult("", "", fields, List.of(), sources).bytes();
+    outsideSources = rows.outsideSources();
+    long bytes = new KeptResult("", "", fields, List.of(), sources, outsideSources).bytes();
     long plainBytes = 0;
     try {
       while (bytes <= room && firstOfRest == null) {
@@ -110,7 +112,8 @@ public final class KeptRowStream implements ResultRowStream {
                 digestOf(query),
                 fields,
                 List.copyOf(pages),
-                sources));
+                sources,
+                outsideSources));
   }
 
   @Override

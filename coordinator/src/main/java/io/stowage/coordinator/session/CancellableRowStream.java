@@ -73,6 +73,12 @@ final class CancellableRowStream implements ResultRowStream {
   }
 
   @Override
+  public List<String> outsideSources() {
+    ResultRowStream open = rows;
+    return open == null ? List.of() : open.outsideSources();
+  }
+
+  @Override
   public long inputBytes() {
     ResultRowStream open = rows;
     return open == null ? 0 : open.inputBytes();

@@ -88,6 +88,11 @@ final class ReadAheadRowStream implements ResultRowStream {
   }
 
   @Override
+  public List<String> outsideSources() {
+    return rest.outsideSources();
+  }
+
+  @Override
   public long inputBytes() {
     return rest.inputBytes();
   }

@@ -57,6 +57,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -77,6 +78,7 @@ public final class AttemptContext implements AutoCloseable {
   private Optional<OutputRoomListener> roomListener = Optional.empty();
   private int firstTaskOfTurn;
   private final List<DataFile> laterFiles = new ArrayList<>();
+  private final Set<String> outsideSources = new ConcurrentSkipListSet<>();
   private final long attempt;
   private final Map<String, TableManifest> inputs;
   private final LaterHolders holders;
@@ -330,6 +332,7 @@ public final class AttemptContext implements AutoCloseable {
         new AttemptDataTracker(manifests, plan.external(), plan.group(), topologies, holders);
     roomListener.ifPresent(data::askForRoom);
     sink = plan.external().sink();
+    outsideSources.addAll(plan.external().sources());
     if (orphaned.isPresent() && number == attempt && firstTask == 0) {
       data.inherit(InheritedTasks.collect(on, orphaned.get().number(), data.usableWorkers()));
       orphaned = Optional.empty();
@@ -370,6 +373,11 @@ public final class AttemptContext implements AutoCloseable {
 
       damaged.addAll(data.damaged());
     }
+  }
+
+  /** The {@linkplain io.stowage.coordinator.external.ExternalData#sources sources} of its plans. */
+  public List<String> outsideSources() {
+    return List.copyOf(outsideSources);
   }
 
   /** Where the attempt has written outside the cluster, if it has. */

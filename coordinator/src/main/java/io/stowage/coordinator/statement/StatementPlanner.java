@@ -117,6 +117,11 @@ public final class StatementPlanner {
     return hasListed && readsTables ? planned.provisional() : planned;
   }
 
+  private PlannedStatement guarded(SqlStatement.ChangeRows change, PlannedStatement planned) {
+    return new StoredValueGuard(catalog, snapshot.user(), snapshot.tables().get(change.table()))
+        .around(planned);
+  }
+
   private PlannedStatement planStatement(
       StatementRequest request, Optional<CopyInputSpool> input, JobIdentity job) {
     SqlStatement statement = request.statement();
@@ -145,10 +150,10 @@ public final class StatementPlanner {
     planAgainst(new JobGroupChooser(catalog, snapshot).forInputs(statement));
     return switch (statement) {
       case SqlStatement.ChangeRows change ->
-          changePlanner(change, request).planStatement(_ -> StatementRows.NONE);
+          guarded(change, changePlanner(change, request).planStatement(_ -> StatementRows.NONE));
       case SqlStatement.Explain explain
           when explain.statement() instanceof SqlStatement.ChangeRows change ->
-          explain(explain, changePlanner(change, request));
+          guarded(change, explain(explain, changePlanner(change, request)));
       case SqlStatement.Truncate truncate -> RowChangePlanner.truncate(snapshot, truncate);
       case SqlStatement.CopyToLocation copy -> export(copy, request, job);
       case SqlStatement.WriteToIceberg write ->

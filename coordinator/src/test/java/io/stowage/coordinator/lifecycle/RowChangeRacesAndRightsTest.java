@@ -189,6 +189,26 @@ class RowChangeRacesAndRightsTest extends InMemoryClusterTestBase {
     assertThat(eve.run(sql)).startsWith(sql.substring(0, sql.indexOf(' ')));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "; ALTER TABLE u ADD CHECK (kind <> 'number' OR v::int > 0)",
+        "; CREATE UNIQUE INDEX ON u ((v::int)) WHERE kind = 'number'",
+        "SUBPARTITIONED BY (CASE WHEN kind = 'number' THEN v::int END)"
+      })
+  void aTablesOwnExpressionQuotesAStoredValueOnlyToAReader(String rule) {
+    cluster.first().connect("bob").run("CREATE USER eve");
+    SessionTestClient eve = cluster.first().connect("eve");
+    client.run("CREATE TABLE u (kind text, v text) " + rule);
+    client.run("INSERT INTO u VALUES ('text', 'secret'); GRANT UPDATE ON u TO eve");
+    String update = "UPDATE u SET kind = 'number'";
+
+    assertThat(eve.error(update)).startsWith("22P02").doesNotContain("secret");
+    assertThat(eve.error("EXPLAIN ANALYZE " + update)).doesNotContain("secret");
+    assertThat(eve.run("TABLE system.jobs")).doesNotContain("secret");
+    assertThat(client.error(update)).startsWith("22P02").contains("secret");
+  }
+
   @Test
   void aPrivilegeThatIsRevokedBeforeTheCommitCounts() {
     makeT(BY_HASH);

@@ -11,7 +11,10 @@ import com.google.common.collect.Streams;
 import io.stowage.catalog.codec.ImageProto;
 import io.stowage.catalog.codec.ImageProto.CompressedRecordBlock.Log;
 import io.stowage.catalog.codec.ProtoCodec;
+import io.stowage.catalog.job.JobFilter;
+import io.stowage.catalog.job.JobRecord;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -44,6 +47,35 @@ public final class JobHistoryImage {
   public static JobHistoryImage of(
       JobHistory history, IdempotencyKeyStore keys, KeptResultStore results) {
     return new JobHistoryImage(history.view(), keys.image(), results.image());
+  }
+
+  /** This history, and then what another has of the jobs after {@code lastJob}. */
+  public JobHistoryImage followedBy(JobHistoryImage later, long lastJob) {
+    var allJobs = new JobHistory(this);
+    later
+        .jobs
+        .select(
+            JobFilter.ALL.withIdsIn(new JobFilter.Range(lastJob + 1, Long.MAX_VALUE)),
+            Integer.MAX_VALUE,
+            false)
+        .sorted(Comparator.comparingLong(JobRecord::id))
+        .forEach(allJobs::add);
+    var allKeys = new CompressedRecordLog<>(keys);
+    later
+        .keys
+        .select(Long.MIN_VALUE, Long.MAX_VALUE, List.of(), Integer.MAX_VALUE, false)
+        .filter(key -> key.job() > lastJob)
+        .sorted(Comparator.comparingLong(IdempotencyKeyRecord::job))
+        .forEach(allKeys::append);
+    return new JobHistoryImage(
+        allJobs.view(),
+        allKeys.image(),
+        Stream.concat(results.stream(), later.results.stream().filter(kept -> kept.job() > lastJob))
+            .toList());
+  }
+
+  public boolean hasJobs() {
+    return jobs.select(JobFilter.ALL, 1, true).findAny().isPresent();
   }
 
   public Stream<ImageProto.KeptJobResults> resultMessages() {

@@ -243,16 +243,23 @@ public final class TableHistory {
    * that.
    */
   public static HistoryImage backupOf(HistoryImage history, Collection<String> keys) {
-    var whole = new HistoryIndex(history.pages().copy());
     var pages = new PagedSortedMap();
-    var kept = new HistoryIndex(pages);
+    copyRowChanges(history, keys, new HistoryIndex(pages));
+    return new HistoryImage(pages.copy(), HistoryImage.EMPTY.holdings());
+  }
+
+  /** Takes that over from a backup, before {@link #begin}. */
+  public void adoptRowChanges(HistoryImage backup, Collection<String> keys) {
+    copyRowChanges(backup, keys, index);
+  }
+
+  private static void copyRowChanges(HistoryImage from, Collection<String> keys, HistoryIndex to) {
+    var whole = new HistoryIndex(from.pages().copy());
     for (String key : keys) {
       StorageKeys.publishedId(key)
           .ifPresent(
-              id ->
-                  whole.lastRowChangeOf(id).ifPresent(change -> kept.putLastRowChange(id, change)));
+              id -> whole.lastRowChangeOf(id).ifPresent(change -> to.putLastRowChange(id, change)));
     }
-    return new HistoryImage(pages.copy(), HistoryImage.EMPTY.holdings());
   }
 
   /** Starts the history of the tables that have none, after an upgrade or a restore. */

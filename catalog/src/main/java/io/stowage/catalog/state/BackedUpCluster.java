@@ -2,11 +2,9 @@ package io.stowage.catalog.state;
 
 import com.google.common.collect.Maps;
 import io.stowage.catalog.access.GrantedLocation;
-import io.stowage.catalog.history.JobHistoryImage;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.request.RestoreCatalogCommand;
-import io.stowage.catalog.table.HistoryImage;
 import io.stowage.catalog.table.TableRelocator;
 import io.stowage.catalog.table.TableVersionSet;
 import io.stowage.model.external.Location;
@@ -69,7 +67,8 @@ public record BackedUpCluster(CatalogImage image) {
   }
 
   /**
-   * Its tables with holders in another cluster, only some of its locations, and none of its jobs.
+   * Its tables with holders in another cluster, only some of its locations, and only its ended
+   * jobs.
    */
   public BackedUpCluster movedTo(
       ClusterTopology topology, Set<WorkerId> avoided, Predicate<Location> usable) {
@@ -83,9 +82,9 @@ public record BackedUpCluster(CatalogImage image) {
                     .toList()),
             List.of(),
             List.of(),
-            JobHistoryImage.EMPTY,
+            image.history,
             new TreeMap<>(Maps.transformValues(published(), relocator::relocated)),
-            HistoryImage.EMPTY,
+            image.tableHistory,
             image.schemas));
   }
 

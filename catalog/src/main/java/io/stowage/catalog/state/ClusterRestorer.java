@@ -126,6 +126,13 @@ record ClusterRestorer(CatalogStores stores, ReplicaTracker replicas, Consumer<S
     List<GrantedLocation> own = access.locations().all();
     access.locations().restore(image.head.locations());
     access.locations().restore(own);
+    // The commands of earlier releases staged no jobs.
+    if (image.history.hasJobs()) {
+      stores
+          .jobStore()
+          .adopt(image.history, image.head.lastJob(), image.head.privateWrites().keySet());
+      stores.objects().history().adoptRowChanges(image.tableHistory, image.lineages.keySet());
+    }
     stores.objects().history().begin(now);
     replicas.apply(new ReplicaCatalogCommand.SuspendGarbageCollection(false), now.millis());
     finish.url().ifPresent(url -> noteCopies(image, url, restore, now));

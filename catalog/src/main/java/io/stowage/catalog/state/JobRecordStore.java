@@ -60,9 +60,9 @@ final class JobRecordStore implements VersionFiveKeys.Jobs {
   private final Map<String, Long> unfinishedByToken = new HashMap<>();
   private final Map<ByteString, Long> unfinishedByKey = new HashMap<>();
   private final Multiset<Long> unfinishedKeysByUser = HashMultiset.create();
-  private final JobHistory history;
-  private final IdempotencyKeyStore keys;
-  private final KeptResultStore results;
+  private JobHistory history;
+  private IdempotencyKeyStore keys;
+  private KeptResultStore results;
   private final PrivateWriteLog privateWrites;
   private long lastId;
   private long unfinishedChars;
@@ -82,6 +82,15 @@ final class JobRecordStore implements VersionFiveKeys.Jobs {
 
   void reserveIdsUpTo(long id) {
     lastId = Math.max(lastId, id);
+  }
+
+  /** Takes a restored cluster's ended jobs and their keys, in place of its own with those ids. */
+  void adopt(JobHistoryImage restored, long lastJob, Set<Long> unpublishedWrites) {
+    JobHistoryImage all = restored.followedBy(historyImage(), lastJob);
+    history = new JobHistory(all);
+    keys = new IdempotencyKeyStore(all);
+    results = new KeptResultStore(all);
+    unpublishedWrites.stream().sorted().forEach(privateWrites::addRolledBack);
   }
 
   long lastId() {

@@ -54,6 +54,10 @@ final class PrivateWriteLog {
     }
   }
 
+  void addRolledBack(long job) {
+    add(job, ROLLED_BACK);
+  }
+
   /** The youngest write of an open transaction, or zero. */
   long lastJobOf(long transaction) {
     return jobsOfOpen.get(transaction).stream().mapToLong(job -> job).max().orElse(0);

@@ -185,7 +185,7 @@ For 28 the missing cases were added, and one script is back. All of them pass. N
 Seven stay weaker:
 - `csv-headers-and-totals-misread-as-rows` wants the first row of a headerless file of text kept, and `csv-letters-and-versions-lose-their-text` wants 1.1 and 1.10 kept apart.
   `CsvTwoReadingsTest` asserts the opposite of both, as docs/csv.md says, so neither script can hold as it was written.
-- Five tests show the mechanism, and not the whole path. They stand for `history-late-packets-backdate-versions` (nothing shows that `QuorumClock` uses the round trip),
+- Five tests show the mechanism, and not the whole path. They stand for `history-late-packets-backdate-versions` (`QuorumClockTest` has since shown that `QuorumClock` uses the round trip),
   `limits-takeover-exceeds-max-jobs` (the order, and not the count of running jobs), `engine-merge-of-dictionaries-fills-heap` (no real scans),
   `outcome-repeat-in-doubt-on-full-queue` (a planted refusal) and `iceberg-night-misses-changed-columns` (the fingerprint, and no night).
 

@@ -10,4 +10,4 @@
 
 **Fix.** `RemoteClockReading` widens a reading by its round trip, and keeps a more exact one for 30 s while the clock agrees with it.
 
-**Test.** `RemoteClockReadingTest`.
+**Test.** `RemoteClockReadingTest`, and `QuorumClockTest` over a real connection.

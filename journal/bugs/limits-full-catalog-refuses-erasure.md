@@ -1,4 +1,4 @@
-# A full catalog refused an erasure (open for a TRUNCATE of several large tables)
+# A full catalog refused an erasure
 
 **Scripts.** `limits-full-catalog-refuses-erasure`
 
@@ -9,5 +9,6 @@
 **Cause.** Emptying the join counted as growth. A TRUNCATE of several tables is a transaction, whose copies get only a reserve.
 
 **Fix.** Replacing a layout by an empty one is always allowed. The reserve stays, since without it one user could fill the heap with copies.
+But a copy now shares its list of fields with its table, and one copy of each is not charged for it. Whatever ends that sharing needs room for the list. Bounds, statistics and comments of copies still count in full.
 
-**Test.** `CatalogMemoryLimitTest.aFullCatalogLetsALayoutBeEmptied`, and the script as an expected failure.
+**Test.** The script, and in `CatalogMemoryLimitTest`: `aFullCatalogLetsALayoutBeEmptied`, `aFullCatalogLetsOneTransactionTruncateAllTables` and `aTableThatStopsSharingItsColumnsWithACopyNeedsRoomForThem`.

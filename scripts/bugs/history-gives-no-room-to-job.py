@@ -43,7 +43,8 @@ def reproduce() -> None:
         for megabytes in (150, 10_000_000):
             harness.expect_equal(f'a job of {megabytes} MB fails for lack of room', str(session.outcome(create('c', megabytes)))[:2], '53')
             harness.expect_equal('it has evicted nothing', session.rows(evicted), [(0,)])
-        harness.expect_equal('a job that needs the room of one dropped table gets it', session.outcome(create('c', 50)), None)
+        # With b it stays below four fifths of a disk, beyond which b would go in any case.
+        harness.expect_equal('a job that needs the room of one dropped table gets it', session.outcome(create('c', 40)), None)
         harness.expect_equal('it has evicted one version', session.rows(evicted), [(1,)])
         harness.expect_equal('the other can be undropped', session.outcome('UNDROP TABLE b; SELECT count(r) FROM b'), [(30 * ROWS_PER_MB,)])
 

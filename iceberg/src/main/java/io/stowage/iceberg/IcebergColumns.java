@@ -124,7 +124,8 @@ final class IcebergColumns {
                                 part.fieldId(),
                                 parent.fieldId(),
                                 part.name(),
-                                namesOf(parent.fieldId(), part))),
+                                namesOf(parent.fieldId(), part),
+                                part.type().equals(Types.DoubleType.get()))),
                         partsOf(part)))
         : Stream.empty();
   }

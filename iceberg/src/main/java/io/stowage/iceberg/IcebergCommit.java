@@ -79,6 +79,9 @@ public record IcebergCommit(
     /** As {@link Refused}, by a catalog that will not register the table at a later try either. */
     record NotRegistered(StowageException error) implements Failure {}
 
+    /** As {@link Refused}, for a token that may have expired. Each try asks for a new one. */
+    record TokenRefused(StowageException error) implements Failure {}
+
     /** As {@link Refused}, since the table has other columns by now. */
     record Unsuited(StowageException error) implements Failure {}
 
@@ -197,9 +200,7 @@ public record IcebergCommit(
       if (isUnsupported) {
         return recorded().orElseGet(() -> new Outcome.Barred(registration.refusal(failure)));
       }
-      return (isRefusal
-              && !(failure instanceof NotAuthorizedException
-                  || failure instanceof AlreadyExistsException))
+      return (isRefusal && !(failure instanceof AlreadyExistsException))
           ? recorded().orElseGet(() -> new Outcome.NotRegistered(registration.refusal(failure)))
           : outcome;
     } catch (StowageException e) {
@@ -333,6 +334,9 @@ public record IcebergCommit(
     }
     if (failure instanceof CommitFailedException) {
       return new Outcome.LostRace(error);
+    }
+    if (isRefusal && failure instanceof NotAuthorizedException) {
+      return new Outcome.TokenRefused(error);
     }
     return isRefusal ? new Outcome.Refused(error) : new Outcome.Unknown(error);
   }

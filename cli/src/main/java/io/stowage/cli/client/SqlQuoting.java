@@ -1,5 +1,6 @@
 package io.stowage.cli.client;
 
+import io.stowage.sql.lexer.IcebergTableReference;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
 
@@ -21,6 +22,11 @@ public final class SqlQuoting {
     SqlToken first = tokens.name();
     String table =
         name(first.value()) + (tokens.accept(".") ? "." + name(tokens.name().value()) : "");
+    if (!IcebergTableReference.allIn(written).isEmpty()) {
+      throw first.unsupported(
+          "importing or exporting an Iceberg table",
+          "in SQL, use CREATE TABLE ... AS or INSERT with read_csv or read_parquet, or COPY (SELECT ...) TO a URL");
+    }
     tokens.expectEnd();
     return table;
   }

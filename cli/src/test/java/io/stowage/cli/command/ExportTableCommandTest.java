@@ -2,7 +2,9 @@ package io.stowage.cli.command;
 
 import static io.stowage.cli.command.ExportTableCommand.fileNameOf;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stowage.cli.client.SqlQuoting;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -30,5 +32,12 @@ class ExportTableCommandTest {
     assertThat(fileNameOf("größen")).isEqualTo("größen.parquet");
     assertThat(fileNameOf("sales.orders")).isEqualTo("sales.orders.parquet");
     assertThat(fileNameOf("\"../t\"")).isEqualTo("%22..%2Ft%22.parquet");
+  }
+
+  @Test
+  void theErrorForAnIcebergTableSaysWhatToDo() {
+    assertThatThrownBy(() -> SqlQuoting.table("lake.sales.orders"))
+        .hasMessageContainingAll("Iceberg", "COPY");
+    assertThat(SqlQuoting.table("sales.\"a.b\"")).isEqualTo("\"sales\".\"a.b\"");
   }
 }

@@ -20,6 +20,7 @@ import java.util.List;
  */
 final class IcebergPublication implements StartedPublication {
   private static final int MOST_TRIES = 20;
+  private static final int MOST_TOKENS = 3;
   private static final Duration PAUSE = Duration.ofMillis(200);
 
   private final IcebergCommit commit;
@@ -46,7 +47,7 @@ final class IcebergPublication implements StartedPublication {
 
   /** The first tries, before which no commit can be on its way. It throws once one may be. */
   Outcome publish() {
-    for (int tries = 1; ; tries++) {
+    for (int tries = 1, tokens = 0; ; tries++) {
       IcebergCommit.Outcome outcome = commit.tryCommit();
       if (!(outcome instanceof IcebergCommit.Outcome.Failure failure)) {
         return published(outcome, true);
@@ -54,7 +55,10 @@ final class IcebergPublication implements StartedPublication {
       if (failure instanceof IcebergCommit.Outcome.Unknown) {
         throw failure.error();
       }
-      if (!(failure instanceof IcebergCommit.Outcome.LostRace) || tries >= MOST_TRIES) {
+      boolean mayPass =
+          failure instanceof IcebergCommit.Outcome.LostRace
+              || (failure instanceof IcebergCommit.Outcome.TokenRefused && ++tokens < MOST_TOKENS);
+      if (!mayPass || tries >= MOST_TRIES) {
         return withdraw(failure.error());
       }
       Uninterruptibles.sleepUninterruptibly(PAUSE.multipliedBy(tries));

@@ -287,14 +287,17 @@ class IcebergEvolutionTest extends IcebergClusterTestBase {
     try (var duckDb = DriverManager.getConnection("jdbc:duckdb:");
         var statement = duckDb.createStatement()) {
       statement.execute(
-          "COPY (SELECT 1 AS id, {'city': 'Leeds'} AS address) TO '%s'".formatted(file));
+          "COPY (SELECT 1 AS id, {'city': 'Leeds', 'km': 0.1::float} AS address) TO '%s'"
+              .formatted(file));
     }
     var table = lake.table("db.t");
     table
         .updateSchema()
         .addColumn(
             "address",
-            Types.StructType.of(Types.NestedField.optional(3, "city", Types.StringType.get())))
+            Types.StructType.of(
+                Types.NestedField.optional(3, "city", Types.StringType.get()),
+                Types.NestedField.optional(4, "km", Types.FloatType.get())))
         .commit();
     table
         .updateProperties()
@@ -313,5 +316,9 @@ class IcebergEvolutionTest extends IcebergClusterTestBase {
         .commit();
     table.updateSchema().renameColumn("address.city", "town").commit();
     assertThat(client.run("SELECT address ->> 'town' FROM lake.db.t")).isEqualTo("Leeds");
+    assertThat(client.run("SELECT address ->> 'km' FROM lake.db.t")).isEqualTo("0.1");
+    table.updateSchema().updateColumn("address.km", Types.DoubleType.get()).commit();
+    assertThat(client.run("SELECT address ->> 'km' FROM lake.db.t"))
+        .isEqualTo("0.10000000149011612");
   }
 }

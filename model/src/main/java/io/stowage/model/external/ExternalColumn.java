@@ -50,8 +50,10 @@ public record ExternalColumn(
    * A field of a struct in Iceberg, the element of a list, or the key or the value of a map.
    *
    * @param mappedNames all the names that it has in files without field ids
+   * @param isDouble whether it is one now, although older files may hold it as a float
    */
-  public record StructField(int id, int parentId, String name, List<String> mappedNames) {}
+  public record StructField(
+      int id, int parentId, String name, List<String> mappedNames, boolean isDouble) {}
 
   public ExternalColumn(String name, DataType type, OptionalInt fieldId) {
     this(name, type, fieldId, false, false, IcebergDetails.NONE);

@@ -162,6 +162,7 @@ final class ExternalMessageCodec {
                     .addPartsBuilder()
                     .setId(part.id())
                     .setParentId(part.parentId())
+                    .setIsDouble(part.isDouble())
                     .setName(part.name())
                     .addAllMappedNames(part.mappedNames()));
 
@@ -186,7 +187,8 @@ final class ExternalMessageCodec {
                         part.getId(),
                         part.getParentId(),
                         part.getName(),
-                        List.copyOf(part.getMappedNamesList())))));
+                        List.copyOf(part.getMappedNamesList()),
+                        part.getIsDouble()))));
   }
 
   private static ExternalProto.ExternalSplit encode(ExternalSplit split) {

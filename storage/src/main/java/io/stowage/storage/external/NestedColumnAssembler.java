@@ -137,7 +137,8 @@ final class NestedColumnAssembler {
     if (node.children().isEmpty()) {
       return new OfScalar(
           node.definition(),
-          new ParquetLeafCursor(node.firstLeaf(), mappings.apply(node.firstLeaf())));
+          new ParquetLeafCursor(node.firstLeaf(), mappings.apply(node.firstLeaf())),
+          declared.stream().anyMatch(field -> field.id() == id && field.isDouble()));
     }
     ParquetSchemaNode first = node.children().getFirst();
     if (node.isList()) {
@@ -162,7 +163,7 @@ final class NestedColumnAssembler {
     List<StructField> all =
         declared.isEmpty()
             ? node.children().stream()
-                .map(child -> new StructField(id, id, child.name(), List.of(child.name())))
+                .map(child -> new StructField(id, id, child.name(), List.of(child.name()), false))
                 .toList()
             : partsOf(id);
     for (StructField field : all) {

@@ -65,9 +65,11 @@ abstract sealed class NestedValueReader {
   static final class OfScalar extends NestedValueReader {
     private final JsonScalarWriter writer;
 
-    OfScalar(int definition, ParquetLeafCursor leaf) {
+    OfScalar(int definition, ParquetLeafCursor leaf, boolean isDouble) {
       super(definition, Stream.of(leaf));
-      this.writer = new JsonScalarWriter(type(), true);
+      this.writer =
+          new JsonScalarWriter(
+              (isDouble && type().equals(DataType.REAL)) ? DataType.DOUBLE : type(), true);
     }
 
     DataType type() {

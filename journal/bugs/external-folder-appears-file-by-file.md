@@ -2,7 +2,7 @@
 
 **Scripts.** `external-folder-appears-file-by-file`
 
-**Later.** It is now a stated limit: see [publishing only goes forward](../publishing-goes-forward.md).
+**Later.** It is fixed for new folders of a file system, and otherwise a stated limit: see [publishing only goes forward](../publishing-goes-forward.md).
 
 **Found by.** [The audit of the weaker promises](../weaker-promises.md).
 
@@ -36,4 +36,18 @@ A pending file is fenced because it appears once and is discarded in one step. A
 Each could be met by a further step, such as renaming the hidden folder away before it is undone. But that is a second fence with its own states, and the folder would gain [the doubt of a single file](external-taken-file-in-doubt.md),
 since a hidden folder that is gone was either published and taken, or cleared away. It was not built: it would put definite outcomes at risk for readers that ignore `_SUCCESS`, and only in new folders of a file system.
 
-**Test.** The script, which is expected to fail. It now shows S3 too, where it takes no race.
+**The third attempt is the fix** for those folders. It needs no state of its own, because the hidden folder appears with `_INCOMPLETE` and all files, which is a state of the one protocol.
+The catalog notes that before `_SUCCESS` is written, so a consumer that waits for the marker causes no doubt.
+
+| Hazard above | How `StagedFolder` meets it |
+|---|---|
+| A paused owner has the folder open | Only the first owner ever renames it into place, after its last change to it. |
+| A late writer makes it again | Tasks write their pending files beside it. The first owner makes it once, before the catalog confirms that owner. |
+| It is renamed while it is undone | It is renamed away before anything in it is deleted. |
+| Somebody has made the URL's folder, or it is on NFS | `RENAME_NOREPLACE` fails, the files are moved there as pending ones, and appear one by one. |
+
+To exchange a folder that exists for a finished one would take it from under consumers that have it open, with its permissions and with whatever others write into it meanwhile.
+
+**Cost.** The pending files of a new folder lie in the one above it. A COPY that fails leaves no empty folder.
+
+**Test.** `FolderPublicationTest.aNewFolderOfAFileSystemAppearsWholeOrNever` and `aFolderThatAnotherCopyHasMadeMeanwhileIsOverwritten`. The script requires new folders to be whole, and is expected to fail for folders that exist.

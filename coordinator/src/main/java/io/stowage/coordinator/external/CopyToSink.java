@@ -38,6 +38,9 @@ public final class CopyToSink implements ExternalSink {
   /** Tells this attempt's files from those of any other. */
   private final String id = UUID.randomUUID().toString().substring(24);
 
+  /** Present if the folder is new, and can appear in one step. */
+  private final Optional<StagedFolder> staged;
+
   private ExternalSource target;
   private List<WrittenObject> files = List.of();
   private String witness = "";
@@ -80,6 +83,9 @@ public final class CopyToSink implements ExternalSink {
                   job));
       store.requireSafeDeletion(copy.url());
     }
+    this.staged =
+        StagedFolder.of(folder, id)
+            .filter(_ -> !copy.isSingleFile() && !store.isFolder(copy.url()));
   }
 
   @Override
@@ -106,7 +112,10 @@ public final class CopyToSink implements ExternalSink {
         ? new ExternalOutput(target, copy.url(), "", true, firstLine)
         : new ExternalOutput(
             target,
-            "%s%05d".formatted(folder.partPrefix(id), task),
+            "%s%05d"
+                .formatted(
+                    staged.map(StagedFolder::partPrefix).orElseGet(() -> folder.partPrefix(id)),
+                    task),
             target.format() instanceof ExternalFileFormat.Csv csv
                 ? FolderMarkers.markOf(csv.delimiter()) + copy.suffix()
                 : copy.suffix(),
@@ -179,10 +188,13 @@ public final class CopyToSink implements ExternalSink {
 
   @Override
   public StartedPublication.Outcome publish(Runnable requireOwner, Runnable noteAppeared) {
-    return copy.isSingleFile()
-        ? ofFile().publish(requireOwner)
-        : new FolderPublication(ofFolder(), store, job, requireOwner, noteAppeared)
-            .publish(files, copy.overwrite(), this::requireDiscardable);
+    if (copy.isSingleFile()) {
+      return ofFile().publish(requireOwner);
+    }
+    var publication = new FolderPublication(ofFolder(), store, job, requireOwner, noteAppeared);
+    return staged.isPresent()
+        ? publication.publishStaged(staged.get(), files, copy.overwrite(), this::requireDiscardable)
+        : publication.publish(files, copy.overwrite(), this::requireDiscardable);
   }
 
   @Override
@@ -195,6 +207,7 @@ public final class CopyToSink implements ExternalSink {
   /** The pending files of a single URL are for the job's next owner to settle. */
   @Override
   public void discardPending() {
+    staged.ifPresent(it -> ConcurrentFileActions.cleanUp(it::discard));
     if (!copy.isSingleFile()) {
       ConcurrentFileActions.cleanUp(() -> store.discardPending(folder.partPrefix(id)));
     }

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.external;
 
+import java.util.function.BiPredicate;
 import io.stowage.catalog.job.Publication;
 import io.stowage.catalog.job.ReceiptRequest;
 import io.stowage.model.error.SqlState;
@@ -90,14 +91,18 @@ record FilePublication(Publication.SingleFile file, ObjectStore store)
   Outcome publish(Runnable requireOwner) {
     try {
       if (!mayReplace()) {
-        return publishUnlessTaken() ? Outcome.PUBLISHED : outcomeOnceTaken(requireOwner);
+        return publishUnlessTaken(store::publishFirstIfAbsent) ? Outcome.PUBLISHED : outcomeOnceTaken(requireOwner);
       }
       if (store.publishUnlessGone(file.url(), file.token(), file.witness())) {
         return Outcome.PUBLISHED;
       }
     } catch (PublishingRefusedException e) {
       requireOwner.run();
-      ConcurrentFileActions.cleanUp(this::discard);
+      if (!store.discardRefused(file.url(), file.token())) {
+        throw e.reason();
+      }
+      requireOwner.run();
+      forget();
       return new Outcome.NotPublished(e.reason());
     } catch (StowageException e) {
       if (e.state() != SqlState.UNDEFINED_FILE) {
@@ -119,12 +124,12 @@ record FilePublication(Publication.SingleFile file, ObjectStore store)
         : Outcome.PUBLISHED;
   }
 
-  private boolean publishUnlessTaken() {
+  private boolean publishUnlessTaken(BiPredicate<String, String> publishIfAbsent) {
     Optional<StoredObject> found =
         file.replacesNoOther() ? store.find(file.url()) : Optional.empty();
     boolean isPublished =
         found.isEmpty()
-            ? store.publishIfAbsent(file.url(), file.token())
+            ? publishIfAbsent.test(file.url(), file.token())
             : asVersion(found).equals(file.replacedVersion())
                 && store.publishInPlaceOf(found.get(), file.token());
     if (isPublished) {
@@ -162,7 +167,7 @@ record FilePublication(Publication.SingleFile file, ObjectStore store)
     StowageException failure;
     try {
       if (!mayReplace()) {
-        return publishUnlessTaken() ? Outcome.PUBLISHED : outcomeOnceTaken(() -> {});
+        return publishUnlessTaken(store::publishIfAbsent) ? Outcome.PUBLISHED : outcomeOnceTaken(() -> {});
       }
       store.publish(file.url(), file.token(), file.witness());
       return Outcome.PUBLISHED;

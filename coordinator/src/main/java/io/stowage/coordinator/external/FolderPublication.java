@@ -29,7 +29,9 @@ import java.util.stream.Stream;
  *   new, _SUCCESS
  * </pre>
  *
- * A coordinator that wakes from a pause must do no harm with its next request. Data files have
+ * A {@link StagedFolder} goes from nothing to the fourth in one step.
+ *
+ * <p>A coordinator that wakes from a pause must do no harm with its next request. Data files have
  * names of their own. Every change to a marker is first prepared in the store, then the catalog
  * confirms that the job is still this coordinator's, and only then is the change made. A new owner
  * starts by discarding all that was prepared, so the old one either is refused by the catalog or
@@ -46,6 +48,9 @@ final class FolderPublication implements StartedPublication {
     COMPLETE,
     HALF_PUBLISHED
   }
+
+  /** The last line of a claim that came with its folder, whose new name may not be synced yet. */
+  private static final String STAGED = "staged";
 
   private final Publication.Folder publication;
   private final ObjectStore store;
@@ -81,17 +86,7 @@ final class FolderPublication implements StartedPublication {
         incomplete.isPresent()
             ? Before.HALF_PUBLISHED
             : success.isPresent() ? Before.COMPLETE : Before.UNMARKED;
-    String claim =
-        folder.prepareMarker(
-            INCOMPLETE,
-            publication.id(),
-            job,
-            before.name(),
-            success.map(CopyFolder.Marker::id).orElse(""),
-            Integer.toString(publication.files()),
-            files.stream()
-                .map(file -> ExternalUrls.nameOf(file.url()))
-                .collect(Collectors.joining(" ")));
+    String claim = folder.prepareMarker(INCOMPLETE, claimOf(before, success, files));
     Optional<Runnable> deleteSuccess = success.map(this::prepareDeletion);
     requireOwner.run();
     try {
@@ -107,9 +102,38 @@ final class FolderPublication implements StartedPublication {
     check.run();
     deleteSuccess.ifPresent(Runnable::run);
     ConcurrentFileActions.forEach(
-        files, file -> store.publishUnderOwnName(file.url(), file.token()));
+        files,
+        file ->
+            store.publishUnderOwnName(folder.urlOf(ExternalUrls.nameOf(file.url())), file.token()));
     noteAppeared.run();
     return finishOrUndo(true);
+  }
+
+  /** If the folder cannot appear in one step after all, its files appear one by one. */
+  Outcome publishStaged(StagedFolder staged, List<WrittenObject> files, boolean overwrite, Runnable check) {
+    staged.fill(files, claimOf(Before.UNMARKED, Optional.empty(), files) + "\n" + STAGED);
+    requireOwner.run();
+    if (staged.takeTargetsName()) {
+      noteAppeared.run();
+      return finishOrUndo(true);
+    }
+    requireOwner.run();
+    staged.handOver(files);
+    return publish(files, overwrite, check);
+  }
+
+  private String claimOf(
+      Before before, Optional<CopyFolder.Marker> success, List<WrittenObject> files) {
+    return String.join(
+        "\n",
+        publication.id(),
+        job,
+        before.name(),
+        success.map(CopyFolder.Marker::id).orElse(""),
+        Integer.toString(publication.files()),
+        files.stream()
+            .map(file -> ExternalUrls.nameOf(file.url()))
+            .collect(Collectors.joining(" ")));
   }
 
   private void publishClaim(String claim, Optional<CopyFolder.Marker> earlier) {
@@ -145,8 +169,13 @@ final class FolderPublication implements StartedPublication {
   @Override
   public Outcome settle() {
     // No file is published before the claim that names it, and after this no claim can appear.
+    StagedFolder.of(folder, publication.id()).ifPresent(StagedFolder::discard);
     store.discardPending(folder.urlOf(INCOMPLETE));
-    discardFiles(publication.id(), folder.marker(INCOMPLETE).filter(this::isOwn));
+    Optional<CopyFolder.Marker> claim = folder.marker(INCOMPLETE).filter(this::isOwn);
+    if (claim.filter(it -> it.line(6).equals(STAGED)).isPresent()) {
+      store.sync(folder.url());
+    }
+    discardFiles(publication.id(), claim);
     store.discardPending(folder.urlOf(SUCCESS));
     return finishOrUndo(publication.appeared());
   }

@@ -1,5 +1,7 @@
 package io.stowage.coordinator.external;
 
+import io.stowage.model.external.WrittenObject;
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -55,6 +57,40 @@ class CutAnswersTest {
         }
       }
     }
+  }
+
+  @Test
+  void aFolderThatIsConfirmedHasAllItsFiles() throws IOException {
+    try (MinioTestServer minio = new MinioTestServer(folder)) {
+      Location direct = minio.location("lake");
+      try (var proxy = new CuttingProxy(direct.option(Location.ENDPOINT).orElseThrow())) {
+        ObjectStore store = behind(proxy, direct);
+        Random random = new Random(1);
+        int folders = 0;
+        for (String request : List.of("PUT .*/part-.*partNumber.*", "POST .*/part-.*uploadId.*")) {
+          for (Cut cut : cutsOf(request, random)) {
+            String url = "s3://lake/out" + folders++;
+            proxy.arm(cut);
+            assertThat(publishThreeFiles(new CopyFolder(store, url))).isEqualTo(StartedPublication.Outcome.PUBLISHED);
+            assertThat(proxy.hasCut()).as(request).isTrue();
+            List<Long> sizes = new ArrayList<>();
+            ObjectStore.of(direct).list(url + "/part-", file -> sizes.add(file.size()));
+            assertThat(sizes).as(request).hasSize(3).containsOnly((long) CONTENTS.length);
+          }
+        }
+      }
+    }
+  }
+
+  private static StartedPublication.Outcome publishThreeFiles(CopyFolder out) {
+    String id = "aaaaaaaaaaaa";
+    List<WrittenObject> files =
+        Stream.of(0, 1, 2)
+            .map(task -> out.partPrefix(id) + task + "-0.csv")
+            .map(url -> new WrittenObject(url, out.store().prepare(url, CONTENTS), 1, 1, List.of(), List.of()))
+            .toList();
+    var recorded = new Publication.Folder("lake", out.url(), 3, id, files.size(), false);
+    return new FolderPublication(recorded, out.store(), "job", () -> {}, () -> {}).publish(files, false, () -> {});
   }
 
   private static List<Cut> cutsOf(String request, Random random) {

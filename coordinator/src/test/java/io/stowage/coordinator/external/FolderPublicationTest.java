@@ -3,12 +3,15 @@ package io.stowage.coordinator.external;
 import static io.stowage.storage.external.FolderMarkers.INCOMPLETE;
 import static io.stowage.storage.external.FolderMarkers.SUCCESS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.stowage.catalog.job.Publication;
 import io.stowage.coordinator.external.StartedPublication.Outcome;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.external.Location;
 import io.stowage.model.external.WrittenObject;
+import io.stowage.storage.objectstore.FolderRenamer;
 import io.stowage.storage.objectstore.ObjectStore;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
@@ -188,6 +191,46 @@ class FolderPublicationTest {
     assertThat(consumed).isGreaterThan(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNewFolderOfAFileSystemAppearsWholeOrNever(boolean wakes) {
+    assumeFalse(inS3);
+    Set<Outcome> outcomes = new HashSet<>();
+    for (int step = 0; step < 1000; step++) {
+      String above = location.url() + "/new" + step;
+      folder = new CopyFolder(store, above + "/out");
+      List<List<String>> settled = new ArrayList<>();
+      Coordinator first =
+          new Coordinator(
+              step,
+              () -> {
+                assertThat(folder.files().size()).isIn(0, 2);
+                Outcome outcome = new Coordinator().publication(STOPPED).settle();
+                outcomes.add(outcome);
+                settled.add(contents());
+                assertThat(contents()).hasSize(outcome.equals(Outcome.PUBLISHED) ? 3 : 0);
+                store.list(above + "/.", left -> fail(left.url()));
+                if (!wakes) {
+                  Coordinator.die();
+                }
+              });
+      var _ = first.completes(() -> first.publishStaged(STOPPED));
+      if (settled.isEmpty()) {
+        break;
+      }
+      assertThat(contents()).as("after step %d", step).isEqualTo(settled.getFirst());
+    }
+    assertThat(outcomes).containsExactlyInAnyOrder(Outcome.PUBLISHED, Outcome.INTERRUPTED);
+  }
+
+  @Test
+  void aFolderThatAnotherCopyHasMadeMeanwhileIsOverwritten() {
+    assumeFalse(inS3);
+    assertThat(new Coordinator().publishStaged(LATER)).isEqualTo(Outcome.PUBLISHED);
+    assertThat(contents())
+        .containsExactly(SUCCESS + " " + LATER, partOf(LATER, 0), partOf(LATER, 1));
+  }
+
   @Test
   void aLateDeletionSparesALaterFile() {
     String url = folder.urlOf(SUCCESS);
@@ -289,36 +332,38 @@ class FolderPublicationTest {
     }
 
     Outcome publish(String id) {
-      return publication(id)
-          .publish(
-              Stream.of(0, 1)
-                  .map(task -> folder.urlOf(partOf(id, task)))
-                  .map(
-                      url ->
-                          new WrittenObject(
-                              url,
-                              store.prepare(url, new byte[] {'1'}),
-                              1,
-                              1,
-                              List.of(),
-                              List.of()))
-                  .toList(),
-              true,
-              () -> {});
+      return publication(id).publish(writeTwoFiles(folder.partPrefix(id)), true, () -> {});
+    }
+
+    Outcome publishStaged(String id) {
+      var staged = StagedFolder.of(new CopyFolder(stepwise(), folder.url()), id).orElseThrow();
+      return publication(id).publishStaged(staged, writeTwoFiles(staged.partPrefix()), true, () -> {});
+    }
+
+    private List<WrittenObject> writeTwoFiles(String prefix) {
+      return Stream.of(0, 1)
+          .map(task -> "%s%05d-0000.csv".formatted(prefix, task))
+          .map(
+              url ->
+                  new WrittenObject(
+                      url, store.prepare(url, new byte[] {'1'}), 1, 1, List.of(), List.of()))
+          .toList();
+    }
+
+    private ObjectStore stepwise() {
+      return (ObjectStore)
+          Proxy.newProxyInstance(
+              getClass().getClassLoader(),
+              new Class<?>[] {ObjectStore.class, FolderRenamer.class},
+              (_, method, arguments) -> request(method, arguments));
     }
 
     FolderPublication publication(String id) {
-      ObjectStore stepwise =
-          (ObjectStore)
-              Proxy.newProxyInstance(
-                  getClass().getClassLoader(),
-                  new Class<?>[] {ObjectStore.class},
-                  (_, method, arguments) -> request(method, arguments));
       AtomicBoolean noted = new AtomicBoolean();
       return new FolderPublication(
           new Publication.Folder(
               location.name(), folder.url(), 2, id, 2, recordedAsAppeared.contains(id)),
-          stepwise,
+          stepwise(),
           "job " + id,
           () -> {
             if (!owner) {
@@ -344,6 +389,9 @@ class FolderPublicationTest {
         if (appeared == 2) {
           onceFilesAppeared.run();
         }
+      }
+      if (result instanceof Optional<?> found && found.orElse(null) instanceof FolderRenamer) {
+        return Optional.of(stepwise());
       }
       return result instanceof Runnable deletion
           ? (Runnable)

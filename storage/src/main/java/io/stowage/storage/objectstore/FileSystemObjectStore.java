@@ -37,7 +37,7 @@ import java.util.stream.Stream;
  * <p>Others may change the folders at any moment. So a URL is first resolved to a path without
  * links, that path is checked, and whatever is then done goes through a {@link PathHandle} of it.
  */
-final class FileSystemObjectStore implements ObjectStore {
+final class FileSystemObjectStore implements ObjectStore, FolderRenamer {
   private static final String PENDING = ".pending";
   private static final String DELETED = "deleted";
   private static final int MOST_LINKS = 40;
@@ -172,15 +172,19 @@ final class FileSystemObjectStore implements ObjectStore {
         folder.length() > location.url().length();
         folder = folderOf(folder)) {
       String name = ExternalUrls.nameOf(folder);
-      if (name.equals(ExternalUrls.SUCCESS_MARKER)
-          || name.equals(ExternalUrls.INCOMPLETE_MARKER)
-          || (name.startsWith(".") && name.endsWith(PENDING))) {
+      if (isReserved(name)) {
         throw new StowageException(
             SqlState.INVALID_PARAMETER_VALUE,
             "cannot write %s, since COPY keeps the name %s for its own files; choose another"
                 .formatted(url, name));
       }
     }
+  }
+
+  private static boolean isReserved(String name) {
+    return name.equals(ExternalUrls.SUCCESS_MARKER)
+        || name.equals(ExternalUrls.INCOMPLETE_MARKER)
+        || (name.startsWith(".") && name.endsWith(PENDING));
   }
 
   @Override
@@ -300,6 +304,50 @@ final class FileSystemObjectStore implements ObjectStore {
   }
 
   @Override
+  public Optional<FolderRenamer> renamerFor(String url) {
+    return (folderOf(url).length() >= location.url().length()
+            && !isReserved(ExternalUrls.nameOf(url)))
+        ? Optional.of(this)
+        : Optional.empty();
+  }
+
+  @Override
+  public void createFolder(String url) {
+    inCreatedFolderOf(url + "/.", folder -> folder);
+  }
+
+  @Override
+  public void move(String from, String to) {
+    moveUnsynced(from, to);
+    sync(to);
+  }
+
+  private void moveUnsynced(String from, String to) {
+    inFolderOf(
+        "move from",
+        from,
+        source ->
+            inFolderOf(
+                "move to",
+                to,
+                target ->
+                    Files.move(
+                        source.resolve(ExternalUrls.nameOf(from)),
+                        target.resolve(ExternalUrls.nameOf(to)),
+                        StandardCopyOption.ATOMIC_MOVE)));
+  }
+
+  @Override
+  public boolean renameIfFree(String url, String name) {
+    return changeFolderOf(
+        "write",
+        url,
+        folder ->
+            PathHandle.renamesToFreeName(
+                folder.resolve(ExternalUrls.nameOf(url)), folder.resolve(name)));
+  }
+
+  @Override
   public Optional<StoredObject> findPending(String url, String token) {
     return find(folderOf(url) + "/" + token);
   }
@@ -354,18 +402,7 @@ final class FileSystemObjectStore implements ObjectStore {
         });
     return () -> {
       if (find(url).equals(Optional.of(version))) {
-        inFolderOf(
-            "delete from",
-            url,
-            from ->
-                inFolderOf(
-                    "delete from",
-                    bin + "/" + DELETED,
-                    to ->
-                        Files.move(
-                            from.resolve(ExternalUrls.nameOf(url)),
-                            to.resolve(DELETED),
-                            StandardCopyOption.ATOMIC_MOVE)));
+        moveUnsynced(url, bin + "/" + DELETED);
       }
       deletePending(bin);
     };

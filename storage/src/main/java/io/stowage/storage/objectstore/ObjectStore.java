@@ -63,6 +63,11 @@ public interface ObjectStore {
     return Optional.empty();
   }
 
+  /** Present if a folder beside a URL can take its name in one step. */
+  default Optional<FolderRenamer> renamerFor(String url) {
+    return Optional.empty();
+  }
+
   ObjectReader open(StoredObject object);
 
   /** Starts a file that nobody sees until it is {@linkplain #publish published}. */
@@ -120,6 +125,21 @@ public interface ObjectStore {
    */
   default boolean publishInPlaceOf(StoredObject found, String token) {
     publish(found.url(), token);
+    return true;
+  }
+
+  /**
+   * As {@link #publishIfAbsent}, for the first request with a token.
+   *
+   * @throws PublishingRefusedException if it has certainly failed
+   */
+  default boolean publishFirstIfAbsent(String url, String token) {
+    return publishIfAbsent(url, token);
+  }
+
+  /** Discards a file whose publishing was refused. False if it may have appeared all the same. */
+  default boolean discardRefused(String url, String token) {
+    ConcurrentFileActions.cleanUp(() -> discard(url, token));
     return true;
   }
 

@@ -112,7 +112,7 @@ record S3Bucket(Location location, S3Client client, String name) {
   }
 
   /** The store's own message is left out, because it may quote the request's credentials. */
-  private StowageException refusal(String verb, String url, S3Exception e) {
+  StowageException refusal(String verb, String url, S3Exception e) {
     String code = e.awsErrorDetails() == null ? null : e.awsErrorDetails().errorCode();
     String answer =
         "could not %s %s: the store answered %d%s"
@@ -197,11 +197,14 @@ record S3Bucket(Location location, S3Client client, String name) {
   }
 
   void abort(String url, String uploadId) {
-    var _ =
-        succeeds(
-            "discard",
-            url,
-            key -> client.abortMultipartUpload(it -> it.bucket(name).key(key).uploadId(uploadId)),
-            Set.of(NOT_FOUND));
+    var _ = abortIfFound(url, uploadId);
+  }
+
+  boolean abortIfFound(String url, String uploadId) {
+    return succeeds(
+        "discard",
+        url,
+        key -> client.abortMultipartUpload(it -> it.bucket(name).key(key).uploadId(uploadId)),
+        Set.of(NOT_FOUND));
   }
 }

@@ -36,6 +36,9 @@ final class S3ObjectStore implements ObjectStore {
   private static final int INTERNAL_ERROR = 500;
   private static final int NOT_IMPLEMENTED = 501;
 
+  private static final Set<Integer> REFUSALS =
+      Set.of(400, 401, S3Bucket.FORBIDDEN, 405, NOT_IMPLEMENTED);
+
   /** S3 allows 10,000 parts, which makes 80 GB. */
   private static final int PART_BYTES = 8 << 20;
 
@@ -213,7 +216,7 @@ final class S3ObjectStore implements ObjectStore {
         url,
         key -> {
           try {
-            client.completeMultipartUpload(completion(key, token).build());
+            completeFirst(url, completion(key, token));
             mark(url, witness);
             return true;
           } catch (S3Exception e) {
@@ -243,6 +246,35 @@ final class S3ObjectStore implements ObjectStore {
             client.completeMultipartUpload(
                 completion(key, token).ifMatch('"' + found.version() + '"').build()),
         Set.of(PRECONDITION_FAILED, CONFLICT));
+  }
+
+  @Override
+  public boolean publishFirstIfAbsent(String url, String token) {
+    return bucket.succeeds(
+        "write",
+        url,
+        key -> completeFirst(url, completion(key, token).ifNoneMatch("*")),
+        Set.of(PRECONDITION_FAILED, CONFLICT));
+  }
+
+  private void completeFirst(String url, CompleteMultipartUploadRequest.Builder request) {
+    try {
+      client.completeMultipartUpload(request.build());
+    } catch (S3Exception e) {
+      if (REFUSALS.contains(e.statusCode()) && !wasRepeated(e)) {
+        throw new PublishingRefusedException(bucket.refusal("write", url, e));
+      }
+      throw e;
+    }
+  }
+
+  /** Some stores accept the abort of an upload that is gone, so its URL is watched too. */
+  @Override
+  public boolean discardRefused(String url, String token) {
+    Optional<StoredObject> before = find(url);
+    return isPending(url, token)
+        && bucket.abortIfFound(url, idOf(token))
+        && find(url).equals(before);
   }
 
   /** A token is the upload's id and then the ETag of each part, one to a line. */

@@ -15,6 +15,8 @@ That must read back as the same rows, so the reader can neither trim it nor refu
 | Refuse a column that has one text both with and without spaces | It refuses COPY's file too. |
 | Have COPY quote such texts, and then do either | Reasoned: the files of earlier releases and of PostgreSQL have no such quotes, and the manual has promised that their text keeps its spaces. |
 
+So the text is kept, and `import` and EXPLAIN name the column, a value and `trim`.
+
 **What was fixed.** The attempt showed the opposite mistake. If the first row of a file without a header was `1, York`, all texts lost their spaces, also in what COPY had written.
 Such a file is now trimmed only if all its first rows are spaced so, and a folder of COPY's never is.
 

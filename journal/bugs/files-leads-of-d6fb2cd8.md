@@ -11,12 +11,15 @@ They came from the review before the fixes began, and from models that tested th
 | Lines that end with CR got wrong numbers | Blank lines, and those within quotes, were not counted. | `CsvRowCountingTest.linesThatEndWithCarriageReturnsAreCountedAlike` |
 | A manifest list that is cut between two blocks | [It is held to the snapshot's totals](iceberg-cut-off-manifest-loses-rows.md). | |
 | REPLACE TABLE keeps a table's UUID | [The columns are compared](iceberg-replaced-table-gets-old-columns.md). | |
+| A row of text that equals its header was dropped | [COPY sets it apart by quotes](csv-text-row-equal-to-header-dropped.md). | |
+| A folder with `a.csv` and `a.csv~` or `a.csv.tmp` gave its rows twice | It is refused, since the second may be a copy or data of its own. | `CsvTwoReadingsTest.aBackupBesideItsFileDoesNotDoubleTheRows` |
+| A gateway's 404 was taken for a dropped table | [Its body must be a catalog's](iceberg-gateway-404-taken-for-drop.md). | |
+| An OAuth2 token expires during a commit | [Another is asked for](iceberg-expired-token-fails-commit.md). | |
+| A struct's float that Iceberg had widened read as 0.1 | Workers are told which nested fields are doubles, and it reads as 0.10000000149011612. | `IcebergEvolutionTest.aRenamedFieldOfAStructIsFoundInFilesWithoutIds` |
+| `import` and `export` gave a syntax error for an Iceberg name | They give 0A000, and name the SQL that does it. | `ExportTableCommandTest.theErrorForAnIcebergTableSaysWhatToDo` |
 
 ## Reproduced, and open
-| Lead | Why |
-|---|---|
-| A row of text that equals its header is dropped (`csv-text-row-equal-to-header-dropped`) | The file has the same bytes as two that were joined, which the manual has promised to read, and which are far more common. A folder that COPY wrote keeps the row. |
-| A deletion that MinIO holds strikes a later marker (`external-held-deletion-strikes-later-marker`, on a mock) | The marker's name is fixed, and such a store tests nothing once it has accepted a deletion. Any longer wait only moves the limit. [The other options](../object-stores.md#a-late-deletion-on-minio) still fail. Nothing new was built. |
+[A deletion that MinIO holds strikes a later marker](external-held-deletion-strikes-later-marker.md).
 
 ## No wrong result
 | Lead | Outcome |
@@ -24,10 +27,7 @@ They came from the review before the fixes began, and from models that tested th
 | `empty_data_pages_v1` and `_v2` of apache/parquet-testing give three rows | That is right: their description asks for 1, 2 and 3. |
 | `int96_from_spark` and `nation.dict-malformed` are refused | They still are. The errors name a value that is out of range, and a page that ends beyond its chunk. |
 | JSON keys `name`, `Name` and `NAME` get 42804 | Only if one file has two of them, so that the third may mean either. The error names all three. |
+| `import --append` needs SELECT on its table | By the code, it learns the columns from a query, so an error comes before any row is sent. The manual now says so. |
 | A sampled JSON job is planned twice | It is, if it reads a column that is no text. That costs only time, and was left. |
 | A REST catalog's 405, 406, 419 and 422, and a cut answer to HEAD | Earlier fixes cover them: `CatalogConnection.hasRefused` and `CutAnswersTest`. |
-
-## Not tried
-- A struct's float that Iceberg has widened reads as 0.1, where its value as a double is 0.10000000149011612.
-- `import` and `export` give a syntax error for an Iceberg name.
-- A gateway's 404 may be taken for a dropped table. By the code, a job whose answer was lost would then end in doubt.
+| A folder's name gave a TIMESTAMPTZ in the session's zone, and a file's value in UTC | [An earlier fix](external-parquet-times-ignore-session-zone.md) covers it. |

@@ -1,4 +1,3 @@
-# Open: rank 3.
 """Wrong answer: in a CSV file of only text, a row that equals the header is dropped, as the repeated header of joined files is.
 
 Promise: what COPY writes reads back as the same rows.

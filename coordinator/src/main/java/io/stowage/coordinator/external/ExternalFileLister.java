@@ -40,6 +40,19 @@ final class ExternalFileLister {
   private static final Pattern UNDERSCORED_DATA =
       Pattern.compile("(?is)_.*\\.(?:parquet|[ct]sv|txt|(?:nd)?jsonl?)(?:\\.gz|\\.zst)?");
 
+  /** What editors and transfers add to the name of a backup, or of an unfinished file. */
+  private static final List<String> ENDINGS_OF_COPIES =
+      List.of(
+          "~",
+          ".bak",
+          ".orig",
+          ".tmp",
+          ".part",
+          ".partial",
+          ".filepart",
+          ".crdownload",
+          "._COPYING_");
+
   /** A file, and the listing that found it. */
   private record Listed(ExternalFileLister by, StoredObject file) {}
 
@@ -238,6 +251,19 @@ final class ExternalFileLister {
       store.find(folder + FolderMarkers.INCOMPLETE).ifPresent(hidden::add);
     }
     hidden.stream().map(StoredObject::url).distinct().forEach(this::requireNoFilesBeside);
+    found.keySet().forEach(this::requireNoCopyOfAnother);
+  }
+
+  private void requireNoCopyOfAnother(String file) {
+    for (String ending : ENDINGS_OF_COPIES) {
+      if (file.endsWith(ending)
+          && found.containsKey(file.substring(0, file.length() - ending.length()))) {
+        throw new StowageException(
+            SqlState.INVALID_PARAMETER_VALUE,
+            "%s may be a copy of the file without the ending %s, whose rows would be read twice; delete it, or choose the files with a glob such as *.csv, or with a URL for each"
+                .formatted(file, ending));
+      }
+    }
   }
 
   /** A folder that is really called {@code run[1]} is meant by that name. */

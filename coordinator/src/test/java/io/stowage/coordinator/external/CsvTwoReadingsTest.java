@@ -8,6 +8,7 @@ import io.stowage.model.external.ExternalSplit;
 import io.stowage.storage.external.FolderMarkers;
 import java.io.IOException;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 /** An option is obeyed, and what has two readings keeps its text or is refused. */
@@ -289,5 +290,37 @@ class CsvTwoReadingsTest extends CsvFilesTestBase {
     String padded = "city,harvest\nLeeds ,46085\n";
     assertThat(read(padded)).endsWith("Leeds |46085");
     assertThat(read(padded, "trim", "true", "types", "harvest date")).endsWith("Leeds|2026-03-04");
+  }
+
+  @Test
+  void aSumThatWandersAmongSmallNumbersIsNoSubtotal() throws IOException {
+    List<String> carriers = List.of("DHL", "UPS", "Total Quality Logistics", "FedEx", "DPD");
+    for (int seed = 0; seed < 20; seed++) {
+      Random random = new Random(new Random(seed).nextLong());
+      StringBuilder moves = new StringBuilder("sku,dx,dy\n");
+      StringBuilder ledger = new StringBuilder("id,carrier,delta\n");
+      for (int id = 1; id <= 2000; id++) {
+        moves.append("A%d,%d,%d\n".formatted(id, random.nextInt(-5, 6), random.nextInt(-5, 6)));
+        ledger.append(
+            "%d,%s,%d\n".formatted(id, carriers.get(random.nextInt(5)), random.nextInt(-20, 21)));
+      }
+      assertThat(read(moves.toString())).as("seed %d", seed).hasLineCount(2001);
+      assertThat(read(ledger.toString())).as("seed %d", seed).hasLineCount(2001);
+    }
+    for (String label : List.of("Total", "Group total", "")) {
+      assertThat(read("k,n\na,9\nb,-4\nc,2\n%1$s,7\nd,5\ne,-3\n%1$s,2\n".formatted(label)))
+          .contains("totals");
+    }
+  }
+
+  @Test
+  void aBackupBesideItsFileDoesNotDoubleTheRows() throws IOException {
+    for (String ending : List.of("~", ".tmp", ".bak")) {
+      String below = "with" + ending;
+      write(below + "/a.csv", CITIES);
+      write(below + "/a.csv" + ending, CITIES);
+      assertThat(readAt(folder.resolve(below))).startsWith("22023").contains("a.csv" + ending);
+      assertThat(readAt(folder.resolve(below + "/a.csv" + ending))).hasLineCount(4);
+    }
   }
 }

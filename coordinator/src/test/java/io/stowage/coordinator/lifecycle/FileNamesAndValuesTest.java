@@ -142,4 +142,15 @@ class FileNamesAndValuesTest extends ExternalFilesTestBase {
     assertThat(error("SELECT * FROM read_csv('s3://b/in//day.csv')")).startsWith("22023");
     assertThat(error("COPY (SELECT 1) TO 's3://b/./day.csv'")).startsWith("22023");
   }
+
+  @Test
+  void aRowThatEqualsTheHeaderReadsBack() {
+    for (String name : List.of("name", "last, first")) {
+      run(
+          "COPY (SELECT * FROM (VALUES ('Ann', 'Leeds'), ('%1$s', 'city'), ('Bob', 'York')) v(\"%1$s\", city)) TO '@/a.csv' (HEADER)"
+              .formatted(name));
+      assertThat(run("SELECT * FROM read_csv('@/a.csv')").lines())
+          .containsExactlyInAnyOrder("Ann|Leeds", name + "|city", "Bob|York");
+    }
+  }
 }

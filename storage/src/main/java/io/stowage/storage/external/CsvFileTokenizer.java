@@ -23,7 +23,7 @@ final class CsvFileTokenizer implements LineTokenizer {
   private final byte[] nullText;
   private final boolean joinsReturns;
   private boolean quoted;
-  private boolean rowHasQuotes;
+  private int quotedCells;
   private boolean isMisquoted;
 
   /**
@@ -46,7 +46,7 @@ final class CsvFileTokenizer implements LineTokenizer {
 
   @Override
   public boolean split(UnparsedCells cells) throws IOException {
-    rowHasQuotes = false;
+    quotedCells = 0;
     isMisquoted = false;
     for (boolean more = true; more; ) {
       more = readCell(cells.sink());
@@ -64,7 +64,11 @@ final class CsvFileTokenizer implements LineTokenizer {
   }
 
   boolean rowHasQuotes() {
-    return rowHasQuotes;
+    return quotedCells > 0;
+  }
+
+  int quotedCells() {
+    return quotedCells;
   }
 
   /** Reads one cell, and returns whether the row has another. */
@@ -89,7 +93,7 @@ final class CsvFileTokenizer implements LineTokenizer {
   }
 
   private boolean readQuoted(ByteSink cell) throws IOException {
-    rowHasQuotes = true;
+    quotedCells++;
     bytes.take();
     while (true) {
       int next = bytes.takeAfterPlain(withinQuotes, cell);

@@ -42,7 +42,7 @@ record CsvHeadRows(CsvSyntax syntax, List<Row> rows, Optional<StowageException> 
    *
    * @param end the offset of what follows it, which starts in {@code nextLine}
    */
-  record Row(List<String> cells, long line, long start, long end, long nextLine) {
+  record Row(List<String> cells, long line, long start, long end, long nextLine, int quotedCells) {
     int width() {
       return cells.size();
     }
@@ -65,7 +65,7 @@ record CsvHeadRows(CsvSyntax syntax, List<Row> rows, Optional<StowageException> 
     }
 
     Row withoutEmptyEnd() {
-      return new Row(cells.subList(0, usedWidth()), line, start, end, nextLine);
+      return new Row(cells.subList(0, usedWidth()), line, start, end, nextLine, quotedCells);
     }
 
     int filled() {
@@ -188,7 +188,8 @@ record CsvHeadRows(CsvSyntax syntax, List<Row> rows, Optional<StowageException> 
                 before + bytes.rowLine(),
                 head.offset() + bytes.rowOffset(),
                 head.offset() + bytes.offset(),
-                before + bytes.line());
+                before + bytes.line(),
+                tokenizer.quotedCells());
         boolean isCut = !head.isAll() && bytes.peek() == LineCountingInput.END;
         if (!isCut && (row.isSplit() || row.filled() > 0 || tokenizer.rowHasQuotes())) {
           rows.add(row);

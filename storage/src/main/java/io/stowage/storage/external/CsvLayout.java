@@ -10,6 +10,7 @@ import java.util.List;
  * @param rowsOffset the bytes of UTF-8 before the first row
  * @param rowsLine the number of the line that starts there
  * @param header the header's cells as they are written, unless a line with these is a row
+ * @param quotedNames how many of them have quotes
  * @param doubtsRepeats whether such a line may be a row as well, and so is an error
  * @param doubtsTotals whether a row that looks like totals is an error
  * @param notes what was decided without being told, for the user
@@ -22,6 +23,7 @@ record CsvLayout(
     long rowsOffset,
     long rowsLine,
     List<String> header,
+    int quotedNames,
     boolean doubtsRepeats,
     EmptyRows emptyRows,
     boolean doubtsTotals,
@@ -51,6 +53,7 @@ record CsvLayout(
         rowsOffset + bytes,
         rowsLine + lines,
         header,
+        quotedNames,
         doubtsRepeats,
         emptyRows,
         doubtsTotals,

@@ -1,5 +1,8 @@
 package io.stowage.storage.external;
 
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+
 /** One row of a batch at a time, with the number that each cell would add to a sum. */
 final class CsvRowNumbers {
   private static final int LONGEST_NUMBER = 64;
@@ -78,6 +81,19 @@ final class CsvRowNumbers {
   /** Without the spaces around it. */
   String text(int column) {
     return isEmpty(column) ? "" : cells.string(row * width() + column).strip();
+  }
+
+  /** The fewest rows from one of the batch that has this cell's text to the next. */
+  OptionalInt shortestRecurrence(int column) {
+    String text = cells.string(row * width() + column);
+    int[] alike =
+        IntStream.range(0, cells.rows())
+            .filter(
+                r ->
+                    !cells.isNull(r * width() + column)
+                        && cells.string(r * width() + column).equals(text))
+            .toArray();
+    return IntStream.range(1, alike.length).map(i -> alike[i] - alike[i - 1]).min();
   }
 
   CsvSpelling.Kind kind(int column) {

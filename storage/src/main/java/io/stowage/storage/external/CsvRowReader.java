@@ -206,11 +206,15 @@ final class CsvRowReader implements AutoCloseable {
     return true;
   }
 
-  /** Files that were joined into one have their headers among the rows. */
+  /**
+   * Files that were joined into one have their headers among the rows. COPY sets a row with the
+   * same texts apart by quoting one more of them.
+   */
   private boolean repeatsHeader(UnparsedCells cells) {
     List<String> header = layout.header();
     int first = cells.openRow();
     return !header.isEmpty()
+        && tokenizer.quotedCells() != layout.quotedNames() + 1
         && (cellIs(cells, first, firstName)
             || cellIs(cells, first, markedName)
             || cellIs(cells, first, markedQuotedName))

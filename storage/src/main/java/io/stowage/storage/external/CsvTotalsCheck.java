@@ -169,11 +169,28 @@ final class CsvTotalsCheck {
   }
 
   private boolean isTotal(Place place) {
-    boolean isNamed = isNamed(row);
     return startsFile
-        && (new CsvTotalsRow(row, above).isTotal(isNamed, place, false)
-            || new CsvTotalsRow(row, group).isTotal(isNamed, place, followsSums)
-            || (isNamed && new CsvTotalsRow(row, belowFirst).isTotal(true, place, false)));
+        && (isTotalOf(above, place)
+            || isTotalOf(group, place)
+            || (isLabelled(new CsvTotalsRow(row, belowFirst)) && isTotalOf(belowFirst, place)));
+  }
+
+  private boolean isTotalOf(CsvColumnSums others, Place place) {
+    CsvTotalsRow judged = new CsvTotalsRow(row, others);
+    boolean isLabelled = isLabelled(judged);
+    // A group may have begun at a chance sum, and then ends near the next one.
+    boolean isOfGroup = others.equals(group);
+    boolean isChance =
+        !isLabelled
+            && judged.meetsWanderingSums(above)
+            && (place == Place.WITHIN
+                || (isOfGroup && !judged.hasNewGap())
+                || judged.hasOnlyCommonTexts());
+    return !isChance && judged.isTotal(isLabelled, place, isOfGroup && followsSums);
+  }
+
+  private boolean isLabelled(CsvTotalsRow judged) {
+    return namedColumns(row).anyMatch(c -> !alwaysNamed.get(c) && !judged.hasCommonName(c, above));
   }
 
   private boolean mayHoldTotals() {

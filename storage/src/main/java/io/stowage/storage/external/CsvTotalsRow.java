@@ -130,6 +130,43 @@ final class CsvTotalsRow {
   }
 
   /**
+   * Whether it has only small sums of numbers with both signs, which wander among the values of
+   * {@code all} rows so far, and so meet one sooner or later.
+   */
+  boolean meetsWanderingSums(CsvColumnSums all) {
+    return !summed.isEmpty()
+        && isLikeOneOf(all, 1)
+        && summed.stream().allMatch(c -> all.hasBothSigns(c) && !hasManyDigits(c));
+  }
+
+  /** Whether the word for a total in one cell is a part of a name that ordinary rows have too. */
+  boolean hasCommonName(int column, CsvColumnSums all) {
+    return !summed.isEmpty()
+        && isLikeOneOf(all, 2)
+        && !LABEL.matcher(row.text(column)).matches()
+        && row.shortestRecurrence(column).stream()
+            .anyMatch(rows -> rows == 1 || any(this::isOtherValue));
+  }
+
+  /** Whether it has texts, and other rows have each of them too. */
+  boolean hasOnlyCommonTexts() {
+    int[] texts = columns(c -> !kinds.get(c).isValue() && !isGap(c)).toArray();
+    return texts.length > 0
+        && IntStream.of(texts).allMatch(c -> row.shortestRecurrence(c).isPresent());
+  }
+
+  /** Among numbers of both signs, its sums may be {@code reach} times the largest so far. */
+  private boolean isLikeOneOf(CsvColumnSums all, int reach) {
+    return !any(c -> isGap(c) && !all.hasGap(c))
+        && summed.stream()
+            .allMatch(
+                c ->
+                    countsToThree(c)
+                        || Math.abs(row.number(c))
+                            <= (all.hasBothSigns(c) ? reach : 1) * all.largest(c));
+  }
+
+  /**
    * A spreadsheet saves fractions as it shows them, so that 3.33 and 3.33 may have the total 6.67.
    */
   private boolean holdsRoundedSums() {
@@ -224,7 +261,7 @@ final class CsvTotalsRow {
     return hasNewGap() && any(c -> isNumber(c) && others.hasBothSigns(c));
   }
 
-  private boolean hasNewGap() {
+  boolean hasNewGap() {
     return any(c -> isGap(c) && !others.hasGap(c));
   }
 

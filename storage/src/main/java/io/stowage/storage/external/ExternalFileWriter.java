@@ -11,7 +11,6 @@ import io.stowage.model.external.ExternalOutput;
 import io.stowage.model.external.WrittenObject;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.FieldStatistics;
-import io.stowage.model.type.DataType;
 import io.stowage.storage.disk.DiskErrors;
 import io.stowage.storage.objectstore.ObjectStore;
 import io.stowage.storage.objectstore.PendingObject;
@@ -47,7 +46,7 @@ public final class ExternalFileWriter implements ExternalRowWriter {
           throw new IllegalStateException("this writer cannot encode CSV");
         };
 
-    void encode(Batch rows, List<DataType> types, ExternalFileFormat.Csv format, OutputStream out)
+    void encode(Batch rows, List<Field> fields, ExternalFileFormat.Csv format, OutputStream out)
         throws IOException;
   }
 
@@ -144,7 +143,7 @@ public final class ExternalFileWriter implements ExternalRowWriter {
             text.write(output.firstLine().getBytes(UTF_8));
           }
           if (batch.rows() > 0) {
-            csvEncoder.encode(batch, fields.stream().map(Field::type).toList(), csv, text);
+            csvEncoder.encode(batch, fields, csv, text);
           }
         }
       }

@@ -7,6 +7,7 @@ import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.external.ExternalFileFormat;
 import io.stowage.model.stage.ImmutableBytes;
+import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.SqlTimeZone;
 import io.stowage.model.type.Value;
@@ -18,11 +19,14 @@ import io.stowage.protocol.link.ResultPage;
 import io.stowage.storage.encoding.ByteSink;
 import io.stowage.storage.encoding.LittleEndianBytes;
 import io.stowage.worker.output.TaskOutputBuffer;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Writes rows in the form that a client asked for. */
 public final class ResultRowFormatter {
@@ -50,24 +54,56 @@ public final class ResultRowFormatter {
     };
   }
 
-  /** Writes the lines of an external CSV file, as COPY TO STDOUT would send them. */
+  /**
+   * Writes the lines of an external CSV file, as COPY TO STDOUT would send them. Only a row that
+   * equals the header gets more quotes, so that it is not taken for that of a joined file.
+   */
   public static void writeCsv(
-      Batch rows, List<DataType> types, ExternalFileFormat.Csv csv, OutputStream out)
+      Batch rows, List<Field> fields, ExternalFileFormat.Csv csv, OutputStream out)
       throws IOException {
+    List<DataType> types = fields.stream().map(Field::type).toList();
     // The rows may start a file, where readers take an unquoted U+FEFF for a byte order mark.
     boolean startsWithMark =
         !types.isEmpty()
             && rows.column(0).value(0, types.getFirst()) instanceof Value.Text(String text)
             && text.startsWith("\uFEFF");
-    var form =
-        new ResultRowFormat.Lines(
-            true,
-            csv.delimiter(),
-            csv.quote(),
-            csv.escape(),
-            csv.nullText(),
-            startsWithMark ? List.of(0) : List.of());
-    of(types, List.of(rows), form).forEach(out::write);
+    EncodedResultRows lines =
+        of(types, List.of(rows), linesOf(csv, startsWithMark ? List.of(0) : List.of()));
+    if (!csv.header() || fields.size() < 2) {
+      lines.forEach(out::write);
+      return;
+    }
+    byte[] header = lineOfNames(fields, linesOf(csv, List.of()));
+    lines.forEach(
+        (bytes, from, length) -> {
+          if (Arrays.equals(bytes, from, from + length, header, 0, header.length)) {
+            out.write(withOneMoreQuoted(header, fields, csv));
+          } else {
+            out.write(bytes, from, length);
+          }
+        });
+  }
+
+  private static byte[] withOneMoreQuoted(
+      byte[] header, List<Field> fields, ExternalFileFormat.Csv csv) {
+    return IntStream.range(0, fields.size())
+        .mapToObj(field -> lineOfNames(fields, linesOf(csv, List.of(field))))
+        .filter(line -> line.length > header.length)
+        .findFirst()
+        .orElse(header);
+  }
+
+  private static byte[] lineOfNames(List<Field> fields, ResultRowFormat.Lines form) {
+    List<byte[]> names =
+        fields.stream().map(field -> field.name().getBytes(StandardCharsets.UTF_8)).toList();
+    var line = new ByteArrayOutputStream();
+    CopyToLineFormatter.of(EncodedResultRows.of(1, names), names.size(), form).forEach(line::write);
+    return line.toByteArray();
+  }
+
+  private static ResultRowFormat.Lines linesOf(ExternalFileFormat.Csv csv, List<Integer> quoted) {
+    return new ResultRowFormat.Lines(
+        true, csv.delimiter(), csv.quote(), csv.escape(), csv.nullText(), quoted);
   }
 
   private static EncodedResultRows values(List<DataType> types, List<Batch> batches, int rows) {

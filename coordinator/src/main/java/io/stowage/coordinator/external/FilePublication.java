@@ -1,6 +1,5 @@
 package io.stowage.coordinator.external;
 
-import java.util.function.BiPredicate;
 import io.stowage.catalog.job.Publication;
 import io.stowage.catalog.job.ReceiptRequest;
 import io.stowage.model.error.SqlState;
@@ -11,6 +10,7 @@ import io.stowage.storage.objectstore.ConcurrentFileActions;
 import io.stowage.storage.objectstore.ObjectStore;
 import io.stowage.storage.objectstore.PublishingRefusedException;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 
 /**
  * One file appears in one step, which its token allows only once. So every owner of the job tries
@@ -91,7 +91,9 @@ record FilePublication(Publication.SingleFile file, ObjectStore store)
   Outcome publish(Runnable requireOwner) {
     try {
       if (!mayReplace()) {
-        return publishUnlessTaken(store::publishFirstIfAbsent) ? Outcome.PUBLISHED : outcomeOnceTaken(requireOwner);
+        return publishUnlessTaken(store::publishFirstIfAbsent)
+            ? Outcome.PUBLISHED
+            : outcomeOnceTaken(requireOwner);
       }
       if (store.publishUnlessGone(file.url(), file.token(), file.witness())) {
         return Outcome.PUBLISHED;
@@ -167,7 +169,9 @@ record FilePublication(Publication.SingleFile file, ObjectStore store)
     StowageException failure;
     try {
       if (!mayReplace()) {
-        return publishUnlessTaken(store::publishIfAbsent) ? Outcome.PUBLISHED : outcomeOnceTaken(() -> {});
+        return publishUnlessTaken(store::publishIfAbsent)
+            ? Outcome.PUBLISHED
+            : outcomeOnceTaken(() -> {});
       }
       store.publish(file.url(), file.token(), file.witness());
       return Outcome.PUBLISHED;

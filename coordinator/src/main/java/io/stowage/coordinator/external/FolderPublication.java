@@ -110,7 +110,8 @@ final class FolderPublication implements StartedPublication {
   }
 
   /** If the folder cannot appear in one step after all, its files appear one by one. */
-  Outcome publishStaged(StagedFolder staged, List<WrittenObject> files, boolean overwrite, Runnable check) {
+  Outcome publishStaged(
+      StagedFolder staged, List<WrittenObject> files, boolean overwrite, Runnable check) {
     staged.fill(files, claimOf(Before.UNMARKED, Optional.empty(), files) + "\n" + STAGED);
     requireOwner.run();
     if (staged.takeTargetsName()) {

@@ -1,7 +1,5 @@
 package io.stowage.coordinator.external;
 
-import io.stowage.model.external.WrittenObject;
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +7,7 @@ import io.stowage.catalog.job.Publication;
 import io.stowage.coordinator.external.CuttingProxy.Cut;
 import io.stowage.model.external.Location;
 import io.stowage.model.external.StoredObject;
+import io.stowage.model.external.WrittenObject;
 import io.stowage.storage.objectstore.ObjectReader;
 import io.stowage.storage.objectstore.ObjectStore;
 import java.io.IOException;
@@ -18,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -71,7 +71,8 @@ class CutAnswersTest {
           for (Cut cut : cutsOf(request, random)) {
             String url = "s3://lake/out" + folders++;
             proxy.arm(cut);
-            assertThat(publishThreeFiles(new CopyFolder(store, url))).isEqualTo(StartedPublication.Outcome.PUBLISHED);
+            assertThat(publishThreeFiles(new CopyFolder(store, url)))
+                .isEqualTo(StartedPublication.Outcome.PUBLISHED);
             assertThat(proxy.hasCut()).as(request).isTrue();
             List<Long> sizes = new ArrayList<>();
             ObjectStore.of(direct).list(url + "/part-", file -> sizes.add(file.size()));
@@ -87,10 +88,14 @@ class CutAnswersTest {
     List<WrittenObject> files =
         Stream.of(0, 1, 2)
             .map(task -> out.partPrefix(id) + task + "-0.csv")
-            .map(url -> new WrittenObject(url, out.store().prepare(url, CONTENTS), 1, 1, List.of(), List.of()))
+            .map(
+                url ->
+                    new WrittenObject(
+                        url, out.store().prepare(url, CONTENTS), 1, 1, List.of(), List.of()))
             .toList();
     var recorded = new Publication.Folder("lake", out.url(), 3, id, files.size(), false);
-    return new FolderPublication(recorded, out.store(), "job", () -> {}, () -> {}).publish(files, false, () -> {});
+    return new FolderPublication(recorded, out.store(), "job", () -> {}, () -> {})
+        .publish(files, false, () -> {});
   }
 
   private static List<Cut> cutsOf(String request, Random random) {

@@ -337,7 +337,8 @@ class FolderPublicationTest {
 
     Outcome publishStaged(String id) {
       var staged = StagedFolder.of(new CopyFolder(stepwise(), folder.url()), id).orElseThrow();
-      return publication(id).publishStaged(staged, writeTwoFiles(staged.partPrefix()), true, () -> {});
+      return publication(id)
+          .publishStaged(staged, writeTwoFiles(staged.partPrefix()), true, () -> {});
     }
 
     private List<WrittenObject> writeTwoFiles(String prefix) {

@@ -5,6 +5,7 @@ import io.stowage.execution.memory.MemoryReservation;
 import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.operator.BatchSizeLimiter;
 import io.stowage.execution.operator.BucketCursor;
+import io.stowage.execution.operator.ReleasedAtEndOperator;
 import io.stowage.execution.operator.SingleInputOperator;
 import io.stowage.execution.operator.TaskCheckpoint;
 import io.stowage.model.expr.Column;
@@ -44,7 +45,7 @@ final class OperatorMetrics {
 
   BatchOperator meter(NumberedPlanNode node, BatchOperator operator) {
     List<DataType> types = operator.types();
-    return new SingleInputOperator(new BatchSizeLimiter(operator)) {
+    return new SingleInputOperator(new BatchSizeLimiter(new ReleasedAtEndOperator(operator))) {
       @Override
       public void allowReuse() {
         input.allowReuse();

@@ -4,6 +4,7 @@ import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.BatchSplitter;
 import io.stowage.execution.hash.GroupIdHashTable;
 import io.stowage.execution.hash.KeyBuckets;
+import io.stowage.execution.memory.MemoryPool;
 import io.stowage.execution.memory.MemoryReservation;
 import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.operator.CloseableResource;
@@ -44,6 +45,7 @@ final class TableOverflow implements CloseableResource {
   private static final long ALWAYS_KEPT_BYTES = 1 << 20;
   private static final long KEPT_BYTES_PER_ENTRY = 256;
 
+  private final MemoryPool pool;
   private final long rowsPerTable;
   private final KeyBuckets buckets;
   private final BucketedRows entries;
@@ -56,6 +58,7 @@ final class TableOverflow implements CloseableResource {
       TaskContext context, List<Column> entryColumns, List<Column> rowColumns, int depth) {
     int bits = BucketedRows.bucketBitsFor(context);
 
+    this.pool = context.pool();
     this.rowsPerTable = Math.min(ROWS_PER_TABLE, context.pool().capacity() / POOL_BYTES_PER_ROW);
     this.buckets = new KeyBuckets(bits, depth);
     this.entries = new BucketedRows(context, entryColumns, bits);
@@ -103,14 +106,23 @@ final class TableOverflow implements CloseableResource {
   }
 
   /**
-   * Estimates the distinct keys of the rows from one bucket, which has all the rows of its keys.
+   * Estimates the distinct keys of the rows from one bucket, which has all the rows of its keys. If
+   * those do not fit in memory, it takes all rows to differ.
    */
   long estimateKeys(List<Column> keys) {
     rows.flush();
     GroupIdHashTable sample = new GroupIdHashTable(ColumnPositions.types(keys));
-    BatchOperator bucket = rows.read(0, 1);
-    int[] positions = bucket.positionsOf(keys);
-    pass(bucket, batch -> sample.insert(batch.project(positions)));
+    try (BatchOperator bucket = rows.read(0, 1);
+        MemoryReservation memory = new MemoryReservation(pool)) {
+      int[] positions = bucket.positionsOf(keys);
+      bucket.allowReuse();
+      for (Batch batch = bucket.next(); batch != null; batch = bucket.next()) {
+        if (!reserve(memory, sample.size(), sample.bytesWith(batch.rows()), 0)) {
+          return added;
+        }
+        sample.insert(batch.project(positions));
+      }
+    }
     return (sample.size() + 1L) * rows.buckets();
   }
 

@@ -115,7 +115,7 @@ final class ExternalSorter implements CloseableResource {
     SortedRows sortedRows = buffer.sort(context.idleCores(), lender);
     memory.resize(
         sortedRows instanceof RangeSortedRows ranges
-            ? Math.min(memory.bytes(), ranges.bytes(SortedRunMerger.bytesToMerge(bytesPerRow)))
+            ? ranges.fitInto(memory.bytes(), SortedRunMerger.bytesToMerge(bytesPerRow))
             : rowBytes + (long) Integer.BYTES * rows);
     return sortedRows;
   }

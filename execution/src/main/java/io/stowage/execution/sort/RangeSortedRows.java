@@ -43,6 +43,7 @@ final class RangeSortedRows implements SortedRows {
   private final Deque<IdleCoreSubtask<List<Batch>>> ahead = new ArrayDeque<>();
   private final Deque<Batch> gathered = new ArrayDeque<>();
   private SortedRows current = SortedRowIterator.NONE;
+  private int mostAhead;
   private int nextRange;
   private int rowsLeft;
 
@@ -69,11 +70,20 @@ final class RangeSortedRows implements SortedRows {
     this.pages = SampledRangeSplitter.split(types, batches, prefixes, cores);
   }
 
-  /** About the memory that is needed from now on, if a row takes this much while it is sorted. */
-  long bytes(long bytesPerRow) {
+  /**
+   * Lets as many subtasks work ahead as fit the reserved memory, if a row takes so much while it is
+   * sorted. Returns about the part of that memory that is needed from now on.
+   */
+  long fitInto(long reserved, long bytesPerRow) {
     int ranges = 1 << pages.getFirst().bucketBits();
-    return pages.stream().mapToLong(RowPage::retainedBytes).sum()
-        + bytesPerRow * IntStream.range(0, ranges).map(this::rowsOf).max().orElseThrow();
+    long own =
+        pages.stream().mapToLong(RowPage::retainedBytes).sum()
+            + bytesPerRow * IntStream.range(0, ranges).map(this::rowsOf).max().orElseThrow();
+    long ofSubtask = 2L * ROWS_PER_SUBTASK * bytesPerRow;
+    int subtasks = Math.clamp((reserved - own) / ofSubtask, 0, MOST_SUBTASKS + 1);
+    // The rows of one are being returned.
+    mostAhead = subtasks - 1;
+    return Math.min(reserved, own + subtasks * ofSubtask);
   }
 
   @Override
@@ -119,7 +129,9 @@ final class RangeSortedRows implements SortedRows {
       gathered.addAll(batches);
       return SortedRowIterator.NONE;
     }
-    return new RangeSortedRows(types, batches, ordering, cores, arena, depth + 1);
+    var finer = new RangeSortedRows(types, batches, ordering, cores, arena, depth + 1);
+    finer.mostAhead = mostAhead;
+    return finer;
   }
 
   private boolean haveOneKey(Deque<Batch> batches) {
@@ -137,10 +149,12 @@ final class RangeSortedRows implements SortedRows {
   private void shareNextRanges() {
     int ranges = 1 << pages.getFirst().bucketBits();
     // The cores that work on earlier ranges are no longer counted as idle.
-    for (int idle = cores.count(); idle > 0 && ahead.size() < MOST_SUBTASKS; idle--) {
+    for (int idle = cores.count(); idle > 0 && ahead.size() < mostAhead; idle--) {
       int from = nextRange;
       for (int rows = 0;
-          rows < ROWS_PER_SUBTASK && nextRange < ranges && !isSplitAgain(nextRange); ) {
+          rows < ROWS_PER_SUBTASK
+              && nextRange < ranges
+              && rowsOf(nextRange) <= ROWS_PER_SUBTASK; ) {
         rows += rowsOf(nextRange++);
       }
       int to = nextRange;

@@ -26,11 +26,13 @@ import io.stowage.model.type.SortDirection;
 import io.stowage.storage.disk.TempFolders;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -172,5 +174,44 @@ class IdleCoresTest {
           });
     }
     return numbers;
+  }
+
+  @Test
+  void aSortReservesTheRangesThatIdleCoresUnpackAhead() {
+    MemoryPool pool = new MemoryPool(1L << 32);
+    List<Column> columns =
+        IntStream.range(0, 60).mapToObj(id -> TestRowSet.column(id, DataType.BIGINT)).toList();
+    LongUnaryOperator[] values = new LongUnaryOperator[columns.size()];
+    Arrays.fill(values, (LongUnaryOperator) _ -> random.nextLong());
+    int rows = 200_000;
+    try (var context =
+            new TaskContext(
+                pool,
+                TempFolders.in(folder),
+                TempSpaceTracker.UserAllowance.UNLIMITED,
+                new CancellationToken(),
+                new IdleCoreLender() {
+                  @Override
+                  public int count() {
+                    return 8;
+                  }
+
+                  @Override
+                  public void offer(Runnable work) {
+                    offers.incrementAndGet();
+                  }
+                });
+        BatchOperator sort =
+            SortOperator.of(
+                context,
+                new Sort(List.of(new SortKey(NUMBER, SortDirection.ASC)), 0),
+                TestOperatorStreams.series(columns, rows, values))) {
+      assertThat(sort.next()).isNotNull();
+      long reservedRows = pool.used() / ((long) Long.BYTES * columns.size());
+      offers.set(0);
+      sort.forEachLent(_ -> {});
+      // Each subtask unpacks over 16,000 rows, beside those that are being returned.
+      assertThat(reservedRows).isGreaterThanOrEqualTo(rows + 16_000L * Math.min(2, offers.get()));
+    }
   }
 }

@@ -146,6 +146,7 @@ public final class AdmissionQueue {
     private final UserQueue userQueue;
     private Optional<String> keptPool = Optional.empty();
     private boolean isLarge;
+    private boolean standsAside;
     private volatile CountDownLatch decided = new CountDownLatch(1);
     private final JobUrgency urgency;
     private final Instant arrival;
@@ -191,6 +192,30 @@ public final class AdmissionQueue {
           startWaiting(this);
         }
         return runs;
+      }
+    }
+
+    /**
+     * Leaves the running job's place to others, if the queue has room for it. It gets none again
+     * before it calls {@link #stepBackIn}.
+     */
+    public void stepAside() {
+      synchronized (AdmissionQueue.this) {
+        if (state == TicketState.RUNNING && queued < maxQueued) {
+          stopRunning(this);
+          decided = new CountDownLatch(1);
+          standsAside = true;
+          startWaiting(this);
+        }
+      }
+    }
+
+    public void stepBackIn() {
+      synchronized (AdmissionQueue.this) {
+        if (standsAside) {
+          standsAside = false;
+          admit();
+        }
       }
     }
 
@@ -379,7 +404,8 @@ public final class AdmissionQueue {
     Predicate<ResourcePool> hasPlace = pool -> busy.getOrDefault(pool, 0) < pools.placesOf(pool);
     Predicate<Ticket> mayStart =
         ticket ->
-            hasPlace.test(ticket.pool())
+            !ticket.standsAside
+                && hasPlace.test(ticket.pool())
                 && (!ticket.isLarge || mayStartLarge(ticket.userQueue))
                 && placeRule.mayTake(ticket.userQueue.started.size(), running)
                 && (running < capacity || ticket.outranksOwnJobs());
@@ -426,6 +452,7 @@ public final class AdmissionQueue {
   private Stream<Ticket> firstWaitingOf(UserQueue own, Predicate<ResourcePool> hasPlace) {
     boolean anySize = own.waiting.isEmpty() || mayStartLarge(own);
     return own.waiting.stream()
+        .filter(ticket -> !ticket.standsAside)
         .filter(ticket -> (anySize || !ticket.isLarge) && hasPlace.test(ticket.pool()))
         .limit(1);
   }

@@ -51,7 +51,7 @@ import java.util.function.Supplier;
  * memory, begins in the catalog, runs the plan, and then commits the output or streams the rows.
  */
 final class JobLifecycle {
-  private static final Duration DEFERRAL_PAUSE = Duration.ofMillis(200);
+  private static final Duration DEFERRAL_PAUSE = Duration.ofMillis(500);
 
   /** After so many, a background job no longer lets writers go first, and runs at a user's pace. */
   private static final int CONFLICTS_BEFORE_HOLD = 2;
@@ -78,6 +78,9 @@ final class JobLifecycle {
       new RetryBackoff(Duration.ofMillis(200), Duration.ofSeconds(1), Duration.ofSeconds(2));
   private boolean patchesAgain;
   private int conflicts;
+
+  /** Leaves the current attempt's place and memory to other jobs. */
+  private Runnable stepAside = () -> {};
 
   private SchedulingClass scheduling = SchedulingClass.DEFAULT;
 
@@ -184,6 +187,7 @@ final class JobLifecycle {
   }
 
   private AttemptOutcome attempt(OptimizerSettings settings, AdmissionQueue.Ticket ticket) {
+    ticket.stepBackIn();
     Optional<JobRecord> first =
         ticket.mayRun() ? Optional.empty() : awaitTurn(ticket, metrics::queueing);
     if (first.isPresent()) {
@@ -260,9 +264,19 @@ final class JobLifecycle {
         metrics.queueing(
             () -> monitor.waiting(memory::describeWait, () -> cancellation.during(memory::await)));
       }
+      stepAside = () -> leaveToOthers(ticket, memory);
       return planned.isProvisional()
           ? beginAndPlanAgain(planned, planner)
           : begin(planned, begun -> run(planned, begun));
+    }
+  }
+
+  private void leaveToOthers(
+      AdmissionQueue.Ticket ticket, MemoryAdmissionController.MemoryClaim memory) {
+    memory.close();
+    // A job that has begun counts against its pool's limit until it ends.
+    if (!jobClient.hasBegun() || !ticket.pool().limitsJobs()) {
+      ticket.stepAside();
     }
   }
 
@@ -314,13 +328,14 @@ final class JobLifecycle {
     return switch (jobClient.begin(planned.readWriteSet())) {
       case BeginReply.Begun begun -> then.apply(begun);
       case BeginReply.Deferred(long rewriter) -> {
+        stepAside.run();
         monitor.waiting(
             () -> "job %d, which is about to publish the same table".formatted(rewriter),
             () -> {
               cancellation.sleep(DEFERRAL_PAUSE);
               return DEFERRAL_PAUSE;
             });
-        yield begin(planned, then);
+        yield new AttemptOutcome.Requeued();
       }
       case BeginReply.Stale(List<String> tables) -> new AttemptOutcome.StalePlan(tables);
       case BeginReply.Superseded(JobRecord job) -> new AttemptOutcome.Recorded(job);
@@ -334,7 +349,9 @@ final class JobLifecycle {
         && planned.readWriteSet().purpose().isForUser()) {
       context
           .catalog()
-          .call(new JobCatalogCommand.HoldWriters(begun.attempt(), LONGEST_HOLD.toMillis(), 0));
+          .call(
+              new JobCatalogCommand.HoldWriters(
+                  begun.attempt(), LONGEST_HOLD.toMillis(), LONGEST_HOLD.toMillis()));
       scheduling = SchedulingClass.AWAITED_BACKGROUND;
     }
     TempQuota quota = new TempQuota(request.jobSettings().user().name(), begun.maxTempBytes());
@@ -358,7 +375,8 @@ final class JobLifecycle {
       AttemptResult result =
           cancellation.polled(() -> cancellation.during(() -> planned.body().run(attemptContext)));
       if (result.change().isPresent()) {
-        return new OutputCommitter(context, jobClient, attemptContext, metrics, cancellation)
+        return new OutputCommitter(
+                context, jobClient, attemptContext, metrics, cancellation, stepAside)
             .publish(result.change().get(), QueryResultStreamer.inMemoryRows(result.answer()));
       }
       if (attemptContext.sink().isPresent()) {

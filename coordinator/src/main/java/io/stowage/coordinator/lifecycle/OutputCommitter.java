@@ -6,6 +6,7 @@ import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.Copyset;
 import io.stowage.catalog.reply.CommitReply;
+import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.coordinator.catalogclient.JobCatalogClient;
 import io.stowage.coordinator.reply.ResultRowStream;
 import io.stowage.coordinator.reply.RowPageCodec;
@@ -14,6 +15,7 @@ import io.stowage.coordinator.statement.AttemptContext;
 import io.stowage.coordinator.statement.JobMetricsCollector;
 import io.stowage.coordinator.statement.StatementRows;
 import io.stowage.coordinator.taskplanning.WorkersUnavailableException;
+import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.TablePartitioning;
@@ -23,6 +25,7 @@ import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.ResultRowFormat;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -43,7 +46,8 @@ record OutputCommitter(
     JobCatalogClient jobClient,
     AttemptContext attemptContext,
     JobMetricsCollector metrics,
-    StatementCancellation cancellation) {
+    StatementCancellation cancellation,
+    Runnable onWaitingForSystem) {
   private static final int MOST_RECOPIES = 3;
   private static final Duration COPY_TIME = Duration.ofMinutes(1);
   private static final Duration REPLICATION_TIME = Duration.ofSeconds(5);
@@ -60,6 +64,7 @@ record OutputCommitter(
   AttemptOutcome publish(TableChange written, Optional<StatementRows.InMemory> answer) {
     TableChange change = awaitReplicas(written);
     RetryBackoff deferrals = newDeferrals();
+    Set<Long> awaited = new HashSet<>();
     int recopies = 0;
     Set<WorkerId> failedTargets = ConcurrentHashMap.newKeySet();
     while (true) {
@@ -88,6 +93,9 @@ record OutputCommitter(
           change = copiedAgain(change, Set.copyOf(files), silent, failedTargets);
         }
         case CommitReply.Deferred(long senior) -> {
+          if (awaited.add(senior) && isOfSystem(senior)) {
+            onWaitingForSystem.run();
+          }
           if (!deferrals.pauseUnlessExhausted(cancellation)) {
             throw new StowageException(
                 SqlState.SERIALIZATION_FAILURE,
@@ -97,6 +105,14 @@ record OutputCommitter(
         }
       }
     }
+  }
+
+  private boolean isOfSystem(long job) {
+    return context
+        .catalog()
+        .call(new CatalogQuery.ReadJob(job))
+        .filter(found -> found.submission().principal().equals(UserIdentity.SYSTEM))
+        .isPresent();
   }
 
   private Set<WorkerId> silentHolders(TableChange change) {

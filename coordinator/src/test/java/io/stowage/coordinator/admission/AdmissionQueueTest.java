@@ -257,4 +257,17 @@ class AdmissionQueueTest {
     queue.resize(2, ClusterJobCounts.NONE);
     assertThat(waiting.mayRun()).isTrue();
   }
+
+  @Test
+  void aJobThatStandsAsideLeavesItsPlaceToOthersUntilItAsksAgain() {
+    AdmissionQueue queue = gate(1, 100);
+    AdmissionQueue.Ticket held = queue.enter("a");
+    held.stepAside();
+    AdmissionQueue.Ticket other = queue.enter("a");
+    assertThat(other.mayRun()).isTrue();
+    held.stepBackIn();
+    assertThat(held.mayRun()).isFalse();
+    other.close();
+    assertThat(held.mayRun()).isTrue();
+  }
 }

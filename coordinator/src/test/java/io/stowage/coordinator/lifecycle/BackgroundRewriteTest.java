@@ -177,6 +177,7 @@ class BackgroundRewriteTest extends InMemoryClusterTestBase {
               cluster.advanceClock(Duration.ofMinutes(-10));
               insert.add(second.connect("ann").start("INSERT INTO t VALUES (0, 0)"));
               firstReply.join();
+              InMemoryTestCluster.eventually(() -> second.jobs.queue().runningJobs() == 0);
             });
 
     cluster.first().runAsSystem(REGROUP);
@@ -184,5 +185,43 @@ class BackgroundRewriteTest extends InMemoryClusterTestBase {
 
     assertThat(firstReply.join()).isInstanceOf(CommitReply.Deferred.class);
     assertThat(client.run("SELECT count(*) FROM t")).isEqualTo("1001");
+  }
+
+  @Test
+  void transactionsThatMakeItStartAgainComeToWaitWithoutAPlace() {
+    makeT("PARTITIONED BY HASH (k)");
+    InMemoryTestCluster.TestCoordinator second =
+        cluster.addCoordinator(JobServiceOptions.DEFAULT_MAX_QUEUED);
+    CompletableFuture<String> deferred = new CompletableFuture<>();
+    second.interceptor =
+        (_, call) -> {
+          Object reply = call.get();
+          if (reply instanceof SubmitReply.Recorded recorded
+              && recorded.beginReply().filter(BeginReply.Deferred.class::isInstance).isPresent()) {
+            deferred.complete("");
+          }
+          return reply;
+        };
+    List<CompletableFuture<String>> writes = new ArrayList<>();
+    observe(
+        request -> {
+          if (request instanceof CatalogQuery.ReadFirstManifestPage
+              && !deferred.isDone()
+              && writes.size() < 6) {
+            writes.add(
+                second
+                    .connect("ann")
+                    .start(
+                        "BEGIN; DELETE FROM t WHERE k = %d; COMMIT".formatted(1 + writes.size())));
+            CompletableFuture.anyOf(writes.getLast(), deferred).join();
+            InMemoryTestCluster.eventually(() -> second.jobs.queue().runningJobs() == 0);
+          }
+        });
+
+    cluster.first().runAsSystem(REGROUP);
+
+    writes.forEach(CompletableFuture::join);
+    assertThat(conflicts).hasValue(2);
+    assertThat(client.run("SELECT count(*), min(k) FROM t")).isEqualTo("997|4");
   }
 }

@@ -8,7 +8,7 @@
 
 **Cause.** If no holder can read a file, all keep it, and the catalog was told nothing.
 
-**Fix.** The job that finds such a file reports it as intact nowhere. The catalog keeps the replicas and ends the recipe of each table that has the file, so the next run is a full one. Damage that no job has met is still kept by a patch, also if the scrubber has seen it.
+**Fix.** The job that finds such a file reports it as intact nowhere. The catalog keeps the replicas and ends the recipe of each table that has the file, so the next run is a full one. Damage that no job has met [was fixed later](patch-keeps-unread-damage.md).
 
 **Test.** `CatalogCommitTest.aFileThatNoHolderCanReadIsKeptButEndsTheRecipe`.
 

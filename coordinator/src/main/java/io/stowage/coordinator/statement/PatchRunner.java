@@ -195,6 +195,9 @@ final class PatchRunner {
                     pinned.statistics().rows() == tables().get(pinned.name()).statistics().rows()),
         "an input has just been compacted");
 
+    FullRunNeeded.unless(
+        new KeptFilesCheck(context).canAllBeRead(context.input(output.name()).files()),
+        "a file of its output cannot be read");
     if (findDays.isPresent()) {
       planDays(context.fetchDistinctRows(findDays.get(), changes, MOST_DAYS + 1), context);
     }

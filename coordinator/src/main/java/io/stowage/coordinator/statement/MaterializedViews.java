@@ -7,6 +7,7 @@ import io.stowage.model.plan.Scan;
 import io.stowage.model.schema.ObjectKind;
 import io.stowage.model.table.TableConstraint;
 import io.stowage.model.table.View;
+import io.stowage.model.type.SqlTimeZone;
 import io.stowage.sql.bind.ParameterValue;
 import io.stowage.sql.bind.ViewDefinitionBinder;
 import io.stowage.sql.statement.LayoutClauses;
@@ -82,13 +83,10 @@ record MaterializedViews(PlanningSnapshot snapshot) {
   }
 
   private LogicalQuery bindRefresh(SqlStatement.CreateTableAs refresh) {
-    String layout =
-        snapshot
-            .tables()
-            .findView(refresh.table())
-            .flatMap(View::materialization)
-            .orElseThrow()
-            .layout();
-    return snapshot.binder().bind(refresh.withLayout(LayoutClauses.parse(layout)));
+    View view = snapshot.tables().findView(refresh.table()).orElseThrow();
+    LayoutClauses layout =
+        LayoutClauses.parse(view.materialization().orElseThrow().layout())
+            .writtenIn(SqlTimeZone.ofSetting(view.timeZone()));
+    return snapshot.binder().bind(refresh.withLayout(layout));
   }
 }

@@ -93,4 +93,13 @@ class MaterializedViewRacesTest extends InMemoryClusterTestBase {
     assertThat(client.run("SELECT count(*) FROM pg_matviews")).isEqualTo("0");
     assertThat(client.run("UPDATE top SET max = max + 1; TABLE top")).isEqualTo("10");
   }
+
+  @Test
+  void aRefreshFromAnotherTimeZoneKeepsTheDeclaredBounds() {
+    client.run(
+        "SET TIME ZONE 'Asia/Tokyo'; CREATE MATERIALIZED VIEW days PARTITIONED BY RANGE (at) BOUNDS ('2024-01-02') AS SELECT timestamptz '2024-01-01' AS at");
+    var declared = cluster.manifest("days").table().layout();
+    client.run("SET TIME ZONE 'America/Lima'; REFRESH MATERIALIZED VIEW days");
+    assertThat(cluster.manifest("days").table().layout()).isEqualTo(declared);
+  }
 }

@@ -14,6 +14,7 @@ import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Interval;
+import io.stowage.model.type.SqlTimeZone;
 import io.stowage.model.type.Value;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.statement.LayoutClauses;
@@ -125,7 +126,12 @@ record LayoutBinder(
     List<RoutingPoint> bounds = new ArrayList<>();
     for (List<UntypedConstant> written : clause.bounds()) {
       RoutingPoint bound =
-          bound(written, types(keys).stream().map(Routing::keyTypeWithScale).toList());
+          clause
+              .zone()
+              .orElseGet(SqlTimeZone::current)
+              .apply(
+                  () ->
+                      bound(written, types(keys).stream().map(Routing::keyTypeWithScale).toList()));
       if (!bounds.isEmpty() && routing.compare(bounds.getLast(), bound) >= 0) {
         throw invalid(written.getFirst(), "each bound must come after the one before it");
       }

@@ -1,6 +1,7 @@
 package io.stowage.sql.statement;
 
 import io.stowage.model.type.SortDirection;
+import io.stowage.model.type.SqlTimeZone;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
 import java.util.List;
@@ -28,9 +29,16 @@ public record LayoutClauses(
   /** PARTITIONED BY BUCKET, which routes rows as Iceberg's bucket transform does. */
   public record Bucket(SqlToken key, OptionalInt partitions) implements Partitioning {}
 
-  /** PARTITIONED BY RANGE; each of the {@code bounds} has values for the first keys. */
+  /**
+   * PARTITIONED BY RANGE; each of the {@code bounds} has values for the first keys.
+   *
+   * @param zone that of the bounds, if it is not the session's
+   */
   public record Range(
-      List<OrderedColumn> keys, OptionalInt partitions, List<List<UntypedConstant>> bounds)
+      List<OrderedColumn> keys,
+      OptionalInt partitions,
+      List<List<UntypedConstant>> bounds,
+      Optional<SqlTimeZone> zone)
       implements Partitioning {}
 
   /** REPLICATED. */
@@ -48,5 +56,17 @@ public record LayoutClauses(
     LayoutClauses clauses = new LayoutClauseParser(tokens).clauses();
     tokens.expectEnd();
     return clauses;
+  }
+
+  /** The same clauses, as they were meant by a session in this zone. */
+  public LayoutClauses writtenIn(SqlTimeZone zone) {
+    return new LayoutClauses(
+        partitioning.map(
+            clause ->
+                clause instanceof Range range
+                    ? new Range(range.keys(), range.partitions(), range.bounds(), Optional.of(zone))
+                    : clause),
+        subpartitionedBy,
+        sortedBy);
   }
 }

@@ -213,6 +213,10 @@ public final class AdaptivePlanRunner {
         continue;
       }
       List<StageExecution> next = launched.get();
+      Set<Integer> joinedInPlace = ReadyFragmentFinder.joinedInPlace(replanner.plan());
+      next.stream()
+          .filter(stage -> joinedInPlace.contains(stage.id()))
+          .forEach(StageExecution::markJoinedInPlace);
       running.addAll(next);
       progress.waveStarted(ofJob.plan(), running.size());
       if (!budget.extras().isPatch()) {

@@ -1,6 +1,9 @@
 package io.stowage.coordinator.adaptive;
 
 import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
+import io.stowage.coordinator.taskplanning.NaiveExchangePointFinder;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.Filter;
@@ -14,6 +17,7 @@ import io.stowage.model.plan.Project;
 import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.stage.PlannedExchange;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +64,38 @@ final class ReadyFragmentFinder {
         .flatMap(node -> RecursiveRows.scansOf(node.operator()))
         .map(MaterializedScan::outputId)
         .collect(Collectors.toSet());
+  }
+
+  /** The materialized outputs that meet another table or output without an exchange. */
+  static Set<Integer> joinedInPlace(JobPlan plan) {
+    Set<Integer> outputs = new HashSet<>();
+    Stream.concat(
+            unfinished(plan, Set.of()),
+            plan.nodes()
+                .filter(node -> node.operator() instanceof Exchange)
+                .map(PhysicalPlan::input))
+        .map(top -> leavesInPlace(top).toList())
+        .filter(
+            leaves ->
+                leaves.stream()
+                        .map(
+                            leaf ->
+                                leaf.operator() instanceof MaterializedScan scan
+                                    ? scan.outputId()
+                                    : leaf.operator())
+                        .distinct()
+                        .count()
+                    > 1)
+        .forEach(leaves -> leaves.forEach(leaf -> outputs.addAll(materializedInputs(leaf))));
+    return outputs;
+  }
+
+  private static Stream<PhysicalPlan> leavesInPlace(PhysicalPlan top) {
+    Traverser<PhysicalPlan> stage =
+        Traverser.forTree(
+            node -> node.operator() instanceof Exchange ? List.<PhysicalPlan>of() : node.inputs());
+    return Streams.stream(stage.depthFirstPreOrder(top))
+        .filter(node -> node.inputs().isEmpty() && !NaiveExchangePointFinder.isReplicated(node));
   }
 
   /** The nodes that are in no finished or running stage. */

@@ -38,6 +38,7 @@ public final class StageExecution {
   private boolean retried;
   private boolean onlyForwards;
   private OptionalLong measureUpTo = OptionalLong.empty();
+  private boolean isJoinedInPlace;
   private LongPredicate budget = _ -> false;
 
   public StageExecution(
@@ -97,6 +98,15 @@ public final class StageExecution {
   /** Lets tasks move to other workers although that costs bytes, as long as those are granted. */
   public void payFrom(LongPredicate grants) {
     budget = grants;
+  }
+
+  /** Says that its outputs are to meet other rows where they lie, so no thief may take a task. */
+  public void markJoinedInPlace() {
+    isJoinedInPlace = true;
+  }
+
+  boolean isJoinedInPlace() {
+    return isJoinedInPlace;
   }
 
   boolean tryMoveMore(long bytes) {

@@ -122,7 +122,9 @@ final class TaskStealer {
   private boolean isWorthAsking(WorkerTaskBatch batch, long now) {
     return batch.tasksById().size() > coresOf(batch.worker())
         && !batch.stage().onlyForwards()
-        && (now - batch.startedAt() >= LEAST_AGE.toNanos() || batch.stage().isFinished());
+        && (batch.stage().isFinished()
+            || (now - batch.startedAt() >= LEAST_AGE.toNanos()
+                && !batch.stage().isJoinedInPlace()));
   }
 
   private Map<WorkerId, List<Integer>> offersOf(WorkerTaskBatch batch) {

@@ -11,9 +11,11 @@ import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.WorkerId;
 import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.optimizer.PlannerMode;
+import io.stowage.optimizer.transform.TransformationMode;
 import io.stowage.protocol.link.NetworkLinkLoad;
 import io.stowage.protocol.link.WorkerLoad;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -165,5 +167,20 @@ final class KeptWorkTest {
           return send.get();
         };
     return sent;
+  }
+
+  @Test
+  void noTaskIsTakenAwayFromTheRowsThatItsOutputJoins() throws InterruptedException {
+    fixture.settings = OptimizerSettings.DEFAULT.withBroadcast(false).with(TransformationMode.OFF);
+    String query =
+        "WITH x AS MATERIALIZED (SELECT id, sum(k) k FROM a GROUP BY id), y AS MATERIALIZED (SELECT id, sum(k) k FROM b GROUP BY id) SELECT sum(x.k * y.k * p.k + q.k) FROM x JOIN y USING (id) JOIN x p USING (id) JOIN y q USING (id)";
+    WorkerId slow = new WorkerId("w1");
+    fixture.load.report(slow, new WorkerLoad(NetworkLinkLoad.IDLE, 1, false, false, List.of()));
+    fixture.onTaskStart =
+        task ->
+            Uninterruptibles.sleepUninterruptibly(
+                Duration.ofMillis(task.worker().equals(slow) ? 300 : 0));
+
+    assertThat(fixture.run(query).shuffled()).isLessThan(1000);
   }
 }

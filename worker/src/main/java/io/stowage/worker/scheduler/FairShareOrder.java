@@ -33,7 +33,6 @@ final class FairShareOrder {
   private static final long SHORT_NANOS = 250_000_000;
 
   private static final long SHORT_STAGE_NANOS = 4_000_000_000L;
-  private static final long SHORT_FIRST_STAGE_NANOS = 1_000_000_000;
 
   private static final int LEVEL_FACTOR = 8;
   private static final int LEVELS = 8;
@@ -90,8 +89,7 @@ final class FairShareOrder {
     task.ranNanos += nanos;
     job.serviceNanos += nanos;
     job.stageNanos += nanos;
-    job.isInShortStage =
-        job.stageNanos < (job.hasEndedStage ? SHORT_STAGE_NANOS : SHORT_FIRST_STAGE_NANOS) * cores;
+    job.isInShortStage = job.stageNanos < SHORT_STAGE_NANOS * cores;
     int level = 0;
     for (long units = job.serviceNanos / (SHORT_NANOS * cores);
         units > 0 && level < LEVELS - 1;

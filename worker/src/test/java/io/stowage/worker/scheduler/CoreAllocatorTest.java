@@ -368,4 +368,15 @@ class CoreAllocatorTest {
     }
     assertThat(worker.wasted).isLessThan(worker.now * cores / 20);
   }
+
+  @ParameterizedTest
+  @CsvSource({"4, 5000", "5, 5000", "5, 600000", "8, 60000", "20, 60000"})
+  void aFirstStageOfSomeSecondsGetsItsShareBesideEndlessJobs(int endless, int headStartMillis) {
+    for (long millis : List.of(500, 1500, 3000)) {
+      SimulatedWorker worker = new SimulatedWorker(1);
+      IntStream.range(0, endless).forEach(user -> worker.task("ann" + user, ENDLESS));
+      worker.pass(headStartMillis);
+      assertThat(worker.timeOf(worker.task("bob", millis))).isLessThan(millis * (endless + 1));
+    }
+  }
 }

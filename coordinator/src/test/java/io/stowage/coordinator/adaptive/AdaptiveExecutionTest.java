@@ -165,6 +165,8 @@ final class AdaptiveExecutionTest {
         "JOIN t b ON s.label = b.ticket OR b.odd AND s.id = b.ref::int OR NOT b.odd AND s.id = b.id",
         "LEFT JOIN t b ON s.label = b.ticket OR s.odd AND s.ref::int = b.id OR NOT s.odd AND s.id = b.id",
         "JOIN t b ON s.label = b.ticket OR s.doc = b.doc JOIN t c ON c.id = -b.id OR c.id = b.id::int",
+        "LEFT JOIN t b ON s.ref <> 'none' AND (s.ref::int = b.id OR 3 * s.ref::int = b.ticket) LEFT JOIN t c ON NOT s.odd AND (s.id = c.id OR s.label = c.ticket)",
+        "JOIN t b ON s.id = -b.id OR s.id > 0 AND s.label IN (b.label, b.ticket)",
         ", t b, t c WHERE c.id = b.id AND (s.label = b.ticket OR s.id = b.id::int)"
       })
   void aJoinSearchesKeysThatCanFail(String join) throws InterruptedException {

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -38,9 +39,11 @@ public record JoinBounds(List<List<Bound>> branches) {
   /** Empty if the condition has nothing to search by. */
   public static Optional<JoinBounds> of(Expr condition, Predicate<Column> isInner) {
     List<Bound> common = boundsIn(guarded(condition, isInner), isInner);
+    List<Expr> conjuncts = condition.conjuncts();
     Stream<JoinBounds> disjunctions =
-        condition.conjuncts().stream()
-            .flatMap(conjunct -> ofDisjunction(conjunct, isInner).stream());
+        IntStream.range(0, conjuncts.size())
+            .mapToObj(i -> ofDisjunction(conjuncts.subList(0, i), conjuncts.get(i), isInner))
+            .flatMap(Optional::stream);
     return Stream.concat(
             common.isEmpty() ? Stream.empty() : Stream.of(new JoinBounds(List.of(common))),
             disjunctions)
@@ -101,18 +104,28 @@ public record JoinBounds(List<List<Bound>> branches) {
         .filter(bounds -> join.keys().isEmpty() || bounds.areTwoSided());
   }
 
-  private static Optional<JoinBounds> ofDisjunction(Expr conjunct, Predicate<Column> isInner) {
+  private static Optional<JoinBounds> ofDisjunction(
+      List<Expr> earlier, Expr conjunct, Predicate<Column> isInner) {
     if (!(conjunct instanceof FunctionCall call)
         || call.function() != ScalarFunction.OR
-        || call.arguments().size() > MOST_BRANCHES) {
+        || call.arguments().size() > MOST_BRANCHES
+        || readsOneSide(call, isInner)) {
       return Optional.empty();
     }
-    return Optional.of(
-            call.arguments().stream()
-                .map(one -> boundsIn(withHashedKey(guarded(one, isInner), isInner), isInner))
-                .toList())
-        .filter(branches -> branches.stream().noneMatch(List::isEmpty))
-        .map(JoinBounds::new);
+    List<Expr> guards = earlier.stream().filter(one -> readsOneSide(one, isInner)).toList();
+    List<List<Bound>> branches = new ArrayList<>();
+    for (Expr disjunct : call.arguments()) {
+      Expr branch =
+          Expr.and(Stream.concat(guards.stream(), disjunct.conjuncts().stream()).toList());
+      List<Bound> own = boundsIn(withHashedKey(guarded(branch, isInner), isInner), isInner);
+      Optional<JoinBounds> found =
+          own.isEmpty() ? of(branch, isInner) : Optional.of(new JoinBounds(List.of(own)));
+      if (found.isEmpty()) {
+        return Optional.empty();
+      }
+      branches.addAll(found.get().branches());
+    }
+    return Optional.of(new JoinBounds(branches)).filter(_ -> branches.size() <= MOST_BRANCHES);
   }
 
   /**
@@ -140,6 +153,10 @@ public record JoinBounds(List<List<Bound>> branches) {
       }
     }
     return conjuncts;
+  }
+
+  private static boolean readsOneSide(Expr test, Predicate<Column> isInner) {
+    return test.columns().allMatch(isInner) || test.columns().noneMatch(isInner);
   }
 
   private static Expr onlyIf(List<Expr> tests, Expr value) {

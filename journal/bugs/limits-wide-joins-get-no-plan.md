@@ -10,4 +10,11 @@
 
 **Fix.** Classes are merged through an index, and the other two are computed once. The search for needless keys, which took a closure for each, stops once 32 have proved needed. The first plan that the search finds took 5.9 s of a cold JVM, and takes 1.5 s. Wider joins can still be refused.
 
-**Test.** The script was run. It depends on the speed of the machine, so it was not kept. Allocated bytes did not tell the two builds apart well enough for a test.
+**Test.** `WideJoinPlanningTest` counts the calls of the optimizer's methods, on a copy of its classes. Neither allocated bytes nor the looks for a cancellation told the builds apart.
+It joins a WITH query, and so found a step that was still cubic: `JoinCoPartitioning.keyFor` looked a class up for every key. It now looks one up.
+
+| Millions of calls | 50 keys | 500 keys |
+|---|---|---|
+| Before the first fix | 40 | 3,599 |
+| After it | 7 | 3,130 |
+| After the second | 7 | 225 |

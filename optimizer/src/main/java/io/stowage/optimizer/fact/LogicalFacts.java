@@ -130,9 +130,9 @@ public final class LogicalFacts {
         && IntStream.range(0, a.size()).allMatch(i -> same(a.get(i), b.get(i)));
   }
 
-  /** The columns that always have this one's value. */
-  public ColumnSet equivalents(Column column) {
-    return equivalenceOf(column).set();
+  /** The columns that always have the operand's value. */
+  public ColumnSet equivalents(ColumnOrLiteral operand) {
+    return equivalenceOf(operand).set();
   }
 
   /** The first column among {@code candidates} that always has the operand's value. */

@@ -9,6 +9,7 @@ import io.stowage.model.plan.Join;
 import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.JoinSide;
 import io.stowage.optimizer.cost.CostModel;
+import io.stowage.optimizer.fact.ColumnSet;
 import io.stowage.optimizer.fact.LogicalFacts;
 import io.stowage.optimizer.memo.MemoGroup;
 import io.stowage.optimizer.memo.OfferedPropertyDerivation;
@@ -190,8 +191,9 @@ record JoinCoPartitioning(
 
   static Optional<Join.Key> keyFor(
       ColumnOrLiteral operand, JoinSide side, Join join, LogicalFacts facts) {
+    ColumnSet equivalents = facts.equivalents(operand);
     for (Join.Key key : join.keys()) {
-      if (facts.same(key.on(side), operand)) {
+      if (equivalents.contains(key.on(side))) {
         return Optional.of(key);
       }
     }

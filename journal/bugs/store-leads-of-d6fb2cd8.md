@@ -22,8 +22,9 @@
 |---|---|---|
 | Before [background rewrites caught up with writers](job-write-waits-for-background-regroup.md) | 924 | 1 |
 | After that | 894 | 0 |
+| 00b20f13c, seeds 20000 to 29999 | 10,000 | 1 |
 | With `simulation-rewrite-gives-up-copy` planted | 40 | 29 |
 | With `simulation-cursor-blocks-repair` planted | 39 | 1 |
 
-The one failure, seed 900, was the scenario's own. The network repeated an order to drain after its undoing, which left two machines, and the scenario waited for three copies. It now lets that worker back once more
-after the faults. There was no time for 10,000 seeds, which take about ten hours of one core.
+The first failure, seed 900, was the scenario's own. The network repeated an order to drain after its undoing, which left two machines, and the scenario waited for three copies. It now lets that worker back once more
+after the faults. Seed 20559 cost no copy, but found [a hang](job-late-bid-isolates-suspect-again.md).

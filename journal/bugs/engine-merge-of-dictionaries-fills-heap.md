@@ -10,4 +10,4 @@
 
 **Fix.** It also counts what the task reserves while it reads each run, and merges runs to a file once that is more than one operator would be granted.
 
-**Test.** `SortTest.keepsOnlySoManyRunsOpenAsTheirDictionariesAllow`.
+**Test.** `SortTest.keepsOnlySoManyRunsOpenAsTheirDictionariesAllow`, and the script for real scans.

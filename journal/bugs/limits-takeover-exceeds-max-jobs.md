@@ -10,4 +10,4 @@
 
 **Fix.** From cluster version 7 the catalog hands running jobs over first. Two coordinators that adopt at the same moment still know of each other only by counts that are a quarter of a second old.
 
-**Test.** `JobCommandProcessorTest`.
+**Test.** `JobCommandProcessorTest` for the order, and `AdmissionOverloadTest.aRunningJobThatPassedManyOthersKeepsItsPoolsOnlyPlaceAfterATakeover` for the jobs that run.

@@ -10,4 +10,4 @@
 
 **Fix.** It is sent again for about a minute, and can be cancelled meanwhile. A queue that stays full for longer still gives that 40003.
 
-**Test.** `KeyOutcomesTest.aRepeatWaitsIfItsWriteToATemporaryTableIsRefused`
+**Test.** `KeyOutcomesTest.aRepeatWaitsIfItsWriteToATemporaryTableIsRefused`, and with a real queue `AdmissionOverloadTest.aRepeatThatFillsATemporaryTableWaitsForRoomInAFullQueue`.

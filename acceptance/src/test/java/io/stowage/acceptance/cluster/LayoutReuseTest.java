@@ -21,6 +21,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Tests, on seven real workers, that stored layouts save exchanges and sorts, and that jobs which
@@ -137,11 +139,14 @@ final class LayoutReuseTest {
     assertThat(replanned).containsExactly("0");
   }
 
-  @Test
-  void aReaderNeverSeesPartOfAnOutput() throws Exception {
+  /** Without a history, only the reader's pin keeps its files. */
+  @ParameterizedTest
+  @ValueSource(strings = {"DEFAULT", "'0'"})
+  void aReaderNeverSeesPartOfAnOutput(String retention) throws Exception {
     String replace =
         "CREATE OR REPLACE TABLE whole PARTITIONED BY HASH (k) AS SELECT k, %d AS version FROM eights";
     cluster.execute(replace.formatted(0));
+    cluster.execute("ALTER TABLE whole SET RETENTION " + retention);
     AtomicBoolean writing = new AtomicBoolean(true);
     Set<String> seen = new TreeSet<>();
     together(

@@ -56,6 +56,10 @@ public final class SimulationRunner {
     return runAlone(load("HousekeepingScenario"), seed, false);
   }
 
+  static SimulationResult runGrowingTable(long seed) {
+    return runAlone(load("GrowingTableScenario"), seed, false);
+  }
+
   static SimulationResult runMaintenance(long seed) {
     return runAlone(MAINTENANCE, seed, false);
   }

@@ -6,6 +6,7 @@ import io.stowage.acceptance.sqlfuzz.choice.RecordedChoices;
 import io.stowage.acceptance.sqlfuzz.database.InProcessCluster;
 import io.stowage.acceptance.sqlfuzz.database.PostgresServer;
 import io.stowage.acceptance.sqlfuzz.database.QueryAnswer;
+import io.stowage.acceptance.sqlfuzz.generate.ExportedTableGenerator;
 import io.stowage.acceptance.sqlfuzz.generate.JoinStatementGenerator;
 import io.stowage.acceptance.sqlfuzz.generate.NumericStatementGenerator;
 import io.stowage.acceptance.sqlfuzz.generate.OrderedRowsGenerator;
@@ -35,6 +36,7 @@ final class SqlFuzzScenario implements AutoCloseable {
   static final int NUMERIC_QUERIES = 30;
   static final int JOINS = 16;
   static final int ORDERED_QUERIES = 20;
+  static final int EXPORTED_QUERIES = 18;
   static final Duration PLANNING_LIMIT = Duration.ofSeconds(3);
 
   static final Set<String> REFUSALS =
@@ -74,6 +76,8 @@ final class SqlFuzzScenario implements AutoCloseable {
     new KeyComparison(stowage, references.postgres(), results).run(CHANGES, choices.fork());
     new OrderComparison(stowage, references.postgres(), results)
         .run(ORDERED_QUERIES, new OrderedRowsGenerator(choices.fork()));
+    new ExportedTableComparison(stowage, references.postgres(), results)
+        .run(EXPORTED_QUERIES, new ExportedTableGenerator(choices.fork()));
   }
 
   private void define(String statement) {

@@ -99,6 +99,74 @@ class AdmissionOverloadTest extends InMemoryClusterTestBase {
   }
 
   @Test
+  void aRepeatThatFillsATemporaryTableWaitsForRoomInAFullQueue() {
+    makeT("");
+    String load =
+        keyed(
+            "-load",
+            "BEGIN; CREATE TEMP TABLE stage AS TABLE t; INSERT INTO t TABLE stage; COMMIT");
+    client.run(load);
+    CompletableFuture<String> repeat;
+    try (var _ = cluster.holdTasks()) {
+      repeat = full().connect("ann").start(load);
+      InMemoryTestCluster.eventually(() -> jobs(JobState.REFUSED) > 1 || repeat.isDone());
+      assertThat(repeat).isNotDone();
+    }
+    assertThat(repeat.join()).isEqualTo("COMMIT");
+    assertThat(client.run("RESET job_key; " + COUNT)).isEqualTo("2000");
+  }
+
+  /** More jobs are older than the running one than are taken over at once. */
+  @Test
+  void aRunningJobThatPassedManyOthersKeepsItsPoolsOnlyPlaceAfterATakeover() {
+    makeT("");
+    cluster
+        .first()
+        .connect("bob")
+        .run("CREATE POOL single WITH (max_jobs = 1); ALTER USER ann SET pool = single");
+    String create = "CREATE TABLE %s AS TABLE t";
+    InMemoryTestCluster.TestCoordinator heir;
+    InMemoryTestCluster.PausePoint first = cluster.holdTasks();
+    var _ = cluster.connect().start("SELECT count(*) FROM generate_series(1, 9)");
+    first.awaitArrival();
+    for (int i = 0; i < 20; i++) {
+      var _ = cluster.connect().start(create.formatted("waiting" + i));
+    }
+    awaitJobs(JobState.QUEUED, 20);
+    var _ = cluster.connect().start("SET priority = high; " + create.formatted("urgent"));
+    awaitJobs(JobState.QUEUED, 21);
+    try (var urgent = cluster.holdTasks()) {
+      first.close();
+      urgent.awaitArrival();
+      awaitJobs(JobState.QUEUED, 20);
+      heir = cluster.addCoordinator(JobServiceOptions.DEFAULT_MAX_QUEUED);
+      SessionTestClient watcher = heir.connect("bob");
+      cluster.declareDead(cluster.first());
+
+      InMemoryTestCluster.eventually(
+          () -> {
+            heir.tick();
+            return watcher
+                    .run("SELECT waiting_for FROM system.jobs")
+                    .lines()
+                    .filter(it -> it.startsWith("a place in pool single"))
+                    .count()
+                == 20;
+          });
+      assertThat(
+              watcher.run(
+                  "SELECT target FROM system.jobs WHERE user_name = 'ann' AND state = 'running'"))
+          .isEqualTo("urgent");
+    }
+    InMemoryTestCluster.eventually(
+        () -> {
+          heir.tick();
+          return jobs(JobState.QUEUED) + jobs(JobState.RUNNING) == 0;
+        });
+    assertThat(heir.connect("ann").run("SELECT count(*) FROM system.tables")).isEqualTo("22");
+  }
+
+  @Test
   void aWriteAdmittedUnparsedIsRecordedAsFailedIfItIsInvalid() {
     makeT("");
     String unsound = "CREATE TABLE u AS SELECT FROM WHERE";

@@ -414,6 +414,22 @@ public final class InMemoryTestCluster implements AutoCloseable {
     engine.close();
   }
 
+  /**
+   * Deletes from the workers' disks every file that no table and no pin keeps. Returns how many.
+   */
+  int deleteUnpinnedFiles() {
+    int deleted = 0;
+    for (WorkerId worker : engine.workers()) {
+      var store = engine.link(worker).store();
+      List<FileId> stored = store.inventory().stream().map(entry -> entry.id()).toList();
+      List<FileId> dead =
+          catalogWithoutHistory().call(new CatalogQuery.FindGarbage(worker, 0, stored)).dead();
+      dead.forEach(store::delete);
+      deleted += dead.size();
+    }
+    return deleted;
+  }
+
   /** Evicts all kept versions first, so that only tables and pins keep files. */
   Catalog catalogWithoutHistory() {
     catalog().call(new HistoryCatalogCommand.EvictHistory(Map.of(), 0));

@@ -97,6 +97,7 @@ class ObjectIdsTest extends InMemoryClusterTestBase {
       job = client.start("CREATE TABLE copied AS SELECT a FROM t");
       hold.awaitArrival();
       other.run("ALTER TABLE t RENAME TO x; ALTER TABLE u RENAME TO t; DROP TABLE x PURGE");
+      assertThat(cluster.deleteUnpinnedFiles()).isZero();
     }
     job.join();
 

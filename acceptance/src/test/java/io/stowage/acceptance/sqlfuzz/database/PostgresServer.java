@@ -52,6 +52,7 @@ public final class PostgresServer implements AutoCloseable {
       max_parallel_workers_per_gather = 0
       jit = off
       statement_timeout = '5s'
+      temp_file_limit = '1GB'
       log_min_messages = fatal
       """;
 

@@ -54,6 +54,34 @@ Of the others, 430 ended done, 96 were refused after an edit, and 489 ended stal
 | 19 | Waits for another stale job | As that one |
 | 13 | Needs a file that the night has replaced, or a table that it has dropped | Only where an earlier COPY of the night wrote that file, or by a qualified name |
 
+### A third long run
+It used new seeds from 100,000 on, some before and some after the rules for [prepared inputs](bugs/night-stage-cleared-by-where-bills-other-night-twice.md). No night failed.
+
+| Nights, by their last run | Before | After |
+|---|---|---|
+| All | 867 | 759 |
+| Done | 367 | 330 |
+| Refused after an edit | 76 | 70 |
+| Stale | 424 | 359 |
+| Stale: would append or edit twice | 146 | 115 |
+| Stale: read a table that the night has since changed | 84 | 78 |
+| Stale: would find a namesake | 85 | 55 |
+| Stale: would remove another's rows | 60 | 57 |
+| Stale: meets the rows of a withdrawn statement | 25 | 27 |
+| Stale: waits for another stale job | 12 | 11 |
+| Stale: needs a table that the night has dropped | 7 | 9 |
+| Stale: reads files that the night has replaced | 5 | 7 |
+
+A model read 21 stories, the shortest of each kind. Most had a job that could not safely run again. These were safe, but needless:
+
+- A night moves its table to another schema, and its rerun would find that table there (two).
+- An append goes to a table that the night then replaces and drops, or a job needs a table only to replace it (three).
+- Another night has taken a staging table that no job of this one reads (one).
+- A CREATE MATERIALIZED VIEW IF NOT EXISTS is said to "append twice", where a REFRESH would do (one).
+
+None of them was mended. The stories also showed [a view that ran again for nothing](bugs/night-view-of-unread-table-always-runs-again.md).
+The fuzzer's other nights never run the same files, so it found none of the bugs that need that.
+
 ## What it costs
 - A stored field in each job of a night, and one more system table.
 - A mend reads the job history from the night's first job on, of all users. That was not timed on a full history.

@@ -10,6 +10,6 @@
 
 A file system has no call that compares and renames. So there, an existing file that is replaced between one `stat` and the `rename` after it is still lost. Exchanging the two and swapping back would show readers the wrong file, and lose it in a crash.
 
-**Test.** `FilePublicationTest.aRerunKeepsWhatAppearsAfterItsLastCheck` and `aRerunReplacesItsOwnFile`
+**Test.** `FilePublicationTest.aRerunKeepsWhatAppearsAfterItsLastCheck` and `aRerunReplacesItsOwnFile`. The script `night-copy-replaces-file-that-appears-last` shows what is left, as an expected failure.
 
 **Cost.** One more look at the target, and a field in `Publication`.

@@ -227,6 +227,7 @@ K61 to K66 are the numbers that these gaps had among the known bugs of d6fb2cd8.
 | K66, computed copies | `ComputedCopiesTest.byDefaultHoldersComputeOnceTheLinkHasProvedSlow` was there already, and fails if the default never computes. | No test of a worker shows that the default sends copies over a fast link, since a worker times its link by the real clock. Nothing has run against Amazon's S3. `SlowNetworkTest`'s margin was not measured again. |
 
 The scenario's first form changed types in every seed, and the system then split a range in only 43 of 100 large tables, and in none of the build's two. Now the large tables keep their types.
+The whole SQL fuzzer found no wrong answer and no error in seeds 88000 to 88059, but **ended as failed**: queries of seeds 88052 and 88055 took up to 3.6 s to plan, against its limit of 3. The machine's 32 cores had a load of over 100.
 
 Three narrower replacements have their whole path again. `AdmissionOverloadTest` lists the running jobs after a takeover (`limits-takeover-exceeds-max-jobs`) and repeats a transaction at a coordinator that is really full
 (`outcome-repeat-in-doubt-on-full-queue`). Each fails with its fix taken out. `engine-merge-of-dictionaries-fills-heap` is back as it was, and holds.

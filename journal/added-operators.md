@@ -49,7 +49,7 @@ The fuzzer then found a job (seed 7153) in which rejected proposals had used up 
 
 A second run moved the same on the night, and 56.9 MB on TPC-H, where query 22 moved 0.4. An automatic second layout is the likely cause, which was not checked.
 Jobs an hour were 154,148 before and 136,141 and 105,175 after on the night, and 137,393 before and 58,014 and 135,342 after on TPC-H. The machine's load rose from about 40 to 100 meanwhile, so they say little.
-Recurring nights were not measured. One kind of job ran on without a proof, [until that broke the bound](bugs/plan-overestimated-join-shuffles-more-than-naive.md).
+Recurring nights were not measured. One kind of job [runs on without a proof](bugs/plan-overestimated-join-shuffles-more-than-naive.md).
 
 It also costs a second search for a job that has proposals, the counting of rows, and the first stages of a plan that gives way. `naive_bytes` is lower for a transformed job,
 since the results of the plain plan's joins are never measured: 1,940 MB for the night, and not 2,234.

@@ -34,6 +34,26 @@ Every run is listed, also those that failed or were cut short. All shared a mach
 None of these ran on the very last commit. After f24949ec came small fixes of the gateway's memory and login, of overlapping URLs, of floats as parameters, of `pg_temp` in a path, and of `stowage run`.
 None touches the optimizer or the catalog. The tests and two seeds of the promise check ran after them all.
 
+## The byte bound, and hostile uses of the newer features
+Both fuzzers compare with a real run under `planner = naive`: `fuzz` for every job of the default planner, and `fuzz-patches` for each that was patched or planned again.
+`bench hostile` had reached no JSON, array, recursion, function, constraint or kept version, and got a kind of episode for each. Loads were 70 to 160.
+
+| Run | Code | Result |
+|---|---|---|
+| `scripts/fuzz 910000 5000` | 00b20f13c | All passed, in 29,429 runs |
+| `scripts/fuzz-patches 920000 105` | 00b20f13c | All 5,040 cases passed. 1,130 were patches, and 1,581 were compared with a naive run. |
+| 1,000 jobs of `fuzz` from seed 930000 | With the fixes of [the leads](bugs/plan-leads-of-d6fb2cd8.md), before the exemption came back | All passed |
+| `bench hostile --first 15 --episodes 111 --seed 41`, 10 minutes | 00b20f13c | **Failed.** [Ended sorts filled the heap](bugs/engine-ended-sorts-fill-heap.md), which is fixed. Three duplicate keys were wrongly counted as problems. |
+| The same with 252 episodes, 22 minutes | With most of those fixes | **Failed its own check**, as below. No node died, and all 5,880 jobs of the night were right, beside 4,681 hostile statements. |
+
+- One worker ran out of memory twice within ten seconds, while rows were spilled and merged, and survived. **That is open, and has no script.**
+- One COPY TO STDOUT got 53000 for want of 24 MB, beside other statements of its user. The check does not allow that.
+- The cluster was "still busy" afterwards. The benchmark's process had been paused for a minute just then, to measure the nodes, which spoils that check.
+
+45 s after the last episode, each node had about as many threads as at the start, and the workers' live heaps were no larger. The coordinator's had grown from 37 to 51 MB.
+The catalog members' had grown from under 26 MB to between 106 and 177, and each worker's folder from 3 MB to 1.6 GB. The run leaves tables, their history and its jobs' records behind,
+which may explain both. **So it is not shown that the catalog's memory and the disks come back.** The night runs as the same user as the hostile statements.
+
 ## Publishing, with a fault at each step
 `scripts/publishing-faults kill|pause disk|s3proxy WRITE` ran once in each of its 16 combinations at 10e25ce1, at loads of 60 to 100. Each took one to seven minutes, and every job was held at its step.
 

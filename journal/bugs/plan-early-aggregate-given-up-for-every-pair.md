@@ -10,6 +10,6 @@
 
 **Fix.** The guard also counts pairs of an inner join that is expected to multiply rows. Parts of its tables are joined where they are stored, until enough bytes are proven.
 That proved nothing for an outer join, or with a computed text, so a plan did not give way to one that was expected to form a billion pairs.
-That exemption [broke the bound, and is gone](plan-overestimated-join-shuffles-more-than-naive.md).
+That exemption [can break the bound, and has been narrowed](plan-overestimated-join-shuffles-more-than-naive.md).
 
 **Test.** `TransformedPlanGuardTest.aJoinOfVeryManyPairsIsProvenToCostTheNaivePlanMore` and `aPlanWhoseRestHasNoBoundDoesNotGiveWayToBillionsOfPairs`.

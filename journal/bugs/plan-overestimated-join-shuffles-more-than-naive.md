@@ -1,4 +1,4 @@
-# An overestimated join let a job shuffle more than the naive plan
+# An overestimated join let a job shuffle more than the naive plan (partly open)
 
 **Scripts.** `plan-overestimated-join-shuffles-more-than-naive`
 
@@ -8,10 +8,12 @@
 
 **Cause.** A plan did not give way to one that was *expected* to form a billion pairs, and ran on without a proof.
 
-**Fix.** The exemption is gone. A second estimate, as the script suggested, would still have been a guess. The two cases for which it was made now have proofs:
+**Fix.** The estimate is no longer believed once a count of the join's pairs has fallen short. Two more kinds of job have proofs:
 the matches of an outer join are counted like an inner join's, and a text that is made of parts of its arguments has at most their bytes.
 
-**Test.** `TransformedPlanGuardTest.aJoinThatIsOnlyExpectedToHaveBillionsOfPairsEarnsNothing`. The exemption's own test passes unchanged.
+**What failed.** The exemption was first removed altogether. A model that tested this found that `avg(kg) ... ORDER BY name` then formed 20 billion pairs, where it had taken 0.1 s.
+Nothing bounds the width of a quotient, a deviation or the largest text, so such a plan has no proof. That was worse than the bug, and was undone.
 
-**Cost.** Speed. If nothing bounds the rest of a transformed plan, as with external files, `unnest`, `replace` or `to_char`, it gives way even to a join that really has billions of pairs.
-That takes as long as in the naive plan, unless the session sets `transformations = unbounded`.
+**Still open, by reading.** A plan that counts no pairs is still exempted by a wrong estimate. Three variants of the script with a sorted average did not show that, so it has no script. The next step is to count them before any exemption.
+
+**Test.** `TransformedPlanGuardTest.aJoinThatIsOnlyExpectedToHaveBillionsOfPairsEarnsNothing` and `neitherDoesOneThatSortsAnAverage`.

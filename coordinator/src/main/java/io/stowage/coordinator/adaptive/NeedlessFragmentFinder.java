@@ -83,10 +83,18 @@ final class NeedlessFragmentFinder {
   }
 
   private static boolean multipliesRows(PhysicalPlan node) {
+    return hasVeryManyPairs(
+        node, node.inputs().stream().mapToLong(input -> input.estimate().rows()).max().orElse(0));
+  }
+
+  /**
+   * Whether this is a join that is expected to return billions of rows, and far more than so many.
+   */
+  static boolean hasVeryManyPairs(PhysicalPlan node, long compared) {
     long rows = node.estimate().rows();
     return node.operator() instanceof PhysicalJoin
         && rows >= COSTLY_ROWS
-        && node.inputs().stream().allMatch(input -> input.estimate().rows() <= rows / GROWTH);
+        && compared <= rows / GROWTH;
   }
 
   /** Returns whether the node is known to have no rows. */

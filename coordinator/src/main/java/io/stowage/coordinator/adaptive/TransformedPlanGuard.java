@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -75,6 +76,9 @@ final class TransformedPlanGuard {
   private long movedBytes;
   private long spareBytes;
   private boolean isSureToFinish;
+
+  /** Whether the plan runs on without a proof, because the plain one might take hours. */
+  private boolean isExempt;
 
   TransformedPlanGuard(
       JobPlan plain, AttemptDataTracker data, TaskPlacement placement, InPlaceRowCounter counter) {
@@ -126,6 +130,7 @@ final class TransformedPlanGuard {
       throws InterruptedException {
     boolean isAllowed;
     if (isSureToFinish
+        && !isExempt
         && launch
             .stage()
             .nodes()
@@ -134,10 +139,25 @@ final class TransformedPlanGuard {
     } else if (ReadyFragmentFinder.isSame(launch.subtree(), job.plan().root())) {
       isAllowed = allows(bytes, 0);
     } else {
-      isAllowed = bytes == 0 || allowsBeforeOthers(launch.subtree(), bytes, job, running);
+      isAllowed =
+          bytes == 0 || isExempt || allowsBeforeOthers(launch.subtree(), bytes, job, running);
     }
+    if (!isAllowed && !isSureToFinish && avoidsVeryManyPairs(job.plan())) {
+      isSureToFinish = true;
+      isExempt = true;
+    }
+    isAllowed |= isExempt;
     movedBytes += isAllowed ? bytes : 0;
     return isAllowed;
+  }
+
+  /** The estimate is not believed once a count of such a join's pairs has fallen short. */
+  private boolean avoidsVeryManyPairs(JobPlan transformed) {
+    long largest = transformed.nodes().mapToLong(node -> node.estimate().rows()).max().orElse(0);
+    Predicate<PhysicalPlan> isVeryLarge =
+        node -> NeedlessFragmentFinder.hasVeryManyPairs(node, largest);
+    return plain.nodes().anyMatch(isVeryLarge)
+        && exhausted.stream().flatMap(PhysicalPlan::nodes).noneMatch(isVeryLarge);
   }
 
   /** As a last resort, it finds out how many rows of a table a semi join can keep for each key. */

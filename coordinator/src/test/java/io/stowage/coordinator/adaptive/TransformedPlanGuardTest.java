@@ -112,6 +112,17 @@ class TransformedPlanGuardTest {
   }
 
   @Test
+  void neitherDoesOneThatSortsAnAverage() throws InterruptedException {
+    fixture.run(
+        "CREATE TABLE offers PARTITIONED BY HASH (id) AS SELECT i AS id, i % 20 AS class, 'r' || i % 11 AS region FROM generate_series(1, 200000) g(i)");
+    FinishedJob job =
+        fixture.run(
+            "SELECT a.region, avg(b.id) FROM offers a JOIN offers b USING (class) GROUP BY 1 ORDER BY 1");
+    assertThat(job.executed().bytesGivenUp()).isEmpty();
+    assertThat(job.rows()).hasSize(11);
+  }
+
+  @Test
   void aJoinThatIsOnlyExpectedToHaveBillionsOfPairsEarnsNothing() throws InterruptedException {
     fixture.run(
         "CREATE OR REPLACE TABLE weighings PARTITIONED BY HASH (id) AS SELECT i AS id, i % 50 AS pallet, i % 97 AS kg, CASE WHEN i < 50 THEN 'final' ELSE 'trial ' || i END AS note FROM generate_series(0, 999999) g(i)");

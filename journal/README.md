@@ -210,6 +210,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ### Found at d6fb2cd8 or since
 - [`access-backup-through-link-lands-in-granted-location`](bugs/access-backup-through-link-lands-in-granted-location.md). A symbolic link led a backup into a granted location.
+- [`access-check-error-quotes-hidden-value`](bugs/access-check-error-quotes-hidden-value.md). An error within a CHECK quoted a stored value to a user who may only UPDATE.
 - [`access-clone-settles-for-taken-name`](bugs/access-clone-settles-for-taken-name.md). A superuser's clone settled for a name that a user had taken.
 - [`access-clones-in-transaction-escape-stored-bytes-limit`](bugs/access-clones-in-transaction-escape-stored-bytes-limit.md). Clones in one transaction escaped max_stored_bytes.
 - [`access-dropped-user-reads-on-through-portal`](bugs/access-dropped-user-reads-on-through-portal.md). A dropped user read on through a driver's cursor.
@@ -222,6 +223,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`access-qualified-call-skips-execute`](bugs/access-qualified-call-skips-execute.md). `pg_catalog.f()` called a function without EXECUTE.
 - [`access-recursive-with-reads-closed-table`](bugs/access-recursive-with-reads-closed-table.md). A recursive WITH query read a table that its user may not read.
 - [`access-repeat-gets-revoked-and-erased-rows`](bugs/access-repeat-gets-revoked-and-erased-rows.md). A repeated query got rows that had been revoked or erased.
+- [`access-repeat-reads-revoked-location`](bugs/access-repeat-reads-revoked-location.md). A keyed query's repeat got the rows of a location after a REVOKE.
 - [`access-retention-escapes-stored-bytes-limit`](bugs/access-retention-escapes-stored-bytes-limit.md). A retention kept any multiple of `max_stored_bytes`.
 - [`access-star-reads-rows-without-select`](bugs/access-star-reads-rows-without-select.md). `to_json(t.*)` read rows with only UPDATE or DELETE.
 - [`access-undrop-forgets-revoke-sent-with-drop`](bugs/access-undrop-forgets-revoke-sent-with-drop.md). A REVOKE or an OWNER TO was lost with a DROP in its transaction.
@@ -238,19 +240,22 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`backup-full-folder-never-recovers`](bugs/backup-full-folder-never-recovers.md). A full backup folder never recovered.
 - [`backup-keep-deletes-another-clusters-backups`](bugs/backup-keep-deletes-another-clusters-backups.md). `--keep` deleted another cluster's backups.
 - [`backup-late-deletion-breaks-next-backup`](bugs/backup-late-deletion-breaks-next-backup.md). A late deletion of `--keep` struck the next backup's files.
+- [`backup-older-backups-not-checked`](bugs/backup-older-backups-not-checked.md). Damage to a file that only older backups need was not noticed.
 - [`backup-restore-drops-location-of-same-name`](bugs/backup-restore-drops-location-of-same-name.md). A restore silently left out a location.
 - [`backup-restore-fails-for-one-full-worker`](bugs/backup-restore-fails-for-one-full-worker.md). A restore failed for one full worker of four.
 - [`backup-restore-forgets-other-folders`](bugs/backup-restore-forgets-other-folders.md). A restored cluster forgot its source's other folders.
 - [`backup-restored-catalog-forgets-backups-name`](bugs/backup-restored-catalog-forgets-backups-name.md). A named catalog backup lost its name when it was restored.
 - [`backup-restored-cluster-refused-its-folder`](bugs/backup-restored-cluster-refused-its-folder.md). A restored cluster was refused its folder.
+- [`backup-two-to-one-file-share-draft`](bugs/backup-two-to-one-file-share-draft.md). Two backups of the catalog to one file shared a draft.
 - [`backup-wrong-clock-makes-old-backup-latest`](bugs/backup-wrong-clock-makes-old-backup-latest.md). A wrong clock made an old backup the latest.
 - [`command-released-demo-crashes`](bugs/command-released-demo-crashes.md). `stowage demo` crashed in an unpacked release.
 - [`csv-bad-lines-of-replaced-file-lost`](bugs/csv-bad-lines-of-replaced-file-lost.md). The bad lines of a replaced file were lost.
+- [`csv-clean-rows-refused-as-totals`](bugs/csv-clean-rows-refused-as-totals.md). Clean files of small numbers with both signs were refused for subtotals.
 - [`csv-code-loses-underscore`](bugs/csv-code-loses-underscore.md). The code `1001_2` became 10012.
 - [`csv-codes-become-numbers-or-dates`](bugs/csv-codes-become-numbers-or-dates.md). Lists, versions and latitudes were changed.
 - [`csv-copy-folder-delimiter-not-found`](bugs/csv-copy-folder-delimiter-not-found.md). A folder that COPY wrote with semicolons was one column.
-- [`csv-date-order-ignored`](bugs/csv-date-order-ignored.md). `date_order` was ignored for dots and names of months.
 - [`csv-date-order-ignored-without-separators`](bugs/csv-date-order-ignored-without-separators.md). `date_order` was ignored for dates without separators.
+- [`csv-date-order-ignored`](bugs/csv-date-order-ignored.md). `date_order` was ignored for dots and names of months.
 - [`csv-first-row-with-code-taken-for-header`](bugs/csv-first-row-with-code-taken-for-header.md). A first row with a code was taken for a possible header.
 - [`csv-header-taken-for-title`](bugs/csv-header-taken-for-title.md). A header was passed over as a title.
 - [`csv-headers-and-totals-misread-as-rows`](bugs/csv-headers-and-totals-misread-as-rows.md). Totals above or among the rows, and a repeated header, were rows.
@@ -261,11 +266,15 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`csv-padding-and-day-numbers-kept`](bugs/csv-padding-and-day-numbers-kept.md). Padded CSV text keeps its spaces.
 - [`csv-row-equal-to-short-header-dropped`](bugs/csv-row-equal-to-short-header-dropped.md). Rows that equalled a header of single letters were dropped.
 - [`csv-rows-below-header-miscounted`](bugs/csv-rows-below-header-miscounted.md). `skip_after_header` and `header => true` dropped a row of data.
+- [`csv-small-total-read-as-row`](bugs/csv-small-total-read-as-row.md). A total of two small numbers under an unknown label is read as a row.
+- [`csv-text-row-equal-to-header-dropped`](bugs/csv-text-row-equal-to-header-dropped.md). A row of text that equalled its header was dropped.
 - [`csv-third-row-taken-for-total`](bugs/csv-third-row-taken-for-total.md). The third of some numbered rows was taken for a total.
 - [`csv-thousands-read-as-fraction-between-commas`](bugs/csv-thousands-read-as-fraction-between-commas.md). Between commas, 1.250 was a fraction beside decimal commas.
 - [`csv-title-taken-for-header`](bugs/csv-title-taken-for-header.md). A title as wide as the table became its header.
 - [`csv-total-beside-averages-doubles-sum`](bugs/csv-total-beside-averages-doubles-sum.md). A total beside averages, or of terms that cancel, was read as a row.
+- [`engine-ended-sorts-fill-heap`](bugs/engine-ended-sorts-fill-heap.md). Sorts that had ended filled the heap.
 - [`engine-merge-of-dictionaries-fills-heap`](bugs/engine-merge-of-dictionaries-fills-heap.md). A merge of many files filled the heap with their dictionaries.
+- [`engine-sorts-and-samples-not-reserved`](bugs/engine-sorts-and-samples-not-reserved.md). A sort and an aggregate used memory that they had not reserved.
 - [`engine-wide-duplicates-fill-heap`](bugs/engine-wide-duplicates-fill-heap.md). Wide duplicates filled the heap.
 - [`external-append-changes-floats`](bugs/external-append-changes-floats.md). `import --append` cut the digits of Parquet's floats.
 - [`external-copy-onto-folder-in-doubt`](bugs/external-copy-onto-folder-in-doubt.md). A COPY to a folder's name ended in doubt.
@@ -274,6 +283,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`external-double-slash-names-another-object`](bugs/external-double-slash-names-another-object.md). Two slashes in an S3 key became one.
 - [`external-empty-page-hides-delta-log`](bugs/external-empty-page-hides-delta-log.md). An empty page hid a Delta Lake table's log.
 - [`external-file-without-overwrite-appears-twice`](bugs/external-file-without-overwrite-appears-twice.md). With OVERWRITE false, a file could appear twice.
+- [`external-held-deletion-strikes-later-marker`](bugs/external-held-deletion-strikes-later-marker.md). A deletion that MinIO holds can strike a later marker.
 - [`external-json-key-like-folder-reads-null`](bugs/external-json-key-like-folder-reads-null.md). A key that resembled a folder's column was NULL.
 - [`external-json-late-key-overwrites-another`](bugs/external-json-late-key-overwrites-another.md). A late key `T` overwrote the column `t`.
 - [`external-json-late-key-refused`](bugs/external-json-late-key-refused.md). A late key failed a valid query.
@@ -295,7 +305,9 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`history-drop-if-exists-purges-earlier-table`](bugs/history-drop-if-exists-purges-earlier-table.md). DROP TABLE IF EXISTS ... PURGE purged earlier tables.
 - [`history-erasure-after-restore-names-no-backup`](bugs/history-erasure-after-restore-names-no-backup.md). After a restore, an erasure named no backup folder.
 - [`history-erasure-misses-backup-of-source`](bugs/history-erasure-misses-backup-of-source.md). An erasure did not name the backup of a clone's source.
+- [`history-forgotten-name-means-namesake`](bugs/history-forgotten-name-means-namesake.md). AS OF a time read a namesake of a table that the catalog had forgotten.
 - [`history-former-owner-pays-for-kept-files`](bugs/history-former-owner-pays-for-kept-files.md). A former owner paid for kept files.
+- [`history-gives-no-room-to-job`](bugs/history-gives-no-room-to-job.md). History gave no room to a short job, and all of it to a long one that could not fit.
 - [`history-late-packets-backdate-versions`](bugs/history-late-packets-backdate-versions.md). Late packets backdated versions.
 - [`history-leads-of-d6fb2cd8`](bugs/history-leads-of-d6fb2cd8.md). Leads about backups, history and upgrades.
 - [`history-listing-is-of-another-moment`](bugs/history-listing-is-of-another-moment.md). `system.table_history` was of another moment than the rows beside it.
@@ -305,15 +317,20 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`history-purge-after-drop-in-transaction-does-nothing`](bugs/history-purge-after-drop-in-transaction-does-nothing.md). PURGE TABLE missed its own transaction's DROP.
 - [`history-purge-after-rename-and-drop-does-nothing`](bugs/history-purge-after-rename-and-drop-does-nothing.md). PURGE TABLE missed a table that one transaction had renamed and dropped.
 - [`history-restore-leaves-view-on-other-column`](bugs/history-restore-leaves-view-on-other-column.md). RESTORE left a view on another column.
+- [`history-restore-shows-dropped-column`](bugs/history-restore-shows-dropped-column.md). After a RESTORE, a view of a later column showed its dropped namesake.
 - [`history-retention-set-with-drop-is-ignored`](bugs/history-retention-set-with-drop-is-ignored.md). A retention or an erasure was lost with a DROP in its transaction.
 - [`history-revoke-after-drop-conflicts-with-nobody`](bugs/history-revoke-after-drop-conflicts-with-nobody.md). A transaction conflicted with its own REVOKE on ALL TABLES.
 - [`history-stale-undrop-loses-confirmed-rows`](bugs/history-stale-undrop-loses-confirmed-rows.md). A stale UNDROP lost confirmed rows.
 - [`history-undrop-transaction-skips-retention-and-erasure`](bugs/history-undrop-transaction-skips-retention-and-erasure.md). A retention or an erasure was lost with an UNDROP in its transaction.
+- [`history-version-without-data-reads-empty`](bugs/history-version-without-data-reads-empty.md). A materialized view's earlier version WITH NO DATA read as empty.
 - [`iceberg-cast-keeps-overlong-text`](bugs/iceberg-cast-keeps-overlong-text.md). A cast did not cut the longer text of another engine.
 - [`iceberg-column-loses-declared-limit`](bugs/iceberg-column-loses-declared-limit.md). An Iceberg column lost its declared limit.
+- [`iceberg-cut-list-without-evidence`](bugs/iceberg-cut-list-without-evidence.md). A manifest list that is cut between two blocks goes unnoticed if nothing counts its files.
 - [`iceberg-cut-off-manifest-loses-rows`](bugs/iceberg-cut-off-manifest-loses-rows.md). A manifest that was cut off read as empty.
+- [`iceberg-expired-token-fails-commit`](bugs/iceberg-expired-token-fails-commit.md). A token that expired during a commit failed the job.
 - [`iceberg-failed-batch-keeps-earlier-rows`](bugs/iceberg-failed-batch-keeps-earlier-rows.md). A failed batch kept rows in Iceberg, under a definite error.
 - [`iceberg-filter-sees-deleted-rows`](bugs/iceberg-filter-sees-deleted-rows.md). A condition saw rows that an equality delete had removed.
+- [`iceberg-gateway-404-taken-for-drop`](bugs/iceberg-gateway-404-taken-for-drop.md). A gateway's 404 was taken for a dropped table.
 - [`iceberg-late-commit-names-deleted-files`](bugs/iceberg-late-commit-names-deleted-files.md). A late commit named deleted files.
 - [`iceberg-lazy-snapshots-fail-every-insert`](bugs/iceberg-lazy-snapshots-fail-every-insert.md). Lazily loaded snapshots failed every INSERT.
 - [`iceberg-moved-table-refused-as-cut-off`](bugs/iceberg-moved-table-refused-as-cut-off.md). A moved Iceberg table was refused as cut off.
@@ -324,20 +341,26 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`iceberg-renamed-nested-field-reads-null`](bugs/iceberg-renamed-nested-field-reads-null.md). A renamed field of a struct was NULL.
 - [`iceberg-renamed-new-table-destroyed`](bugs/iceberg-renamed-new-table-destroyed.md). A new table that was renamed lost its metadata.
 - [`iceberg-replaced-table-gets-old-columns`](bugs/iceberg-replaced-table-gets-old-columns.md). An INSERT went into a table that had been replaced with other columns.
+- [`iceberg-replaced-table-leaves-job-in-doubt`](bugs/iceberg-replaced-table-leaves-job-in-doubt.md). REPLACE TABLE left an INSERT in doubt, or got its rows after the job had ended.
 - [`iceberg-silent-jdbc-catalog-hangs-commit`](bugs/iceberg-silent-jdbc-catalog-hangs-commit.md). A silent JDBC catalog held a commit for ever.
 - [`job-cursor-fails-after-rolling-restart`](bugs/job-cursor-fails-after-rolling-restart.md). An open cursor failed after the workers had restarted one at a time.
 - [`job-cursor-fails-after-workers-are-replaced`](bugs/job-cursor-fails-after-workers-are-replaced.md). An open cursor failed after its workers had been replaced.
 - [`job-cursor-fails-for-lost-second-layout`](bugs/job-cursor-fails-for-lost-second-layout.md). An open cursor failed for the loss of a second layout.
 - [`job-cursors-wait-out-outage-in-turn`](bugs/job-cursors-wait-out-outage-in-turn.md). COMMIT waited a minute for each open cursor while the catalog was down.
+- [`job-first-stage-slow-beside-endless-jobs`](bugs/job-first-stage-slow-beside-endless-jobs.md). A first stage got less than its share beside endless jobs (partly open).
 - [`job-idle-suspect-keeps-others-waiting`](bugs/job-idle-suspect-keeps-others-waiting.md). A suspect query with an idle cursor kept all other suspects waiting.
-- [`job-regroup-fails-inside-after-plain-index`](bugs/job-regroup-fails-inside-after-plain-index.md). A REGROUP meets an internal error after a plain index (open).
+- [`job-late-bid-isolates-suspect-again`](bugs/job-late-bid-isolates-suspect-again.md). A late message kept every suspect job waiting for an idle cursor.
+- [`job-regroup-fails-inside-after-plain-index`](bugs/job-regroup-fails-inside-after-plain-index.md). A plain index made healthy files unreadable.
+- [`job-regroup-makes-other-jobs-queue`](bugs/job-regroup-makes-other-jobs-queue.md). Writers that waited for a background REGROUP kept other jobs queued.
+- [`job-regroup-starves-writers-beside-transactions`](bugs/job-regroup-starves-writers-beside-transactions.md). A background REGROUP lost to transactions for ever, and held the other writers.
 - [`job-takeover-restarts-timeout`](bugs/job-takeover-restarts-timeout.md). A takeover restarted `statement_timeout`.
 - [`job-write-waits-for-background-regroup`](bugs/job-write-waits-for-background-regroup.md). An INSERT waited for a whole background REGROUP.
 - [`layout-choice-fails-on-dropped-column`](bugs/layout-choice-fails-on-dropped-column.md). A round of choosing layouts failed on a column that had just been dropped.
+- [`layout-refresh-moves-bounds-with-time-zone`](bugs/layout-refresh-moves-bounds-with-time-zone.md). A REFRESH from another time zone moved the declared bounds.
 - [`layout-regroup-leaves-stored-join-stale`](bugs/layout-regroup-leaves-stored-join-stale.md). A background REGROUP left a stored join stale.
 - [`layout-stored-join-lost-to-wider-key`](bugs/layout-stored-join-lost-to-wider-key.md). A stored join was lost when a key changed its scale.
 - [`limits-ended-job-keeps-coordinator-busy`](bugs/limits-ended-job-keeps-coordinator-busy.md). Explaining a chain of shared subplans never ended.
-- [`limits-full-catalog-refuses-erasure`](bugs/limits-full-catalog-refuses-erasure.md). A full catalog refused an erasure (open for a TRUNCATE of several large tables).
+- [`limits-full-catalog-refuses-erasure`](bugs/limits-full-catalog-refuses-erasure.md). A full catalog refused an erasure.
 - [`limits-join-with-empty-input-runs-on`](bugs/limits-join-with-empty-input-runs-on.md). A join went on computing one input after the other had turned out empty.
 - [`limits-long-computed-bound-tests-every-pair`](bugs/limits-long-computed-bound-tests-every-pair.md). A join on long computed texts tested every pair.
 - [`limits-many-random-columns-plan-for-minutes`](bugs/limits-many-random-columns-plan-for-minutes.md). A thousand calls of random() were planned for minutes.
@@ -349,30 +372,40 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`limits-wide-joins-get-no-plan`](bugs/limits-wide-joins-get-no-plan.md). A job of 24 joins on 500 columns got no plan.
 - [`night-added-statement-shifts-identities`](bugs/night-added-statement-shifts-identities.md). An added statement took the key of an equal one.
 - [`night-append-applied-twice`](bugs/night-append-applied-twice.md). A corrected or moved INSERT was applied twice.
+- [`night-appends-twice-after-cluster-restore`](bugs/night-appends-twice-after-cluster-restore.md). A night that was finished on a restored cluster appended twice.
 - [`night-appends-twice-beside-table-of-same-name`](bugs/night-appends-twice-beside-table-of-same-name.md). A night appended twice beside a work table of the same name.
+- [`night-archived-file-of-glob-loses-its-rows`](bugs/night-archived-file-of-glob-loses-its-rows.md). A late file took the place of an archived one.
 - [`night-as-of-reader-runs-out-of-order`](bugs/night-as-of-reader-runs-out-of-order.md). A night purged a table before an earlier statement had read its history.
 - [`night-computed-url-reads-old-file`](bugs/night-computed-url-reads-old-file.md). A job with a computed URL did not wait for the COPY before it.
+- [`night-copy-replaces-file-that-appears-last`](bugs/night-copy-replaces-file-that-appears-last.md). A rerun's COPY replaced files that appeared after its last check.
 - [`night-corrected-alter-reloads-into-altered-table`](bugs/night-corrected-alter-reloads-into-altered-table.md). A corrected ALTER TABLE had the rows loaded under the wrong one.
 - [`night-corrected-index-fails-for-good`](bugs/night-corrected-index-fails-for-good.md). A corrected CREATE INDEX met its former index.
 - [`night-corrected-load-doubles-rows`](bugs/night-corrected-load-doubles-rows.md). A corrected load was added to the rows of its first spelling.
 - [`night-corrected-subpartition-keeps-the-former`](bugs/night-corrected-subpartition-keeps-the-former.md). A load that was moved to another subpartition was stored in both.
 - [`night-corrected-transaction-drops-anothers-table`](bugs/night-corrected-transaction-drops-anothers-table.md). A corrected DROP SCHEMA dropped somebody else's table.
 - [`night-corrected-while-running-appends-twice`](bugs/night-corrected-while-running-appends-twice.md). An INSERT that was corrected while it ran was applied twice.
+- [`night-correction-with-same-size-and-time-unnoticed`](bugs/night-correction-with-same-size-and-time-unnoticed.md). A corrected file with the same size and time goes unnoticed (open).
 - [`night-done-after-catalog-restore`](bugs/night-done-after-catalog-restore.md). After a restore of the catalog, a night stayed done despite a correction.
 - [`night-done-despite-changed-input`](bugs/night-done-despite-changed-input.md). A night stayed done although its input had changed.
 - [`night-done-though-new-file-is-unreadable`](bugs/night-done-though-new-file-is-unreadable.md). A correction that could not be read left the night done.
 - [`night-drop-index-runs-out-of-order`](bugs/night-drop-index-runs-out-of-order.md). A night sent DROP INDEX before the statements above it.
 - [`night-earlier-file-saves-new-rows`](bugs/night-earlier-file-saves-new-rows.md). A file that was to save a table ran after the file that replaced it.
+- [`night-finished-late-erases-next-nights-rows`](bugs/night-finished-late-erases-next-nights-rows.md). A night that was finished late erased the next one's rows.
+- [`night-iceberg-if-not-exists-keeps-old-rows`](bugs/night-iceberg-if-not-exists-keeps-old-rows.md). IF NOT EXISTS kept an Iceberg table's old rows.
 - [`night-if-not-exists-keeps-former-type-and-rounds`](bugs/night-if-not-exists-keeps-former-type-and-rounds.md). IF NOT EXISTS kept a night's former table.
-- [`night-if-not-exists-misses-remade-source`](bugs/night-if-not-exists-misses-remade-source.md). IF NOT EXISTS misses a source that the night makes anew (open).
+- [`night-if-not-exists-misses-remade-source`](bugs/night-if-not-exists-misses-remade-source.md). IF NOT EXISTS missed a source that the night makes anew.
 - [`night-index-after-reload-cannot-be-mended`](bugs/night-index-after-reload-cannot-be-mended.md). A reload that was followed by an index could not be mended.
 - [`night-input-name-means-another-table`](bugs/night-input-name-means-another-table.md). A night stayed done after its input's name came to mean an older table.
 - [`night-late-file-loads-other-nights-rows`](bugs/night-late-file-loads-other-nights-rows.md). Finishing a night loaded the next night's staged rows again.
 - [`night-leads-of-d6fb2cd8`](bugs/night-leads-of-d6fb2cd8.md). Leads about nights, the console and clients.
 - [`night-like-keeps-former-type-and-rounds`](bugs/night-like-keeps-former-type-and-rounds.md). A late load was rounded into a table made LIKE its former source.
+- [`night-mended-backfill-leaves-later-days-wrong`](bugs/night-mended-backfill-leaves-later-days-wrong.md). A mended backfill left its later days wrong.
+- [`night-mending-one-file-uses-other-nights-rows`](bugs/night-mending-one-file-uses-other-nights-rows.md). A file that was mended alone read another night's rows.
+- [`night-ordinary-loads-cannot-be-mended`](bugs/night-ordinary-loads-cannot-be-mended.md). Ordinary loads could not be mended (three are open).
 - [`night-own-key-hides-changed-input`](bugs/night-own-key-hides-changed-input.md). A job with its own key stayed done after a correction.
 - [`night-query-of-catalogs-is-told-it-is-wrong`](bugs/night-query-of-catalogs-is-told-it-is-wrong.md). A night failed a valid query of the catalogs.
 - [`night-reader-sees-half-loaded-table`](bugs/night-reader-sees-half-loaded-table.md). A report ran in the middle of another file's load.
+- [`night-redelivered-source-is-not-cleaned-again`](bugs/night-redelivered-source-is-not-cleaned-again.md). A report was computed from a source that had not been cleaned.
 - [`night-refreshed-view-makes-night-stale`](bugs/night-refreshed-view-makes-night-stale.md). Another session's REFRESH made a night stale.
 - [`night-reload-meets-index-that-is-dropped-later`](bugs/night-reload-meets-index-that-is-dropped-later.md). A reload met an index that the night drops only after it.
 - [`night-rerun-empties-table-it-cannot-refill`](bugs/night-rerun-empties-table-it-cannot-refill.md). A mended night emptied a table that it could not fill again.
@@ -386,19 +419,23 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`night-reused-name-reports-rows-it-did-not-write`](bugs/night-reused-name-reports-rows-it-did-not-write.md). A night that wrote nothing reported rows.
 - [`night-reverted-statement-is-taken-for-done`](bugs/night-reverted-statement-is-taken-for-done.md). A correction that was taken back left its rows.
 - [`night-select-into-cannot-run-again`](bugs/night-select-into-cannot-run-again.md). A night with SELECT INTO could not be mended.
+- [`night-stage-cleared-by-where-bills-other-night-twice`](bugs/night-stage-cleared-by-where-bills-other-night-twice.md). A night read the rows that another had staged in place of its own.
 - [`night-transaction-hides-its-inputs`](bugs/night-transaction-hides-its-inputs.md). A transaction's reads were overlooked after IF NOT EXISTS.
 - [`night-transaction-that-deletes-all-is-stale`](bugs/night-transaction-that-deletes-all-is-stale.md). A transaction that deletes all rows and loads them could not be mended.
 - [`night-transaction-that-edits-its-source-misses-correction`](bugs/night-transaction-that-edits-its-source-misses-correction.md). A transaction that edited its source missed its correction.
 - [`night-transaction-that-indexes-its-source-misses-correction`](bugs/night-transaction-that-indexes-its-source-misses-correction.md). A transaction that indexed its source missed its correction.
 - [`night-undropped-view-refreshed-too-early`](bugs/night-undropped-view-refreshed-too-early.md). An undropped materialized view was refreshed before the INSERT above it.
 - [`night-view-misses-new-meaning-and-like-new-key`](bugs/night-view-misses-new-meaning-and-like-new-key.md). A night missed a namesake below its view, and a new key behind its LIKE.
+- [`night-view-of-unread-table-always-runs-again`](bugs/night-view-of-unread-table-always-runs-again.md). A view of a table that no job read ran again every time.
 - [`night-view-reads-swapped-out-source`](bugs/night-view-reads-swapped-out-source.md). A night's view went on reading a source that had been swapped out.
 - [`night-work-schema-is-not-made-again`](bugs/night-work-schema-is-not-made-again.md). A night that drops its work schema could not be mended.
 - [`operator-catalog-restore-ends-way-back`](bugs/operator-catalog-restore-ends-way-back.md). A catalog restore ended the way back from an upgrade.
 - [`operator-catalog-restore-garbles-secrets`](bugs/operator-catalog-restore-garbles-secrets.md). A catalog restore garbled a secrets file that had no last line end.
 - [`operator-resume-keeps-files-of-forgotten-backup`](bugs/operator-resume-keeps-files-of-forgotten-backup.md). The files of a backup that a restore had forgotten stayed on the workers.
 - [`outcome-api-truncate-of-several-does-nothing`](bugs/outcome-api-truncate-of-several-does-nothing.md). The job API reported `TRUNCATE a, b` as done, and published nothing.
+- [`outcome-batch-query-reads-present`](bugs/outcome-batch-query-reads-present.md). A query of a declared batch read the present in its repeat.
 - [`outcome-batch-with-rollback-cannot-be-resumed`](bugs/outcome-batch-with-rollback-cannot-be-resumed.md). A declared batch could not be resumed past a ROLLBACK.
+- [`outcome-committed-set-loses-key`](bugs/outcome-committed-set-loses-key.md). A key was forgotten if its SET was committed before the work.
 - [`outcome-early-error-drops-key-of-batch`](bugs/outcome-early-error-drops-key-of-batch.md). An error before the first write dropped the key.
 - [`outcome-key-covers-part-of-message`](bugs/outcome-key-covers-part-of-message.md). A key covered only the first query of its message.
 - [`outcome-key-forgotten-at-rollback`](bugs/outcome-key-forgotten-at-rollback.md). A key from before BEGIN was forgotten at ROLLBACK.
@@ -412,10 +449,11 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`outcome-repeat-runs-copy-data-as-sql`](bugs/outcome-repeat-runs-copy-data-as-sql.md). A repeated COPY failed before it asked for its rows.
 - [`outcome-repeat-takes-another-course`](bugs/outcome-repeat-takes-another-course.md). A repeat that looked for its table was told 22023.
 - [`outcome-resumed-batch-has-other-temporary-table`](bugs/outcome-resumed-batch-has-other-temporary-table.md). A resumed batch read another temporary table than its first parts.
-- [`outcome-resumed-transactions-have-other-temporary-table`](bugs/outcome-resumed-transactions-have-other-temporary-table.md). Resumed transactions of a batch get another temporary table (open).
-- [`outcome-same-work-refused-as-other-work`](bugs/outcome-same-work-refused-as-other-work.md). The same work is refused as other work (open).
+- [`outcome-resumed-transactions-have-other-temporary-table`](bugs/outcome-resumed-transactions-have-other-temporary-table.md). Resumed transactions of a batch got another temporary table.
+- [`outcome-same-work-refused-as-other-work`](bugs/outcome-same-work-refused-as-other-work.md). The same work was refused as other work.
 - [`patch-added-column-fails-new-view`](bugs/patch-added-column-fails-new-view.md). ADD COLUMN failed a CREATE MATERIALIZED VIEW.
 - [`patch-fails-on-row-that-query-filters-out`](bugs/patch-fails-on-row-that-query-filters-out.md). A patch failed on a row that its query drops.
+- [`patch-keeps-unread-damage`](bugs/patch-keeps-unread-damage.md). A patch kept a damaged file that no job had tried to read.
 - [`patch-keeps-unreadable-output`](bugs/patch-keeps-unreadable-output.md). A job that was run again kept a file of its output that nobody could read.
 - [`patch-new-view-follows-swapped-view-or-column`](bugs/patch-new-view-follows-swapped-view-or-column.md). A new materialized view followed a swapped view or column.
 - [`patch-new-view-misses-change-of-its-input`](bugs/patch-new-view-misses-change-of-its-input.md). A new materialized view followed a table that it never read.
@@ -427,25 +465,32 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`patch-shuffles-more-than-naive`](bugs/patch-shuffles-more-than-naive.md). A patch shuffled more than the naive plan.
 - [`patch-undropped-view-cannot-be-refreshed`](bugs/patch-undropped-view-cannot-be-refreshed.md). An undropped materialized view could never be refreshed.
 - [`patch-view-of-catalogs-conflicts-with-nobody`](bugs/patch-view-of-catalogs-conflicts-with-nobody.md). A view could not read pg_tables without its schema.
+- [`plan-blind-planner-has-another-bound`](bugs/plan-blind-planner-has-another-bound.md). The blind planner's bound is not the naive planner's bytes (open).
 - [`plan-early-aggregate-given-up-for-every-pair`](bugs/plan-early-aggregate-given-up-for-every-pair.md). A job gave up its early aggregate, and formed 200 billion pairs.
 - [`plan-early-aggregate-shuffles-more-than-naive`](bugs/plan-early-aggregate-shuffles-more-than-naive.md). An early aggregate shuffled twice the bytes of the naive plan.
 - [`plan-extract-filter-stays-above-join`](bugs/plan-extract-filter-stays-above-join.md). A condition on extract() stayed above a join.
+- [`plan-fitting-layouts-move-rows-after-fault`](bugs/plan-fitting-layouts-move-rows-after-fault.md). Joins over fitting layouts move rows around a fault (K49, open).
 - [`plan-join-on-or-tests-every-pair-again`](bugs/plan-join-on-or-tests-every-pair-again.md). A join on OR tested every pair if a key had several columns or matched NULL.
-- [`plan-join-on-or-with-cast-tests-every-pair`](bugs/plan-join-on-or-with-cast-tests-every-pair.md). A join on OR tests every pair if a key has a cast that can fail (open).
+- [`plan-join-on-or-with-cast-tests-every-pair`](bugs/plan-join-on-or-with-cast-tests-every-pair.md). A join on OR tested every pair if a key had a cast that can fail.
 - [`plan-leads-of-d6fb2cd8`](bugs/plan-leads-of-d6fb2cd8.md). Leads and known rows about plans and limits.
 - [`plan-numeric-keys-of-two-scales-run-naive`](bugs/plan-numeric-keys-of-two-scales-run-naive.md). A join on NUMERIC keys of two scales ran again with the naive plan.
+- [`plan-overestimated-join-shuffles-more-than-naive`](bugs/plan-overestimated-join-shuffles-more-than-naive.md). An overestimated join let a job shuffle more than the naive plan (partly open).
 - [`plan-scalar-subquery-fails-against-all-of-none`](bugs/plan-scalar-subquery-fails-against-all-of-none.md). A scalar subquery failed although it was compared with no rows.
+- [`plan-stolen-task-moves-shared-rows`](bugs/plan-stolen-task-moves-shared-rows.md). A stolen task of a shared subplan made its readers move rows (K50).
 - [`raft-closing-log-deadlocks`](bugs/raft-closing-log-deadlocks.md). A member deadlocked while it closed its log.
 - [`raft-leads-of-d6fb2cd8`](bugs/raft-leads-of-d6fb2cd8.md). Leads about the catalog's members, from the review of d6fb2cd8.
-- [`raft-majority-waits-after-long-pause`](bugs/raft-majority-waits-after-long-pause.md). Two members wait for the third after a long pause (open).
+- [`raft-majority-waits-after-long-pause`](bugs/raft-majority-waits-after-long-pause.md). Two members waited for the third after a long pause.
 - [`raft-member-on-slow-link-never-catches-up`](bugs/raft-member-on-slow-link-never-catches-up.md). A member behind a slow link never caught up.
+- [`raft-restart-waits-for-member-on-bad-disk`](bugs/raft-restart-waits-for-member-on-bad-disk.md). A member could not restart beside one with a full or hung disk.
 - [`raft-restarted-member-waits-for-absent-one`](bugs/raft-restarted-member-waits-for-absent-one.md). A member that restarted while another was down never voted again.
 - [`raft-retries-choke-slow-link`](bugs/raft-retries-choke-slow-link.md). On a slow link, large requests choked the catalog with repeats of themselves.
 - [`raft-rollback-at-upgrade-goes-unnoticed`](bugs/raft-rollback-at-upgrade-goes-unnoticed.md). A rollback at the first start after an upgrade went unnoticed.
 - [`raft-rollback-without-files-goes-unnoticed`](bugs/raft-rollback-without-files-goes-unnoticed.md). Forgotten changes that had written no file went unnoticed.
 - [`raft-second-restart-waits-for-silent-member`](bugs/raft-second-restart-waits-for-silent-member.md). A member could restart only once a minute beside a silent one.
+- [`raft-stray-file-at-upgrade-stops-catalog`](bugs/raft-stray-file-at-upgrade-stops-catalog.md). A foreign file stopped the catalog at the first start after an upgrade.
 - [`raft-stray-file-stops-catalog`](bugs/raft-stray-file-stops-catalog.md). One foreign file in a worker's folder stopped the catalog for good.
 - [`session-commit-misses-retyped-column-of-view`](bugs/session-commit-misses-retyped-column-of-view.md). COMMIT missed that the column of a new view had another type.
+- [`session-commit-silently-lost-after-savepoint`](bugs/session-commit-silently-lost-after-savepoint.md). A commit stored nothing and returned normally, after a refused ROLLBACK TO.
 - [`session-copy-outlives-change-of-its-columns`](bugs/session-copy-outlives-change-of-its-columns.md). A COPY outlived a change of its columns.
 - [`session-drivers-misread-keys`](bugs/session-drivers-misread-keys.md). Drivers misread keys and parameters.
 - [`session-execute-arguments-differ-from-statement`](bugs/session-execute-arguments-differ-from-statement.md). EXECUTE gave a NUMERIC other digits than INSERT.
@@ -468,6 +513,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`sql-do-nothing-drops-rows-without-conflict`](bugs/sql-do-nothing-drops-rows-without-conflict.md). ON CONFLICT DO NOTHING left out rows that conflicted with no stored row.
 - [`sql-drop-function-ignores-argument-types`](bugs/sql-drop-function-ignores-argument-types.md). DROP FUNCTION dropped a function with other parameters.
 - [`sql-drop-index-removes-another-tables-key`](bugs/sql-drop-index-removes-another-tables-key.md). DROP INDEX of a plain index dropped another table's unique one.
+- [`sql-index-outlives-included-column`](bugs/sql-index-outlives-included-column.md). An index outlived a column of its INCLUDE list.
 - [`sql-intersect-shows-other-sides-digits`](bugs/sql-intersect-shows-other-sides-digits.md). Three NUMERICs had other digits than PostgreSQL's.
 - [`sql-json-of-joined-uuid-internal-error`](bugs/sql-json-of-joined-uuid-internal-error.md). JSON of a joined UUID column failed if it had a NULL.
 - [`sql-jsonb-extracted-from-text-not-normalized`](bugs/sql-jsonb-extracted-from-text-not-normalized.md). A jsonb that was extracted from a TEXT was not normalized.
@@ -483,6 +529,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`sql-unnest-fails-on-row-that-where-excludes`](bugs/sql-unnest-fails-on-row-that-where-excludes.md). A function in FROM failed on a row that WHERE excludes.
 - [`sql-upsert-reports-false-duplicate`](bugs/sql-upsert-reports-false-duplicate.md). ON CONFLICT DO UPDATE reported a duplicate that would never exist.
 - [`sql-valid-syntax-called-an-error`](bugs/sql-valid-syntax-called-an-error.md). Valid statements were told that their syntax is wrong.
+- [`sql-view-of-function-reads-other-column`](bugs/sql-view-of-function-reads-other-column.md). A view of a function's rows read another column.
 - [`sql-view-of-whole-row-keeps-old-columns`](bugs/sql-view-of-whole-row-keeps-old-columns.md). Stored SQL meant something else after a change of columns.
 - [`store-background-rewrite-gives-up-third-copy`](bugs/store-background-rewrite-gives-up-third-copy.md). A split or a REGROUP turned three copies into two.
 - [`store-cancelled-compact-ends-history`](bugs/store-cancelled-compact-ends-history.md). A cancelled COMPACT had ended the history all the same.
@@ -496,8 +543,11 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`store-full-disk-given-up-in-other-language`](bugs/store-full-disk-given-up-in-other-language.md). A full disk counted as a failed one on machines that speak German.
 - [`store-intact-copy-deleted-for-newer`](bugs/store-intact-copy-deleted-for-newer.md). A worker deleted the intact one of two copies on its disks.
 - [`store-leads-of-d6fb2cd8`](bugs/store-leads-of-d6fb2cd8.md). Leads on copies and running jobs.
+- [`store-long-transactions-keep-table-unregrouped`](bugs/store-long-transactions-keep-table-unregrouped.md). A table that always has a long transaction is never regrouped (open).
+- [`store-new-leader-overlooks-missing-copy`](bugs/store-new-leader-overlooks-missing-copy.md). A new leader came late to a table that lacked a copy.
 - [`store-open-cursor-blocks-repair`](bugs/store-open-cursor-blocks-repair.md). An open cursor kept damaged copies from being replaced.
 - [`store-open-transactions-keep-table-unsplit`](bugs/store-open-transactions-keep-table-unsplit.md). A table that always had an open transaction was never split.
+- [`store-unwritable-worker-looks-healthy`](bugs/store-unwritable-worker-looks-healthy.md). Nothing showed that a worker could not write.
 - [`test-ports-taken-before-start`](bugs/test-ports-taken-before-start.md). Tests gave their servers ports that anything could take first.
 - [`test-scheduler-races-system-call`](bugs/test-scheduler-races-system-call.md). A test of the task scheduler raced its own task.
 - [`test-stream-aggregate-compares-digits`](bugs/test-stream-aggregate-compares-digits.md). A test of the stream aggregate failed in about one run of fifty.

@@ -100,7 +100,7 @@ final class NightInputsTest {
     assertThat(kilosOf("total")).isEqualTo(first);
 
     cluster.execute("DELETE FROM scans WHERE kg > " + limit);
-    runDay(1, night, "--rerun=total").succeeded();
+    runDay(1, night, "--rerun=night.sql:2").succeeded();
     runDay(1, night).succeeded();
     assertThat(kilosOf("total")).containsExactly("11");
   }
@@ -179,6 +179,95 @@ final class NightInputsTest {
     assertThat(kilosOf("days")).isEqualTo(before);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE IF NOT EXISTS s (LIKE scans); DELETE FROM s WHERE day < ${DAY}; INSERT INTO s SELECT * FROM scans WHERE day = ${DAY}; INSERT INTO days SELECT day, kg / rate FROM s, rates",
+        "ALTER TABLE days ALTER kg SET DEFAULT ${DAY}0; INSERT INTO days (day) SELECT ${DAY} / rate FROM rates"
+      })
+  void norDoesItUseTheNextOnesStageOrDefault(String text) throws Exception {
+    Path night = file("night", text);
+    failMondayAndRunTuesday(night);
+
+    assertStale(runDay(1, night), "another night");
+    assertThat(kilosOf("days")).containsExactly("20");
+  }
+
+  @Test
+  void norADateThatANightOfAnotherFileHasSet() throws Exception {
+    cluster.execute("CREATE TABLE today AS SELECT 0 AS day");
+    String text = "UPDATE today SET day = ${DAY};" + BILL.formatted("scans JOIN today USING (day)");
+    assertThat(runDay(1, file("monday", text)).exit()).isEqualTo(1);
+    cluster.execute("UPDATE rates SET rate = 1");
+    runDay(2, file("tuesday", text)).succeeded();
+
+    assertStale(runDay(1, file("monday", text), "--ignore-changes"), "another night");
+  }
+
+  @Test
+  void aRerunByTheNameOfItsTableIsCheckedToo() throws Exception {
+    Path night =
+        file(
+            "night",
+            "DELETE FROM stage WHERE feed = 0; INSERT INTO stage "
+                + ROWS
+                + "; ALTER TABLE days REPLACE SUBPARTITION (${DAY}) AS SELECT ${DAY}, kg FROM stage");
+    runDay(1, night).succeeded();
+    runDay(2, night).succeeded();
+
+    assertThat(runDay(1, night, "--rerun=days").err()).contains("another night");
+    assertThat(kilosOf("days")).containsExactly("10", "20");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TRUNCATE s", "DELETE FROM s WHERE day = 1"})
+  void aFileThatIsMendedAloneDoesNotReadWhatALaterOneHasCleared(String tidy) throws Exception {
+    Path report = file("report", "CREATE TABLE total AS TABLE s");
+    runDay(
+            1,
+            "--order=given",
+            file("load", "CREATE TABLE s AS TABLE scans"),
+            report,
+            file("tidy", tidy))
+        .succeeded();
+
+    assertStale(runDay(1, report), "another file");
+    assertThat(kilosOf("total")).containsExactly("10", "20");
+  }
+
+  @Test
+  void aCopyWithoutOverwriteTakesNoTurnWithItsFolder() throws Exception {
+    Path night = file("night", "COPY (" + ROWS + ") TO '@/out'");
+    runDay(1, night).succeeded();
+    Files.move(folder.resolve("out"), folder.resolve("collected"));
+    cluster.execute("INSERT INTO scans VALUES (3, 30)");
+    runDay(2, night).succeeded();
+
+    assertStale(runDay(1, night), "what others have written");
+    assertThat(kilosOf(inFolder("read_parquet('@/out')"))).containsExactly("20");
+  }
+
+  @Test
+  void aNightWhoseSourceWasMendedByHandCanIgnoreThat() throws Exception {
+    Path night =
+        file(
+            "night",
+            "DELETE FROM scans WHERE day = 2; INSERT INTO bills SELECT 7 / (kg - 10) FROM scans");
+    assertThat(runDay(1, night).exit()).isEqualTo(1);
+    cluster.execute("UPDATE scans SET kg = 11");
+    runDay(1, night, "--ignore-changes").succeeded();
+    assertThat(kilosOf("bills")).containsExactly("7");
+  }
+
+  @Test
+  void onlyDatesGiveNightsAnOrder() throws Exception {
+    Path night = file("night", "CREATE OR REPLACE TABLE latest AS SELECT '${DAY}' AS kg");
+    for (String day : List.of("thu", "fri", "thu")) {
+      cluster.stowage("run", "--night=etl@" + day, "--param=DAY=" + day, night).succeeded();
+    }
+    assertThat(kilosOf("latest")).containsExactly("fri");
+  }
+
   @Test
   void soDoesOneThatIsMendedLate() throws Exception {
     Path night = file("night", REBUILD);
@@ -208,7 +297,7 @@ final class NightInputsTest {
 
     assertStale(runDay(1, night), "files that are gone");
     assertThat(kilosOf("total")).map(Integer::valueOf).containsExactly(files + 1);
-    runDay(1, night, "--rerun=total").succeeded();
+    runDay(1, night, "--rerun=night.sql:1").succeeded();
     assertThat(kilosOf("total")).map(Integer::valueOf).containsExactly(files + 1000);
   }
 

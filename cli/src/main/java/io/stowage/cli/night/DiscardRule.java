@@ -1,7 +1,9 @@
 package io.stowage.cli.night;
 
+import io.stowage.catalog.job.JobReceipt;
 import io.stowage.cli.night.NightLedger.Change;
 import io.stowage.model.schema.WriteExtent;
+import io.stowage.sql.statement.SqlStatement;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -97,7 +99,10 @@ record DiscardRule(RecordedNight night) {
             .flatMap(Optional::stream)
             .flatMap(receipt -> Stream.ofNullable(receipt.reads().get(change.name())))
             .anyMatch(NightReceipt.Read::feedsOthers);
-    if (carriesRowsOver) {
+    boolean mayNotOverwrite =
+        night.footprint(job).statements.stream()
+            .anyMatch(it -> it instanceof SqlStatement.CopyToLocation copy && !copy.overwrite());
+    if (carriesRowsOver || (mayNotOverwrite && JobReceipt.isExport(change.name()))) {
       return false;
     }
     return night.isFromSameFile(change)

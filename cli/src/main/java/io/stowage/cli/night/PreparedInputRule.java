@@ -18,8 +18,9 @@ import java.util.function.IntPredicate;
  * </pre>
  *
  * @param runs tells the jobs that run again, and so prepare their tables anew
+ * @param followsChanges false if the user has said that writes by sessions do not matter
  */
-record PreparedInputRule(RecordedNight night, int job, IntPredicate runs) {
+record PreparedInputRule(RecordedNight night, int job, IntPredicate runs, boolean followsChanges) {
   /** Says what the job would read. */
   Optional<String> objection() {
     return night.footprint(job).reads.stream()
@@ -28,7 +29,62 @@ record PreparedInputRule(RecordedNight night, int job, IntPredicate runs) {
         .filter(own -> !own.effect().keepsContents() && prepares(own))
         .flatMap(own -> objectionTo(own).stream())
         .findFirst()
+        .or(this::objectionToLaterFile)
+        .or(this::objectionToTarget)
         .or(this::objectionToFiles);
+  }
+
+  /** A file that the command leaves out may have cleared an input once the job had read it. */
+  private Optional<String> objectionToLaterFile() {
+    return night.receipt(job).stream()
+        .flatMap(receipt -> receipt.reads().entrySet().stream())
+        .filter(read -> night.footprint(job).reads.contains(read.getKey()))
+        .filter(read -> night.makerOf(job, read.getKey()).filter(runs::test).isEmpty())
+        .filter(read -> wasClearedAfter(read.getKey(), read.getValue().at()))
+        .findFirst()
+        .map(
+            read ->
+                read.getKey() + ", from which another file of this night may have removed rows");
+  }
+
+  /** A file that also wrote the table before that moment has only prepared it again. */
+  private boolean wasClearedAfter(String name, long at) {
+    List<String> preparers =
+        night.ledger().ownWrites(name).stream()
+            .filter(it -> it.at() < at)
+            .map(PreparedInputRule::fileOf)
+            .toList();
+    return night.ledger().standingWrites(name).stream()
+        .filter(it -> it.at() > at && it.changesContents() && it.effect().discards())
+        .anyMatch(
+            it -> night.isOrphan(it) && !night.isWithdrawn(it) && !preparers.contains(fileOf(it)));
+  }
+
+  private static String fileOf(Change change) {
+    return change.receipt().orElseThrow().label().file();
+  }
+
+  /** A default that the night has set is an input too. */
+  private Optional<String> objectionToTarget() {
+    return night.footprint(job).statements.stream()
+        .flatMap(statement -> statement.fills().stream())
+        .flatMap(
+            name ->
+                night.ledger().ownWrites(name).reversed().stream()
+                    .filter(it -> it.effect().altersDefinition())
+                    .limit(1))
+        .filter(this::prepares)
+        .filter(
+            own ->
+                night.ledger().recordedWrites(own.name()).stream()
+                    .filter(it -> !it.isOwn() && it.at() > own.at())
+                    .anyMatch(
+                        it ->
+                            it.changesContents()
+                                && it.effect().altersDefinition()
+                                && night.isFromSameFile(it)))
+        .findFirst()
+        .map(own -> "the definition of %s, which another night has altered".formatted(own.name()));
   }
 
   private boolean isAsLastRead(String name) {
@@ -48,7 +104,7 @@ record PreparedInputRule(RecordedNight night, int job, IntPredicate runs) {
 
   private Optional<String> objectionTo(Change own) {
     String name = own.name();
-    boolean isMade = night.ledger().standingWrites(name).getFirst().effect().resets();
+    boolean isMade = own.effect().resets();
     List<Change> others =
         night.ledger().changesSince(name, own.at(), own.write().after()).stream()
             .filter(it -> !it.isOwn() && it.changesContents())
@@ -64,15 +120,16 @@ record PreparedInputRule(RecordedNight night, int job, IntPredicate runs) {
     // A job that only goes on to edit the table itself makes nothing of the others' rows.
     boolean feedsOthers = !night.footprint(job).writes.keySet().equals(Set.of(name));
     return Optional.of(name + ", which others have written since this night edited it")
-        .filter(_ -> feedsOthers && !isMade && own.effect().has(WriteExtent.EDIT));
+        .filter(
+            _ -> followsChanges && feedsOthers && !isMade && own.effect().has(WriteExtent.EDIT));
   }
 
-  /** A night of other files that only edits the table corrects it, and takes no turn with it. */
+  /** A night of other files that only edits the table corrects it, unless this one edits it too. */
   private boolean isCorrectionOf(Change own, Change later) {
-    String file = own.receipt().orElseThrow().label().file();
     return later.effect().isOnly(WriteExtent.EDIT)
         && !night.isFromSameFile(later)
-        && !later.receipt().orElseThrow().label().file().equals(file);
+        && !own.effect().has(WriteExtent.EDIT)
+        && !fileOf(later).equals(fileOf(own));
   }
 
   private static boolean mayRemoveRowsOf(WriteEffect own, WriteEffect later) {

@@ -28,6 +28,7 @@ final class RerunPlanner {
 
   private final RecordedNight night;
   private final ExternalChanges external;
+  private final RerunRequest request;
   private final Set<Integer> forced = new TreeSet<>();
 
   /** For each job that is stale or must wait for such a job, the stale one. */
@@ -41,6 +42,7 @@ final class RerunPlanner {
       throws SQLException {
     this.night = night;
     this.external = external;
+    this.request = request;
     request.forced().forEach(name -> forced.addAll(jobsCalled(name)));
     if (night.ledger().history().isEmpty()) {
       return;
@@ -103,7 +105,7 @@ final class RerunPlanner {
   }
 
   private RerunTrial trial() {
-    return new RerunTrial(night, external, reasons.keySet(), forced, heldBack);
+    return new RerunTrial(night, external, reasons.keySet(), forced, request, heldBack);
   }
 
   private void attempt(int job, String reason) throws SQLException {

@@ -50,6 +50,7 @@ final class RerunTrial {
   private final DiscardRule discards;
   private final Set<Integer> accepted;
   private final Set<Integer> forced;
+  private final RerunRequest request;
   private final Map<Integer, Integer> heldBack;
   private final Map<Integer, String> added = new HashMap<>();
   private final NavigableSet<Integer> unchecked = new TreeSet<>();
@@ -63,6 +64,7 @@ final class RerunTrial {
       ExternalChanges external,
       Set<Integer> accepted,
       Set<Integer> forced,
+      RerunRequest request,
       Map<Integer, Integer> heldBack) {
     this.night = night;
     this.ledger = night.ledger();
@@ -70,6 +72,7 @@ final class RerunTrial {
     this.discards = new DiscardRule(night);
     this.accepted = accepted;
     this.forced = forced;
+    this.request = request;
     this.heldBack = heldBack;
   }
 
@@ -336,7 +339,7 @@ final class RerunTrial {
     if (external.writersFor(job).noneMatch(this::isSent) && external.hasUnreadableInput(job)) {
       throw new ObstacleException(title(job) + " needs files that are gone or cannot be read");
     }
-    if (!forced.contains(job)
+    if (!isNamedByLine(job)
         && external.writersFor(job).noneMatch(this::isSent)
         && external.mayHaveLostFile(job)) {
       throw new ObstacleException(
@@ -345,11 +348,18 @@ final class RerunTrial {
     }
   }
 
+  /** Messages name a job so. A plain {@code --rerun TABLE} is no answer to one. */
+  private boolean isNamedByLine(int job) {
+    return request.forced().stream()
+        .anyMatch(it -> it.matches(".*:\\d+") && night.job(job).isAt(it));
+  }
+
   private void requirePreparedInputs(int job) throws ObstacleException {
-    if (forced.contains(job) || !night.job(job).isWrite()) {
+    if (isNamedByLine(job) || !night.job(job).isWrite()) {
       return;
     }
-    Optional<String> other = new PreparedInputRule(night, job, this::runs).objection();
+    Optional<String> other =
+        new PreparedInputRule(night, job, this::runs, request.followsChanges()).objection();
     if (other.isPresent()) {
       throw new ObstacleException(
           "%s would read %s; give all the night's files, or see that this input is right and add --rerun %s"

@@ -187,6 +187,13 @@ record RerunTriggers(RecordedNight night, ExternalChanges external, boolean foll
                     || (!it.effect().accumulates() && it.effect().disturbs(write.effect())))) {
       return Optional.of("a statement that is no longer in the files has written " + name);
     }
+    if (night.footprint(job).reads.contains(name)
+        && write.effect().isOnly(WriteExtent.SUBPARTITION)
+        && night.ledger().recordedWrites(name).stream()
+            .filter(it -> it.at() > write.at() && it.changesContents())
+            .anyMatch(it -> isEarlierDate(it.receipt().orElseThrow().night()))) {
+      return Optional.of("an earlier date has changed " + name);
+    }
     Change last = night.ledger().recordedWrites(name).getLast();
     boolean isResult =
         write.effect().resets()
@@ -219,7 +226,8 @@ record RerunTriggers(RecordedNight night, ExternalChanges external, boolean foll
   private boolean isOfSameBackfill(String other) {
     String own = night.ledger().night();
     int at = own.lastIndexOf('@');
-    return at >= 0 && other.startsWith(own.substring(0, at + 1));
+    return Stream.of(own, other).allMatch(name -> name.matches("(?s).*@\\d{4}-\\d\\d-\\d\\d"))
+        && other.startsWith(own.substring(0, at + 1));
   }
 
   private Optional<String> changeOfMeaning(

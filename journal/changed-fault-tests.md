@@ -231,3 +231,29 @@ The whole SQL fuzzer found no wrong answer and no error in seeds 88000 to 88059,
 
 Three narrower replacements have their whole path again. `AdmissionOverloadTest` lists the running jobs after a takeover (`limits-takeover-exceeds-max-jobs`) and repeats a transaction at a coordinator that is really full
 (`outcome-repeat-in-doubt-on-full-queue`). Each fails with its fix taken out. `engine-merge-of-dictionaries-fills-heap` is back as it was, and holds.
+
+## The changes from 00b20f13 to 08c9fba6
+A model that wrote none of them read every changed or new test, and compared each removed script with its replacement. It ran nothing, so what it says of timing is read from the code.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `plan-join-on-or-with-cast-tests-every-pair` | Now `AdaptiveExecutionTest` | More shapes, but **weaker**: a fifth of the rows, and no limit on time. Its count of rows shows that the filter is within the join, but a join that tests every pair there returns just as few. |
+| The promise check's 40003 for rows that were not kept | The client stops there, and a COMPACT excuses it. | Right for seed 13018, but **too wide**: a COMPACT of any table counts, and most workloads send them. A write that was told only this stays `unknown`, so its loss would not be seen. Nothing is forged for it. |
+| The promise check's P70 | The writer's next write excuses a 40001. | Only for a sending that was left open, but **too wide**: it also excuses two appends, which are no conflict. |
+| `access-writer-probes-bounds`, `access-erased-values-stay-in-catalog` | A case that is fixed is called a control. | No check has gone, but **the expected failure hides** both, should they break again. `ChosenBoundsTest` shows the bounds, and no backup. |
+| `upgrade-repeat-of-old-key-loses-its-outcome`, `external-folder-appears-file-by-file`, `external-single-file-in-doubt-for-good` | The fixed case is asserted first, or has its own script. | Stricter |
+| `outcome-same-work-refused-as-other-work` | Now `ResentBatchTest` | It demands exact answers, but is **narrower** by one case: no write follows the DROP of the temporary table. |
+| The three other removed scripts | Now `NightReceiptsTest`, `ResentBatchTest` and `TransformedPlanGuardTest` | Their cases are covered, and fewer outcomes are accepted. |
+| `TransactionsTest` | A COMMIT after a refused ROLLBACK TO is an error. | The old one asserted the bug. Stricter, since it counts the rows. The tag ROLLBACK after other errors is still tested. |
+| `ResentBatchTest`, `IcebergWriteTest` | 42P01 for 22023, and an error for a cut list | As strict, with more cases |
+| `PostgresServer` | No parallel plans, and 1 GB of temporary files | As strict. Both bind only the reference, and its 5 s stay. |
+| `HistoryEvictionTest`, `PoisonJobsTest`, `FolderPublicationTest`, `RejoinProtocolTest`, the CSV scripts, fakes and codecs | New arguments, and moved code | The same assertions |
+| `RejoinSimulation`, the SQL fuzzer, `bench hostile` | A new mode, queries and kinds | The old modes and queries draw the same numbers, and the build's nine episodes stay. Episodes from 15 on have other kinds now. |
+| The promise check's restored tables, late sendings, `max_jobs` and `drain` | See [its journal](promise-check.md). | As strict, or stricter |
+| The other tests, and four scripts that are no longer open | More cases | Stricter. No planted patch has changed, and all still apply. |
+
+Every new test asserts something. These could fail now and then:
+- `raft-restart-waits-for-member-on-bad-disk` needs an exclusion, which takes 9 to 12 s, within 15, and then a restart within the lease of 20 s.
+- `raft-majority-waits-after-rejecting-firewall` fails the build if its bug does not show, for which an exclusion must come within 5 s.
+- `ResentBatchTest.soIsThatOfAnotherClient` draws its cut without a seed.
+- The older `copiesSurviveTheWriterAndARestart` counts the bytes of sent copies, on workers that may compute them if their link seems slow. It failed once under load.

@@ -18,7 +18,7 @@ Models that tested d6fb2cd8, or reviewed its fixes, left these without scripts.
 | "Jobs that wrote it" went by the name, and a statement was cut with no sign | It goes by the history of the table's id, so it reads all names' history and ends with the retention. A cut is marked. | `aTablesWritersFollowItThroughARename` |
 | ROLLBACK TO could not undo a DROP INDEX of several that had failed | All are checked before the first is dropped. | `ResentBatchTest.aDropOfIndexesThatFailsHasDroppedNone` |
 | In a declared batch, the repeat of `DELETE; ROLLBACK` got the next part's row count | Only a BEGIN that already had its key kept a rollback's replies. | `aMessageThatRollsBackKeepsItsOwnRowCount` |
-| A mended CREATE VIEW failed with 42P16 | It became OR REPLACE, which keeps the columns. A rerun may now change them, and other views fare as over a replaced table. | `NightReceiptsTest.aViewIsMadeAgainWithOtherColumns` |
+| A mended CREATE VIEW failed with 42P16 | It became OR REPLACE, which keeps the columns. A rerun may now change them, unless [another's view](night-corrected-view-breaks-other-views.md) reads it. | `NightReceiptsTest.aViewIsMadeAgainWithOtherColumns` |
 
 ## No longer so
 | Lead | Why |

@@ -260,6 +260,68 @@ final class NightInputsTest {
   }
 
   @Test
+  void aCorrectedViewKeepsTheColumnsThatAnothersViewReads() throws Exception {
+    String text = "CREATE OR REPLACE VIEW v AS SELECT %s FROM scans";
+    runDay(1, file("night", text.formatted("kg"))).succeeded();
+    cluster.execute("CREATE VIEW w AS TABLE v");
+
+    assertThat(runDay(1, file("night", text.formatted("day"))).out()).contains("42P16");
+    assertThat(kilosOf("w")).containsExactly("10", "20");
+  }
+
+  @Test
+  void aRetentionThatHasYetToRunOutdatesNothing() throws Exception {
+    Path night =
+        file(
+            "night",
+            """
+        ALTER TABLE days REPLACE SUBPARTITION (${DAY}) AS SELECT ${DAY}, ${DAY}0;
+        INSERT INTO stage SELECT * FROM days WHERE day = ${DAY};
+        INSERT INTO bills SELECT kg / rate FROM days, rates WHERE day = ${DAY};
+        DELETE FROM days WHERE day < 0""");
+    failMondayAndRunTuesday(night);
+    runDay(1, night).succeeded();
+    assertThat(kilosOf("bills")).containsExactly("10", "20");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void rowsMayBeCarriedOverByARenameOrByAnotherFile(boolean renames) throws Exception {
+    Path keep =
+        file(
+            "keep",
+            renames ? "ALTER TABLE days RENAME TO n${DAY}" : "CREATE TABLE n${DAY} AS TABLE days");
+    Path rebuild =
+        file(
+            "rebuild",
+            "CREATE OR REPLACE TABLE days AS TABLE n${DAY} UNION ALL SELECT rate, ${DAY}0 FROM rates");
+    runDay(1, "--order=given", keep, rebuild).succeeded();
+    runDay(2, "--order=given", keep, rebuild).succeeded();
+    cluster.execute("UPDATE rates SET rate = 1");
+
+    assertStale(renames ? runDay(1, "--order=given", keep, rebuild) : runDay(1, rebuild), "");
+    assertThat(kilosOf("days")).containsExactly("10", "20");
+  }
+
+  @Test
+  void anArchivedExportIsMissedBesideTheNightsOwn() throws Exception {
+    cluster.execute(inFolder("COPY (SELECT 7 AS kg) TO '@/in/other'"));
+    Path night =
+        file(
+            "night",
+            "COPY (SELECT kg FROM scans) TO '@/in/own'; CREATE TABLE total AS SELECT kg FROM read_parquet('@/in/*/*.parquet')");
+    runDay(1, night).succeeded();
+    Files.move(folder.resolve("in/own"), folder.resolve("collected"));
+    cluster.execute("DELETE FROM scans WHERE day = 2");
+    runDay(1, night).succeeded();
+    Files.move(folder.resolve("in/other"), folder.resolve("archived"));
+    cluster.execute("UPDATE scans SET kg = 11");
+
+    assertStale(runDay(1, night), "files that are gone");
+    assertThat(kilosOf("total")).containsExactly("10", "7");
+  }
+
+  @Test
   void onlyDatesGiveNightsAnOrder() throws Exception {
     Path night = file("night", "CREATE OR REPLACE TABLE latest AS SELECT '${DAY}' AS kg");
     for (String day : List.of("thu", "fri", "thu")) {

@@ -351,6 +351,19 @@ final class ResentBatchTest {
   }
 
   @Test
+  void aBatchIsNotResumedFromATemporaryTableWithOtherTypes() throws SQLException {
+    cluster.execute("CREATE TABLE model (a numeric(5, 2))");
+    String first = "CREATE TEMP TABLE s (LIKE model); INSERT INTO s VALUES (1.55)";
+    String last = "; INSERT INTO t SELECT a * 100 FROM s";
+    assertThat(send(batch("k", "%s", first))).isEmpty();
+    assertThat(send(batch("k", "%s", first + last))).isEmpty();
+    cluster.execute("ALTER TABLE model ALTER a TYPE numeric(5, 0)");
+
+    assertThat(send(batch("k", "%s", first + last + last))).containsExactly("42P01");
+    assertThat(cluster.column("TABLE t")).containsExactly("155");
+  }
+
+  @Test
   void aTransactionThatWasCutOffAtAnErrorGetsThatErrorAgain() throws SQLException {
     String failing = "BEGIN; SAVEPOINT p; INSERT INTO t VALUES (1 / 0)";
     String other = "INSERT INTO t VALUES (9)";

@@ -102,7 +102,17 @@ record DiscardRule(RecordedNight night) {
     boolean mayNotOverwrite =
         night.footprint(job).statements.stream()
             .anyMatch(it -> it instanceof SqlStatement.CopyToLocation copy && !copy.overwrite());
-    if (carriesRowsOver || (mayNotOverwrite && JobReceipt.isExport(change.name()))) {
+    boolean renamesRowsAway =
+        night
+            .writersBefore(job, change.name())
+            .filter(earlier -> night.makerOf(earlier, change.name()).isEmpty())
+            .map(night::footprint)
+            .anyMatch(
+                it -> it.renames.containsKey(change.name()) && it.reads.contains(change.name()));
+    if (carriesRowsOver
+        || renamesRowsAway
+        || night.ledger().hasCarriedOver(change.name())
+        || (mayNotOverwrite && JobReceipt.isExport(change.name()))) {
       return false;
     }
     return night.isFromSameFile(change)

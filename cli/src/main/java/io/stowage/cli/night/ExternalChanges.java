@@ -1,12 +1,17 @@
 package io.stowage.cli.night;
 
 import io.stowage.catalog.job.JobReceipt;
+import io.stowage.coordinator.external.ExternalTable;
+import io.stowage.sql.statement.SqlStatement;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -66,8 +71,16 @@ final class ExternalChanges {
   }
 
   /** Whether a glob or folder may lack a file that the job has read. */
-  boolean mayHaveLostFile(int job) throws SQLException {
-    return !fingerprintOf(job)
+  boolean mayHaveLostFile(int job, Predicate<Integer> isSent) throws SQLException {
+    Set<Integer> files = new HashSet<>(fingerprintOf(job).files());
+    for (int writer : writersFor(job).filter(isSent).toList()) {
+      for (SqlStatement statement : night.footprint(writer).statements) {
+        if (statement instanceof SqlStatement.CopyToLocation copy) {
+          files.add(ExternalTable.hashOf(copy.url()));
+        }
+      }
+    }
+    return !new InputFingerprint("", files)
         .hasAllFilesOf(night.receipt(job).map(it -> it.label().inputs()).orElse(""));
   }
 

@@ -203,6 +203,19 @@ final class NightLedger {
         .orElseGet(() -> exists(name));
   }
 
+  /** Whether any of the night's jobs made something of a table before it started that afresh. */
+  boolean hasCarriedOver(String name) {
+    long reset =
+        ownWrites(name).stream()
+            .filter(it -> it.effect().resets())
+            .mapToLong(Change::at)
+            .min()
+            .orElse(0);
+    return own.values().stream()
+        .flatMap(receipt -> Optional.ofNullable(receipt.reads().get(name)).stream())
+        .anyMatch(read -> read.feedsOthers() && read.at() < reset);
+  }
+
   /** The writes of all nights, oldest first. */
   List<Change> recordedWrites(String name) {
     return changes.get(name);

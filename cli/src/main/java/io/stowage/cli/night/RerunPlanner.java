@@ -92,7 +92,10 @@ final class RerunPlanner {
   DiscardGuard guardOf(int job) {
     Map<String, String> states =
         new TreeMap<>(Maps.toMap(trial().guardedBy(job), night.ledger()::stateOf));
-    Map<String, WriteEffect> writes = night.footprint(job).writes;
+    Map<String, WriteEffect> writes = new TreeMap<>(night.footprint(job).writes);
+    trial()
+        .viewsFreeToChange(job)
+        .forEach(view -> writes.put(JobReceipt.COLUMNS + view, WriteEffect.NONE));
     boolean isGuarded = night.isDone(job) || !states.isEmpty();
     // A DROP INDEX removes no rows, and nothing tells its table unless it has found it before.
     if (StatementEffect.changesIndex(night.job(job).statements().getFirst())) {

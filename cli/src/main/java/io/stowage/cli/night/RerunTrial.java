@@ -150,6 +150,29 @@ final class RerunTrial {
     return positions;
   }
 
+  /** The night's own views whose columns may change, since it goes on to make all their readers. */
+  Stream<String> viewsFreeToChange(int job) {
+    JobFootprint own = night.footprint(job);
+    return own.statements.stream()
+        .filter(SqlStatement.CreateView.class::isInstance)
+        .flatMap(create -> create.writes().stream())
+        .filter(view -> isLeftOver(job, view))
+        .filter(
+            view ->
+                night.presentDependentsOf(view).stream()
+                    .allMatch(
+                        it ->
+                            own.writes.containsKey(it)
+                                || isMadeAfter(job, it)
+                                || isCorrectedAfter(job, it)));
+  }
+
+  private boolean isCorrectedAfter(int job, String name) {
+    return night
+        .usersAfter(job, name)
+        .anyMatch(it -> !night.isDone(it) && night.footprint(it).leaves.containsKey(name));
+  }
+
   private boolean meetsOwnFiles(int job, SqlStatement.CopyToLocation copy) {
     String name = JobReceipt.nameOfExport(copy.url(), copy.isSingleFile());
     return !copy.overwrite()
@@ -339,9 +362,7 @@ final class RerunTrial {
     if (external.writersFor(job).noneMatch(this::isSent) && external.hasUnreadableInput(job)) {
       throw new ObstacleException(title(job) + " needs files that are gone or cannot be read");
     }
-    if (!isNamedByLine(job)
-        && external.writersFor(job).noneMatch(this::isSent)
-        && external.mayHaveLostFile(job)) {
+    if (!isNamedByLine(job) && external.mayHaveLostFile(job, this::isSent)) {
       throw new ObstacleException(
           "%s seems to have read files that are gone; bring them back, or add --rerun %s if their rows may go"
               .formatted(title(job), night.job(job).origin()));

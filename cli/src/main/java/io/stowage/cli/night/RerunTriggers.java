@@ -175,7 +175,17 @@ record RerunTriggers(RecordedNight night, ExternalChanges external, boolean foll
         .anyMatch(
             later ->
                 !night.isDone(later)
+                    && readsResultSince(job, later, name)
                     && !night.footprint(later).effectOn(name).given(true).keepsContents());
+  }
+
+  /** Whether a job reads files, or another table that the night has written from some job on. */
+  private boolean readsResultSince(int first, int job, String besides) {
+    return external.writersFor(job).findAny().isPresent()
+        || night.footprint(job).reads.stream()
+            .filter(input -> !input.equals(besides))
+            .flatMap(input -> night.writersBefore(job, input))
+            .anyMatch(writer -> writer >= first);
   }
 
   private Optional<String> changeOfOutput(int job, String name, NightReceipt.Write write) {

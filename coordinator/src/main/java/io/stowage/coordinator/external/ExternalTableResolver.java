@@ -27,7 +27,6 @@ import io.stowage.model.table.Table;
 import io.stowage.model.table.TableStatistics;
 import io.stowage.sql.lexer.IcebergTableReference;
 import io.stowage.sql.statement.SqlStatement;
-import io.stowage.storage.external.FolderMarkers;
 import io.stowage.storage.objectstore.ObjectStore;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -173,7 +172,7 @@ public final class ExternalTableResolver {
     notesUrlHashes = true;
   }
 
-  /** It leaves out the files of Iceberg tables and of COPYs, whose names change with each write. */
+  /** It leaves out the files of Iceberg tables, whose names change with each write. */
   private String urlHashes() {
     return scans.stream()
         .flatMap(
@@ -184,8 +183,7 @@ public final class ExternalTableResolver {
                   : table.files(scan).stream();
             })
         .map(file -> file.object().url())
-        .filter(url -> !FolderMarkers.isPartOfCopy(ExternalUrls.nameOf(url)))
-        .map(url -> Integer.toHexString(Hashing.murmur3_32_fixed().hashString(url, UTF_8).asInt()))
+        .map(url -> Integer.toHexString(ExternalTable.hashOf(url)))
         .collect(Collectors.joining(" ", ExternalTable.URL_HASHES, "\n"));
   }
 

@@ -2,7 +2,9 @@ package io.stowage.coordinator.lifecycle;
 
 import io.stowage.catalog.job.JobFailure;
 import io.stowage.catalog.job.JobMetrics;
+import io.stowage.catalog.job.JobReceipt;
 import io.stowage.catalog.job.JobRecord;
+import io.stowage.catalog.job.ReceiptRequest;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.schema.TransactionCommitter;
 import io.stowage.coordinator.catalogclient.CatalogUnreachableException;
@@ -81,7 +83,7 @@ record SchemaStatementRunner(
             .checked(((SqlStatement.ChangeSchema) request.statement()).command());
   }
 
-  /** A night's rerun names the view that it may replace, and makes it as a first run would. */
+  /** A night's rerun says of which views it may discard the columns. */
   private SchemaCommand creation(SqlStatement.CreateView create, PlanningSnapshot snapshot) {
     boolean isRerun =
         create.orReplace()
@@ -89,7 +91,11 @@ record SchemaStatementRunner(
             && request
                 .jobSettings()
                 .receipt()
-                .filter(it -> !it.mayDiscardAnyStateOf(create.view()))
+                .filter(
+                    it ->
+                        it.discardable()
+                            .contains(
+                                ReceiptRequest.anyStateOf(JobReceipt.COLUMNS + create.view())))
                 .isPresent();
     var bound =
         isRerun

@@ -62,6 +62,10 @@ record TemporaryTableChecksum(TransactionWorkspace workspace, KeyOutcomes outcom
             List.of(),
             Duration.ZERO);
     Hasher checksum = Hashing.murmur3_128().newHasher();
+    table
+        .get()
+        .fields()
+        .forEach(field -> checksum.putUnencodedChars(field.name() + field.type() + field.rules()));
     try (ResultRowStream rows =
         ((StatementReply.Rows) outcomes.onceAdmitted(() -> workspace.read(query))).rows()) {
       for (var page = rows.next(); page.isPresent(); page = rows.next()) {
@@ -76,7 +80,8 @@ record TemporaryTableChecksum(TransactionWorkspace workspace, KeyOutcomes outcom
     boolean computes =
         table.fields().stream().anyMatch(field -> field.rules().computedDefault().isPresent());
     return switch (write.statement()) {
-      case SqlStatement.CreateTable _, SqlStatement.Truncate _, SqlStatement.ChangeIndex _ -> false;
+      case SqlStatement.CreateTable create -> !create.reads().isEmpty();
+      case SqlStatement.Truncate _, SqlStatement.ChangeIndex _ -> false;
       case SqlStatement.CopyIn _ -> computes;
       case SqlStatement.Insert insert ->
           computes

@@ -55,22 +55,23 @@ Of the others, 430 ended done, 96 were refused after an edit, and 489 ended stal
 | 13 | Needs a file that the night has replaced, or a table that it has dropped | Only where an earlier COPY of the night wrote that file, or by a qualified name |
 
 ### A third long run
-It used new seeds from 100,000 on, some before and some after the rules for [prepared inputs](bugs/night-stage-cleared-by-where-bills-other-night-twice.md). No night failed.
+It used new seeds from 100,000 on, some before and some after the rules for [prepared inputs](bugs/night-stage-cleared-by-where-bills-other-night-twice.md). Those rules grew meanwhile, and 171 nights ran on their last form. No night failed.
 
 | Nights, by their last run | Before | After |
 |---|---|---|
-| All | 867 | 759 |
-| Done | 367 | 330 |
-| Refused after an edit | 76 | 70 |
-| Stale | 424 | 359 |
-| Stale: would append or edit twice | 146 | 115 |
-| Stale: read a table that the night has since changed | 84 | 78 |
-| Stale: would find a namesake | 85 | 55 |
-| Stale: would remove another's rows | 60 | 57 |
-| Stale: meets the rows of a withdrawn statement | 25 | 27 |
-| Stale: waits for another stale job | 12 | 11 |
-| Stale: needs a table that the night has dropped | 7 | 9 |
-| Stale: reads files that the night has replaced | 5 | 7 |
+| All | 867 | 1,396 |
+| Done | 367 | 626 |
+| Refused after an edit | 76 | 116 |
+| Stale | 424 | 654 |
+| Stale: would append or edit twice | 146 | 222 |
+| Stale: read a table that the night has since changed | 84 | 130 |
+| Stale: would find a namesake | 85 | 107 |
+| Stale: would remove another's rows | 60 | 93 |
+| Stale: meets the rows of a withdrawn statement | 25 | 49 |
+| Stale: waits for another stale job | 12 | 25 |
+| Stale: needs a table that the night has dropped | 7 | 15 |
+| Stale: reads files that the night has replaced | 5 | 12 |
+| Stale: would keep a former definition | 0 | 1 |
 
 A model read 21 stories, the shortest of each kind. Most had a job that could not safely run again. These were safe, but needless:
 

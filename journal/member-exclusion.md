@@ -40,6 +40,8 @@ What counts is when it began, so a long log does no harm. Losing a write takes a
 
 The 20 seconds are both the time for a restart and the longest wait of A and C. They were chosen, not tuned. An orderly stop makes the exclusion last, so a reboot may take any time.
 
+Of three members, the exclusion of a stopped C lasts too, since C cannot rejoin without A and B. Assuming the same of five was [a mistake](bugs/raft-three-of-five-wait-after-missed-return.md), so there it is a lease.
+
 These cases still wait for the third member:
 
 | Case | Why |

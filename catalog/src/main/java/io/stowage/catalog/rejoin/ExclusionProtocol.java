@@ -30,8 +30,11 @@ import org.jspecify.annotations.Nullable;
  * will need B to rejoin anyway.
  *
  * <p>Of five members, A excludes two, and needs both of the others as witnesses of the same
- * announcement. So either of them can end it. Nothing is stored, so no old disk can bring an
- * exclusion back. Safety does not depend on whether the excluded members are really absent.
+ * announcement. So either of them can end it. It is a lease even if the two have stopped, since
+ * they can rejoin without A, and may then need it for a majority.
+ *
+ * <p>Nothing is stored, so no old disk can bring an exclusion back. Safety does not depend on
+ * whether the excluded members are really absent.
  */
 public final class ExclusionProtocol {
   private final int self;
@@ -108,7 +111,7 @@ public final class ExclusionProtocol {
       return Map.of();
     }
     long now = term.getAsLong();
-    boolean lasts = anyStopped && !wanted.isEmpty();
+    boolean lasts = members == 3 && anyStopped && !wanted.isEmpty();
     if (announced == null
         || announced.term() != now
         || !announced.excluded().equals(wanted)

@@ -57,6 +57,23 @@ class ExclusionProtocolTest {
   }
 
   @Test
+  void ofFiveStoppedMembersAreLetBackWithoutTheWitnessesOnceTheLeaseHasRunOut() {
+    var ofFive =
+        new ExclusionProtocol(0, 5, () -> 1, () -> LOG, () -> new IncarnationTime(now, now));
+    Map<Integer, ExclusionLease> sent = ofFive.announce(List.of(3, 4), true, true);
+    assertThat(sent).containsOnlyKeys(1, 2);
+    sent.forEach((receiver, lease) -> ofFive.accepted(lease.exclusion(), receiver, now));
+
+    now += 20_000;
+    ofFive.announce(List.of(1, 2), true, true);
+    assertThat(List.of(3, 4)).allMatch(ofFive::excludes);
+    now += 1_000;
+    ofFive.announce(List.of(1, 2), true, true);
+    assertThat(List.of(3, 4)).noneMatch(ofFive::excludes);
+    assertThat(sent.values()).noneMatch(lease -> lease.exclusion().lasting());
+  }
+
+  @Test
   void anOrderlyStopMakesALeaseLastUntilTheNextIncarnationRenewsIt() {
     exclude(member, false);
     deliver(member, member.announceStop());

@@ -220,9 +220,9 @@ K61 to K66 are the numbers that these gaps had among the known bugs of d6fb2cd8.
 | Gap | Checked again | Still not checked |
 |---|---|---|
 | K61, upgrades | `WrongReleaseTest` starts a real node of each role that names an earlier version. `UpgradeUnderLoadTest` has two keyed writers and a reader on the recorded cluster of version 6, through a kill of all nodes and the final step. | The build runs no earlier release: the wrong one is this build with another number, and the load begins after the migration. Only `--upgrade-from` has load before and during it. |
-| K62, removed scripts | Dealt with apart from this section | |
+| K62, removed scripts | All three are back, as expected failures. | |
 | K63, pins | `ReaderPinsTest` drops, replaces or rewrites a table in ten ways just after a query has begun, evicts the history and deletes the garbage from the disks. `ObjectIdsTest` deletes it too. With the pin taken out, as in the planted `catalog-reader-unpinned`, all eleven cases fail. The race in `LayoutReuseTest` also runs with a retention of 0. | Other races, as in `ConcurrentWritesTest` and `BackgroundCompactionTest`, keep their history. `bench faults` still says nothing of patches. |
-| K64, the promise check | Dealt with apart from this section | |
+| K64, the promise check | [It excuses less](promise-check.md#seeds-13001-to-13018), and judges `max_jobs` under all faults. | Seeds 1002 and 1006 were not run again. |
 | K65, fuzzers | Each seed of the SQL fuzzer ends with 18 queries with BYTEA, `string_agg` and covariances, on a table and its exports to Parquet and CSV. Run alone, 15,000 of those agreed with PostgreSQL. `GrowingTableScenario` changes columns and splits ranges under faults. Its seeds 0 to 599 pass; a client split a range in 241, and the system in 160. | The general grammar and the layout fuzzer lack these types and files, and the new queries read no S3, JSON Lines or Iceberg. The catalogs' fuzzer still skips nested data. |
 | K66, computed copies | `ComputedCopiesTest.byDefaultHoldersComputeOnceTheLinkHasProvedSlow` was there already, and fails if the default never computes. | No test of a worker shows that the default sends copies over a fast link, since a worker times its link by the real clock. Nothing has run against Amazon's S3. `SlowNetworkTest`'s margin was not measured again. |
 

@@ -21,3 +21,5 @@ The others were cleared by reading:
 - **A key's fingerprint of a password** [is fixed](access-key-password-salt.md).
 - **Guesses from many loopback addresses.** A local process can use any of 127.0.0.0/8, and gets four guesses a second from each. One queue for them all would let it lock out every other local client, which is
   `access-http-login-lockout`. Each is logged. `access-guesses-from-many-loopback-addresses` shows it.
+
+That all nodes share one certificate and the authority's key is no longer listed as a bug. P89 is about processes without the secrets, and docs/security.md says that whoever reads them owns the cluster.

@@ -18,3 +18,12 @@
 | `DictionaryAwareEvaluator` gives kernels the placeholders of NULLs | By the code, it no longer does: it passes them as NULL. | |
 | After ALTER TYPE, a CHECK's quoted numbers and texts are read as the new type | Left. Only dates and times keep their type. | |
 | `DROP SUBPARTITION (current_date - 400)` says that there is no such type | Left. It takes only constants, and changes nothing. | |
+
+## 50,000 random queries
+`scripts/fuzz-sql 8300000 50000 3` ran at 00b20f13c, on a machine at a load of 60 to 150. It ended as failed, though none of those queries had a wrong answer. PostgreSQL refused 405.
+
+| Failure | Seeds | Outcome |
+|---|---|---|
+| Another order of a UNION ALL | 8300065, 8300441 | PostgreSQL had its branches out of order. It now makes no parallel plans, and the first seed passes. The second was not run again. |
+| A timeout | 8300396, 8300445 | Both have many nested joins without keys. Not traced. |
+| Planning of 3 to 5 s by the clock | 13 queries, first in 8300103 | Not run again on a quiet machine |

@@ -7,6 +7,7 @@
 **Cause.** Under autocommit only writes were given a part's key.
 
 **Fix.** A query of tables gets a key of its own, from its text and its place. Numbering it as a part was tried first, and refused a repeat whose queries came in other places.
+A model that tested the fix found that a refused try shifted the places, and that cursors and pipelines still read the present. Those are now refused in a repeat.
 
 **Test.** `ResentBatchTest.aQueryOfADeclaredBatchGetsItsFirstAnswer`.
 

@@ -6,6 +6,7 @@
 
 **Cause.** A transaction adopts a key that its message is going to set, and its end removed that key from the session even if no work had used it.
 
-**Fix.** A committed transaction that did no work leaves the key to the session.
+**Fix.** At first the key always stayed. A model that tested that showed the opposite case: a load with no rows leaves its key on a pooled connection, and the next borrower's write is skipped.
+So it stays only in a declared batch. Otherwise the next work takes it if it is free, and a write is refused if it is not.
 
-**Test.** `ResentBatchTest.aKeyWhoseSetIsCommittedNamesTheWorkThatFollows`.
+**Test.** `ResentBatchTest.aKeyWhoseSetIsCommittedNeitherSkipsNorDoublesTheNextWork`.

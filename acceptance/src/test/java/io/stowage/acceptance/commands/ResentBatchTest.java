@@ -592,24 +592,29 @@ final class ResentBatchTest {
   }
 
   @Test
-  void aKeyWhoseSetIsCommittedNamesTheWorkThatFollows() throws SQLException {
+  void aKeyWhoseSetIsCommittedNeitherSkipsNorDoublesTheNextWork() throws SQLException {
     String insert = INSERT.replace('?', '1');
-    for (int sending = 0; sending < 2; sending++) {
-      assertThat(
-              send(
-                  "BEGIN",
-                  KEY,
-                  "SELECT count(*) FROM pg_class",
-                  "COMMIT",
-                  "BEGIN",
-                  insert,
-                  "COMMIT"))
-          .isEmpty();
-    }
+    assertThat(send("BEGIN", KEY, "COMMIT", "BEGIN", insert, "COMMIT")).isEmpty();
+    assertThat(send("BEGIN", KEY, "COMMIT", "BEGIN", "TABLE t", insert, "COMMIT"))
+        .contains("55000");
+    assertThat(send("BEGIN", KEY, "COMMIT", insert)).contains("55000");
     assertThat(cluster.column(COUNTS)).containsExactly("1 1");
 
     assertThat(send("BEGIN", DECLARE, KEY, "COMMIT", "BEGIN", insert, "COMMIT", insert)).isEmpty();
     assertThat(cluster.column(COUNTS)).containsExactly("2 1");
+
+    assertThat(send("BEGIN", KEY, "COMMIT", "RESET job_key", insert)).isEmpty();
+    assertThat(send("BEGIN", KEY, "SELECT count(*) FROM pg_class", "COMMIT", insert)).isEmpty();
+    assertThat(cluster.column(COUNTS)).containsExactly("4 1");
+  }
+
+  @Test
+  void aQueryOfADeclaredBatchWhoseRowsWereNotKeptIsNotRunAgain() throws SQLException {
+    String insert = INSERT.replace('?', '1');
+    String query = "SET broadcast = off; TABLE t";
+    assertThat(send(DECLARE, KEY, insert, query, insert)).isEmpty();
+
+    assertThat(send(DECLARE, KEY, insert, query, insert)).contains("0A000");
   }
 
   @Test

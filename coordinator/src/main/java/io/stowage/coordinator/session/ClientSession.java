@@ -467,8 +467,13 @@ public final class ClientSession implements AutoCloseable {
           batch.noteRollback(true);
           return new StatementReply.Done(CommandTag.of(new SqlStatement.Rollback(""), 0));
         }
+        boolean leavesKey = transaction.hasUnusedKey();
+        boolean hasOnlySet = !transaction.hasRun();
         transaction.commit();
         batch.noteCommit();
+        if (leavesKey) {
+          batch.noteUnusedKey(hasOnlySet);
+        }
       }
       case SqlStatement.Savepoint savepoint -> {
         if (savepoint.action() == SqlStatement.Savepoint.Action.SET) {
@@ -526,6 +531,9 @@ public final class ClientSession implements AutoCloseable {
           SqlStatement.ChangeSecondLayout _,
           SqlStatement.SplitPartition _ -> {
         if (isJob(statement)) {
+          if (!transaction.hasKey()) {
+            batch.expectJobWithoutKey(statement, !transaction.isOpen() || transaction.needsKey());
+          }
           batch.noteJob(statement, transaction.upcomingKey());
           if (transaction.isOpen()) {
             batch.rollbacksBeforePart().ifPresent(transaction::recordRollbackAs);

@@ -81,6 +81,12 @@ final class KeyedBatch {
   /** How many queries have been recorded since then. */
   private int queries;
 
+  /**
+   * A key whose SET was committed by itself. It may be meant for the next work, or for work that
+   * turned out to be none.
+   */
+  private Optional<String> unusedKey = Optional.empty();
+
   /** Digests of the kinds and tables of the batch's writes. */
   private final Set<String> shapes = new HashSet<>();
 
@@ -130,7 +136,7 @@ final class KeyedBatch {
         && isAlone.getAsBoolean()) {
       String label =
           "query %d, %s, before "
-              .formatted(++queries, JobSubmissionCodec.digestOf(query.text()).substring(0, 8));
+              .formatted(queries + 1, JobSubmissionCodec.digestOf(query.text()).substring(0, 8));
       lend(new Part(next.get().batch(), next.get().number(), label));
     }
   }
@@ -170,6 +176,38 @@ final class KeyedBatch {
   /** For a transaction that is a part of a declared batch, the rollbacks before it. */
   OptionalInt rollbacksBeforePart() {
     return current.isPresent() && isDeclared() ? OptionalInt.of(rollbacks) : OptionalInt.empty();
+  }
+
+  /** For a COMMIT of a transaction that has set a key and run no job. */
+  void noteUnusedKey(boolean hasOnlySet) {
+    if (!isDeclared()) {
+      unusedKey = settings.takeKey().filter(_ -> hasOnlySet);
+    }
+  }
+
+  /** Gives a job the key that may be meant for it, and refuses one that may be a repeat. */
+  void expectJobWithoutKey(SqlStatement statement, boolean mayTakeKey) {
+    boolean isWrite = ImplicitTransactionRule.mayWrite(statement);
+    if (!isWrite && !statement.reads().isEmpty() && isRepeating()) {
+      throw new StowageException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "an earlier sending of this batch got further, and the rows of this query were not kept; send it before SET job_key");
+    }
+    if (unusedKey.isEmpty()) {
+      return;
+    }
+    String key = unusedKey.get();
+    if (outcomes.holderOf(key).isEmpty()) {
+      unusedKey = Optional.empty();
+      if (mayTakeKey) {
+        settings.set(SettingDefinition.JOB_KEY.name(), key, false);
+      }
+    } else if (isWrite) {
+      throw new StowageException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "this write has not run, since the key \"%s\", which was set in a transaction without work, may or may not be meant for it; SET job_key in the write's own transaction, or RESET job_key"
+              .formatted(key));
+    }
   }
 
   /** For each job, with the key that names it. */
@@ -230,7 +268,9 @@ final class KeyedBatch {
         if (isBlock) {
           shapes.clear();
         }
-      } else if (!hasTakenKey && isLent) {
+      } else if (hasTakenKey) {
+        queries += isUnspent ? 0 : 1;
+      } else if (isLent) {
         var _ = settings.takeKey();
       }
     }
@@ -262,6 +302,7 @@ final class KeyedBatch {
     precedesBlock = false;
     rollbacks = 0;
     queries = 0;
+    unusedKey = Optional.empty();
   }
 
   /** For a key that is being taken, by a job or by an error on the way to one. */

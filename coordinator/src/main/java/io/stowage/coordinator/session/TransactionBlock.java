@@ -187,6 +187,15 @@ final class TransactionBlock {
     writes.recordRollbackAs(number);
   }
 
+  /** Whether it has adopted a key that was set within it, and no job has used that. */
+  boolean hasUnusedKey() {
+    return writes.givenKey().isPresent() && !writes.hasStarted();
+  }
+
+  boolean hasRun() {
+    return hasRun;
+  }
+
   boolean needsKey() {
     return isOpen() && !hasFailed() && !hasKey() && !writes.hasStarted();
   }

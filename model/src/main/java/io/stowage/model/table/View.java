@@ -101,6 +101,19 @@ public record View(
               .toList());
     }
 
+    /** For reading another table in its place. */
+    public Input withoutRenames() {
+      return new Input(
+          written,
+          relation,
+          columns.stream()
+              .map(
+                  column ->
+                      new InputColumn(
+                          column.field(), Optional.of(column.field().name()), column.used()))
+              .toList());
+    }
+
     /** Its columns all count as used, since the view's rows depend on it even if they need none. */
     public Input dropped() {
       return new Input(

@@ -100,14 +100,17 @@ record RelationBinder(StatementBindingContext context) {
   }
 
   /** The rows of a call, with the columns that they had when the view that calls it was created. */
-  BoundQuery asKnownToCaller(List<SqlToken> function, BoundQuery rows) {
+  BoundQuery asKnownToCaller(List<SqlToken> function, Optional<String> table, BoundQuery rows) {
     String written = View.Input.rowsOf(CanonicalTableName.spelling(function));
     return context.expanding.stream()
         .limit(1)
         .flatMap(view -> view.inputs().stream())
         .filter(input -> input.written().equals(written))
         .findAny()
-        .map(input -> asKnownTo(input, rows))
+        .map(input -> table.equals(Optional.of(input.relation())) ? input : input.withoutRenames())
+        .map(
+            input ->
+                context.isInFunction() ? asKnownToFunction(input, rows) : asKnownTo(input, rows))
         .orElse(rows);
   }
 

@@ -247,7 +247,9 @@ public final class SqlFunctionBinder {
     BoundQuery query =
         new RelationBinder(context)
             .asKnownToCaller(
-                CanonicalTableName.asFunction(call.name()), within(() -> query(tree(), arguments)));
+                CanonicalTableName.asFunction(call.name()),
+                declared.tableOfRows(function),
+                within(() -> query(tree(), arguments)));
     LogicalPlanBuilder rows =
         new LogicalPlanBuilder(context.ids, query.plan()).filter(strictness(arguments));
     List<BoundExpression> fields = new ArrayList<>(query.fields());

@@ -143,14 +143,15 @@ public record ViewDefinitionBinder(StatementBinder binder) {
             create.text().substring(statement.peek(1).start()),
             SqlTimeZone.current().name(),
             declared.signature(),
-            declared.references().entrySet().stream()
-                .map(
-                    name ->
-                        new View.Input(
-                            name.getKey(),
-                            withSystemSchema(name.getValue()),
-                            declared.isQuoted() ? List.of() : knownColumns(name.getValue())))
-                .toList(),
+            (declared.isQuoted() ? declared.references() : withTablesOfRows(declared.references()))
+                .entrySet().stream()
+                    .map(
+                        name ->
+                            new View.Input(
+                                name.getKey(),
+                                withSystemSchema(name.getValue()),
+                                declared.isQuoted() ? List.of() : knownColumns(name.getValue())))
+                    .toList(),
             0,
             true,
             Optional.empty(),

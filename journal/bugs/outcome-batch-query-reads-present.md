@@ -8,6 +8,7 @@
 
 **Fix.** A query of tables gets a key of its own, from its text and its place. Numbering it as a part was tried first, and refused a repeat whose queries came in other places.
 A model that tested the fix found that a refused try shifted the places, and that cursors and pipelines still read the present. Those are now refused in a repeat.
+It also found that Describe went by today's tables, and that one timeout stopped the batch for good. Three `outcome-batch-*` scripts keep its cases.
 
 **Test.** `ResentBatchTest.aQueryOfADeclaredBatchGetsItsFirstAnswer`.
 

@@ -253,14 +253,16 @@ public sealed interface TableChange {
     }
 
     public boolean changesOnlyPlainIndexesOf(Table table) {
+      if (!fields.equals(
+          Streams.mapWithIndex(
+                  table.fields().stream(),
+                  (field, at) -> field.withIdentity(Optional.of(field.identityAt((int) at))))
+              .toList())) {
+        return false;
+      }
       Table after = table.withConstraints(constraints);
       return !after.plainIndexes().equals(table.plainIndexes())
-          && otherConstraintsOf(after).equals(otherConstraintsOf(table))
-          && fields.equals(
-              Streams.mapWithIndex(
-                      table.fields().stream(),
-                      (field, at) -> field.withIdentity(Optional.of(field.identityAt((int) at))))
-                  .toList());
+          && otherConstraintsOf(after).equals(otherConstraintsOf(table));
     }
 
     private static List<TableConstraint> otherConstraintsOf(Table table) {

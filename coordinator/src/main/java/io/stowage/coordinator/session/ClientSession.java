@@ -1,5 +1,6 @@
 package io.stowage.coordinator.session;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.stowage.catalog.job.KeptReplies;
 import io.stowage.coordinator.reply.CommandTag;
 import io.stowage.coordinator.reply.CopyInSink;
@@ -296,10 +297,11 @@ public final class ClientSession implements AutoCloseable {
   /**
    * Only a query that ends its transaction gets a key of its own, lest a write be stored under it.
    */
-  void expectQuery(SqlStatement statement, BooleanSupplier isLast) {
-    if (!transaction.isOpen() && statement instanceof SqlStatement.Select query) {
-      batch.expectQuery(query, isLast);
-    }
+  @CanIgnoreReturnValue
+  boolean expectQuery(SqlStatement statement, BooleanSupplier isLast) {
+    return !transaction.isOpen()
+        && statement instanceof SqlStatement.Select query
+        && batch.expectQuery(query, isLast);
   }
 
   private void endPart() {
@@ -348,8 +350,14 @@ public final class ClientSession implements AutoCloseable {
       SqlStatement statement, List<Optional<DataType>> declared, boolean infersTypes) {
     try {
       transaction.requireAccepted(statement);
-      return descriptionOfEarlierSending(statement, infersTypes && !declared.isEmpty())
-          .orElseGet(() -> timeZone().apply(() -> bind(statement, declared)));
+      boolean borrowsKey = expectQuery(statement, () -> true);
+      StatementDescription description =
+          descriptionOfEarlierSending(statement, infersTypes && !declared.isEmpty())
+              .orElseGet(() -> timeZone().apply(() -> bind(statement, declared)));
+      if (borrowsKey) {
+        batch.endPart();
+      }
+      return description;
     } catch (StowageException e) {
       if (!infersTypes
           && !transaction.hasFailed()

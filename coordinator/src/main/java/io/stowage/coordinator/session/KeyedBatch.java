@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /**
@@ -125,20 +126,38 @@ final class KeyedBatch {
    * A declared batch may go by what its queries answer, so each is recorded beside the parts. It
    * takes no part's number, since not every sending need have it.
    */
-  void expectQuery(SqlStatement.Select query, BooleanSupplier isAlone) {
-    if (current.isEmpty()
-        && next.isPresent()
-        && isDeclared()
-        && !settings.hasKey()
-        && !query.reads().isEmpty()
-        && ClientSession.isJob(query)
-        && !isEndedBy(query)
-        && isAlone.getAsBoolean()) {
-      String label =
-          "query %d, %s, before "
-              .formatted(queries + 1, JobSubmissionCodec.digestOf(query.text()).substring(0, 8));
-      lend(new Part(next.get().batch(), next.get().number(), label));
+  boolean expectQuery(SqlStatement.Select query, BooleanSupplier isAlone) {
+    boolean getsKey =
+        current.isEmpty()
+            && next.isPresent()
+            && isDeclared()
+            && !settings.hasKey()
+            && !query.reads().isEmpty()
+            && ClientSession.isJob(query)
+            && !isEndedBy(query)
+            && isAlone.getAsBoolean();
+    if (getsKey) {
+      lend(recordOf(query));
     }
+    return getsKey;
+  }
+
+  /** A query that has failed is tried again, unless a later part has gone by that failure. */
+  private Part recordOf(SqlStatement.Select query) {
+    Part part = next.orElseThrow();
+    String digest = JobSubmissionCodec.digestOf(query.text()).substring(0, 8);
+    IntFunction<Part> tried =
+        times ->
+            new Part(
+                part.batch(),
+                part.number(),
+                "query %d, %s, try %d, before ".formatted(queries + 1, digest, times));
+    int times = 1;
+    while (outcomes.holderOf(tried.apply(times).key()).flatMap(it -> it.job().failure()).isPresent()
+        && (!isRepeating() || outcomes.holderOf(tried.apply(times + 1).key()).isPresent())) {
+      times++;
+    }
+    return tried.apply(times);
   }
 
   /**

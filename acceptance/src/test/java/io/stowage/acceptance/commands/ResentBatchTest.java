@@ -565,8 +565,18 @@ final class ResentBatchTest {
 
   /** Sends each text by itself on one connection, and returns the SQLSTATEs of those that fail. */
   private List<String> send(String... texts) throws SQLException {
+    return sendAndClose(connect(port), texts);
+  }
+
+  private List<String> sendSimply(String... texts) throws SQLException {
+    String url = "jdbc:postgresql://127.0.0.1:%d/stowage?preferQueryMode=simple".formatted(port);
+    return sendAndClose(DriverManager.getConnection(url, "admin", CommandTestbed.PASSWORD), texts);
+  }
+
+  private static List<String> sendAndClose(Connection connection, String... texts)
+      throws SQLException {
     List<String> errors = new ArrayList<>();
-    try (Connection connection = connect(port);
+    try (connection;
         Statement statement = connection.createStatement()) {
       for (String text : texts) {
         try {
@@ -594,24 +604,26 @@ final class ResentBatchTest {
   @Test
   void aKeyWhoseSetIsCommittedNeitherSkipsNorDoublesTheNextWork() throws SQLException {
     String insert = INSERT.replace('?', '1');
-    assertThat(send("BEGIN", KEY, "COMMIT", "BEGIN", insert, "COMMIT")).isEmpty();
-    assertThat(send("BEGIN", KEY, "COMMIT", "BEGIN", "TABLE t", insert, "COMMIT"))
+    assertThat(sendSimply("BEGIN", KEY, "COMMIT", "BEGIN", insert, "COMMIT")).isEmpty();
+    assertThat(sendSimply("BEGIN", KEY, "COMMIT", "BEGIN", "TABLE t", insert, "COMMIT"))
         .contains("55000");
-    assertThat(send("BEGIN", KEY, "COMMIT", insert)).contains("55000");
+    assertThat(sendSimply("BEGIN", KEY, "COMMIT", insert)).contains("55000");
     assertThat(cluster.column(COUNTS)).containsExactly("1 1");
 
-    assertThat(send("BEGIN", DECLARE, KEY, "COMMIT", "BEGIN", insert, "COMMIT", insert)).isEmpty();
+    assertThat(sendSimply("BEGIN", DECLARE, KEY, "COMMIT", "BEGIN", insert, "COMMIT", insert))
+        .isEmpty();
     assertThat(cluster.column(COUNTS)).containsExactly("2 1");
 
-    assertThat(send("BEGIN", KEY, "COMMIT", "RESET job_key", insert)).isEmpty();
-    assertThat(send("BEGIN", KEY, "SELECT count(*) FROM pg_class", "COMMIT", insert)).isEmpty();
+    assertThat(sendSimply("BEGIN", KEY, "COMMIT", "RESET job_key", insert)).isEmpty();
+    assertThat(sendSimply("BEGIN", KEY, "SELECT count(*) FROM pg_class", "COMMIT", insert))
+        .isEmpty();
     assertThat(cluster.column(COUNTS)).containsExactly("4 1");
   }
 
   @Test
   void aQueryOfADeclaredBatchWhoseRowsWereNotKeptIsNotRunAgain() throws SQLException {
     String insert = INSERT.replace('?', '1');
-    String query = "SET broadcast = off; TABLE t";
+    String query = "TABLE t; SET broadcast = off";
     assertThat(send(DECLARE, KEY, insert, query, insert)).isEmpty();
 
     assertThat(send(DECLARE, KEY, insert, query, insert)).contains("0A000");

@@ -257,3 +257,5 @@ Every new test asserts something. These could fail now and then:
 - `raft-majority-waits-after-rejecting-firewall` fails the build if its bug does not show, for which an exclusion must come within 5 s.
 - `ResentBatchTest.soIsThatOfAnotherClient` draws its cut without a seed.
 - The older `copiesSurviveTheWriterAndARestart` counts the bytes of sent copies, on workers that may compute them if their link seems slow. It failed once under load.
+
+That reader's remedies were then applied to all that it found weaker or likely to fail by chance. Only the forged records for the promise check's two new excuses are still missing.

@@ -25,7 +25,7 @@ def reproduce() -> None:
         s.run('CREATE TABLE t AS SELECT 1 AS n')
         port = s.rows("SELECT address FROM system.nodes WHERE name = 'catalog-2'")[0][0].split(':')[-1]
         nft(f'table inet cut {{ chain arrived {{ type filter hook input priority 0; tcp dport {port} reject with tcp reset; }}; }}')
-        time.sleep(5)
+        time.sleep(15)
         _raft.kill(c, 'catalog-0')
         nft('delete table inet cut')
         expect_equal('two members go on', _raft.within(40, lambda: Session(url).outcome('SELECT count(*) FROM t')), [(1,)])

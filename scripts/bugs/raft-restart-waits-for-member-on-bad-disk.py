@@ -66,7 +66,7 @@ def reproduce() -> None:
                 os.remove(flag)
                 await_all(c)
             _raft.pause(c, 'catalog-2')
-            expect_equal('and beside one that has been silent for 15 s', write_after_restart(c, url, 15), None)
+            expect_equal('and beside one that has been silent for 25 s', write_after_restart(c, url, 25), None)
             _raft.resume(c, 'catalog-2')
             await_all(c)
             expect_equal('no write is lost', _raft.within(40, lambda: Session(url).outcome('SELECT count(*) FROM t')), [(6,)])

@@ -15,7 +15,6 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -329,7 +328,8 @@ final class ResentBatchTest {
             "INSERT INTO t SELECT k, at::text FROM s WHERE k < 5",
             "ALTER TABLE s RENAME TO r",
             "INSERT INTO t SELECT k, at::text FROM r WHERE k >= 5",
-            "DROP TABLE r");
+            "DROP TABLE r",
+            "INSERT INTO t SELECT 10, max(note) FROM t");
     for (int cut = 1; cut <= parts.size(); cut++) {
       String[] first = batch("cut " + cut, form, String.join(";", parts.subList(0, cut)));
       String[] whole = batch("cut " + cut, form, String.join(";", parts));
@@ -339,7 +339,7 @@ final class ResentBatchTest {
       assertThat(send(reconnects ? whole : ObjectArrays.concat(first, whole, String.class)))
           .as("cut after %d", cut)
           .isEmpty();
-      assertThat(cluster.column(COUNTS + " GROUP BY note")).containsExactly("9 9");
+      assertThat(cluster.column(COUNTS + " GROUP BY note")).containsExactly("10 10");
       cluster.execute("TRUNCATE t");
     }
   }
@@ -455,9 +455,15 @@ final class ResentBatchTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"psql, 1", "psql, 100", "psql, 1000", "node, 1", "node, 100", "node, 1000"})
-  void soIsThatOfAnotherClient(String client, int page) throws SQLException {
-    int cut = ThreadLocalRandom.current().nextInt(1, 4);
+  @CsvSource({
+    "psql, 1, 1",
+    "psql, 100, 2",
+    "psql, 1000, 3",
+    "node, 1, 3",
+    "node, 100, 1",
+    "node, 1000, 2"
+  })
+  void soIsThatOfAnotherClient(String client, int page, int cut) throws SQLException {
     sendBy(client, "transaction", page, cut).succeeded();
 
     ExternalProcessRun undeclared = sendBy(client, "transaction", page, 4);

@@ -169,11 +169,12 @@ final class AdaptiveExecutionTest {
         "JOIN t b ON s.id = -b.id OR s.id > 0 AND s.label IN (b.label, b.ticket)",
         ", t b, t c WHERE c.id = b.id AND (s.label = b.ticket OR s.id = b.id::int)"
       })
+  @Timeout(300)
   void aJoinSearchesKeysThatCanFail(String join) throws InterruptedException {
     fixture.run(
-        "CREATE TABLE t AS SELECT i AS id, i % 2 = 1 AS odd, CASE WHEN i % 2 = 1 THEN i::text ELSE 'none' END AS ref, to_jsonb(i) AS doc, md5(i::text) AS digest, md5(i::text)::uuid AS uid, 3 * i AS label, 5 * i AS ticket FROM generate_series(1::bigint, 100000) i");
+        "CREATE TABLE t AS SELECT i AS id, i % 2 = 1 AS odd, CASE WHEN i % 2 = 1 THEN i::text ELSE 'none' END AS ref, to_jsonb(i) AS doc, md5(i::text) AS digest, md5(i::text)::uuid AS uid, 3 * i AS label, 5 * i AS ticket FROM generate_series(1::bigint, 500000) i");
     PlanRunnerFixture.FinishedJob job = fixture.run("SELECT count(*) FROM t s " + join);
-    assertThat(job.rows()).containsExactly("120000");
+    assertThat(job.rows()).containsExactly("600000");
     assertThat(job.executed().measured().values()).allMatch(size -> size.rows() < 10_000_000);
   }
 

@@ -28,6 +28,7 @@ import io.stowage.worker.core.OperatorObserverFactory;
 import io.stowage.worker.core.TestStageRunner;
 import io.stowage.worker.core.Worker;
 import io.stowage.worker.core.WorkerResourceSpec;
+import io.stowage.worker.replica.ComputedCopyMode;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -72,7 +73,9 @@ class SocketEngineTest extends EngineContractSuite {
     RpcTransport own = new RpcTransport(secrets);
     PeerAddressCache book = new PeerAddressCache();
     WorkerRpcClientPool peers = new WorkerRpcClientPool(own, book);
-    WorkerResourceSpec spec = new WorkerResourceSpec(id, folder.resolve(id.name()), 2, MEMORY);
+    WorkerResourceSpec spec =
+        new WorkerResourceSpec(
+            id, List.of(folder.resolve(id.name())), 2, MEMORY, ComputedCopyMode.NEVER);
     Worker worker =
         new Worker(
             spec,

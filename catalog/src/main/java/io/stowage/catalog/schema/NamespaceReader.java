@@ -105,7 +105,7 @@ public record NamespaceReader(Namespace names) {
     }
     while (!toExpand.isEmpty()) {
       View view = toExpand.remove();
-      for (View.Input input : view.inputs()) {
+      for (View.Input input : inputsReadBy(view)) {
         add.accept(
             view.isFunction() ? user : ownerOf(view),
             new RequiredPrivilege(input.relation(), RequiredPrivilege.Right.SELECT));
@@ -368,5 +368,19 @@ public record NamespaceReader(Namespace names) {
 
   private AccessControl accessControl() {
     return names.objects().accessControl();
+  }
+
+  /**
+   * Without the tables of {@link View.Input#rowsOf}, which their functions read with the caller's
+   * rights.
+   */
+  static List<View.Input> inputsReadBy(View view) {
+    return view.inputs().stream()
+        .filter(
+            input ->
+                !input.written().startsWith(View.Input.rowsOf(""))
+                    || !input.written().endsWith(ObjectNames.FUNCTION_MARK)
+                    || input.relation().endsWith(ObjectNames.FUNCTION_MARK))
+        .toList();
   }
 }

@@ -40,7 +40,8 @@ public final class SourceObjectFinder {
       sourceOf(names, read).ifPresent(found::add);
       for (View view : names.view(read.name()).stream().toList()) {
         UserIdentity reader = view.isFunction() ? user : new NamespaceReader(names).ownerOf(view);
-        view.inputs().forEach(input -> unvisited.add(new Read(reader, input.relation())));
+        NamespaceReader.inputsReadBy(view)
+            .forEach(input -> unvisited.add(new Read(reader, input.relation())));
       }
     }
     return found;

@@ -12,6 +12,7 @@ import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
 import java.time.Instant;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -82,5 +83,18 @@ final class BoundNamesRightsTest extends InMemoryClusterTestBase {
     assertThatThrownBy(() -> binder.bind(statement))
         .isInstanceOfSatisfying(
             StowageException.class, e -> assertThat(e.state().code()).isEqualTo(error));
+  }
+
+  @Test
+  void aViewOfAFunctionsRowsNeedsOnlyItsReadersRightToTheTable() {
+    client.run(
+        "CREATE FUNCTION everybody() RETURNS SETOF staff LANGUAGE sql AS 'TABLE staff'; GRANT SELECT ON staff TO eve");
+    eve.run(
+        "CREATE VIEW public.wages AS SELECT pay FROM everybody(); GRANT SELECT ON wages TO PUBLIC");
+    client.run("REVOKE SELECT ON staff FROM eve");
+
+    assertThat(client.run("TABLE wages")).isEqualTo("777");
+    assertThat(eve.error("TABLE wages")).startsWith("42501");
+    assertThat(eve.error("SELECT * FROM book, wages")).startsWith("42501");
   }
 }

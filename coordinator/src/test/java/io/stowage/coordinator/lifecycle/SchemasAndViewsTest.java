@@ -356,4 +356,12 @@ class SchemasAndViewsTest extends InMemoryClusterTestBase {
     assertThat(client.error("DROP TABLE t")).startsWith("57P01");
     assertThat(cluster.connect().run("SELECT count(*) FROM t")).isEqualTo("0");
   }
+
+  @Test
+  void aFunctionReadsTheColumnThatHasReplacedOneOfItsOwn() {
+    client.run(
+        "CREATE TABLE rates AS SELECT 1 AS a, 2 AS b; CREATE FUNCTION rate() RETURNS int RETURN (SELECT a FROM rates)");
+    client.run("ALTER TABLE rates DROP a; ALTER TABLE rates RENAME b TO a");
+    assertThat(client.run("SELECT rate()")).isEqualTo("2");
+  }
 }

@@ -77,13 +77,19 @@ record RelationBinder(StatementBindingContext context) {
         .filter(SqlToken::isName)
         .forEach(token -> taken.add(token.value()));
     Map<String, String> knownAs = new HashMap<>();
+    Set<String> dropped = new HashSet<>();
     for (View.InputColumn column : input.columns()) {
       String known = column.field().name();
       column
           .presentName()
           .filter(present.names()::contains)
-          .ifPresentOrElse(name -> knownAs.put(name, known), () -> taken.remove(known));
+          .ifPresentOrElse(name -> knownAs.put(name, known), () -> dropped.add(known));
     }
+    // A column that the body does not name may stand in for a dropped one.
+    knownAs
+        .entrySet()
+        .removeIf(it -> dropped.contains(it.getKey()) && !taken.contains(it.getValue()));
+    taken.removeAll(dropped);
     taken.removeAll(knownAs.keySet());
     List<Integer> kept =
         IntStream.range(0, present.names().size())

@@ -244,6 +244,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`backup-restore-drops-location-of-same-name`](bugs/backup-restore-drops-location-of-same-name.md). A restore silently left out a location.
 - [`backup-restore-fails-for-one-full-worker`](bugs/backup-restore-fails-for-one-full-worker.md). A restore failed for one full worker of four.
 - [`backup-restore-forgets-other-folders`](bugs/backup-restore-forgets-other-folders.md). A restored cluster forgot its source's other folders.
+- [`backup-restore-gives-running-job-anothers-outcome`](bugs/backup-restore-gives-running-job-anothers-outcome.md). A job that runs as a restore ends gets a restored job's outcome (open).
 - [`backup-restored-catalog-forgets-backups-name`](bugs/backup-restored-catalog-forgets-backups-name.md). A named catalog backup lost its name when it was restored.
 - [`backup-restored-cluster-refused-its-folder`](bugs/backup-restored-cluster-refused-its-folder.md). A restored cluster was refused its folder.
 - [`backup-two-to-one-file-share-draft`](bugs/backup-two-to-one-file-share-draft.md). Two backups of the catalog to one file shared a draft.
@@ -302,9 +303,11 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`files-underscore-name-silently-skipped`](bugs/files-underscore-name-silently-skipped.md). `_late.csv` was silently left out.
 - [`history-as-of-reads-namesake-on-path`](bugs/history-as-of-reads-namesake-on-path.md). AS OF read a namesake further down the search path.
 - [`history-brief-full-disk-ends-undrop`](bugs/history-brief-full-disk-ends-undrop.md). A disk that was full for seconds ended UNDROP.
+- [`history-column-that-restore-removed-passes-for-another`](bugs/history-column-that-restore-removed-passes-for-another.md). A column that RESTORE removed passes for a later one (open).
 - [`history-drop-if-exists-purges-earlier-table`](bugs/history-drop-if-exists-purges-earlier-table.md). DROP TABLE IF EXISTS ... PURGE purged earlier tables.
 - [`history-erasure-after-restore-names-no-backup`](bugs/history-erasure-after-restore-names-no-backup.md). After a restore, an erasure named no backup folder.
 - [`history-erasure-misses-backup-of-source`](bugs/history-erasure-misses-backup-of-source.md). An erasure did not name the backup of a clone's source.
+- [`history-evicted-for-update-that-fails`](bugs/history-evicted-for-update-that-fails.md). History is evicted for an UPDATE that fails anyway (open).
 - [`history-forgotten-name-means-namesake`](bugs/history-forgotten-name-means-namesake.md). AS OF a time read a namesake of a table that the catalog had forgotten.
 - [`history-former-owner-pays-for-kept-files`](bugs/history-former-owner-pays-for-kept-files.md). A former owner paid for kept files.
 - [`history-gives-no-room-to-job`](bugs/history-gives-no-room-to-job.md). History gave no room to a short job, and all of it to a long one that could not fit.
@@ -375,14 +378,18 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`night-appends-twice-after-cluster-restore`](bugs/night-appends-twice-after-cluster-restore.md). A night that was finished on a restored cluster appended twice.
 - [`night-appends-twice-beside-table-of-same-name`](bugs/night-appends-twice-beside-table-of-same-name.md). A night appended twice beside a work table of the same name.
 - [`night-archived-file-of-glob-loses-its-rows`](bugs/night-archived-file-of-glob-loses-its-rows.md). A late file took the place of an archived one.
+- [`night-archived-file-still-loses-its-rows`](bugs/night-archived-file-still-loses-its-rows.md). An archived export still lost its rows.
 - [`night-as-of-reader-runs-out-of-order`](bugs/night-as-of-reader-runs-out-of-order.md). A night purged a table before an earlier statement had read its history.
+- [`night-carried-rows-still-erase-next-night`](bugs/night-carried-rows-still-erase-next-night.md). Rows that were carried over still erased the next night's.
 - [`night-computed-url-reads-old-file`](bugs/night-computed-url-reads-old-file.md). A job with a computed URL did not wait for the COPY before it.
 - [`night-copy-replaces-file-that-appears-last`](bugs/night-copy-replaces-file-that-appears-last.md). A rerun's COPY replaced files that appeared after its last check.
+- [`night-copy-without-overwrite-erases-next-nights-export`](bugs/night-copy-without-overwrite-erases-next-nights-export.md). A COPY without OVERWRITE erased the next night's export.
 - [`night-corrected-alter-reloads-into-altered-table`](bugs/night-corrected-alter-reloads-into-altered-table.md). A corrected ALTER TABLE had the rows loaded under the wrong one.
 - [`night-corrected-index-fails-for-good`](bugs/night-corrected-index-fails-for-good.md). A corrected CREATE INDEX met its former index.
 - [`night-corrected-load-doubles-rows`](bugs/night-corrected-load-doubles-rows.md). A corrected load was added to the rows of its first spelling.
 - [`night-corrected-subpartition-keeps-the-former`](bugs/night-corrected-subpartition-keeps-the-former.md). A load that was moved to another subpartition was stored in both.
 - [`night-corrected-transaction-drops-anothers-table`](bugs/night-corrected-transaction-drops-anothers-table.md). A corrected DROP SCHEMA dropped somebody else's table.
+- [`night-corrected-view-breaks-other-views`](bugs/night-corrected-view-breaks-other-views.md). A corrected view broke another's view.
 - [`night-corrected-while-running-appends-twice`](bugs/night-corrected-while-running-appends-twice.md). An INSERT that was corrected while it ran was applied twice.
 - [`night-correction-with-same-size-and-time-unnoticed`](bugs/night-correction-with-same-size-and-time-unnoticed.md). A corrected file with the same size and time goes unnoticed (open).
 - [`night-done-after-catalog-restore`](bugs/night-done-after-catalog-restore.md). After a restore of the catalog, a night stayed done despite a correction.
@@ -400,14 +407,19 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`night-leads-of-d6fb2cd8`](bugs/night-leads-of-d6fb2cd8.md). Leads about nights, the console and clients.
 - [`night-like-keeps-former-type-and-rounds`](bugs/night-like-keeps-former-type-and-rounds.md). A late load was rounded into a table made LIKE its former source.
 - [`night-mended-backfill-leaves-later-days-wrong`](bugs/night-mended-backfill-leaves-later-days-wrong.md). A mended backfill left its later days wrong.
+- [`night-mended-backfill-reads-later-dates`](bugs/night-mended-backfill-reads-later-dates.md). A mended backfill reads the rows of later dates (open).
+- [`night-mending-one-file-reads-what-later-file-cleared`](bugs/night-mending-one-file-reads-what-later-file-cleared.md). A file that was mended alone read what a later one had cleared.
 - [`night-mending-one-file-uses-other-nights-rows`](bugs/night-mending-one-file-uses-other-nights-rows.md). A file that was mended alone read another night's rows.
 - [`night-ordinary-loads-cannot-be-mended`](bugs/night-ordinary-loads-cannot-be-mended.md). Ordinary loads could not be mended (three are open).
 - [`night-own-key-hides-changed-input`](bugs/night-own-key-hides-changed-input.md). A job with its own key stayed done after a correction.
+- [`night-prepared-input-rule-misses-other-turns`](bugs/night-prepared-input-rule-misses-other-turns.md). Three more turns of another night went unnoticed.
 - [`night-query-of-catalogs-is-told-it-is-wrong`](bugs/night-query-of-catalogs-is-told-it-is-wrong.md). A night failed a valid query of the catalogs.
 - [`night-reader-sees-half-loaded-table`](bugs/night-reader-sees-half-loaded-table.md). A report ran in the middle of another file's load.
 - [`night-redelivered-source-is-not-cleaned-again`](bugs/night-redelivered-source-is-not-cleaned-again.md). A report was computed from a source that had not been cleaned.
+- [`night-redelivered-source-misses-other-preparations`](bugs/night-redelivered-source-misses-other-preparations.md). A source that is prepared by INSERT or DROP SUBPARTITION is not prepared again (open).
 - [`night-refreshed-view-makes-night-stale`](bugs/night-refreshed-view-makes-night-stale.md). Another session's REFRESH made a night stale.
 - [`night-reload-meets-index-that-is-dropped-later`](bugs/night-reload-meets-index-that-is-dropped-later.md). A reload met an index that the night drops only after it.
+- [`night-rerun-by-name-skips-check-of-its-input`](bugs/night-rerun-by-name-skips-check-of-its-input.md). A plain --rerun skipped the check of its input.
 - [`night-rerun-empties-table-it-cannot-refill`](bugs/night-rerun-empties-table-it-cannot-refill.md). A mended night emptied a table that it could not fill again.
 - [`night-rerun-replaces-anothers-export`](bugs/night-rerun-replaces-anothers-export.md). A rerun replaced the files that somebody else had exported since.
 - [`night-rerun-replaces-table-it-never-made`](bugs/night-rerun-replaces-table-it-never-made.md). A mended night replaced and dropped a table that it never made.
@@ -420,6 +432,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`night-reverted-statement-is-taken-for-done`](bugs/night-reverted-statement-is-taken-for-done.md). A correction that was taken back left its rows.
 - [`night-select-into-cannot-run-again`](bugs/night-select-into-cannot-run-again.md). A night with SELECT INTO could not be mended.
 - [`night-stage-cleared-by-where-bills-other-night-twice`](bugs/night-stage-cleared-by-where-bills-other-night-twice.md). A night read the rows that another had staged in place of its own.
+- [`night-stale-for-no-reason-since-input-rules`](bugs/night-stale-for-no-reason-since-input-rules.md). The rules for inputs stopped nights for no reason.
 - [`night-transaction-hides-its-inputs`](bugs/night-transaction-hides-its-inputs.md). A transaction's reads were overlooked after IF NOT EXISTS.
 - [`night-transaction-that-deletes-all-is-stale`](bugs/night-transaction-that-deletes-all-is-stale.md). A transaction that deletes all rows and loads them could not be mended.
 - [`night-transaction-that-edits-its-source-misses-correction`](bugs/night-transaction-that-edits-its-source-misses-correction.md). A transaction that edited its source missed its correction.
@@ -428,6 +441,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`night-view-misses-new-meaning-and-like-new-key`](bugs/night-view-misses-new-meaning-and-like-new-key.md). A night missed a namesake below its view, and a new key behind its LIKE.
 - [`night-view-of-unread-table-always-runs-again`](bugs/night-view-of-unread-table-always-runs-again.md). A view of a table that no job read ran again every time.
 - [`night-view-reads-swapped-out-source`](bugs/night-view-reads-swapped-out-source.md). A night's view went on reading a source that had been swapped out.
+- [`night-with-retention-last-cannot-be-finished`](bugs/night-with-retention-last-cannot-be-finished.md). A night that ends with a retention could not be finished.
 - [`night-work-schema-is-not-made-again`](bugs/night-work-schema-is-not-made-again.md). A night that drops its work schema could not be mended.
 - [`operator-catalog-restore-ends-way-back`](bugs/operator-catalog-restore-ends-way-back.md). A catalog restore ended the way back from an upgrade.
 - [`operator-catalog-restore-garbles-secrets`](bugs/operator-catalog-restore-garbles-secrets.md). A catalog restore garbled a secrets file that had no last line end.
@@ -449,6 +463,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`outcome-repeat-runs-copy-data-as-sql`](bugs/outcome-repeat-runs-copy-data-as-sql.md). A repeated COPY failed before it asked for its rows.
 - [`outcome-repeat-takes-another-course`](bugs/outcome-repeat-takes-another-course.md). A repeat that looked for its table was told 22023.
 - [`outcome-resumed-batch-has-other-temporary-table`](bugs/outcome-resumed-batch-has-other-temporary-table.md). A resumed batch read another temporary table than its first parts.
+- [`outcome-resumed-batch-has-other-temporary-types`](bugs/outcome-resumed-batch-has-other-temporary-types.md). A resumed batch had a temporary table with other types.
 - [`outcome-resumed-transactions-have-other-temporary-table`](bugs/outcome-resumed-transactions-have-other-temporary-table.md). Resumed transactions of a batch got another temporary table.
 - [`outcome-same-work-refused-as-other-work`](bugs/outcome-same-work-refused-as-other-work.md). The same work was refused as other work.
 - [`patch-added-column-fails-new-view`](bugs/patch-added-column-fails-new-view.md). ADD COLUMN failed a CREATE MATERIALIZED VIEW.
@@ -489,11 +504,13 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`raft-second-restart-waits-for-silent-member`](bugs/raft-second-restart-waits-for-silent-member.md). A member could restart only once a minute beside a silent one.
 - [`raft-stray-file-at-upgrade-stops-catalog`](bugs/raft-stray-file-at-upgrade-stops-catalog.md). A foreign file stopped the catalog at the first start after an upgrade.
 - [`raft-stray-file-stops-catalog`](bugs/raft-stray-file-stops-catalog.md). One foreign file in a worker's folder stopped the catalog for good.
+- [`raft-three-of-five-wait-after-missed-return`](bugs/raft-three-of-five-wait-after-missed-return.md). Three of five members waited after one had missed the return of two.
 - [`session-commit-misses-retyped-column-of-view`](bugs/session-commit-misses-retyped-column-of-view.md). COMMIT missed that the column of a new view had another type.
 - [`session-commit-silently-lost-after-savepoint`](bugs/session-commit-silently-lost-after-savepoint.md). A commit stored nothing and returned normally, after a refused ROLLBACK TO.
 - [`session-copy-outlives-change-of-its-columns`](bugs/session-copy-outlives-change-of-its-columns.md). A COPY outlived a change of its columns.
 - [`session-drivers-misread-keys`](bugs/session-drivers-misread-keys.md). Drivers misread keys and parameters.
 - [`session-execute-arguments-differ-from-statement`](bugs/session-execute-arguments-differ-from-statement.md). EXECUTE gave a NUMERIC other digits than INSERT.
+- [`session-function-blocks-drop-of-temporary-table`](bugs/session-function-blocks-drop-of-temporary-table.md). A function keeps transactions from dropping a temporary table (open).
 - [`session-idle-cancel-breaks-open-cursor`](bugs/session-idle-cancel-breaks-open-cursor.md). A cancel request to an idle session ended its cursor.
 - [`session-if-not-exists-hides-public-table`](bugs/session-if-not-exists-hides-public-table.md). IF NOT EXISTS and `import` hid a shared table.
 - [`session-null-parameter-loses-declared-type`](bugs/session-null-parameter-loses-declared-type.md). A NULL parameter lost its declared type.
@@ -505,6 +522,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`session-sql-runs-command-before-earlier-file`](bugs/session-sql-runs-command-before-earlier-file.md). `stowage sql` ran a -c before an earlier -f.
 - [`session-substring-takes-integer-parameter-for-pattern`](bugs/session-substring-takes-integer-parameter-for-pattern.md). `substring` described a pattern as an integer.
 - [`session-truncate-of-several-is-not-one-job`](bugs/session-truncate-of-several-is-not-one-job.md). A TRUNCATE of several tables did not behave as one statement.
+- [`sql-add-column-with-key-fails-inside`](bugs/sql-add-column-with-key-fails-inside.md). ADD COLUMN with a key ended in an internal error.
 - [`sql-advised-layout-loses-tables-order`](bugs/sql-advised-layout-loses-tables-order.md). Advice lost a table's order, and overlooked views and the search path.
 - [`sql-catalog-query-garbles-arrays`](bugs/sql-catalog-query-garbles-arrays.md). A query of the catalogs garbled arrays.
 - [`sql-change-takes-unmatched-row-for-a-row`](bugs/sql-change-takes-unmatched-row-for-a-row.md). UPDATE, MERGE and DELETE took the padding of an outer join for a row.

@@ -26,7 +26,7 @@ def reproduce() -> None:
                 copy = f"SET job_key = '{key}'; COPY (SELECT max(md5(g::text)) FROM generate_series(1, 100000000000) AS g) TO '{target}'"
                 running = f"SELECT id FROM system.jobs WHERE state = 'running' AND sql_text LIKE 'COPY%{key}%'"
                 first = pool.submit(client.outcome, copy)
-                assert wait_for(lambda: s.rows(running), 30, 0.2)
+                assert wait_for(lambda running=running: s.rows(running), 30, 0.2)
                 if key != 'control':
                     print('restore:', c.stowage('restore', backup, check=False).returncode)
                 for job, in s.rows(running):

@@ -74,6 +74,8 @@ public final class GrowingTableScenario implements BiFunction<Long, Boolean, Sim
       simulation.runUntil(() -> clients.stream().allMatch(Future::isDone), LONGEST_FAULT_PHASE);
       simulation.endFaults();
       SimulationScenario.finish(simulation, clients);
+      // The system leaves a table alone whose columns have changed since its last rows came.
+      SimulationScenario.finish(simulation, List.of(repeat(1, this::append)));
       simulation.runFor(AFTERMATH);
       SimulationScenario.heal(simulation, checker);
       SimulationScenario.finish(simulation, List.of(repeat(1, this::verify)));

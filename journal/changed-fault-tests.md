@@ -259,3 +259,8 @@ Every new test asserts something. These could fail now and then:
 - The older `copiesSurviveTheWriterAndARestart` counts the bytes of sent copies, on workers that may compute them if their link seems slow. It failed once under load.
 
 That reader's remedies were then applied to all that it found weaker or likely to fail by chance. Only the forged records for the promise check's two new excuses are still missing.
+
+## Two simulations that failed after e61036cc6
+- **`StaleLayoutScenario`** gave its whole workload 300 simulated seconds, on a network that stays lossy. Seed 3 had taken 235 s, and took 302 s once other fixes had shifted its random choices; every statement got its outcome.
+  The system is no slower: seeds 100 to 139 averaged 135 s at 00b20f13c and 131 s at 0f5eb71e7, and three of them failed at each. Each of its steps now has a minute, and their sum has no limit. The seeds and the workload stay.
+- **`GrowingTableScenario`** reached a split by the system only if a batch happened to follow the last change of columns. It now ends with one more batch.

@@ -104,18 +104,21 @@ final class SecondLayoutWorkload {
   }
 
   /** Leaves the queries only second layouts to use, and sends each just after an INSERT. */
-  void readWhileLagging(SimulatedSqlClient client) throws InterruptedException {
+  void readWhileLagging(SimulatedSqlClient client, Runnable afterStep) throws InterruptedException {
     alter(client, "entries", "SET UNPARTITIONED PARTITIONS 3");
     alter(client, "weights", "SET PARTITIONED BY HASH (k) SORTED BY (k)");
     for (int i = 0; i < BATCHES_IN_LAYOUTS; i++) {
       workload.insert(client);
+      afterStep.run();
     }
     for (var layout : LAYOUTS.entrySet()) {
       alter(client, "entries", "ADD LAYOUT %s %s".formatted(layout.getKey(), layout.getValue()));
+      afterStep.run();
     }
     for (int i = 0; i < LAGGING_READS; i++) {
       workload.insert(client);
       workload.query(client, QUERIES.get(i % QUERIES.size()).formatted("entries"));
+      afterStep.run();
     }
   }
 

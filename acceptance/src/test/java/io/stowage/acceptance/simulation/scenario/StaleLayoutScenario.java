@@ -5,17 +5,23 @@ import io.stowage.acceptance.simulation.machine.SimulatedProcess;
 import io.stowage.acceptance.simulation.machine.SimulationEventLoop;
 import io.stowage.model.access.BuiltInUsers;
 import io.stowage.optimizer.PlannerMode;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 
 /**
  * Runs one seed in which a second layout is refreshed between a query's planning and its Begin,
  * again and again. Among random faults, that happens only once in some hundred seeds.
  */
 public final class StaleLayoutScenario implements BiFunction<Long, Boolean, SimulationResult> {
+  /** The network loses messages to the end, so the limit is for each step and not for their sum. */
+  private static final Duration LONGEST_STEP = Duration.ofMinutes(1);
+
   @Override
   public SimulationResult apply(Long seed, Boolean verbose) {
     return SimulationScenario.resultOf(seed, verbose, StaleLayoutScenario::run);
@@ -31,6 +37,7 @@ public final class StaleLayoutScenario implements BiFunction<Long, Boolean, Simu
     cluster.coordinators.forEach(cluster::startCoordinator);
     cluster.hosts.forEach(cluster::startWorker);
 
+    var steps = new AtomicInteger();
     List<Future<?>> tasks = new ArrayList<>();
     cluster
         .catalog
@@ -45,9 +52,15 @@ public final class StaleLayoutScenario implements BiFunction<Long, Boolean, Simu
             process,
             () -> {
               workload.prepare(client);
-              layouts.readWhileLagging(client);
+              layouts.readWhileLagging(client, steps::incrementAndGet);
             }));
-    SimulationScenario.finish(simulation, tasks);
+    BooleanSupplier isDone = () -> tasks.stream().allMatch(Future::isDone);
+    while (!isDone.getAsBoolean()) {
+      int before = steps.get();
+      if (!simulation.runUntil(() -> steps.get() > before || isDone.getAsBoolean(), LONGEST_STEP)) {
+        throw new AssertionError("a client got no outcome after step " + before);
+      }
+    }
     simulation.endFaults();
     SimulationScenario.heal(simulation, checker);
   }

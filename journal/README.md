@@ -553,6 +553,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`store-cancelled-compact-ends-history`](bugs/store-cancelled-compact-ends-history.md). A cancelled COMPACT had ended the history all the same.
 - [`store-change-of-type-gives-up-third-copy`](bugs/store-change-of-type-gives-up-third-copy.md). ALTER COLUMN TYPE turned three copies into two.
 - [`store-clone-confirmed-on-one-machine`](bugs/store-clone-confirmed-on-one-machine.md). CLONE and RESTORE were confirmed on one machine.
+- [`store-column-change-forgets-due-split`](bugs/store-column-change-forgets-due-split.md). A change of columns makes the system forget a due split (open).
 - [`store-commit-brings-back-lost-layout`](bugs/store-commit-brings-back-lost-layout.md). A COMMIT brought back a second layout that had lost its files.
 - [`store-compact-returns-before-rows-are-erased`](bugs/store-compact-returns-before-rows-are-erased.md). COMPACT said nothing of a worker that still had the rows.
 - [`store-damaged-copy-spool-changes-rows`](bugs/store-damaged-copy-spool-changes-rows.md). Damage on the coordinator's disk changed the rows of a COPY.

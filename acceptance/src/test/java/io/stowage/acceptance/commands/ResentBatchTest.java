@@ -457,11 +457,23 @@ final class ResentBatchTest {
   @ParameterizedTest
   @CsvSource({
     "psql, 1, 1",
+    "psql, 1, 2",
+    "psql, 1, 3",
+    "psql, 100, 1",
     "psql, 100, 2",
+    "psql, 100, 3",
+    "psql, 1000, 1",
+    "psql, 1000, 2",
     "psql, 1000, 3",
+    "node, 1, 1",
+    "node, 1, 2",
     "node, 1, 3",
     "node, 100, 1",
-    "node, 1000, 2"
+    "node, 100, 2",
+    "node, 100, 3",
+    "node, 1000, 1",
+    "node, 1000, 2",
+    "node, 1000, 3"
   })
   void soIsThatOfAnotherClient(String client, int page, int cut) throws SQLException {
     sendBy(client, "transaction", page, cut).succeeded();
@@ -662,5 +674,26 @@ final class ResentBatchTest {
               send(DECLARE, KEY, "CREATE TABLE stage (k int)", "ANALYZE stage", "DROP TABLE stage"))
           .isEmpty();
     }
+  }
+
+  @Test
+  void inTheExtendedProtocolACommittedKeyNamesTheWorkThatFollows() throws SQLException {
+    String insert = INSERT.replace('?', '1');
+    for (int sending = 0; sending < 2; sending++) {
+      assertThat(
+              send(
+                  "BEGIN",
+                  KEY,
+                  "SELECT count(*) FROM pg_class",
+                  "COMMIT",
+                  "BEGIN",
+                  insert,
+                  "COMMIT"))
+          .isEmpty();
+    }
+    assertThat(cluster.column(COUNTS)).containsExactly("1 1");
+
+    assertThat(send("BEGIN", DECLARE, KEY, "COMMIT", "BEGIN", insert, "COMMIT", insert)).isEmpty();
+    assertThat(cluster.column(COUNTS)).containsExactly("2 1");
   }
 }

@@ -41,6 +41,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.BeforeEachCallback;
+import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** The same contract over sockets, and the failures that only sockets have. */
 class SocketEngineTest extends EngineContractSuite {
@@ -53,6 +55,16 @@ class SocketEngineTest extends EngineContractSuite {
   private final NativeEngine engine = new NativeEngine(workers);
 
   private volatile Duration skipped = Duration.ZERO;
+  private ComputedCopyMode computedCopies = ComputedCopyMode.AUTO;
+
+  /** One test counts the bytes of copies, which a busy worker may compute and not send. */
+  @RegisterExtension
+  final BeforeEachCallback chooseCopies =
+      test -> {
+        if (test.getRequiredTestMethod().getName().equals("copiesSurviveTheWriterAndARestart")) {
+          computedCopies = ComputedCopyMode.NEVER;
+        }
+      };
 
   private record Served(
       Worker worker, RpcTransport transport, WorkerRpcClientPool peers, PeerAddressCache book) {
@@ -74,8 +86,7 @@ class SocketEngineTest extends EngineContractSuite {
     PeerAddressCache book = new PeerAddressCache();
     WorkerRpcClientPool peers = new WorkerRpcClientPool(own, book);
     WorkerResourceSpec spec =
-        new WorkerResourceSpec(
-            id, List.of(folder.resolve(id.name())), 2, MEMORY, ComputedCopyMode.NEVER);
+        new WorkerResourceSpec(id, List.of(folder.resolve(id.name())), 2, MEMORY, computedCopies);
     Worker worker =
         new Worker(
             spec,

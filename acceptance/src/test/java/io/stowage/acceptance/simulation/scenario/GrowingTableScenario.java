@@ -74,8 +74,13 @@ public final class GrowingTableScenario implements BiFunction<Long, Boolean, Sim
       simulation.runUntil(() -> clients.stream().allMatch(Future::isDone), LONGEST_FAULT_PHASE);
       simulation.endFaults();
       SimulationScenario.finish(simulation, clients);
-      // The system leaves a table alone whose columns have changed since its last rows came.
+      healAndVerify(checker);
+      // See scripts/bugs/store-column-change-forgets-due-split.py.
       SimulationScenario.finish(simulation, List.of(repeat(1, this::append)));
+      healAndVerify(checker);
+    }
+
+    private void healAndVerify(SimulationInvariantChecker checker) {
       simulation.runFor(AFTERMATH);
       SimulationScenario.heal(simulation, checker);
       SimulationScenario.finish(simulation, List.of(repeat(1, this::verify)));

@@ -61,6 +61,9 @@ public final class StaleLayoutScenario implements BiFunction<Long, Boolean, Simu
         throw new AssertionError("a client got no outcome after step " + before);
       }
     }
+    for (long second = 0; second < Duration.ofNanos(simulation.nanos()).toSeconds(); second++) {
+      simulation.count("second of the workload");
+    }
     simulation.endFaults();
     SimulationScenario.heal(simulation, checker);
   }

@@ -58,7 +58,7 @@ public final class InProcessCoordinator implements AutoCloseable {
         new JobServiceOptions(JobServiceOptions.DEFAULT_MAX_QUEUED, folder, Duration.ofSeconds(1));
     jobs = new JobService(catalog, view, Map.of(JobSettings.NATIVE, engine), options);
     session = new ClientSession(UserIdentity.ADMIN, jobs);
-    session.set("statement_timeout", "600s");
+    session.set("statement_timeout", "120s");
   }
 
   /** Serves PostgreSQL's protocol on a free port, to the user admin with this password. */

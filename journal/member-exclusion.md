@@ -22,7 +22,7 @@ Only the last was built.
 `ExclusionProtocol` has the steps.
 
 ## When an exclusion ends
-At first it ended only with a witness's consent, and silence counted after a minute. That was a wrong choice: if B died and a paused C woke, [A and C waited for B](bugs/raft-majority-waits-after-long-pause.md), although neither had restarted.
+Only with a witness's consent. So if B dies and a C that was excluded wakes, [A and C wait for B](bugs/raft-majority-waits-after-long-pause.md), although neither has restarted.
 
 **No rule serves every case.** Suppose that A and C always go on without B, and that A can always restart beside a silent C. Let C be silent, and then cut B off instead. A and C confirm a write. C dies, A comes back on
 its disk from before, and B's cut ends. B has seen only that C was silent and A was down for a while, so the two go on, and the write is lost. The histories differ in nothing but how long A must have been away.
@@ -33,22 +33,35 @@ its disk from before, and B's cut ends. B has seen only that C was silent and A 
 | Never exclude a silent member | A machine that is dead for days makes every restart an outage |
 | Exclude it only in an orderly stop | The same for every crash |
 | A lease by one clock | A wall clock can be set back, and a monotonic one stands still on a suspended machine, which is just when B seems dead |
-| **A lease by both** | |
+| A lease of 20 seconds, by A's wall clock and B's monotonic one | Built, and undone before any release. [It lost a confirmed write](bugs/raft-wrong-clocks-lose-confirmed-write.md) when both were wrong. |
+| **Consent alone, and waits** | |
 
-A renews its promise for 20 seconds at a time, and is free once it has not. B vouches only for an incarnation that began in time, by A's wall clock and also by B's monotonic clock (`ExclusionLease`).
-What counts is when it began, so a long log does no harm. Losing a write takes an old or empty disk, a silent member and two machines' wrong clocks, all at once. With good disks, no clock matters.
+The lease was a wrong choice. We took two wrong clocks for too unlikely, and wrote the exception into the manual. But P5 says that wrong clocks cost only time, and one event can make both wrong:
+a host that suspends its virtual machines stops their monotonic clocks, and one that reverts a machine to a snapshot gives it an old disk and an old wall clock together.
 
-The 20 seconds are both the time for a restart and the longest wait of A and C. They were chosen, not tuned. An orderly stop makes the exclusion last, so a reboot may take any time.
+What was kept of that work needs no clock for safety:
 
-Of three members, the exclusion of a stopped C lasts too, since C cannot rejoin without A and B. Assuming the same of five was [a mistake](bugs/raft-three-of-five-wait-after-missed-return.md), so there it is a lease.
+- A member whose replica does not run, as on a full disk, is excluded at once. It has lost its vote, and needs the others to rejoin anyway.
+- A hung disk counts as silence.
+- A member that stops in order first excludes those that do not answer. It will need the witnesses to rejoin anyway.
+  That failed at first, because B then excluded the stopped A, and only the silent C could have ended that. So no exclusion is begun while a witness does not answer.
 
-These cases still wait for the third member:
+## When an exclusion begins
+Clocks and refused connections decide only this, and safety does not rest on it. A does not conclude that C is dead. It makes its own statement true, by sending C no Raft message and accepting none, and B vouches
+only once its log reaches A's. If a firewall refuses for a live C, then C can still commit with B, which then has those entries, but never with A alone. The simulation's members exclude others that are only cut off, or for no reason.
+On real processes, `raft-majority-waits-after-rejecting-firewall` shows A and a live C confirming nothing.
 
-| Case | Why |
+Silence counts after a minute. With nine seconds, a crash could follow another machine's death sooner, but any cut of ten seconds that moved on to another member would stop a majority that runs.
+Earlier releases went on in that case and waited in the first, so the longer time changes less. It was chosen, not tuned.
+
+These cases wait for another member:
+
+| Case | Script |
 |---|---|
-| A crashes beside a silent C, and stays down for longer | The history above |
-| A crashes before it has excluded C | The first history of this entry. Excluding sooner than after nine seconds would make every short pause cost a lease. |
-| C's port refuses connections although C runs, and B dies | It looks like a stopped C, whose exclusion lasts. A lease there would limit every restart beside a stopped member to 20 seconds, which is far commoner. |
+| A crashes before it has excluded C: the first history of this entry | `raft-restart-waits-for-member-on-bad-disk` |
+| C wakes after over a minute, and B has died | `raft-majority-waits-after-long-pause` |
+| C's port refuses connections although C runs, and B dies | `raft-majority-waits-after-rejecting-firewall` |
+| Of five, A misses the return of the two that it excludes, and both witnesses die | `raft-three-of-five-wait-after-missed-return` |
 
 ## Simulation
 10,000 seeds for each row, with three and five members, which also suspect members that are only cut off, or for no reason.
@@ -65,14 +78,14 @@ These cases still wait for the third member:
 With the earlier faults alone, the second row had 0 of 3,000. It took a fault that leaves a member first with the witnesses, then with the excluded, and then restarts it.
 The small counts say that this is weak evidence about rare schedules.
 
-With leases, cuts are silent, members also stop in order, and in each run either wall clocks are set back or witnesses' monotonic clocks stand still. 3,000 seeds for each row:
+The lease was simulated too. Cuts were silent, members also stopped in order, and in each run either wall clocks were set back or witnesses' monotonic clocks stood still, but never both. 3,000 seeds for each row:
 
 | Variant | Seeds that broke a promise |
 |---|---|
-| As built, with 6,754 rejoins that inherited an exclusion | 0 |
+| The lease, with 6,754 rejoins that inherited an exclusion | 0 |
 | A lease that has run out still counts | 369 |
 | Only the monotonic clocks are asked | 141 |
 | Only the wall clock is asked | 146 |
 | A member does not wait for its lease to run out | 10 |
 
-At first the second row had 1 of 10,000, because a cut link delivered half its messages late, and so told the witness what it had missed. Most of these cuts now lose everything, and last longer.
+At first the second row had 1 of 10,000, because a cut link delivered half its messages late, and so told the witness what it had missed. Most of these cuts now lose everything, and last longer. That mode stays, without the clocks.

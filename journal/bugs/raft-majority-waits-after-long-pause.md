@@ -1,6 +1,6 @@
-# Two members waited for the third after a long pause
+# Two members wait for the third after a long pause (open)
 
-**Scripts.** `raft-majority-waits-after-long-pause`. What is left is open: `raft-crashed-member-waits-for-silent-one` and `raft-majority-waits-after-rejecting-firewall`.
+**Scripts.** `raft-majority-waits-after-long-pause` and `raft-majority-waits-after-rejecting-firewall`
 
 **Found by.** A model that tested the exclusion of members.
 
@@ -8,9 +8,7 @@
 
 **Cause.** [An exclusion](../member-exclusion.md) ended only with its witness's consent.
 
-**Fix.** The exclusion of a silent member is [a lease of 20 seconds](../member-exclusion.md#when-an-exclusion-ends), which also ends by itself. That entry shows why the two open cases cannot be fixed as well.
+**Fix.** None. A lease ended the wait, but [could lose a confirmed write](raft-wrong-clocks-lose-confirmed-write.md), and was undone. Without clocks, this wait can only be traded for
+[a likelier one](../member-exclusion.md#when-an-exclusion-ends): that of every member that crashes beside a dead machine.
 
-**Test.** `ExclusionProtocolTest`, `RejoinSimulationTest.andIfExclusionsRunOutWhileOneKindOfClockIsWrong`, and the script.
-
-**Cost.** A member that crashes beside a silent one must be started again within 20 seconds, or it waits for that one. Beside a silent member, each of the others makes up to 40 small calls a second to each witness.
-Three messages between members have changed, and nothing that is stored.
+**Test.** The scripts, as expected failures.

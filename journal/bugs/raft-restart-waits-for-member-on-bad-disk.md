@@ -1,4 +1,4 @@
-# A member could not restart beside one with a full or hung disk
+# A member cannot restart beside one that has just fallen silent, or whose disk has just hung (open)
 
 **Scripts.** `raft-restart-waits-for-member-on-bad-disk`
 
@@ -8,8 +8,9 @@
 
 **Cause.** A process that answered counted as present, whatever its replica did. Silence counted only after a minute, because an exclusion could not be taken back.
 
-**Fix.** A member whose replica does not run says so, and counts as stopped. One that is stuck in a message counts as silent. Silence counts after nine seconds, since its exclusion is now [a lease](../member-exclusion.md#when-an-exclusion-ends).
+**Fix.** In part. A member whose replica does not run, as on a full disk, says so and is excluded at once. One that is stuck in a message counts as silent. An orderly stop excludes a silent member after seconds.
 
-**Test.** The script. All three of its cases failed before.
+A crash within the first minute of silence still waits. While exclusions were leases, that was nine seconds, but [the lease was unsafe](raft-wrong-clocks-lose-confirmed-write.md).
+[Excluding sooner without it](../member-exclusion.md#when-an-exclusion-begins) would stop majorities that run.
 
-**Cost.** After a pause of 10 to 60 seconds, a member that wakes just as another dies waits for up to 20 seconds. It did not wait before.
+**Test.** The script, as an expected failure, which asserts the case of a full disk. Its silence is 15 s again, after it had been raised to 25. `raft-crashed-member-waits-for-silent-one` shows the orderly stop.

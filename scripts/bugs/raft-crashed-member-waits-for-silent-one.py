@@ -1,10 +1,8 @@
-# Open: rank 3.
 """Hang: of three members, one that crashes while another is silent waits for that other, if it stays down for over
-20 seconds, or if the silence began less than ten seconds before.
+20 seconds, although it had excluded the silent one.
 
-Promise: P54, docs/guarantees.md: the catalog goes on with a minority of its members down. docs/catalog.md states the exception.
-Cause: the third member cannot rule out that the two went on without it, and that the restarted one has an old disk.
-journal/member-exclusion.md shows that going on would either lose writes, or stop a majority that never restarted.
+Promise: P54, docs/guarantees.md: the catalog goes on with a minority of its members down.
+Cause: the exclusion was a lease, which had run out (journal/member-exclusion.md).
 """
 import signal
 import time

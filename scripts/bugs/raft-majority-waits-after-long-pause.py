@@ -1,3 +1,4 @@
+# Open: rank 2.
 """Hang: if one of three members is paused for over a minute, and another dies just before it wakes, the two that run
 answer nobody until the dead one is back, although neither has restarted and they can reach each other.
 

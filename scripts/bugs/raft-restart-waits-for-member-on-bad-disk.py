@@ -1,8 +1,10 @@
-"""Hang: of three members, one that restarts never votes again while another's disk is full or hangs, or if another has
-fallen silent less than a minute before.
+# Open: rank 3.
+"""Hang: of three members, one that crashes less than a minute after another has fallen silent, or after that one's disk has
+begun to hang, does not vote again until the other is back.
 
 Promise: P54, docs/guarantees.md: the catalog goes on with a minority of its members missing or on bad disks.
-Cause: a member on a bad disk answered the others' watch, so they never excluded it, and silence counted only after a minute.
+Cause: the third member cannot rule out that the two went on without it, and that the restarted one has an old disk.
+journal/member-exclusion.md says why a silent member is not excluded sooner. The case of a full disk is fixed, and asserted.
 Needs a C compiler to run.
 """
 import os
@@ -52,6 +54,15 @@ def await_all(c: Cluster) -> None:
     assert _raft.wait_for(lambda: all(node['state'] == 'up' for node in c.nodes()), 60, 1)
 
 
+def write_beside_bad_disk(c: Cluster, url: str, fault: str, seconds: int) -> object:
+    flag = f'{fault}-{_raft.pid(c, "catalog-2")}'
+    open(flag, 'w').close()
+    outcome = write_after_restart(c, url, seconds)
+    os.remove(flag)
+    await_all(c)
+    return outcome
+
+
 def reproduce() -> None:
     with tempfile.TemporaryDirectory() as folder:
         subprocess.run(['cc', '-shared', '-fPIC', f'-DFOLDER="{folder}"', '-x', 'c', '-o', f'{folder}/bad.so', '-', '-ldl'], input=BAD_SYNCS, text=True, check=True)
@@ -59,14 +70,10 @@ def reproduce() -> None:
         with cluster(catalogs=3, workers=2, layout_budget=0) as c:
             url = c.url()
             Session(url).run('CREATE TABLE t (k int)')
-            for fault, seconds in ('full', 5), ('hung', 25):
-                flag = f'{folder}/{fault}-{_raft.pid(c, "catalog-2")}'
-                open(flag, 'w').close()
-                expect_equal(f'a member restarts beside one whose disk is {fault}', write_after_restart(c, url, seconds), None)
-                os.remove(flag)
-                await_all(c)
+            assert write_beside_bad_disk(c, url, f'{folder}/full', 5) is None, 'a member restarts beside one whose disk is full'
+            expect_equal('a member restarts beside one whose disk hangs', write_beside_bad_disk(c, url, f'{folder}/hung', 25), None)
             _raft.pause(c, 'catalog-2')
-            expect_equal('and beside one that has been silent for 25 s', write_after_restart(c, url, 25), None)
+            expect_equal('and beside one that has been silent for 15 s', write_after_restart(c, url, 15), None)
             _raft.resume(c, 'catalog-2')
             await_all(c)
             expect_equal('no write is lost', _raft.within(40, lambda: Session(url).outcome('SELECT count(*) FROM t')), [(6,)])

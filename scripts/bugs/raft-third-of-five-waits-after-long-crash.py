@@ -1,8 +1,7 @@
-# Open: rank 3.
 """Hang: of five members, one that crashes while two are stopped, and stays down for over 20 seconds, waits until one of the
 two is started.
 
-Promise: P54, docs/guarantees.md: the catalog goes on with a minority of its members down. docs/catalog.md states the exception.
+Promise: P54, docs/guarantees.md: the catalog goes on with a minority of its members down.
 Cause: of five, even the exclusion of stopped members is a lease, since they can rejoin without the member that excludes them
 (journal/bugs/raft-three-of-five-wait-after-missed-return.md).
 """

@@ -4,11 +4,10 @@ import com.google.common.primitives.Longs;
 import io.stowage.catalog.codec.MembersProto;
 import io.stowage.catalog.codec.ProtoCodec;
 import io.stowage.catalog.codec.RecordsProto;
-import io.stowage.catalog.rejoin.ExclusionLease;
+import io.stowage.catalog.rejoin.MemberExclusion;
 import io.stowage.catalog.time.CatalogTime;
 import io.stowage.protocol.rpc.RpcMessageCodec;
 import io.stowage.protocol.rpc.RpcMethod;
-import java.util.OptionalLong;
 
 /**
  * The RPC methods between catalog members: Ratis's own messages, and those of the rejoin protocol.
@@ -25,18 +24,13 @@ public final class RaftPeerRpcMethods {
   public static final RpcMethod<byte[], byte[]> ASK = opaque("ask");
   public static final RpcMethod<byte[], byte[]> TEACH = opaque("teach");
 
-  /** Returns the witness's uptime, if it accepts the exclusion. */
-  public static final RpcMethod<ExclusionLease, OptionalLong> EXCLUDE =
+  /** Returns whether the exclusion is accepted. */
+  public static final RpcMethod<MemberExclusion, Boolean> EXCLUDE =
       new RpcMethod<>(
           "exclude",
-          new ProtoCodec<>(ExclusionLease.class, MembersProto.ExclusionLease.getDefaultInstance())
+          new ProtoCodec<>(MemberExclusion.class, MembersProto.MemberExclusion.getDefaultInstance())
               .form(),
-          new RpcMessageCodec<>(
-              uptime -> uptime.isEmpty() ? new byte[0] : Longs.toByteArray(uptime.getAsLong()),
-              bytes ->
-                  bytes.length == 0
-                      ? OptionalLong.empty()
-                      : OptionalLong.of(Longs.fromByteArray(bytes))));
+          FLAG);
 
   /**
    * Answers at once, or after a second if the request says so. A caller that waits for that learns

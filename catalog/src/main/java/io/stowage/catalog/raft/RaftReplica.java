@@ -4,7 +4,6 @@ import com.google.common.base.Throwables;
 import io.stowage.catalog.disk.DurableFileOperations;
 import io.stowage.catalog.paging.BytePager;
 import io.stowage.catalog.rejoin.ExclusionProtocol;
-import io.stowage.catalog.rejoin.IncarnationTime;
 import io.stowage.catalog.rejoin.RaftLogPosition;
 import io.stowage.catalog.rejoin.RejoinStatus;
 import io.stowage.catalog.request.CatalogCommand;
@@ -95,7 +94,6 @@ public final class RaftReplica implements AutoCloseable {
   private final ClientId client = ClientId.randomId();
 
   private final RaftMessageGate gate;
-  private final Supplier<IncarnationTime> clock = IncarnationTime.startingNow();
   private final ExclusionProtocol exclusions;
   private final Path termFile;
   private final BytePager pager;
@@ -128,8 +126,7 @@ public final class RaftReplica implements AutoCloseable {
     }
     unreadableLog = new UnreadableLogReplacer(machine);
     exclusions =
-        new ExclusionProtocol(
-            group.self(), group.members().size(), this::term, this::logEnd, clock);
+        new ExclusionProtocol(group.self(), group.members().size(), this::term, this::logEnd);
     rpc =
         new RatisTransportAdapter(
             group, transport, status, this::excludes, snapshots::doubtLatest, unreadableLog::doubt);
@@ -189,10 +186,6 @@ public final class RaftReplica implements AutoCloseable {
   /** It decides with which members no messages are exchanged. */
   public ExclusionProtocol exclusions() {
     return exclusions;
-  }
-
-  public IncarnationTime time() {
-    return clock.get();
   }
 
   public long term() {

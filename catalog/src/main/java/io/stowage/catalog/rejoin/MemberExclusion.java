@@ -11,15 +11,9 @@ import java.util.List;
  * @param serial counts the announcements of one incarnation
  * @param excluded in ascending order. It is empty if the member wants to end its exclusion.
  * @param log a log that reaches this has every entry that the member has helped to commit before
- * @param lasting whether only a witness can end it. Otherwise it is an {@link ExclusionLease}.
  */
 public record MemberExclusion(
-    int member,
-    long term,
-    long serial,
-    List<Integer> excluded,
-    RaftLogPosition log,
-    boolean lasting) {
+    int member, long term, long serial, List<Integer> excluded, RaftLogPosition log) {
   /** This holds across a member's incarnations, since each begins with a higher term. */
   static final Comparator<MemberExclusion> OLDEST_FIRST =
       Comparator.comparingLong(MemberExclusion::term).thenComparingLong(MemberExclusion::serial);

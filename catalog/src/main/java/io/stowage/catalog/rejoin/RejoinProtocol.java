@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -46,15 +45,12 @@ public final class RejoinProtocol {
   private final long incarnation;
   private final boolean founding;
   private final List<RejoinRequest.Step> rounds;
-  private final Supplier<IncarnationTime> clock;
-  private final long beganAt;
   private final SortedMap<Integer, RejoinResponse> earlier = new TreeMap<>();
   private final SortedMap<Integer, RejoinResponse> answers = new TreeMap<>();
   private RejoinStatus status = new RejoinStatus.Inquiring("asking the other members");
   private int asked;
   private int round;
   private long epoch;
-  private long uptimeBeforeRound;
 
   /**
    * Starts the protocol for one incarnation of a member.
@@ -62,27 +58,17 @@ public final class RejoinProtocol {
    * @param self from 0 up to {@code members}
    * @param founding whether an operator has said that this is a new or a restored cluster
    */
-  public RejoinProtocol(
-      int self, int members, long incarnation, boolean founding, Supplier<IncarnationTime> clock) {
-    this(self, members, incarnation, founding, clock, ROUNDS);
+  public RejoinProtocol(int self, int members, long incarnation, boolean founding) {
+    this(self, members, incarnation, founding, ROUNDS);
   }
 
   RejoinProtocol(
-      int self,
-      int members,
-      long incarnation,
-      boolean founding,
-      Supplier<IncarnationTime> clock,
-      List<RejoinRequest.Step> rounds) {
+      int self, int members, long incarnation, boolean founding, List<RejoinRequest.Step> rounds) {
     this.self = self;
     this.members = members;
     this.incarnation = incarnation;
     this.founding = founding;
-    this.clock = clock;
     this.rounds = rounds;
-    IncarnationTime now = clock.get();
-    beganAt = now.wall() - now.uptime();
-    uptimeBeforeRound = now.uptime();
   }
 
   public RejoinStatus status() {
@@ -131,7 +117,8 @@ public final class RejoinProtocol {
     }
     earlier.clear();
     earlier.putAll(answers);
-    beginRound();
+    answers.clear();
+    asked++;
     if (round + 1 < rounds.size()) {
       round++;
     } else {
@@ -144,9 +131,11 @@ public final class RejoinProtocol {
     return true;
   }
 
-  /** The last announcement of an earlier incarnation. It is known once the rounds are over. */
-  public Optional<MemberExclusion> earlierExclusion() {
-    return latestExclusion(earlier.values());
+  /**
+   * The members that an earlier incarnation left excluded. It is known once the rounds are over.
+   */
+  public List<Integer> excludedEarlier() {
+    return latestExclusion(earlier.values()).map(MemberExclusion::excluded).orElse(List.of());
   }
 
   /** Reports how far the member's own log is now synced to disk. */
@@ -162,14 +151,9 @@ public final class RejoinProtocol {
   public void startOver(String reason) {
     status = new RejoinStatus.Inquiring(reason);
     earlier.clear();
-    beginRound();
-    round = 0;
-  }
-
-  private void beginRound() {
     answers.clear();
     asked++;
-    uptimeBeforeRound = clock.get().uptime();
+    round = 0;
   }
 
   private boolean hasEnoughResponses(boolean patient) {
@@ -194,23 +178,18 @@ public final class RejoinProtocol {
 
   private Optional<MemberExclusion> latestExclusion(Collection<RejoinResponse> responses) {
     return responses.stream()
-        .flatMap(response -> response.leases().stream())
-        .map(ExclusionLease::exclusion)
+        .flatMap(response -> response.exclusions().stream())
         .filter(exclusion -> exclusion.member() == self)
         .max(MemberExclusion.OLDEST_FIRST);
   }
 
   private boolean hasAllWitnesses(MemberExclusion exclusion) {
     long witnesses =
-        answers.values().stream().filter(response -> vouchesFor(response, exclusion)).count();
+        answers.values().stream()
+            .filter(response -> response.exclusions().contains(exclusion))
+            .count();
     return !exclusion.excluded().isEmpty()
         && 1 + witnesses + exclusion.excluded().size() == members;
-  }
-
-  private boolean vouchesFor(RejoinResponse witness, MemberExclusion exclusion) {
-    return witness.leases().stream()
-        .filter(lease -> lease.exclusion().equals(exclusion))
-        .anyMatch(lease -> lease.heldAt(beganAt, uptimeBeforeRound, witness.uptime()));
   }
 
   private String describeMissingQuorum() {

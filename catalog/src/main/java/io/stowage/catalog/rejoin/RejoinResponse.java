@@ -7,8 +7,7 @@ import java.util.List;
  *
  * @param incarnation a random number, drawn each time the member starts
  * @param epoch the highest that it has promised or has had a term in
- * @param leases the exclusions of which it is a witness
- * @param uptime as in {@link IncarnationTime}
+ * @param exclusions those of which it is a witness
  */
 public record RejoinResponse(
     RejoinRequest request,
@@ -17,8 +16,7 @@ public record RejoinResponse(
     DiskState diskState,
     long epoch,
     RaftLogPosition log,
-    List<ExclusionLease> leases,
-    long uptime) {
+    List<MemberExclusion> exclusions) {
   /** How far a member's disk can be trusted. */
   public enum DiskState {
     /** It was found empty or damaged, and has not been caught up since. */

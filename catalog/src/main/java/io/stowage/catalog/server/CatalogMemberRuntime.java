@@ -3,7 +3,7 @@ package io.stowage.catalog.server;
 import io.stowage.catalog.disk.CatalogMemberFolder;
 import io.stowage.catalog.raft.CatalogRaftGroup;
 import io.stowage.catalog.raft.RaftReplica;
-import io.stowage.catalog.rejoin.ExclusionLease;
+import io.stowage.catalog.rejoin.MemberExclusion;
 import io.stowage.catalog.rejoin.RaftTermEpochs;
 import io.stowage.catalog.rejoin.RejoinProtocol;
 import io.stowage.catalog.rejoin.RejoinRequest;
@@ -15,7 +15,6 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
@@ -64,10 +63,8 @@ final class CatalogMemberRuntime implements AutoCloseable {
     this.folder = folder;
     this.clock = clock;
     peers = new RejoinRpcClient(group, transport);
+    rejoin = new RejoinProtocol(group.self(), group.members().size(), incarnation, founding);
     replica = new RaftReplica(group, folder.raft(), transport, () -> status);
-    rejoin =
-        new RejoinProtocol(
-            group.self(), group.members().size(), incarnation, founding, replica::time);
     if (replica.startedEmpty()) {
       try {
         folder.markBlank();
@@ -103,7 +100,7 @@ final class CatalogMemberRuntime implements AutoCloseable {
         if (!rejoin.closeRound(!passed(started, PATIENCE))) {
           pause();
         } else if (rejoin.status() instanceof RejoinStatus.CatchingUp) {
-          replica.exclusions().inherit(rejoin.earlierExclusion());
+          replica.exclusions().inherit(rejoin.excludedEarlier());
         }
       }
       publishStatus();
@@ -164,12 +161,11 @@ final class CatalogMemberRuntime implements AutoCloseable {
         diskState,
         Math.max(folder.promised(), RaftTermEpochs.of(replica.term())),
         replica.logEnd(),
-        replica.exclusions().witnessed(),
-        replica.time().uptime());
+        replica.exclusions().witnessed());
   }
 
-  OptionalLong witness(ExclusionLease lease) {
-    return replica.exclusions().witness(lease, status.votes());
+  boolean witness(MemberExclusion exclusion) {
+    return replica.exclusions().witness(exclusion, status.votes());
   }
 
   private boolean isReceivingLog() {
@@ -211,6 +207,7 @@ final class CatalogMemberRuntime implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    announcer.prepareToStop();
     status = new RejoinStatus.Inquiring("stopped");
     announcer.close();
     replica.close();

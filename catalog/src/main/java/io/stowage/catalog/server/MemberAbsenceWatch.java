@@ -8,24 +8,21 @@ import io.stowage.protocol.rpc.RpcStub;
 import java.net.ConnectException;
 import java.time.Duration;
 
-/** Finds out whether another member takes part, is silent, or has stopped. */
+/**
+ * Finds out whether another member is absent. One whose machine refuses connections, or whose
+ * replica does not run, seems to have stopped. One that is silent may be paused, cut off or on a
+ * hung disk, and could then come back and vote at once, which an exclusion would prevent while a
+ * further member is down. So silence counts only after a minute.
+ */
 final class MemberAbsenceWatch implements AutoCloseable {
-  enum Presence {
-    PRESENT,
-    /** It may be dead, but also paused, cut off or on a hung disk, and then still has its vote. */
-    SILENT,
-    /** Its machine refuses connections, or its replica does not run, as on a full disk. */
-    STOPPED
-  }
-
   private static final Duration DEADLINE = Duration.ofSeconds(3);
-  private static final Duration LONGEST_SILENCE = Duration.ofSeconds(9);
+  private static final Duration LONGEST_SILENCE = Duration.ofMinutes(1);
   private static final Duration RETRY = Duration.ofMillis(100);
 
   private final RpcStub member;
   private final Runnable onChange;
   private final PeriodicTask task = new PeriodicTask("the watch of a member", this::step);
-  private volatile Presence presence = Presence.PRESENT;
+  private volatile boolean isAbsent;
   private volatile boolean answered;
   private Duration silence = Duration.ZERO;
 
@@ -38,8 +35,8 @@ final class MemberAbsenceWatch implements AutoCloseable {
     task.start();
   }
 
-  Presence presence() {
-    return presence;
+  boolean isAbsent() {
+    return isAbsent;
   }
 
   boolean answers() {
@@ -51,26 +48,27 @@ final class MemberAbsenceWatch implements AutoCloseable {
     try {
       answered = member.call(RaftPeerRpcMethods.WATCH, answered, DEADLINE);
       silence = Duration.ZERO;
-      note(answered ? Presence.PRESENT : Presence.STOPPED);
+      note(!answered);
       return answered ? Duration.ZERO : RETRY;
     } catch (StowageException e) {
       Duration pause = answered ? Duration.ZERO : RETRY;
       answered = false;
       // A pause of this process is no silence of the other.
       silence =
-          silence.plus(pause).plusNanos(Math.min(System.nanoTime() - start, DEADLINE.toNanos()));
-      if (Throwables.getRootCause(e) instanceof ConnectException) {
-        note(Presence.STOPPED);
-      } else if (presence == Presence.PRESENT && silence.compareTo(LONGEST_SILENCE) > 0) {
-        note(Presence.SILENT);
-      }
+          silence
+              .plus(pause)
+              .plusNanos(Math.min(System.nanoTime() - start, 2 * DEADLINE.toNanos()));
+      note(
+          isAbsent
+              || Throwables.getRootCause(e) instanceof ConnectException
+              || silence.compareTo(LONGEST_SILENCE) > 0);
       return pause;
     }
   }
 
-  private void note(Presence now) {
-    if (now != presence) {
-      presence = now;
+  private void note(boolean absent) {
+    if (absent != isAbsent) {
+      isAbsent = absent;
       onChange.run();
     }
   }

@@ -7,7 +7,6 @@ import io.stowage.protocol.rpc.RpcService;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -52,11 +51,8 @@ final class RaftPeerService {
                         member.answer(RejoinRpcClient.REQUEST.decode(it)))))
         .answers(
             RaftPeerRpcMethods.EXCLUDE,
-            lease ->
-                runningMember
-                    .get()
-                    .map(member -> member.witness(lease))
-                    .orElse(OptionalLong.empty()))
+            exclusion ->
+                runningMember.get().filter(member -> member.witness(exclusion)).isPresent())
         .starts(
             RaftPeerRpcMethods.WATCH,
             waits ->

@@ -42,13 +42,12 @@ class RejoinProtocolTest {
   })
   void continuesOnlyIfSilentMembersAndBadDisksAreAMinority(
       String members, boolean patient, boolean expected) {
-    RejoinProtocol rejoin =
-        new RejoinProtocol(0, members.length(), 1, false, IncarnationTime.startingNow());
+    RejoinProtocol rejoin = new RejoinProtocol(0, members.length(), 1, false);
     for (int member = 0; member < members.length(); member++) {
       RejoinResponse.DiskState diskState = MEMORIES.get(members.charAt(member));
       if (diskState != null) {
         rejoin.receive(
-            new RejoinResponse(rejoin.request(), member, 1, diskState, 1, WRITTEN, List.of(), 0));
+            new RejoinResponse(rejoin.request(), member, 1, diskState, 1, WRITTEN, List.of()));
       }
     }
     assertThat(rejoin.closeRound(patient)).isEqualTo(expected);
@@ -58,7 +57,7 @@ class RejoinProtocolTest {
   void foundingNeedsEveryMemberAndLogsThatWereNeverWritten() {
     BiPredicate<Integer, RaftLogPosition> founds =
         (answering, lastLog) -> {
-          RejoinProtocol rejoin = new RejoinProtocol(0, 3, 1, true, IncarnationTime.startingNow());
+          RejoinProtocol rejoin = new RejoinProtocol(0, 3, 1, true);
           IntStream.range(0, answering)
               .forEach(
                   member ->
@@ -70,8 +69,7 @@ class RejoinProtocolTest {
                               RejoinResponse.DiskState.BLANK,
                               0,
                               member == 2 ? lastLog : RaftLogPosition.EMPTY,
-                              List.of(),
-                              0)));
+                              List.of())));
           return rejoin.closeRound(false);
         };
     assertThat(founds.test(3, RaftLogPosition.EMPTY)).isTrue();
@@ -81,14 +79,14 @@ class RejoinProtocolTest {
 
   @Test
   void aMemberThatRestartsBetweenRoundsNoLongerCounts() {
-    RejoinProtocol rejoin = new RejoinProtocol(0, 3, 1, false, IncarnationTime.startingNow());
+    RejoinProtocol rejoin = new RejoinProtocol(0, 3, 1, false);
     assertThat(round(rejoin, 1, 1, RaftLogPosition.EMPTY)).isTrue();
     assertThat(round(rejoin, 2, 1, RaftLogPosition.EMPTY)).isFalse();
   }
 
   @Test
   void fencesAboveEveryEpochAndVotesOnlyAtTheBestLog() {
-    RejoinProtocol rejoin = new RejoinProtocol(0, 3, 1, false, IncarnationTime.startingNow());
+    RejoinProtocol rejoin = new RejoinProtocol(0, 3, 1, false);
     while (rejoin.status() instanceof RejoinStatus.Inquiring) {
       assertThat(round(rejoin, 1, 4, WRITTEN)).isTrue();
     }
@@ -113,8 +111,7 @@ class RejoinProtocolTest {
             RejoinResponse.DiskState.UNPROVEN,
             0,
             RaftLogPosition.EMPTY,
-            List.of(),
-            0));
+            List.of()));
     rejoin.receive(
         new RejoinResponse(
             rejoin.request(),
@@ -123,8 +120,7 @@ class RejoinProtocolTest {
             RejoinResponse.DiskState.UNPROVEN,
             0,
             RaftLogPosition.EMPTY,
-            List.of(),
-            0));
+            List.of()));
     rejoin.receive(
         new RejoinResponse(
             rejoin.request(),
@@ -133,8 +129,7 @@ class RejoinProtocolTest {
             RejoinResponse.DiskState.UNPROVEN,
             epoch,
             log,
-            List.of(),
-            0));
+            List.of()));
     return rejoin.closeRound(false);
   }
 }

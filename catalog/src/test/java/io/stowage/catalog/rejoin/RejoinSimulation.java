@@ -31,13 +31,7 @@ final class RejoinSimulation {
   /** Whether members exclude those that seem absent. */
   final boolean excludes;
 
-  /** Whether a member that is cut off seems to have stopped, so that its exclusion is lasting. */
-  boolean cutsRefuse = true;
-
-  final long[] wallClockLags = new long[5];
-
-  private boolean wallClocksJump;
-
+  private int longestSecondCut = 300;
   private final List<RejoinRequest.Step> rounds;
   private final List<SimulatedRaftMember> members = new ArrayList<>();
   private final List<List<SimulatedRaftDisk>> pastDisks = new ArrayList<>();
@@ -62,15 +56,11 @@ final class RejoinSimulation {
     }
   }
 
-  /**
-   * Makes cuts silent, so that exclusions are leases. Either wall clocks are set back, or monotonic
-   * clocks stand still.
-   */
-  RejoinSimulation withLeases() {
-    cutsRefuse = false;
+  /** Makes cuts longer, and has most of them lose every message. */
+  RejoinSimulation withCleanCuts() {
+    longestSecondCut = 600;
     // Late messages would mostly tell a witness what it has missed.
     network.lossRateWhileHeld = network.chance(0.8) ? 1 : 0.5;
-    wallClocksJump = network.chance(0.5);
     return this;
   }
 
@@ -165,27 +155,15 @@ final class RejoinSimulation {
     Collections.shuffle(order, network.random);
     List<Integer> minority = order.subList(0, size / 2);
     int first = network.random.nextInt(300);
-    int second = network.random.nextInt(cutsRefuse ? 300 : 600);
+    int second = network.random.nextInt(longestSecondCut);
     cutOff(minority, first);
     network.after(first, () -> cutOff(order.subList(size / 2, size - 1), second));
-    if (!cutsRefuse) {
-      hideTime(first, second, order.subList(size / 2, size - 1), order.getLast());
-    }
     network.after(
         first + second,
         () -> {
           crash(order.getLast());
           cutOff(minority, network.random.nextInt(900));
         });
-  }
-
-  /** Makes one of the two measures of a lease miss a time that begins after a delay. */
-  private void hideTime(int delay, int time, List<Integer> witnesses, int holder) {
-    if (wallClocksJump) {
-      network.after(delay + time, () -> wallClockLags[holder] += time);
-    } else {
-      network.after(delay, () -> witnesses.forEach(it -> member(it).freezeMonotonicClock(time)));
-    }
   }
 
   private void cutOff(List<Integer> side, int time) {
@@ -203,9 +181,6 @@ final class RejoinSimulation {
   private void crash(int number) {
     if (!member(number).alive) {
       return;
-    }
-    if (!cutsRefuse && network.chance(0.3)) {
-      member(number).announceStop();
     }
     member(number).alive = false;
     SimulatedRaftDisk disk = network.chance(0.7) ? spoil(number) : member(number).disk;

@@ -34,10 +34,10 @@ class RejoinSimulationTest {
   }
 
   @Test
-  void andIfExclusionsRunOutWhileOneKindOfClockIsWrong() {
+  void andIfWitnessesNeverLearnWhatTheyHaveMissed() {
     assertThat(
             violations(
-                seed -> new RejoinSimulation(seed, RejoinProtocol.ROUNDS, true).withLeases(),
+                seed -> new RejoinSimulation(seed, RejoinProtocol.ROUNDS, true).withCleanCuts(),
                 SEEDS))
         .isEmpty();
   }

@@ -21,7 +21,6 @@ final class SimulatedRaftMember {
   private final SimulatedRaftNetwork network;
   private final int self;
   private final long incarnation;
-  private final long started;
   private final Optional<RejoinProtocol> rejoin;
   private final ExclusionProtocol exclusions;
   private final Set<Integer> votes = new HashSet<>();
@@ -34,11 +33,6 @@ final class SimulatedRaftMember {
   SimulatedRaftDisk disk;
   boolean alive = true;
 
-  /** Its monotonic clock stands still until then, as on a suspended machine. */
-  private long frozenUntil;
-
-  private long frozenFor;
-
   /** Without rounds of rejoining, the member trusts its disk, as plain Raft does. */
   SimulatedRaftMember(
       RejoinSimulation world, int self, SimulatedRaftDisk disk, List<RejoinRequest.Step> rounds) {
@@ -47,33 +41,18 @@ final class SimulatedRaftMember {
     this.disk = disk;
     network = world.network;
     incarnation = network.random.nextLong();
-    started = network.now();
     rejoin =
         rounds.isEmpty()
             ? Optional.empty()
-            : Optional.of(
-                new RejoinProtocol(self, world.size, incarnation, false, this::time, rounds));
+            : Optional.of(new RejoinProtocol(self, world.size, incarnation, false, rounds));
     exclusions =
-        new ExclusionProtocol(
-            self, world.size, () -> this.disk.term(), () -> this.disk.end(), this::time);
+        new ExclusionProtocol(self, world.size, () -> this.disk.term(), () -> this.disk.end());
     lastLed = network.now();
     roundStarted = network.now();
   }
 
   RejoinStatus status() {
     return rejoin.map(RejoinProtocol::status).orElseGet(RejoinStatus.Voting::new);
-  }
-
-  /** A step of the network counts as 200 ms, so that leases often run out within a fault. */
-  private IncarnationTime time() {
-    return new IncarnationTime(
-        200 * (Math.max(network.now(), frozenUntil) - frozenFor - started),
-        200 * (network.now() - world.wallClockLags[self]));
-  }
-
-  void freezeMonotonicClock(int time) {
-    frozenUntil = Math.max(network.now(), frozenUntil) + time;
-    frozenFor += time;
   }
 
   void tick() {
@@ -102,20 +81,18 @@ final class SimulatedRaftMember {
                     other != self && (!world.member(other).alive || network.seemsDown(self, other)))
             .boxed()
             .toList();
-    boolean anyStopped =
-        absent.stream().anyMatch(other -> world.cutsRefuse || !world.member(other).alive);
-    exclusions.announce(absent, anyStopped, status().votes()).forEach(this::announce);
+    exclusions
+        .announce(absent, status().votes())
+        .ifPresent(it -> it.receivers().forEach(receiver -> announce(it.exclusion(), receiver)));
   }
 
-  void announceStop() {
-    exclusions.announceStop().forEach(this::announce);
-  }
-
-  private void announce(int receiver, ExclusionLease lease) {
+  private void announce(MemberExclusion exclusion, int receiver) {
     call(
         receiver,
-        other -> other.exclusions.witness(lease, other.status().votes()).stream().boxed().findAny(),
-        uptime -> exclusions.accepted(lease.exclusion(), receiver, uptime));
+        other ->
+            Optional.of(exclusion)
+                .filter(it -> other.exclusions.witness(it, other.status().votes())),
+        it -> exclusions.accepted(it, receiver));
   }
 
   private <T> void sendRaftMessage(
@@ -133,9 +110,8 @@ final class SimulatedRaftMember {
         || network.now() - roundStarted > 20 + network.random.nextInt(600)) {
       inquiry.closeRound(network.chance(0.2));
       if (status() instanceof RejoinStatus.CatchingUp) {
-        exclusions.inherit(inquiry.earlierExclusion());
-        world.rejoinsDuringExclusions +=
-            inquiry.earlierExclusion().filter(it -> !it.excluded().isEmpty()).isEmpty() ? 0 : 1;
+        exclusions.inherit(inquiry.excludedEarlier());
+        world.rejoinsDuringExclusions += inquiry.excludedEarlier().isEmpty() ? 0 : 1;
       }
       roundStarted = network.now();
       lastTaught = network.now();
@@ -164,8 +140,7 @@ final class SimulatedRaftMember {
         RejoinResponse.DiskState.of(status(), disk.blank()),
         Math.max(disk.promised(), RaftTermEpochs.of(disk.term())),
         disk.end(),
-        exclusions.witnessed(),
-        time().uptime());
+        exclusions.witnessed());
   }
 
   private void learn(RejoinProtocol learner, RejoinStatus.CatchingUp catchingUp) {

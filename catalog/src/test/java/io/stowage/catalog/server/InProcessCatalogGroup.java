@@ -7,7 +7,6 @@ import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Bytes;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.stowage.catalog.client.RemoteCatalog;
-import io.stowage.catalog.rejoin.IncarnationTime;
 import io.stowage.catalog.rejoin.RejoinProtocol;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.rpc.ClusterSecrets;
@@ -127,8 +126,7 @@ final class InProcessCatalogGroup implements AutoCloseable {
     var peers = new RejoinRpcClient(config(member, false).group(), transport);
     await(
         () -> {
-          var rejoin =
-              new RejoinProtocol(member, seeds.size(), 0, false, IncarnationTime.startingNow());
+          var rejoin = new RejoinProtocol(member, seeds.size(), 0, false);
           try {
             peers.ask(rejoin.awaited(), rejoin.request()).forEach(rejoin::receive);
           } catch (InterruptedException e) {

@@ -5,7 +5,6 @@ import io.stowage.acceptance.simulation.machine.SimulatedProcess;
 import io.stowage.acceptance.simulation.machine.SimulationEventLoop;
 import io.stowage.acceptance.simulation.shim.TransportShims;
 import io.stowage.catalog.codec.CatalogRequestCodec;
-import io.stowage.catalog.rejoin.IncarnationTime;
 import io.stowage.catalog.rejoin.RaftTermEpochs;
 import io.stowage.catalog.rejoin.RejoinProtocol;
 import io.stowage.catalog.rejoin.RejoinRequest;
@@ -65,9 +64,7 @@ final class SimulatedCatalogMember {
     incarnation = simulation.random().nextLong();
     startedAt = simulation.nanos();
     roundStarted = startedAt;
-    rejoin =
-        new RejoinProtocol(
-            number, group.size(), incarnation, false, () -> new IncarnationTime(0, 0));
+    rejoin = new RejoinProtocol(number, group.size(), incarnation, false);
     raft = new SimulatedRaftNode(simulation, group, this, stored);
     TransportShims.listen(
         process,
@@ -201,8 +198,7 @@ final class SimulatedCatalogMember {
         RejoinResponse.DiskState.of(standing(), stored.blank()),
         Math.max(stored.promised(), RaftTermEpochs.of(stored.term())),
         stored.log().position(),
-        List.of(),
-        0);
+        List.of());
   }
 
   private void learn(RejoinStatus.CatchingUp catchingUp) {

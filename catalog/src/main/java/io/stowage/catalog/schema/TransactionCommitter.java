@@ -9,6 +9,7 @@ import io.stowage.model.table.DataFile;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.View;
 import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.version.SoftwareRelease;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -101,7 +102,7 @@ public record TransactionCommitter(Namespace names) {
     if (view.isEmpty()) {
       return Optional.empty();
     }
-    if (view.get().lacksUsedColumn()) {
+    if (view.get().lacksUsedColumn() && !needsNoInputs(name)) {
       return Optional.of("\"%s\" needs a column that another session dropped".formatted(name));
     }
     CatalogTransaction transaction = names.transaction().orElseThrow();
@@ -111,6 +112,7 @@ public record TransactionCommitter(Namespace names) {
             && (view.get().materialization().isEmpty()
                 || !names.objects().directory().hasKey(StorageKeys.of(0, names.idOf(name))));
     if (isNew
+        && !needsNoInputs(name)
         && new NamespaceReader(names)
             .usesRetypedColumn(view.get(), table -> !transaction.names().contains(table))) {
       return Optional.of(
@@ -119,6 +121,12 @@ public record TransactionCommitter(Namespace names) {
     return readsItself(view.get())
         ? Optional.of("another session made \"%s\" read itself".formatted(name))
         : Optional.empty();
+  }
+
+  /** A function keeps nothing that its body names from being dropped or changed. */
+  private boolean needsNoInputs(String name) {
+    return names.objects().clusterVersion().getAsInt() >= SoftwareRelease.LOOSE_FUNCTIONS_VERSION
+        && names.storedQuery(name).filter(View::isFunction).isPresent();
   }
 
   private boolean readsItself(View view) {
@@ -141,11 +149,13 @@ public record TransactionCommitter(Namespace names) {
   private Optional<String> brokenDependency(String name, NamespaceEditor editor) {
     if (names.kindOf(name).isEmpty()) {
       return editor.dependentsOf(name).stream()
+          .filter(dependent -> ObjectNames.isSchema(name) || !needsNoInputs(dependent))
           .findFirst()
           .map(added -> CatalogTransaction.newDependency(added, name));
     }
     Stream<String> inputs =
         names.storedQuery(name).stream()
+            .filter(_ -> !needsNoInputs(name))
             .flatMap(view -> view.inputs().stream())
             .map(View.Input::relation)
             .filter(input -> !ObjectNames.isProvidedBySystem(input));

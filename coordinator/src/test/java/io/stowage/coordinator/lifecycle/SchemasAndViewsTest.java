@@ -10,6 +10,8 @@ import io.stowage.model.table.FileId;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SchemasAndViewsTest extends InMemoryClusterTestBase {
   private SessionTestClient cay() {
@@ -355,6 +357,45 @@ class SchemasAndViewsTest extends InMemoryClusterTestBase {
     assertThat(cluster.catalog().call(new CatalogQuery.CountReplicasByWorker())).isEmpty();
     assertThat(client.error("DROP TABLE t")).startsWith("57P01");
     assertThat(cluster.connect().run("SELECT count(*) FROM t")).isEqualTo("0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DROP TABLE rates",
+        "DROP TABLE stage",
+        "ALTER TABLE rates RENAME TO old",
+        "DROP FUNCTION one",
+        "ALTER TABLE rates DROP a",
+        "ALTER TABLE rates ALTER a TYPE bigint"
+      })
+  void whatAFunctionNamesKeepsNoTransactionFromCommitting(String change) {
+    client.run(
+        """
+        CREATE TABLE rates AS SELECT 1 AS a, 2 AS b; CREATE TEMP TABLE stage (k int);
+        CREATE FUNCTION one() RETURNS int RETURN 1;
+        CREATE FUNCTION rate() RETURNS int RETURN (SELECT a * one() FROM rates);
+        CREATE FUNCTION n() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM rates, stage'""");
+
+    assertThat(client.run("BEGIN; %s; COMMIT".formatted(change))).isEqualTo("COMMIT");
+    assertThat(
+            client.run(
+                "BEGIN; ALTER FUNCTION rate RENAME TO r; COMMENT ON FUNCTION n IS 'kept'; COMMIT"))
+        .isEqualTo("COMMIT");
+  }
+
+  @Test
+  void aFunctionStillNeedsItsSchemaAndAViewItsFunction() {
+    client.run("CREATE SCHEMA s; CREATE FUNCTION one() RETURNS int RETURN 1");
+    SessionTestClient other = cluster.connect();
+
+    client.run("BEGIN; DROP SCHEMA s");
+    other.run("CREATE FUNCTION s.two() RETURNS int RETURN 2");
+    assertThat(client.error("COMMIT")).startsWith("40001");
+
+    client.run("BEGIN; DROP FUNCTION one");
+    other.run("CREATE VIEW v AS SELECT one()");
+    assertThat(client.error("COMMIT")).startsWith("40001");
   }
 
   @Test

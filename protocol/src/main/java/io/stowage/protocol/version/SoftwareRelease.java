@@ -115,6 +115,9 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
    */
   public static final int CATALOG_ERASURE_VERSION = 7;
 
+  /** The cluster version from which no COMMIT conflicts over what a function's body names. */
+  public static final int LOOSE_FUNCTIONS_VERSION = 7;
+
   private static final int VERSION = 7;
 
   public static final SoftwareRelease CURRENT =

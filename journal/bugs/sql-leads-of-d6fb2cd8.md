@@ -16,7 +16,7 @@
 | ANALYZE in a resumed batch got 42P01 if a later part had dropped its table | Fixed. | `ResentBatchTest` |
 | A branch of UNION ALL loses its ORDER BY on the way to a client | Kept, and stated. PostgreSQL does not keep that order either in a parallel plan, as fuzzer seed 8300065 showed. | |
 | `DictionaryAwareEvaluator` gives kernels the placeholders of NULLs | By the code, it no longer does: it passes them as NULL. | |
-| After ALTER TYPE, a CHECK's quoted numbers and texts are read as the new type | Left. Only dates and times keep their type. | |
+| After ALTER TYPE, a CHECK's quoted numbers and texts are read as the new type | Fixed: [sql-check-reads-its-constants-as-new-type](sql-check-reads-its-constants-as-new-type.md). | `retyped-checks.sql` |
 | `DROP SUBPARTITION (current_date - 400)` says that there is no such type | Left. It takes only constants, and changes nothing. | |
 
 ## 50,000 random queries

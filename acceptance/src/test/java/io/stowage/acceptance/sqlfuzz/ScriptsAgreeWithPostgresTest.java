@@ -101,6 +101,7 @@ class ScriptsAgreeWithPostgresTest {
     "row-order.sql, false",
     "upserts.sql, false",
     "stored-sql.sql, false",
+    "retyped-checks.sql, false",
     "guards.sql, false",
     "catalog-queries.sql, false",
     "whole-rows.sql, false",
@@ -208,6 +209,16 @@ class ScriptsAgreeWithPostgresTest {
         last = rowsOf(power.executeQuery());
       }
       assertThat(last).endsWith("numeric [191751.0592328840866685]");
+    }
+  }
+
+  /** In PostgreSQL, some of its divisions would become those of integers. */
+  @Test
+  void aCheckThatDividesKeepsSeveralColumnsFromBecomingIntegers() throws Exception {
+    try (Connection ours = connect(TEXT)) {
+      outcome(ours, "CREATE TEMP TABLE shares (a numeric, b numeric, CHECK (a / b < a / 2))");
+      assertThat(outcome(ours, "ALTER TABLE shares ALTER a TYPE int, ALTER b TYPE int"))
+          .isEqualTo("error 0A000");
     }
   }
 

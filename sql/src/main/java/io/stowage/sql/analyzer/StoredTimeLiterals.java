@@ -33,39 +33,48 @@ public record StoredTimeLiterals(BindingEnvironment environment) {
   /**
    * A constraint of a table with these fields, whose condition no longer depends on their types.
    */
-  public TableConstraint settledCondition(TableConstraint constraint, List<Field> fields) {
+  TableConstraint settledCondition(TableConstraint constraint, List<Field> fields) {
     if (constraint.condition().isEmpty()) {
       return constraint;
     }
-    List<Column> row =
-        IntStream.range(0, fields.size())
-            .mapToObj(i -> new Column(i, fields.get(i).name(), fields.get(i).type()))
-            .toList();
     String written =
         StoredExpressionBinder.textOf(constraint, constraint.condition().get(), fields);
     String sql =
         SqlTimeZone.ofSetting(constraint.timeZone())
-            .apply(
-                () ->
-                    settled(
-                        written, StoredExpressionBinder.scopeOf(constraint, fields, row), true));
+            .apply(() -> settled(written, scopeOf(constraint, fields), true));
+    return withCondition(constraint, sql, fields);
+  }
+
+  static NameScope scopeOf(TableConstraint constraint, List<Field> fields) {
+    List<Column> row =
+        IntStream.range(0, fields.size())
+            .mapToObj(i -> new Column(i, fields.get(i).name(), fields.get(i).type()))
+            .toList();
+    return StoredExpressionBinder.scopeOf(constraint, fields, row);
+  }
+
+  static TableConstraint withCondition(TableConstraint constraint, String sql, List<Field> fields) {
     return constraint.withCondition(
         parse(sql)
             .withPlaceholders(
                 constraint.fields().stream().map(field -> fields.get(field).name()).toList()));
   }
 
-  private String settled(String sql, NameScope scope, boolean addsCasts) {
-    var readings = new UntypedReadings(true);
+  /** Binds a text only to have the types of its strings noted. */
+  void bind(String sql, NameScope scope, UntypedReadings readings) {
     var noting =
         new BindingEnvironment(
             environment.tables(), List.of(), environment.now(), environment.user(), readings);
-    ParsedExpression parsed = parse(sql);
     var _ =
         new ExpressionBinder(new StatementBindingContext(noting, NameResolution.PUBLIC), scope)
-            .bind(parsed.tree());
+            .bind(parse(sql).tree());
+  }
+
+  private String settled(String sql, NameScope scope, boolean addsCasts) {
+    var readings = new UntypedReadings(true);
+    bind(sql, scope, readings);
     StringBuilder settled = new StringBuilder(sql);
-    for (SqlToken token : parsed.tokens().reversed()) {
+    for (SqlToken token : parse(sql).tokens().reversed()) {
       readings
           .timeTypeOf(token)
           .ifPresent(
@@ -88,7 +97,7 @@ public record StoredTimeLiterals(BindingEnvironment environment) {
         : string.value();
   }
 
-  private static ParsedExpression parse(String sql) {
+  static ParsedExpression parse(String sql) {
     return ParsedExpression.parse(TokenCursor.of(sql).takeUntil(_ -> false));
   }
 }

@@ -53,6 +53,9 @@ public final class UntypedReadings {
   private final Map<SqlToken, PgType> times =
       new TreeMap<>(Comparator.comparingInt(SqlToken::start));
 
+  /** The latest type of each string, by its start. */
+  private final Map<Integer, PgType> strings = new HashMap<>();
+
   public UntypedReadings(boolean notesInstants) {
     this.notesInstants = notesInstants;
   }
@@ -179,6 +182,11 @@ public final class UntypedReadings {
     return Optional.ofNullable(times.get(string));
   }
 
+  /** The type that a string was read as, without a length or a precision. */
+  Optional<PgType> typeOf(SqlToken string) {
+    return Optional.ofNullable(strings.get(string.start()));
+  }
+
   static boolean isInstant(PgType type) {
     return type.base() == PgBaseType.TIMESTAMPTZ;
   }
@@ -222,6 +230,9 @@ public final class UntypedReadings {
 
     @Override
     public void accept(PgType type) {
+      if (type.base() != PgBaseType.UNKNOWN) {
+        strings.put(token.start(), type.withModifier(PgType.NO_MODIFIER));
+      }
       if (type.base().dataType().isDateOrTime()) {
         times.merge(token, type, (earlier, later) -> isInstant(later) ? later : earlier);
       }

@@ -11,6 +11,7 @@ import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.sql.analyzer.AnalyzedQuery;
 import io.stowage.sql.analyzer.BindingEnvironment;
+import io.stowage.sql.analyzer.RetypedConditions;
 import io.stowage.sql.analyzer.StoredTimeLiterals;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.rewrite.scalar.ConstantFolder;
@@ -23,8 +24,10 @@ import io.stowage.sql.typing.LiteralTyping;
 import io.stowage.sql.typing.TypeCoercion;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -39,6 +42,7 @@ public final class ColumnActionBinder {
 
   private final Set<String> retyped = new HashSet<>();
 
+  private final Map<String, ColumnAction.SetType> newTypes = new HashMap<>();
   private final Set<String> newDefaults = new HashSet<>();
   private final BindingEnvironment environment;
   private final ConstraintEditor constraints;
@@ -62,6 +66,11 @@ public final class ColumnActionBinder {
       StatementBinder statements, Table table, List<ColumnAction> actions) {
     ColumnActionBinder binder = new ColumnActionBinder(statements, table);
     TableDefinition before = binder.constraints.result();
+    for (ColumnAction action : actions) {
+      if (action instanceof ColumnAction.SetType set) {
+        binder.newTypes.putIfAbsent(set.column().value(), set);
+      }
+    }
     actions.stream()
         .sorted(Comparator.comparingInt(ColumnActionBinder::pass))
         .forEach(binder::apply);
@@ -183,15 +192,16 @@ public final class ColumnActionBinder {
   /** As in PostgreSQL, the DEFAULT is converted as in an assignment, and never by the USING. */
   private Field withType(Field old, ColumnAction.SetType set) {
     if (retyped.isEmpty()) {
-      constraints.settle(new StoredTimeLiterals(environment));
+      constraints.settle(
+          new RetypedConditions(
+              environment,
+              List.copyOf(fields),
+              fields.stream().map(this::withComingType).toList()));
     }
     if (!retyped.add(old.name())) {
       throw set.column().unsupported("changing the type of one column twice");
     }
-    Field field =
-        new ColumnDefinition(old.name(), set.type(), old.rules().required(), Optional.empty())
-            .field()
-            .withIdentity(old.identity());
+    Field field = withComingType(old);
     if (old.rules().fallback().equals(Value.NULL)) {
       return field.withRules(
           old.rules()
@@ -224,6 +234,16 @@ public final class ColumnActionBinder {
                     it ->
                         TypeCoercion.isOnlyRounded(old.type(), field.type())
                             || takesZone(it.type(), field.type()))));
+  }
+
+  /** A field that an action gives a new type has no DEFAULT yet. */
+  private Field withComingType(Field old) {
+    ColumnAction.SetType set = newTypes.get(old.name());
+    return set == null
+        ? old
+        : new ColumnDefinition(old.name(), set.type(), old.rules().required(), Optional.empty())
+            .field()
+            .withIdentity(old.identity());
   }
 
   private static boolean takesZone(DataType from, DataType to) {

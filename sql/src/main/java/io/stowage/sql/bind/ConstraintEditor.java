@@ -9,7 +9,7 @@ import io.stowage.model.table.TableConstraint;
 import io.stowage.model.table.TableConstraint.Kind;
 import io.stowage.model.type.SqlTimeZone;
 import io.stowage.sql.analyzer.RandomValuePlanner;
-import io.stowage.sql.analyzer.StoredTimeLiterals;
+import io.stowage.sql.analyzer.RetypedConditions;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.parser.ParsedExpression;
 import io.stowage.sql.statement.ColumnAction;
@@ -140,9 +140,8 @@ final class ConstraintEditor {
   }
 
   /** To be called before any field changes its type. */
-  void settle(StoredTimeLiterals literals) {
-    constraints.replaceAll(
-        each -> each.kind().isEnforced() ? literals.settledCondition(each, fields) : each);
+  void settle(RetypedConditions conditions) {
+    constraints.replaceAll(each -> each.kind().isEnforced() ? conditions.of(each) : each);
   }
 
   boolean isInPrimaryKey(int position) {

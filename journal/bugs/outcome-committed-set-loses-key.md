@@ -8,6 +8,6 @@
 
 **Fix.** At first the key always stayed. A model that tested that showed the opposite case: a load with no rows leaves its key on a pooled connection, and the next borrower's write is skipped.
 So it stays only in a declared batch. Otherwise the next work takes it if it is free, and a write is refused if it is not.
-In the extended protocol such a key has always stayed, and programs may rely on that. There the pool's case is open: `outcome-key-of-empty-transaction-skips-other-work`.
+The extended protocol got that rule later: [outcome-key-of-empty-transaction-skips-other-work](outcome-key-of-empty-transaction-skips-other-work.md).
 
 **Test.** `ResentBatchTest.aKeyWhoseSetIsCommittedNeitherSkipsNorDoublesTheNextWork`.

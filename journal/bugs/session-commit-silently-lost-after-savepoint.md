@@ -8,4 +8,4 @@
 
 **Fix.** That COMMIT is an error. Undoing a part of a transaction would be a new feature.
 
-**Test.** The script `session-commit-silently-lost-after-savepoint`, since it takes the real drivers.
+**Test.** The script `session-commit-silently-lost-after-savepoint`, since it takes the real drivers. For its repeat under a key, see [outcome-repeat-of-failed-transaction-commits](outcome-repeat-of-failed-transaction-commits.md).

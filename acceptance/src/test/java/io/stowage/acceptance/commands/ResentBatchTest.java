@@ -1,6 +1,7 @@
 package io.stowage.acceptance.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.ObjectArrays;
@@ -11,6 +12,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
@@ -634,8 +636,8 @@ final class ResentBatchTest {
 
     assertThat(sendSimply("BEGIN", KEY, "COMMIT", "RESET job_key", insert)).isEmpty();
     assertThat(sendSimply("BEGIN", KEY, "SELECT count(*) FROM pg_class", "COMMIT", insert))
-        .isEmpty();
-    assertThat(cluster.column(COUNTS)).containsExactly("4 1");
+        .containsExactly("55000");
+    assertThat(cluster.column(COUNTS)).containsExactly("3 1");
   }
 
   @Test
@@ -645,6 +647,112 @@ final class ResentBatchTest {
     assertThat(send(DECLARE, KEY, insert, query, insert)).isEmpty();
 
     assertThat(send(DECLARE, KEY, insert, query, insert)).contains("0A000");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 1", "80000, 0A000"})
+  void aQueryThatSetMaxRowsCutsDoesNotReadThePresent(int rows, String told) throws SQLException {
+    String query =
+        "SELECT n, md5(i::text) FROM (SELECT count(*) n FROM t) c, generate_series(1, %d) i";
+    assertThat(cutQueryOfBatch(query.formatted(rows), false)).isEqualTo("1");
+    assertThat(cutQueryOfBatch(query.formatted(rows), true))
+        .as("no part has followed")
+        .isEqualTo("1");
+    assertThat(cutQueryOfBatch(query.formatted(rows), true)).isEqualTo(told);
+    assertThat(cluster.column(COUNTS)).containsExactly("2 2");
+  }
+
+  private String cutQueryOfBatch(String query, boolean goesOn) {
+    try (Connection connection = connectDeclared();
+        Statement statement = connection.createStatement()) {
+      statement.setMaxRows(1);
+      statement.execute(KEY);
+      statement.execute("INSERT INTO t VALUES (1)");
+      ResultSet rows = statement.executeQuery(query);
+      assertThat(rows.next()).isTrue();
+      String first = rows.getString(1);
+      if (goesOn) {
+        statement.execute("INSERT INTO t VALUES (2)");
+      }
+      return first;
+    } catch (SQLException e) {
+      return e.getSQLState();
+    }
+  }
+
+  @Test
+  void aKeyThatATransactionHasLeftUnusedNeverGuesses() throws SQLException {
+    String insert = INSERT.replace('?', '1');
+    int stored = 0;
+    for (String leaving : List.of("BEGIN|%s|COMMIT", "BEGIN; %s; COMMIT", "%s|BEGIN|COMMIT")) {
+      for (String work :
+          List.of(
+              "%s",
+              "BEGIN|%s|COMMIT", "TABLE t; %s", "BEGIN|DELETE FROM t|ROLLBACK|BEGIN|%s|COMMIT")) {
+        for (boolean isSimple : List.of(true, false)) {
+          String key = "SET job_key = 'k%d'".formatted(stored++);
+          String all = leaving.formatted(key) + "|" + work.formatted(insert);
+          String[] texts = Splitter.on('|').splitToStream(all).toArray(String[]::new);
+          assertThat(isSimple ? sendSimply(texts) : send(texts)).as(all).isEmpty();
+          assertThat(isSimple ? sendSimply(texts) : send(texts)).as(all).contains("55000");
+          assertThat(
+                  send(
+                      key,
+                      work.replace('|', ';')
+                          .formatted(insert)
+                          .replace("BEGIN;DELETE FROM t;ROLLBACK;", "")))
+              .as("the key names all of: " + all)
+              .isEmpty();
+          assertThat(cluster.column(COUNTS)).as(all).containsExactly(stored + " 1");
+        }
+      }
+    }
+  }
+
+  @Test
+  void norDoesItForAQueryThatItsJobHad() throws SQLException {
+    assertThat(send("BEGIN", KEY, "COMMIT", "TABLE t")).isEmpty();
+
+    assertThat(send("BEGIN", KEY, "COMMIT", "TABLE t")).containsExactly("55000");
+    assertThat(send("BEGIN", KEY, "COMMIT", "SELECT k FROM t", "RESET job_key", "TABLE t"))
+        .isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "INSERT INTO t VALUES (0)|"})
+  void aCommitAfterARefusedRollbackToFailsInItsRepeatToo(String start) throws SQLException {
+    String all =
+        "BEGIN|%s|%sSAVEPOINT p|INSERT INTO t VALUES (1)|INSERT INTO t VALUES (1 / 0)|ROLLBACK TO p"
+            .formatted(KEY, start);
+    for (int sending = 0; sending < 2; sending++) {
+      assertThat(errorOfCommitAfter(all)).isEqualTo("0A000");
+    }
+    assertThat(cluster.column("TABLE t")).isEmpty();
+  }
+
+  @Test
+  void aRepeatThatCatchesTheFailureOfItsKeyCannotCommit() throws SQLException {
+    String failing = "BEGIN|%s|SAVEPOINT p|INSERT INTO t VALUES (1 / 0)".formatted(KEY);
+    assertThat(send(Splitter.on('|').splitToStream(failing).toArray(String[]::new)))
+        .containsExactly("22012");
+
+    assertThat(
+            errorOfCommitAfter(failing + "|ROLLBACK TO p|INSERT INTO t VALUES (2)|ROLLBACK TO p"))
+        .isEqualTo("22012");
+    assertThat(cluster.column("TABLE t")).isEmpty();
+  }
+
+  /** For a program that catches every error before its COMMIT. */
+  private String errorOfCommitAfter(String texts) throws SQLException {
+    try (Connection connection = connect(port);
+        Statement statement = connection.createStatement()) {
+      for (String text : Splitter.on('|').split(texts)) {
+        var _ = catchThrowable(() -> statement.execute(text));
+      }
+      return catchThrowable(() -> statement.execute("COMMIT")) instanceof SQLException e
+          ? e.getSQLState()
+          : "none";
+    }
   }
 
   @Test
@@ -679,18 +787,12 @@ final class ResentBatchTest {
   @Test
   void inTheExtendedProtocolACommittedKeyNamesTheWorkThatFollows() throws SQLException {
     String insert = INSERT.replace('?', '1');
-    for (int sending = 0; sending < 2; sending++) {
-      assertThat(
-              send(
-                  "BEGIN",
-                  KEY,
-                  "SELECT count(*) FROM pg_class",
-                  "COMMIT",
-                  "BEGIN",
-                  insert,
-                  "COMMIT"))
-          .isEmpty();
-    }
+    String[] texts = {
+      "BEGIN", KEY, "SELECT count(*) FROM pg_class", "COMMIT", "BEGIN", insert, "COMMIT"
+    };
+    assertThat(send(texts)).isEmpty();
+    assertThat(send(texts)).containsExactly("55000");
+    assertThat(send("BEGIN", KEY, insert, "COMMIT")).as("as the refusal advises").isEmpty();
     assertThat(cluster.column(COUNTS)).containsExactly("1 1");
 
     assertThat(send("BEGIN", DECLARE, KEY, "COMMIT", "BEGIN", insert, "COMMIT", insert)).isEmpty();

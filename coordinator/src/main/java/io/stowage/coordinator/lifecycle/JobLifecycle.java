@@ -21,6 +21,7 @@ import io.stowage.coordinator.copyin.CopyInputSpool;
 import io.stowage.coordinator.engine.JobTermsAttemptExecution;
 import io.stowage.coordinator.engine.PoisonJobDetector;
 import io.stowage.coordinator.patch.FullRunNeeded;
+import io.stowage.coordinator.request.BatchQueryKey;
 import io.stowage.coordinator.request.KeptRowStream;
 import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.coordinator.request.StatementRequest;
@@ -473,14 +474,24 @@ final class JobLifecycle {
         });
   }
 
-  /** A refusal frees the key, under which the rows could otherwise never be had. */
   private Optional<StowageException> failureOf(QueryResultStreamer.DeliveryOutcome sent) {
-    return sent.failure().isEmpty() && !sent.isWhole() && request.jobSettings().key().isPresent()
-        ? Optional.of(
-            new StowageException(
-                SqlState.INSUFFICIENT_RESOURCES,
-                "the rows were not read to their end, and were too many to keep; the query may be sent again under its key"))
+    return sent.failure().isEmpty() && !sent.isWhole()
+        ? request.jobSettings().key().map(JobLifecycle::unreadRowsOf)
         : sent.failure();
+  }
+
+  /**
+   * A refusal frees the key, under which the rows could otherwise never be had. But a batch may go
+   * on by the rows that it has read, and then its repeat must not get others.
+   */
+  private static StowageException unreadRowsOf(String key) {
+    return BatchQueryKey.matches(key)
+        ? new StowageException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "this query of a batch was read only in part, and its rows were too many to keep for a repeat; give it a LIMIT, or send it before SET job_key")
+        : new StowageException(
+            SqlState.INSUFFICIENT_RESOURCES,
+            "the rows were not read to their end, and were too many to keep; the query may be sent again under its key");
   }
 
   private void delivered(QueryResultStreamer.DeliveryOutcome sent, Optional<KeptResult> result) {

@@ -245,7 +245,7 @@ public final class ClientSession implements AutoCloseable {
     }
     if (!transaction.isOpen()
         && (ImplicitTransactionRule.mayWrite(statement)
-            || (settings.hasKey() && ImplicitTransactionRule.isQuery(statement)))
+            || (batch.expectsKey() && ImplicitTransactionRule.isQuery(statement)))
         && !isLast.getAsBoolean()) {
       transaction.beginImplicitly();
     }
@@ -253,7 +253,7 @@ public final class ClientSession implements AutoCloseable {
         statement instanceof SqlStatement.Several
             && !hasHadStep
             && !transaction.isOpen()
-            && !transaction.hasKey();
+            && !batch.expectsKey();
     hasHadStep = true;
     transaction.noteStep();
     if (transaction.needsKey()
@@ -302,6 +302,10 @@ public final class ClientSession implements AutoCloseable {
     return !transaction.isOpen()
         && statement instanceof SqlStatement.Select query
         && batch.expectQuery(query, isLast);
+  }
+
+  boolean expectsKey() {
+    return batch.expectsKey();
   }
 
   private void endPart() {
@@ -475,12 +479,11 @@ public final class ClientSession implements AutoCloseable {
           batch.noteRollback(true);
           return new StatementReply.Done(CommandTag.of(new SqlStatement.Rollback(""), 0));
         }
-        boolean leavesKey = transaction.hasUnusedKey();
-        boolean hasOnlySet = !transaction.hasRun();
+        boolean isWithoutWork = transaction.isWithoutWork();
         transaction.commit();
         batch.noteCommit();
-        if (leavesKey) {
-          batch.noteUnusedKey(hasOnlySet);
+        if (isWithoutWork) {
+          batch.noteCommitWithoutWork();
         }
       }
       case SqlStatement.Savepoint savepoint -> {

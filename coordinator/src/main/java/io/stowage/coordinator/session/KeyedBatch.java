@@ -2,6 +2,7 @@ package io.stowage.coordinator.session;
 
 import io.stowage.catalog.job.JobSubmission;
 import io.stowage.catalog.job.KeyHolder;
+import io.stowage.coordinator.request.BatchQueryKey;
 import io.stowage.coordinator.request.JobSubmissionCodec;
 import io.stowage.coordinator.request.KeyMismatchException;
 import io.stowage.coordinator.request.RepeatCheck;
@@ -83,8 +84,8 @@ final class KeyedBatch {
   private int queries;
 
   /**
-   * A key whose SET was committed by itself. It may be meant for the next work, or for work that
-   * turned out to be none.
+   * A key that a transaction without work has left. It may be meant for the next work, or for work
+   * that turned out to be none.
    */
   private Optional<String> unusedKey = Optional.empty();
 
@@ -148,10 +149,7 @@ final class KeyedBatch {
     String digest = JobSubmissionCodec.digestOf(query.text()).substring(0, 8);
     IntFunction<Part> tried =
         times ->
-            new Part(
-                part.batch(),
-                part.number(),
-                "query %d, %s, try %d, before ".formatted(queries + 1, digest, times));
+            new Part(part.batch(), part.number(), BatchQueryKey.markOf(queries + 1, digest, times));
     int times = 1;
     while (outcomes.holderOf(tried.apply(times).key()).flatMap(it -> it.job().failure()).isPresent()
         && (!isRepeating() || outcomes.holderOf(tried.apply(times + 1).key()).isPresent())) {
@@ -197,11 +195,16 @@ final class KeyedBatch {
     return current.isPresent() && isDeclared() ? OptionalInt.of(rollbacks) : OptionalInt.empty();
   }
 
-  /** For a COMMIT of a transaction that has set a key and run no job. */
-  void noteUnusedKey(boolean hasOnlySet) {
-    if (!isDeclared()) {
-      unusedKey = settings.takeKey().filter(_ -> hasOnlySet);
+  /** For the COMMIT of a transaction that has run no job. */
+  void noteCommitWithoutWork() {
+    if (!isDeclared() && settings.hasKey()) {
+      unusedKey = settings.takeKey();
     }
+  }
+
+  /** Whether the next job is going to have a key, unless it is refused. */
+  boolean expectsKey() {
+    return settings.hasKey() || unusedKey.isPresent();
   }
 
   /** Gives a job the key that may be meant for it, and refuses one that may be a repeat. */
@@ -216,17 +219,25 @@ final class KeyedBatch {
       return;
     }
     String key = unusedKey.get();
-    if (outcomes.holderOf(key).isEmpty()) {
+    Optional<KeyHolder> holder = outcomes.holderOf(key);
+    if (holder.isEmpty()) {
       unusedKey = Optional.empty();
       if (mayTakeKey) {
         settings.set(SettingDefinition.JOB_KEY.name(), key, false);
+        precedesBlock = isBlock;
       }
-    } else if (isWrite) {
+    } else if (isWrite || (!statement.reads().isEmpty() && hasHad(holder.get(), statement))) {
       throw new StowageException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "this write has not run, since the key \"%s\", which was set in a transaction without work, may or may not be meant for it; SET job_key in the write's own transaction, or RESET job_key"
+          "this statement has not run, since the key \"%s\", which has a job and was left by a transaction without work, may or may not be meant for it; if it is, SET that key again in this statement's own transaction, and otherwise RESET job_key"
               .formatted(key));
     }
+  }
+
+  private static boolean hasHad(KeyHolder holder, SqlStatement query) {
+    String text = JobSubmissionCodec.digestOf(query.text());
+    return holder.sent().statement().equals(text)
+        || holder.replies().results().stream().anyMatch(kept -> kept.statement().equals(text));
   }
 
   /** For each job, with the key that names it. */

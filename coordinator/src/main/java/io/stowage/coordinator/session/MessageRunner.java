@@ -37,6 +37,7 @@ record MessageRunner<E extends Exception>(
       if (isFresh
           && transaction.isImplicit()
           && !transaction.hasKey()
+          && !session.expectsKey()
           && own.stream().allMatch(MessageRunner::isOnlyAcknowledged)) {
         runUntilPublished(own);
       } else {
@@ -108,7 +109,7 @@ record MessageRunner<E extends Exception>(
     if (statements.size() == 1) {
       session.expectQuery(statements.getFirst(), () -> true);
     }
-    if (ImplicitTransactionRule.appliesTo(statements, settings.hasKey())) {
+    if (ImplicitTransactionRule.appliesTo(statements, session.expectsKey())) {
       transaction.beginImplicitly();
     }
     // A repeat must be known for one at its first write, even if its key is set after that.

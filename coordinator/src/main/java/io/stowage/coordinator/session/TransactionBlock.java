@@ -1,5 +1,6 @@
 package io.stowage.coordinator.session;
 
+import io.stowage.catalog.job.JobFailure;
 import io.stowage.catalog.job.KeyHolder;
 import io.stowage.coordinator.reply.CommandTag;
 import io.stowage.coordinator.reply.StatementReply;
@@ -34,6 +35,11 @@ final class TransactionBlock {
     /** An error has occurred, and nothing but a rollback is accepted. */
     FAILED
   }
+
+  private static final JobFailure REFUSED_RETURN =
+      new JobFailure(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "the whole transaction was rolled back, because ROLLBACK TO cannot undo a write that has succeeded");
 
   private final UserIdentity user;
   private final StatementExecutor executor;
@@ -187,13 +193,9 @@ final class TransactionBlock {
     writes.recordRollbackAs(number);
   }
 
-  /** Whether it has adopted a key that was set within it, and no job has used that. */
-  boolean hasUnusedKey() {
-    return writes.givenKey().isPresent() && !writes.hasStarted();
-  }
-
-  boolean hasRun() {
-    return hasRun;
+  /** Whether it is open, and has had no job. */
+  boolean isWithoutWork() {
+    return isOpen() && !writes.hasStarted();
   }
 
   boolean needsKey() {
@@ -395,19 +397,27 @@ final class TransactionBlock {
   /**
    * Rolls back in place of a COMMIT, which must not hide that another sending may be committed. Nor
    * may it hide a refused ROLLBACK TO: drivers send that by themselves, and pass on neither its
-   * error nor the tag of a COMMIT.
+   * error nor the tag of a COMMIT. So that error is the outcome of the key, and a repeat gets it
+   * too.
    */
   void commitAfterFailure() {
     Optional<StowageException> unknown = failureIfUnknown();
-    boolean wasRefused = writes.changes().hasRefusedReturn();
+    boolean wasRefused =
+        writes.changes().hasRefusedReturn()
+            || writes
+                .earlierFailure()
+                .map(JobFailure::of)
+                .filter(REFUSED_RETURN::equals)
+                .isPresent();
+    if (wasRefused) {
+      writes.replaceRecoverableError(REFUSED_RETURN.toException());
+    }
     rollBack();
     if (unknown.isPresent()) {
       throw unknown.get();
     }
     if (wasRefused) {
-      throw new StowageException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "the whole transaction was rolled back, because ROLLBACK TO cannot undo a write that has succeeded");
+      throw REFUSED_RETURN.toException();
     }
   }
 

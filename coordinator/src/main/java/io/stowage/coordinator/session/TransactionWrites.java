@@ -46,6 +46,9 @@ final class TransactionWrites {
   /** The first write that was told the failure of the key's job, and stands for those after it. */
   private Optional<SqlStatement> refusedWrite = Optional.empty();
 
+  /** What it was told in place of starting, because its key has a job that has not succeeded. */
+  private Optional<StowageException> earlierFailure = Optional.empty();
+
   /** Present in a declared batch, as is the key once the transaction has started. */
   private Optional<RolledBackPart> rollback = Optional.empty();
 
@@ -77,6 +80,7 @@ final class TransactionWrites {
   void adopt(String other) {
     if (!hasStarted()) {
       refusedWrite = refusedWrite.filter(_ -> givenKey.equals(Optional.of(other)));
+      earlierFailure = earlierFailure.filter(_ -> givenKey.equals(Optional.of(other)));
       givenKey = Optional.of(other);
       key = givenKey;
     }
@@ -110,6 +114,15 @@ final class TransactionWrites {
 
   boolean hasRecoverableError() {
     return recoverableError.isPresent();
+  }
+
+  /** Makes this the outcome of the coming rollback, if that has one. */
+  void replaceRecoverableError(StowageException error) {
+    recoverableError = recoverableError.map(_ -> error);
+  }
+
+  Optional<StowageException> earlierFailure() {
+    return earlierFailure.filter(_ -> !hasStarted());
   }
 
   boolean isReplay() {
@@ -157,6 +170,10 @@ final class TransactionWrites {
 
   /** {@code settings} are those of the session. */
   void commit(JobSettings settings) {
+    if (earlierFailure().isPresent()) {
+      // Its client has taken that for an error of single statements, and returned to savepoints.
+      throw earlierFailure().get();
+    }
     if (hasReadCatalogs) {
       replay().ifPresent(TransactionReplay::noteReadAnew);
     }
@@ -262,7 +279,9 @@ final class TransactionWrites {
       } else if (taken.isPresent() && taken.get().holder().job().failure().isPresent()) {
         refusedWrite =
             refusedWrite.or(() -> Optional.of(first).filter(it -> !it.changes().isEmpty()));
-        throw KeyOutcomes.failureFor(refusedWrite.orElse(first), taken.get());
+        earlierFailure =
+            Optional.of(KeyOutcomes.failureFor(refusedWrite.orElse(first), taken.get()));
+        throw earlierFailure.get();
       } else {
         beginAfter(taken);
         rollbackKey = key.flatMap(part -> rollback.map(it -> it.keyOf(part, first)));
@@ -274,7 +293,8 @@ final class TransactionWrites {
   /** For a transaction whose first statement has failed before it could run. */
   private void begin(Optional<RepeatCheck> taken, StowageException error) {
     if (taken.isPresent() && taken.get().holder().job().state() != JobState.DONE) {
-      throw KeyOutcomes.outcomeOf(taken.get().holder().job(), error);
+      earlierFailure = Optional.of(KeyOutcomes.outcomeOf(taken.get().holder().job(), error));
+      throw earlierFailure.get();
     }
     beginAfter(taken);
   }

@@ -601,7 +601,9 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
   void aKeyThatIsCommittedWithoutAJobNamesTheNextJob() {
     String work = "BEGIN; " + KEY + "COMMIT; BEGIN; INSERT INTO t VALUES (1); COMMIT";
     client.run(work);
-    assertThat(other.run(work + "; TABLE t")).isEqualTo("1");
+    assertThat(other.error(work)).startsWith("55000").contains("SET that key", "RESET job_key");
+    assertThat(other.run("ROLLBACK; BEGIN; " + KEY + "INSERT INTO t VALUES (1); COMMIT; TABLE t"))
+        .isEqualTo("1");
   }
 
   @Test

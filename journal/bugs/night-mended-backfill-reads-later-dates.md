@@ -1,11 +1,13 @@
-# A mended backfill reads the rows of later dates (open)
+# A mended backfill read the rows of later dates
 
 **Found by.** A model that tested the fixes to nights.
 
-**How it showed.** A sum over a shared table, with no condition on the day, became that of the last date for every date. A date that was added in front was not followed by a job that reads its own target.
+**How it showed.** A sum over a shared table, with no condition on the day, became that of the last date for every date, and the exit code was 0. The same happened to a named night that was finished after the next one, to a date that was added in front, and through a view, a clone, a glob of exports or an Iceberg table.
 
-**Cause.** A rerun reads the table as it is now.
+**Cause.** A rerun reads its inputs as they are now, and no rule asked who had written them after the night's turn.
 
-**Fix.** The second now makes the job stale. For the first there is none. A receipt does not tell this job from one with `WHERE day <= ...`, so refusing it would stop the mending of every backfill that reads its own loads. It needs the subpartitions that a job has read.
+**Fix.** Nights now have an order, and a job runs only if it is shown not to read what a later night has written. [The design](../nights-in-turn.md) says how.
 
-**Test.** The script, as an expected failure.
+**Test.** `NightsInTurnTest`, of whose first 29 cases 19 failed before the fix, and `DatedNightsFuzzTest`.
+
+**Cost.** A job that reads a table without subpartitions, or an Iceberg table, is stale once a later night has appended to it, even if its WHERE leaves those rows out. So is one that picks its day by a join. Mending takes up to four more queries of system tables, and an EXPLAIN for each job concerned.

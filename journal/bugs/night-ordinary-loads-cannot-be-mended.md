@@ -1,19 +1,19 @@
-# Ordinary loads could not be mended (three are open)
+# Ordinary loads could not be mended (one is open)
 
 **Found by.** A model that tested nights.
 
 **How it showed.** Five nights failed for good or were stale after their source was corrected.
 
-**Cause.** A COPY met the night's own folder (42710), and a LIKE counted as reading the rows of the table that the night then swaps out. For the other three, see below.
-
-**Fix.** The COPY's rerun gets OVERWRITE, under the usual check for others' files. A LIKE may run again if its template has the columns that it had.
-
-The others stay stale, with nothing changed, because no receipt shows their reruns to be safe. Nothing was built for them.
-
-| Night | What a rerun could do | What a receipt would need |
+| Night | Cause | Fix |
 |---|---|---|
-| INSERT into a stage, load, TRUNCATE the stage | Leave out rows that were in the stage before the first run | That the table was empty |
-| DROP SUBPARTITION, INSERT | Double the rows that went to other subpartitions | The subpartitions that an INSERT wrote |
-| REPLACE SUBPARTITION that reads its own table | Read its own earlier output | The subpartitions that a job read |
+| COPY to a folder | It met the night's own folder (42710). | Its rerun gets OVERWRITE, under the usual check for others' files. |
+| LIKE, load, swap | The LIKE counted as reading rows. | It may run again if its template has the columns that it had. |
+| DROP SUBPARTITION, INSERT | Nothing showed that the INSERT had kept to that subpartition. | Its receipt names its subpartitions, and it takes the DROP along if that covers them. |
+| REPLACE SUBPARTITION that reads its own table | Nothing showed that it leaves out its own earlier output. | [The coordinator checks its filters.](../nights-in-turn.md) |
+| INSERT into a stage, load, TRUNCATE the stage | A rerun would leave out rows that were in the stage before the first run. | None. It stays stale, with nothing changed. |
 
-**Test.** `NightInputsTest.anExportOrASwapIsMended`. The script `night-ordinary-loads-cannot-be-mended` has the rest.
+The last needs a receipt that says that the table was empty, a check that it is empty again when the rerun commits, and a way past the other nights' turns. That was reasoned and not built. A night that has its TRUNCATE first can be mended.
+
+**Test.** `NightInputsTest.anExportOrASwapIsMended`, and `NightsInTurnTest.aDayThatIsDroppedAndFilledOrCarriedOnIsMended` with the two after it. The script `night-ordinary-loads-cannot-be-mended` has the rest.
+
+**Cost.** Up to 32 values in the receipt of an append.

@@ -1,11 +1,13 @@
-# A source that is prepared by INSERT or DROP SUBPARTITION is not prepared again (open)
+# A source that was prepared by INSERT or DROP SUBPARTITION was read unprepared
 
 **Found by.** A model that tested the fixes to nights.
 
-**How it showed.** After a session had emptied and filled the source, the report ran on it as it was. So it did after another night's MERGE into a source that the night edits.
+**How it showed.** After a session had emptied and filled the source, the report ran on it as it was, and the exit code was 0. So it did after another night's INSERT or MERGE had brought back what the night had dropped.
 
-**Cause.** A write without a receipt does not show whether it has kept the night's rows.
+**Cause.** The rule listed the writes that spoil a preparation, and let all others pass. A session's write spoiled only an UPDATE, DELETE or MERGE.
 
-**Fix.** The MERGE now makes the job stale. For the others there is none. Objecting to every session's write would stop the mending of any table that the night loads and somebody corrects. The catalog would have to keep the extent of every write.
+**Fix.** `PreparedInputRule.mayUndo` lists those that are shown to be harmless: writes to other subpartitions, and another night's append or edit after a mere append. A write without a receipt is none of these, unless the night has only altered the table, without USING, and the table is still the same.
 
-**Test.** The script, as an expected failure.
+**Test.** `NightsInTurnTest.aSourceThatIsDeliveredAnewIsNotReadUnprepared`, and the one after it
+
+**Cost.** If a session corrects by hand a table that the night loads without making it, the readers of that table are stale until `--rerun FILE:LINE`. To tell a correction from a new delivery, the catalog would have to keep the extent of every write.

@@ -1,11 +1,9 @@
 # Open: rank 2.
-"""Broken promise: after a correction, a night is stale although running it again would be right, if it empties its staging table only at its end, loads a day by DROP SUBPARTITION and INSERT, or replaces a day from the day before.
+"""Broken promise: after a correction, a night is stale although running it again would be right, if it empties its staging table only at its end.
 
 Promise: P130, and docs/nights.md: "Go on after a failure, a late file or a corrected source".
-Causes:
-- tidy: RerunTrial.isUnwanted takes the night's own final TRUNCATE for rows that are in the way, and says "would append twice".
-- day: DROP SUBPARTITION is no maker for the INSERT that follows it.
-- carry: a REPLACE SUBPARTITION that reads the day before from its own table is said to "append or change rows twice".
+Cause: no receipt shows that the table was empty before the first run, so RerunTrial.isUnwanted says "would append twice".
+`day` and `carry` have been mended.
 """
 from _session import column, said, script
 from harness import cluster, expect, main
@@ -29,7 +27,9 @@ def reproduce() -> None:
             c.stowage('run', '--night', name, path)
             s.run(f'UPDATE {name}_in SET kg = 11')
             night = c.stowage('run', '--night', name, path, check=False)
-            expect(f'{what} is mended', night.returncode == 0 and column(s, f'SELECT kg FROM {name}') == [11], said(night))
+            mended = night.returncode == 0 and column(s, f'SELECT kg FROM {name}') == [11]
+            assert mended or what == 'tidy', said(night)
+            expect(f'{what} is mended', mended, said(night))
 
 
 main(reproduce)

@@ -15,9 +15,15 @@ import java.util.TreeMap;
  * @param readAt its place in the catalog's sequence, as is {@code publishedAt}
  * @param reads the state of each table, view and function, by name
  * @param extent how much of its targets the job has replaced
+ * @param appendedTo the values of the subpartitions that an append has given rows, or else empty
  */
 public record JobReceipt(
-    long readAt, Map<String, String> reads, long publishedAt, String extent, List<Write> writes) {
+    long readAt,
+    Map<String, String> reads,
+    long publishedAt,
+    String extent,
+    List<Write> writes,
+    List<String> appendedTo) {
   /** The state of a name that no object has. */
   public static final String ABSENT = "";
 
@@ -26,6 +32,9 @@ public record JobReceipt(
 
   /** Followed by a value, the extent of one subpartition. */
   public static final String SUBPARTITION = "subpartition ";
+
+  /** Followed by a value, what {@code system.job_receipts} calls an append to one subpartition. */
+  public static final String APPEND_TO = "append to ";
 
   /** What stands before the name of an Iceberg table, whose states the catalog does not know. */
   public static final String OUTSIDE = "iceberg:";
@@ -67,5 +76,11 @@ public record JobReceipt(
   public JobReceipt {
     reads = Collections.unmodifiableMap(new TreeMap<>(reads));
     writes = List.copyOf(writes);
+    appendedTo = List.copyOf(appendedTo);
+  }
+
+  public JobReceipt(
+      long readAt, Map<String, String> reads, long publishedAt, String extent, List<Write> writes) {
+    this(readAt, reads, publishedAt, extent, writes, List.of());
   }
 }

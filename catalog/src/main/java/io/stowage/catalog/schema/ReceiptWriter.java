@@ -9,14 +9,21 @@ import io.stowage.catalog.job.JobReceipt;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.Publication;
 import io.stowage.catalog.job.ReceiptRequest;
+import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.reply.HistoryEntry;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.layout.Subpartitioning;
+import io.stowage.model.notation.PlanPrinter;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.PastTableName;
 import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.schema.WriteExtent;
+import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.View;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
 import io.stowage.protocol.wire.TableMessageCodec;
 import java.util.Collection;
 import java.util.List;
@@ -30,6 +37,9 @@ import java.util.stream.Stream;
  * @param names those of the job's session
  */
 public record ReceiptWriter(Namespace names) {
+  private static final int MOST_SUBPARTITIONS = 32;
+  private static final int LONGEST_VALUE = 64;
+
   /** That of a table is its id and the job that last changed it, as in {@code 57.1200}. */
   public String stateOf(String name) {
     return JobReceipt.describedBy(name)
@@ -108,13 +118,44 @@ public record ReceiptWriter(Namespace names) {
   }
 
   /** Call it just before an attempt's change is published. It throws if that must not be. */
-  public JobRecord committing(JobRecord job, String target, boolean drops) {
-    return job.receipt()
-        .map(
-            begun ->
-                publishing(
-                    job, begun, drops ? withDependents(job, List.of(target)) : List.of(target)))
-        .orElse(job);
+  public JobRecord committing(JobRecord job, String target, TableChange change) {
+    if (job.receipt().isEmpty()) {
+      return job;
+    }
+    JobReceipt begun = job.receipt().get();
+    return publishing(
+        job,
+        begun,
+        change instanceof TableChange.Drop ? withDependents(job, List.of(target)) : List.of(target),
+        change instanceof TableChange.Append append
+                && begun.extent().equals(WriteExtent.APPEND.toString())
+            ? subpartitionsOf(append)
+            : List.of());
+  }
+
+  /** Empty if they are many, or if one of them has several spellings. */
+  private static List<String> subpartitionsOf(TableChange.Append append) {
+    Optional<DataType> type = append.layout().subpartitioning().map(Subpartitioning::type);
+    List<Optional<Value>> values =
+        append.files().stream().map(DataFile::subpartition).distinct().toList();
+    if (type.isEmpty()
+        || values.size() > MOST_SUBPARTITIONS
+        || !values.stream()
+            .allMatch(it -> it.filter(value -> hasOneSpelling(value, type.get())).isPresent())) {
+      return List.of();
+    }
+    return values.stream()
+        .map(value -> PlanPrinter.bare().expr(new Literal(value.orElseThrow(), type.get())))
+        .sorted()
+        .toList();
+  }
+
+  private static boolean hasOneSpelling(Value value, DataType type) {
+    return value instanceof Value.Text(String text)
+        ? type.kind() == DataType.Kind.TEXT && text.length() <= LONGEST_VALUE && !text.endsWith(" ")
+        : type.isInteger()
+            || type.kind() == DataType.Kind.DATE
+            || type.kind() == DataType.Kind.TIMESTAMP;
   }
 
   /** Likewise for a command that the catalog executes itself. */
@@ -140,7 +181,8 @@ public record ReceiptWriter(Namespace names) {
     return publishing(
         job,
         new JobReceipt(at, readsOf(job, command.reads().stream().toList()), at, extent, List.of()),
-        changed);
+        changed,
+        List.of());
   }
 
   /** Notes the state in which a COPY has left its target. */
@@ -178,12 +220,14 @@ public record ReceiptWriter(Namespace names) {
                                     ? it
                                     : new JobReceipt.Write(
                                         it.name(), it.before(), stateOf(it.name())))
-                        .toList()))
+                        .toList(),
+                    open.appendedTo()))
         .map(job::with)
         .orElse(job);
   }
 
-  private JobRecord publishing(JobRecord job, JobReceipt begun, Collection<String> changed) {
+  private JobRecord publishing(
+      JobRecord job, JobReceipt begun, Collection<String> changed, List<String> appendedTo) {
     ReceiptRequest request = ReceiptRequest.of(job.submission()).orElseThrow();
     List<JobReceipt.Write> writes = unchanged(changed);
     for (JobReceipt.Write write : writes) {
@@ -191,7 +235,8 @@ public record ReceiptWriter(Namespace names) {
         request.requireDiscardable(write.name(), write.before());
       }
     }
-    return job.with(new JobReceipt(begun.readAt(), begun.reads(), 0, begun.extent(), writes));
+    return job.with(
+        new JobReceipt(begun.readAt(), begun.reads(), 0, begun.extent(), writes, appendedTo));
   }
 
   /** A transaction is checked at its COMMIT, where a copy that was only appended to catches up. */

@@ -151,8 +151,7 @@ final class AttemptCommitter {
     next.ifPresent(
         versions ->
             workspaces.memory().requireRoomFor(job.submission().user(), target, change, versions));
-    JobRecord receipted =
-        new ReceiptWriter(editor.names()).committing(job, name, change instanceof TableChange.Drop);
+    JobRecord receipted = new ReceiptWriter(editor.names()).committing(job, name, change);
     var _ = sequence.next();
     nodes.fixPlacement();
     String key = editor.names().objects().keyForStoring(scopedName);

@@ -87,10 +87,13 @@ public final class RunJobFilesCommand extends CliSubcommand {
     // A mistake in the files is reported without a cluster.
     List<ScriptJob> first = jobsIn(texts, days.stream().findFirst());
     if (days.isEmpty()) {
-      return runNight(name, first) ? OK : CommandLine.ExitCode.SOFTWARE;
+      return runNight(name, first, List.of()) ? OK : CommandLine.ExitCode.SOFTWARE;
     }
-    for (NightOptions.BackfillDay day : days) {
-      if (!runNight(name + "@" + day.date(), jobsIn(texts, Optional.of(day)))) {
+    List<String> nights = days.stream().map(day -> name + "@" + day.date()).toList();
+    for (int at = 0; at < days.size(); at++) {
+      NightOptions.BackfillDay day = days.get(at);
+      if (!runNight(
+          nights.get(at), jobsIn(texts, Optional.of(day)), nights.subList(at + 1, nights.size()))) {
         out()
             .printf(
                 "The backfill has stopped at %s. To go on, run it again with --night %s%n",
@@ -127,7 +130,8 @@ public final class RunJobFilesCommand extends CliSubcommand {
   }
 
   /** Returns whether all its jobs are done. */
-  private boolean runNight(String night, List<ScriptJob> jobs) throws IOException, SQLException {
+  private boolean runNight(String night, List<ScriptJob> jobs, List<String> laterNights)
+      throws IOException, SQLException {
     try (var submitter = new RetryingJobSubmitter(target.coordinators(), PATIENCE)) {
       options.applyTo(submitter);
       NightPlan plan =
@@ -135,7 +139,7 @@ public final class RunJobFilesCommand extends CliSubcommand {
               night,
               isNamed(),
               jobs,
-              options.request(),
+              options.request(laterNights),
               new IcebergIdentityLookup(target.coordinators()),
               submitter);
       plan.turnedFiles().forEach(out()::println);

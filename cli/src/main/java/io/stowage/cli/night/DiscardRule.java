@@ -54,7 +54,7 @@ record DiscardRule(RecordedNight night) {
       if (!change.changesContents()
           || night.jobOf(change).isPresent()
           || other.filter(takers::contains).isPresent()
-          || known.replacesOtherSubpartitionsThan(change.effect())) {
+          || known.spares(change.effect())) {
         continue;
       }
       if (!change.isOwn()) {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -82,6 +83,22 @@ final class ExternalChanges {
     }
     return !new InputFingerprint("", files)
         .hasAllFilesOf(night.receipt(job).map(it -> it.label().inputs()).orElse(""));
+  }
+
+  /**
+   * Whether a job may read an export or an Iceberg table, as receipts name them. Catalogs may put
+   * namespaces before the name of a table, or ignore its case.
+   */
+  boolean reads(int job, String name) throws SQLException {
+    if (JobReceipt.isExport(name)) {
+      String url = name.substring(JobReceipt.EXPORT.length()).replaceFirst("/$", "");
+      return fingerprintOf(job).files().contains(ExternalTable.hashOf(url));
+    }
+    return night.job(job).statements().stream()
+        .flatMap(statement -> ScriptObjectUse.icebergReadsOf(statement).stream())
+        .anyMatch(
+            table ->
+                name.toLowerCase(Locale.ROOT).endsWith("." + IcebergIdentities.lastNameOf(table)));
   }
 
   /** Whether another night has replaced the files that a job has written. */

@@ -74,10 +74,15 @@ final class FootprintResolver {
                 footprint.writes.merge(
                     name,
                     write.effect(),
-                    (own, recorded) -> new WriteEffect(own.extents(), recorded.subpartitions())));
+                    (own, recorded) ->
+                        new WriteEffect(
+                            own.extents(), recorded.subpartitions(), own.appendedTo())));
     // A job also pins its target to patch it, or to keep its other subpartitions.
-    footprint.reads.addAll(Sets.difference(receipt.reads().keySet(), footprint.writes.keySet()));
-    footprint.reads.removeIf(name -> JobReceipt.describedBy(name).isPresent());
+    for (String name : Sets.difference(receipt.reads().keySet(), footprint.writes.keySet())) {
+      if (JobReceipt.describedBy(name).isEmpty() && footprint.reads.add(name)) {
+        footprint.queried.add(name);
+      }
+    }
   }
 
   private SqlStatement resolve(SqlStatement statement, List<String> path) {
@@ -200,10 +205,23 @@ final class FootprintResolver {
         require(name);
       }
       if (readsRows && !footprint.effectOn(table).resets()) {
-        footprint.reads.add(table);
+        read(table, statement);
       } else if (readsRows) {
-        footprint.reads.addAll(Maps.filterValues(footprint.renames, table::equals).keySet());
+        footprint.takeWhole(Maps.filterValues(footprint.renames, table::equals).keySet());
       }
+    }
+  }
+
+  private void read(String table, SqlStatement statement) {
+    footprint.reads.add(table);
+    switch (statement) {
+      case SqlStatement.CreateTable _ -> {}
+      case SqlStatement.ChangeRows change
+          when change.table().equals(table)
+              && !change.body().parsed().tables().contains(table) -> {}
+      case SqlStatement.Planned _, SqlStatement.ReplaceSubpartition _ ->
+          footprint.queried.add(table);
+      default -> footprint.takeWhole(List.of(table));
     }
   }
 
@@ -269,7 +287,7 @@ final class FootprintResolver {
     ObjectNames.requiredSchema(to).ifPresent(this::require);
     requireVacant(to);
     if (footprint.effectOn(from).resets()) {
-      footprint.reads.addAll(Maps.filterValues(footprint.renames, from::equals).keySet());
+      footprint.takeWhole(Maps.filterValues(footprint.renames, from::equals).keySet());
     } else {
       footprint.renames.put(from, to);
     }

@@ -74,7 +74,7 @@ public final class IcebergIdentities {
   }
 
   /** Catalogs may put namespaces before a name, or ignore its case, but do not change it. */
-  private static String lastNameOf(IcebergTableReference table) {
+  static String lastNameOf(IcebergTableReference table) {
     return table.path().substring(table.path().lastIndexOf('.') + 1).toLowerCase(Locale.ROOT);
   }
 

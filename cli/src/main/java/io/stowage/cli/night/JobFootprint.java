@@ -3,6 +3,7 @@ package io.stowage.cli.night;
 import com.google.common.collect.Sets;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,12 @@ final class JobFootprint {
 
   /** The objects whose contents from before the job it uses. */
   final Set<String> reads = new TreeSet<>();
+
+  /** Those of them that are more than the template of a LIKE, or the target of an edit. */
+  final Set<String> queried = new TreeSet<>();
+
+  /** Those that it clones, renames or converts, so that no filter leaves out any of their rows. */
+  final Set<String> takenWhole = new TreeSet<>();
 
   /** The objects whose columns it gives to a new one. */
   final Set<String> templates = new TreeSet<>();
@@ -52,6 +59,12 @@ final class JobFootprint {
   final Set<String> refreshes = new TreeSet<>();
 
   final List<NameLookup> lookups = new ArrayList<>();
+
+  void takeWhole(Collection<String> names) {
+    reads.addAll(names);
+    queried.addAll(names);
+    takenWhole.addAll(names);
+  }
 
   WriteEffect effectOn(String name) {
     return writes.getOrDefault(name, WriteEffect.NONE);

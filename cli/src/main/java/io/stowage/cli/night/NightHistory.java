@@ -132,6 +132,14 @@ public final class NightHistory {
     }
   }
 
+  /** The id of the night's first job or note, or else the highest there can be. */
+  long firstJob() {
+    return states.subMap(name + "/", name + "/" + Character.MAX_VALUE).values().stream()
+        .mapToLong(EarlierJob::id)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
   boolean isEmpty() {
     return keysAfter(name + "/").isEmpty();
   }

@@ -69,7 +69,11 @@ record NightJobSender(
               notes.firstRun(),
               job.subpartitionDigests());
       var receipt =
-          new ReceiptRequest(states.discardableBy(planned.guard()), label.toString(), plan.name());
+          new ReceiptRequest(
+              states.discardableBy(planned.guard()),
+              planned.unseen(),
+              label.toString(),
+              plan.name());
       long rows = submitter.submit(job, key, receipt);
       if (job.leavesKeyFree() && job.key().isEmpty()) {
         var _ = submitter.note(key, "a job of this night has only read", Optional.of(receipt));

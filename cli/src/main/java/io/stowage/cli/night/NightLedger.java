@@ -168,6 +168,11 @@ final class NightLedger {
     return history;
   }
 
+  boolean hasRunFile(String digest) {
+    return !digest.isEmpty()
+        && own.values().stream().anyMatch(it -> it.label().file().equals(digest));
+  }
+
   Optional<NightReceipt> receiptOf(EarlierJob job) {
     return Optional.ofNullable(own.get(job.id()));
   }
@@ -236,8 +241,9 @@ final class NightLedger {
         } else if (!effect.subpartitions().isEmpty()) {
           standing.removeIf(
               old ->
-                  old.effect().isOnly(WriteExtent.SUBPARTITION)
-                      && effect.subpartitions().containsAll(old.effect().subpartitions()));
+                  effect.covers(old.effect())
+                      || (old.effect().isOnly(WriteExtent.SUBPARTITION)
+                          && effect.subpartitions().containsAll(old.effect().subpartitions())));
         }
         standing.add(change);
       }

@@ -2,6 +2,7 @@ package io.stowage.cli.night;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
+import io.stowage.catalog.job.UnseenSubpartitions;
 import io.stowage.cli.night.JobDependencyGraph.JobWithDependencies;
 import io.stowage.cli.night.NightHistory.EarlierJob;
 import io.stowage.model.error.SqlState;
@@ -59,6 +60,7 @@ public record NightPlan(
       String context,
       List<String> watchedInputs,
       DiscardGuard guard,
+      UnseenSubpartitions unseen,
       List<KeptColumns> keptColumns,
       boolean isRecorded) {
     public boolean runs() {
@@ -89,15 +91,18 @@ public record NightPlan(
             icebergTables,
             request.order(),
             object -> ledger.existedBefore(object, _ -> true));
-    if (history.isEmpty() && !request.forced().isEmpty()) {
+    var night = new RecordedNight(graph.steps(), ledger, names);
+    if (mayBeUsed) {
+      night.readOtherNights(cluster.records());
+    }
+    if (night.isFirstRun() && !request.forced().isEmpty()) {
       throw new StowageException(
           SqlState.UNDEFINED_OBJECT,
           "the job history has no night %s of yours, so --rerun would run all its jobs; check the name, or leave --rerun out"
               .formatted(name));
     }
-    var night = new RecordedNight(graph.steps(), ledger, names);
     var external = new ExternalChanges(night, graph, cluster);
-    var reruns = new RerunPlanner(night, external, request);
+    var reruns = new RerunPlanner(night, external, new SubpartitionProbe(night, cluster), request);
     IntToLongFunction millis = durations(graph, cluster.records());
     List<PlannedNightJob> jobs = new ArrayList<>();
     for (int place : graph.inOrder()) {
@@ -130,6 +135,7 @@ public record NightPlan(
               night.contextOf(job),
               external.watchedInputsOf(job),
               reruns.guardOf(job),
+              reruns.unseenBy(job),
               reruns.keptColumnsOf(job),
               night.receipt(job).isPresent()));
     }

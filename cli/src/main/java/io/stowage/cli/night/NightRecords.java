@@ -11,12 +11,15 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /** Reads what the cluster's system tables know of a night. For one thread. */
 final class NightRecords {
   private static final int NAMES_AT_ONCE = 500;
   private static final int JOBS_AT_ONCE = 1000;
+  private static final String RECEIPT_COLUMNS =
+      "SELECT job_id, job_key, night, label, transaction_id, name, kind, sequence_number, state_before, state_after, ";
 
   /** A row of {@code system.job_receipts}. */
   record ReceiptRow(
@@ -60,10 +63,7 @@ final class NightRecords {
                 row.getString(4),
                 row.getString(5),
                 row.getBoolean(6));
-    List<EarlierJob> found =
-        query(
-            select + "LIKE " + SqlQuoting.literal(night.replaceAll("[%_\\\\]", "\\\\$0") + "/%"),
-            mapper);
+    List<EarlierJob> found = query(select + startsWith(night + "/"), mapper);
     found.addAll(
         queryIn(
             select,
@@ -76,8 +76,7 @@ final class NightRecords {
 
   /** A night's receipts, and the writes of other nights to what it has used, by job. */
   List<ReceiptRow> receiptsOf(String night, List<EarlierJob> jobs) throws SQLException {
-    String columns =
-        "SELECT job_id, job_key, night, label, transaction_id, name, kind, sequence_number, state_before, state_after, ";
+
     // One query may read only so much of a system table.
     List<String> ranges = new ArrayList<>();
     for (int at = 0; at < jobs.size(); at += JOBS_AT_ONCE) {
@@ -90,23 +89,12 @@ final class NightRecords {
               + end
               + " AND night ");
     }
-    RowMapper<ReceiptRow> mapper =
-        row ->
-            new ReceiptRow(
-                row.getLong(1),
-                row.getString(2),
-                row.getString(3),
-                row.getString(4),
-                row.getLong(5),
-                row.getString(6),
-                row.getString(7),
-                row.getLong(8),
-                row.getString(9),
-                row.getString(10),
-                row.getString(11));
     List<ReceiptRow> rows = new ArrayList<>();
     for (String from : ranges) {
-      rows.addAll(query(columns + "state_now" + from + "= " + SqlQuoting.literal(night), mapper));
+      rows.addAll(
+          query(
+              RECEIPT_COLUMNS + "state_now" + from + "= " + SqlQuoting.literal(night),
+              NightRecords::receiptRow));
     }
     List<String> names =
         rows.stream()
@@ -116,12 +104,79 @@ final class NightRecords {
             .map(SqlQuoting::literal)
             .toList();
     for (String from : ranges) {
-      String others = columns + "''" + from + "<> " + SqlQuoting.literal(night);
-      rows.addAll(queryIn(others + " AND kind <> 'read' AND name", names, "", mapper));
+      String others = RECEIPT_COLUMNS + "''" + from + "<> " + SqlQuoting.literal(night);
+      rows.addAll(
+          queryIn(others + " AND kind <> 'read' AND name", names, "", NightRecords::receiptRow));
     }
     rows.sort(
         Comparator.comparingLong(ReceiptRow::job).thenComparing(row -> !row.kind().equals("read")));
     return rows;
+  }
+
+  /** The writes of other nights, from some job on, to some objects and outside the cluster. */
+  List<ReceiptRow> writesBeside(String night, long firstJob, Set<String> names)
+      throws SQLException {
+    String select =
+        "%s'' FROM system.job_receipts WHERE job_id >= %d AND night <> %s AND kind <> 'read' AND "
+            .formatted(RECEIPT_COLUMNS, firstJob, SqlQuoting.literal(night));
+    List<ReceiptRow> rows =
+        queryIn(
+            select + "name",
+            names.stream().filter(name -> !isOutside(name)).map(SqlQuoting::literal).toList(),
+            "",
+            NightRecords::receiptRow);
+    rows.addAll(
+        query(
+            select
+                + "(name %s OR name %s)"
+                    .formatted(startsWith(JobReceipt.EXPORT), startsWith(JobReceipt.OUTSIDE)),
+            NightRecords::receiptRow));
+    rows.sort(Comparator.comparingLong(ReceiptRow::job));
+    return rows;
+  }
+
+  private static boolean isOutside(String name) {
+    return JobReceipt.isExport(name) || name.startsWith(JobReceipt.OUTSIDE);
+  }
+
+  /** The first job of any later date of a night's backfill. */
+  OptionalLong firstJobAfter(String night, String backfill) throws SQLException {
+    // In a key, a slash follows the night's name, and 0 is the next character.
+    return query(
+            "SELECT id FROM system.jobs WHERE user_name = current_user AND job_key %s AND job_key >= %s ORDER BY id LIMIT 1"
+                .formatted(startsWith(backfill), SqlQuoting.literal(night + "0")),
+            row -> row.getLong(1))
+        .stream()
+        .mapToLong(Long::longValue)
+        .findAny();
+  }
+
+  /** Those of the user's named nights that have left a graph before some job. */
+  List<String> nightsBegunBefore(long job) throws SQLException {
+    String graph = NightGraphNotes.prefixOf("");
+    return query(
+        "SELECT job_key FROM system.jobs WHERE user_name = current_user AND id < %d AND job_key LIKE '%%%s________/0'"
+            .formatted(job, graph),
+        row -> row.getString(1).substring(0, row.getString(1).lastIndexOf(graph)));
+  }
+
+  private static String startsWith(String prefix) {
+    return "LIKE " + SqlQuoting.literal(prefix.replaceAll("[%_\\\\]", "\\\\$0") + "%");
+  }
+
+  private static ReceiptRow receiptRow(ResultSet row) throws SQLException {
+    return new ReceiptRow(
+        row.getLong(1),
+        row.getString(2),
+        row.getString(3),
+        row.getString(4),
+        row.getLong(5),
+        row.getString(6),
+        row.getString(7),
+        row.getLong(8),
+        row.getString(9),
+        row.getString(10),
+        row.getString(11));
   }
 
   List<JobReceipt.Write> writesUnder(String key) throws SQLException {

@@ -120,22 +120,47 @@ record PreparedInputRule(RecordedNight night, int job, IntPredicate runs, boolea
     // A job that only goes on to edit the table itself makes nothing of the others' rows.
     boolean feedsOthers = !night.footprint(job).writes.keySet().equals(Set.of(name));
     return Optional.of(name + ", which others have written since this night edited it")
-        .filter(
-            _ -> followsChanges && feedsOthers && !isMade && own.effect().has(WriteExtent.EDIT));
+        .filter(_ -> followsChanges && feedsOthers && !isMade)
+        .filter(_ -> others.stream().anyMatch(it -> mayUndo(own, it)));
   }
 
-  /** A night of other files that only edits the table corrects it, unless this one edits it too. */
+  /**
+   * Whether the night's write might have to be made again after another. Nothing records the extent
+   * of a session's write, so that may have delivered the whole table anew.
+   */
+  private boolean mayUndo(Change own, Change later) {
+    if (own.effect().isOnly(WriteExtent.DEFINITION)) {
+      return later.movesName() || convertsRows(own);
+    }
+    boolean bothAppend =
+        own.effect().isOnly(WriteExtent.APPEND) && later.effect().isOnly(WriteExtent.APPEND);
+    return !bothAppend
+        && !own.effect().isApartFrom(later.effect())
+        && !isCorrectionOf(own, later)
+        && (later.receipt().isEmpty()
+            || own.effect().has(WriteExtent.EDIT)
+            || !night.isFromNightsFiles(later));
+  }
+
+  private boolean convertsRows(Change alteration) {
+    return night.jobOf(alteration).stream()
+        .flatMap(by -> night.job(by).statements().stream())
+        .anyMatch(it -> StatementEffect.hasWord(it, "using"));
+  }
+
+  /** A night of other files that only edits the table corrects the rows that this one has added. */
   private boolean isCorrectionOf(Change own, Change later) {
     return later.effect().isOnly(WriteExtent.EDIT)
         && !night.isFromSameFile(later)
         && !own.effect().has(WriteExtent.EDIT)
+        && !own.effect().has(WriteExtent.SUBPARTITION)
         && !fileOf(later).equals(fileOf(own));
   }
 
   private static boolean mayRemoveRowsOf(WriteEffect own, WriteEffect later) {
     return !own.isOnly(WriteExtent.DEFINITION)
         && (later.has(WriteExtent.EDIT) || later.has(WriteExtent.SUBPARTITION))
-        && !own.replacesOtherSubpartitionsThan(later);
+        && !own.isApartFrom(later);
   }
 
   /** Only the files of a run tell which job reads which export. */

@@ -7,6 +7,8 @@ import io.stowage.catalog.job.JobReceipt;
 import io.stowage.cli.night.NightHistory.EarlierJob;
 import io.stowage.cli.night.NightLedger.Change;
 import io.stowage.model.schema.WriteExtent;
+import io.stowage.sql.statement.SqlStatement;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,6 +26,7 @@ import java.util.stream.Stream;
 final class RecordedNight {
   private final NightLedger ledger;
   private final ClusterNames cluster;
+  private final NightOrder order;
   private final Optional<Change> orphanOfMovedTable;
   private final List<JobDependencyGraph.JobWithDependencies> steps;
   private final List<Optional<EarlierJob>> done = new ArrayList<>();
@@ -39,6 +42,7 @@ final class RecordedNight {
     this.steps = steps;
     this.ledger = ledger;
     this.cluster = cluster;
+    order = new NightOrder(ledger.night());
     for (int job = 0; job < size(); job++) {
       done.add(ledger.history().lastDone(job(job)));
       files.add(job(job).fileDigest());
@@ -73,6 +77,20 @@ final class RecordedNight {
             .findFirst();
   }
 
+  /** Call it only if the night's name may have been used. */
+  void readOtherNights(NightRecords records) throws SQLException {
+    order.read(users.keySet(), ledger.history(), records);
+  }
+
+  NightOrder order() {
+    return order;
+  }
+
+  /** Whether nothing of an earlier run, or of a later date, bears on this one. */
+  boolean isFirstRun() {
+    return ledger.history().isEmpty() && !order.hasLaterDates();
+  }
+
   private void assume(EarlierJob sending) {
     Integer job = jobsByKey.get(sending.key());
     ledger.assume(
@@ -96,7 +114,7 @@ final class RecordedNight {
                               && !it.reads.contains(to)
                               && !it.renames.containsKey(to))
                   .isEmpty()) {
-            own.reads.add(from);
+            own.takeWhole(List.of(from));
           }
         });
   }
@@ -160,6 +178,38 @@ final class RecordedNight {
   /** Whether a job from one of this run's files made the change, in whichever night. */
   boolean isFromSameFile(Change change) {
     return change.receipt().filter(it -> files.contains(it.label().file())).isPresent();
+  }
+
+  /** Likewise, but the file may also be one of an earlier run that this one leaves out. */
+  boolean isFromNightsFiles(Change change) {
+    return isFromSameFile(change)
+        || change.receipt().filter(it -> ledger.hasRunFile(it.label().file())).isPresent();
+  }
+
+  /**
+   * Whether another night's change is its own use of a table, and corrects no input of this one. So
+   * it is if the two run the same file, or both load a table that this one does not make.
+   */
+  boolean sharesTableWith(Change other) {
+    List<WriteEffect> own =
+        Stream.concat(
+                writersBefore(size(), other.name())
+                    .map(it -> footprint(it).effectOn(other.name()).given(true)),
+                ledger.ownWrites(other.name()).stream()
+                    .map(it -> it.effect())
+                    .filter(it -> !it.has(WriteExtent.OBJECT)))
+            .toList();
+    return isFromNightsFiles(other)
+        || (other.effect().loads()
+            && own.stream().anyMatch(WriteEffect::loads)
+            && own.stream().noneMatch(WriteEffect::resets));
+  }
+
+  /** Whether the night defines a view or function, which may mean something else by its turn. */
+  boolean isViewOfNight(String name) {
+    return writersBefore(size(), name)
+        .flatMap(writer -> footprint(writer).statements.stream())
+        .anyMatch(it -> it.changes().contains(name) && it instanceof SqlStatement.CreateView);
   }
 
   /** Whether the change's statement has been corrected or removed in its file. */

@@ -2,6 +2,7 @@ package io.stowage.cli.night;
 
 import com.google.common.collect.Maps;
 import io.stowage.catalog.job.JobReceipt;
+import io.stowage.catalog.job.UnseenSubpartitions;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.ObjectNames;
@@ -28,6 +29,7 @@ final class RerunPlanner {
 
   private final RecordedNight night;
   private final ExternalChanges external;
+  private final SubpartitionProbe probe;
   private final RerunRequest request;
   private final Set<Integer> forced = new TreeSet<>();
 
@@ -38,18 +40,20 @@ final class RerunPlanner {
   private final Map<Integer, String> stale = new HashMap<>();
 
   /** Throws if a job that is forced cannot run, or a new one comes too late. */
-  RerunPlanner(RecordedNight night, ExternalChanges external, RerunRequest request)
+  RerunPlanner(
+      RecordedNight night, ExternalChanges external, SubpartitionProbe probe, RerunRequest request)
       throws SQLException {
     this.night = night;
     this.external = external;
+    this.probe = probe;
     this.request = request;
     request.forced().forEach(name -> forced.addAll(jobsCalled(name)));
-    if (night.ledger().history().isEmpty()) {
+    if (night.isFirstRun()) {
       return;
     }
     Map<Integer, String> due = new LinkedHashMap<>();
     forced.forEach(job -> due.put(job, "--rerun names it"));
-    var triggers = new RerunTriggers(night, external, request.followsChanges());
+    var triggers = new RerunTriggers(night, external, probe, request.followsChanges());
     for (int job = 0; job < night.size(); job++) {
       Optional<String> reason = triggers.reasonFor(job);
       if (reason.isPresent()) {
@@ -88,6 +92,13 @@ final class RerunPlanner {
     return trial().keptColumnsOf(job);
   }
 
+  /** What the coordinator is to check when it plans the job. */
+  UnseenSubpartitions unseenBy(int job) throws SQLException {
+    return reasons.containsKey(job)
+        ? SubpartitionProbe.subpartitionsOf(trial().writesToAvoid(job))
+        : UnseenSubpartitions.NONE;
+  }
+
   /** What the catalog is to check when the job commits. */
   DiscardGuard guardOf(int job) {
     Map<String, String> states =
@@ -108,7 +119,7 @@ final class RerunPlanner {
   }
 
   private RerunTrial trial() {
-    return new RerunTrial(night, external, reasons.keySet(), forced, request, heldBack);
+    return new RerunTrial(night, external, probe, reasons.keySet(), forced, request, heldBack);
   }
 
   private void attempt(int job, String reason) throws SQLException {

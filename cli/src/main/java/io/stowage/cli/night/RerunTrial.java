@@ -6,6 +6,7 @@ import com.google.common.graph.Traverser;
 import io.stowage.catalog.job.JobReceipt;
 import io.stowage.cli.night.NightHistory.EarlierJob;
 import io.stowage.cli.night.NightLedger.Change;
+import io.stowage.cli.night.SubpartitionProbe.Sight;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.WriteExtent;
 import io.stowage.sql.statement.SqlStatement;
@@ -47,6 +48,7 @@ final class RerunTrial {
   private final RecordedNight night;
   private final NightLedger ledger;
   private final ExternalChanges external;
+  private final SubpartitionProbe probe;
   private final DiscardRule discards;
   private final Set<Integer> accepted;
   private final Set<Integer> forced;
@@ -62,6 +64,7 @@ final class RerunTrial {
   RerunTrial(
       RecordedNight night,
       ExternalChanges external,
+      SubpartitionProbe probe,
       Set<Integer> accepted,
       Set<Integer> forced,
       RerunRequest request,
@@ -69,6 +72,7 @@ final class RerunTrial {
     this.night = night;
     this.ledger = night.ledger();
     this.external = external;
+    this.probe = probe;
     this.discards = new DiscardRule(night);
     this.accepted = accepted;
     this.forced = forced;
@@ -94,6 +98,7 @@ final class RerunTrial {
         requireInputs(job);
       }
       requirePreparedInputs(job);
+      requireNoLaterRows(job);
     }
     return added;
   }
@@ -388,6 +393,63 @@ final class RerunTrial {
     }
   }
 
+  /** The writes whose rows the job must not read: those of later nights, and its own. */
+  List<Change> writesToAvoid(int job) throws SQLException {
+    List<Change> writes = new ArrayList<>();
+    if (!isNamedByLine(job) && night.job(job).isWrite()) {
+      writes.addAll(laterNights(job).writesToAvoid());
+    }
+    for (String name : night.footprint(job).reads) {
+      ledger.standingWrites(name).stream()
+          .filter(it -> it.changesContents() && replacesItself(job, it))
+          .forEach(writes::add);
+    }
+    return writes;
+  }
+
+  private LaterNightsRule laterNights(int job) {
+    return new LaterNightsRule(night, external, job, this::isSent, request.laterNights());
+  }
+
+  private void requireNoLaterRows(int job) throws ObstacleException, SQLException {
+    List<Change> later = writesToAvoid(job);
+    Sight sight = probe.sightOf(job, later);
+    if (sight == Sight.BLIND || (sight == Sight.UNKNOWN && !mayLeaveTableEmpty(job))) {
+      return;
+    }
+    Change seen =
+        later.stream()
+            .filter(it -> it.effect().touched().isEmpty())
+            .findFirst()
+            .orElse(later.getFirst());
+    if (seen.isOwn()) {
+      throw new ObstacleException(describeLeftover(job, seen.name(), Optional.of(seen)));
+    }
+    throw new ObstacleException(
+        "%s would read %s, which another night has written after this one's turn, and nothing shows that it leaves out those rows; if it does or need not, add --rerun %s"
+            .formatted(
+                title(job), seen.name().replace(JobReceipt.EXPORT, ""), night.job(job).origin()));
+  }
+
+  /** Whether rows would be gone if the cluster refused the job in its turn. */
+  private boolean mayLeaveTableEmpty(int job) {
+    return laterNights(job).withReaders().stream()
+        .anyMatch(
+            reader ->
+                night.footprint(reader).writes.keySet().stream()
+                    .flatMap(
+                        name ->
+                            night
+                                .writersBefore(reader, name)
+                                .filter(
+                                    it ->
+                                        runs(it)
+                                            && effectOf(it, name).discards()
+                                            && ledger.exists(name)))
+                    .findAny()
+                    .isPresent());
+  }
+
   /** Takes along the job that starts an object afresh, if that has what the job must not find. */
   private void checkContents(int job, String name) throws ObstacleException {
     JobFootprint own = night.footprint(job);
@@ -416,9 +478,10 @@ final class RerunTrial {
         needsNewObject
             ? night.makerOf(job, name, it -> it.has(WriteExtent.OBJECT))
             : night.makerOf(job, name);
+    List<Change> inTheWay =
+        ledger.standingWrites(name).stream().filter(it -> isUnwanted(job, effect, it)).toList();
     Optional<Change> unwanted =
-        ledger.standingWrites(name).stream()
-            .filter(it -> isUnwanted(job, effect, it))
+        inTheWay.stream()
             .findFirst()
             .or(
                 () ->
@@ -430,9 +493,35 @@ final class RerunTrial {
             && night.wasTakenByAnotherNight(name, Long.MAX_VALUE);
     if (needsNewObject || isTaken || unwanted.isPresent()) {
       takeAlong(
-          maker.orElseThrow(() -> new ObstacleException(describeLeftover(job, name, unwanted))),
+          maker
+              .or(() -> dropperOf(inTheWay, job, name).filter(_ -> !needsNewObject))
+              .orElseThrow(() -> new ObstacleException(describeLeftover(job, name, unwanted))),
           job);
     }
+  }
+
+  /** An earlier job that drops or replaces all the subpartitions which some writes have changed. */
+  private Optional<Integer> dropperOf(List<Change> writes, int job, String name) {
+    return night
+        .writersBefore(job, name)
+        .filter(
+            it ->
+                !writes.isEmpty()
+                    && writes.stream()
+                        .allMatch(
+                            write -> night.footprint(it).effectOn(name).covers(write.effect())))
+        .findFirst();
+  }
+
+  /** Whether the job replaces all that it, or its earlier spelling, has written. */
+  private boolean replacesItself(int job, Change standing) {
+    return standing.effect().covers(standing.effect())
+        && night.makerOf(job, standing.name()).isEmpty()
+        && (night.jobOf(standing).equals(Optional.of(job))
+            || (night.isWithdrawn(standing)
+                && !night.isDone(job)
+                && standing.effect().isOnly(WriteExtent.SUBPARTITION)
+                && effectOf(job, standing.name()).isOnly(WriteExtent.SUBPARTITION)));
   }
 
   /** The correction of a load must not leave the earlier rows in another subpartition. */
@@ -547,7 +636,7 @@ final class RerunTrial {
 
   /** No receipt shows the columns of a table that the job's own transaction makes of others. */
   private boolean hasOtherTemplate(int job, String name) {
-    var triggers = new RerunTriggers(night, external, true);
+    var triggers = new RerunTriggers(night, external, probe, true);
     return templatesOf(job, name)
         .anyMatch(
             template ->
@@ -648,6 +737,10 @@ final class RerunTrial {
     String name = standing.name();
     boolean reads = night.footprint(job).reads.contains(name) && !readsOnlySameColumns(job, name);
     if (!standing.changesContents() && !standing.effect().resets()) {
+      return false;
+    }
+    if (replacesItself(job, standing)
+        && (!reads || probe.sightOf(job, List.of(standing)) != Sight.MAY_SEE)) {
       return false;
     }
     Optional<Integer> writer = night.jobOf(standing);

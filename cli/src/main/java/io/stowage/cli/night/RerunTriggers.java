@@ -3,14 +3,20 @@ package io.stowage.cli.night;
 import com.google.common.collect.Maps;
 import io.stowage.catalog.job.JobReceipt;
 import io.stowage.cli.night.NightLedger.Change;
+import io.stowage.cli.night.SubpartitionProbe.Sight;
 import io.stowage.model.schema.WriteExtent;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Tells by its receipt why a job that is done is out of date. */
-record RerunTriggers(RecordedNight night, ExternalChanges external, boolean followsChanges) {
+record RerunTriggers(
+    RecordedNight night,
+    ExternalChanges external,
+    SubpartitionProbe probe,
+    boolean followsChanges) {
   private static final String UNFINISHED = "an earlier rerun did not finish it";
 
   Optional<String> reasonFor(int job) throws SQLException {
@@ -102,10 +108,14 @@ record RerunTriggers(RecordedNight night, ExternalChanges external, boolean foll
   }
 
   private Optional<String> changeOfInput(int job, String name, NightReceipt.Read read) {
-    return correctionsAmong(
-            job, name, night.ledger().changesSince(name, read.at(), read.state()).stream())
-        .findFirst()
-        .map(Change::describe);
+    List<Change> changes =
+        correctionsAmong(
+                job, name, night.ledger().changesSince(name, read.at(), read.state()).stream())
+            .toList();
+    boolean areLeftOut =
+        changes.stream().allMatch(it -> !it.isOwn() && night.sharesTableWith(it))
+            && probe.sightOf(job, changes) == Sight.BLIND;
+    return changes.stream().filter(_ -> !areLeftOut).findFirst().map(Change::describe);
   }
 
   /**
@@ -150,22 +160,15 @@ record RerunTriggers(RecordedNight night, ExternalChanges external, boolean foll
             it ->
                 it.changesContents()
                     && night.jobOf(it).isEmpty()
-                    && (isToBeWrittenBack(job, name) || !isSharedUse(it)));
+                    && (isToBeWrittenBack(job, name) || !isOfLaterTurn(it)));
   }
 
-  /**
-   * Nights that load one table side by side, as the days of a backfill do, correct nothing. But a
-   * job may have read the rows of an earlier one.
-   */
-  private boolean isSharedUse(Change change) {
-    return !change.isOwn()
-        && change.receipt().filter(other -> isEarlierDate(other.night())).isEmpty()
+  /** A later night of the same files corrects nothing in a table that both write. */
+  private boolean isOfLaterTurn(Change change) {
+    return night.order().isLater(change)
+        && night.isFromNightsFiles(change)
         && night.ledger().ownWrites(change.name()).stream()
-            .filter(own -> !own.effect().keepsContents())
-            .anyMatch(
-                own ->
-                    night.isFromSameFile(change)
-                        || own.effect().replacesOtherSubpartitionsThan(change.effect()));
+            .anyMatch(own -> !own.effect().keepsContents());
   }
 
   /** Whether a job that has yet to run writes the table, perhaps with what this one made of it. */
@@ -197,47 +200,53 @@ record RerunTriggers(RecordedNight night, ExternalChanges external, boolean foll
                     || (!it.effect().accumulates() && it.effect().disturbs(write.effect())))) {
       return Optional.of("a statement that is no longer in the files has written " + name);
     }
-    if (night.footprint(job).reads.contains(name)
-        && write.effect().isOnly(WriteExtent.SUBPARTITION)
-        && night.ledger().recordedWrites(name).stream()
-            .filter(it -> it.at() > write.at() && it.changesContents())
-            .anyMatch(it -> isEarlierDate(it.receipt().orElseThrow().night()))) {
-      return Optional.of("an earlier date has changed " + name);
+    NightOrder order = night.order();
+    List<Change> overtakers =
+        order.writesTo(name).stream()
+            .filter(it -> it.at() > write.at() && it.changesContents() && order.isEarlier(it))
+            .filter(night::sharesTableWith)
+            .toList();
+    boolean isBuiltOn =
+        night.footprint(job).queried.contains(name)
+            && !write.effect().resets()
+            && night.makerOf(job, name).isEmpty()
+            && probe.sightOf(job, overtakers) != Sight.BLIND;
+    if (isBuiltOn
+        || (!write.effect().resets()
+            && night.makerOf(job, name).isEmpty()
+            && overtakers.stream().anyMatch(it -> isOutOfOrder(it, write)))) {
+      return Optional.of("an earlier night has changed " + name);
     }
     Change last = night.ledger().recordedWrites(name).getLast();
     boolean isResult =
         write.effect().resets()
             && night.ledger().exists(name)
-            && (isLastDateToWrite(name)
+            && ((order.isOfAnotherDate(last) && isLastDateToWrite(name))
                 || night
                     .usersAfter(job, name)
                     .noneMatch(it -> night.footprint(it).reads.contains(name)));
     return last.receipt()
         .filter(
-            other ->
+            _ ->
                 isResult
-                    && isEarlierDate(other.night())
+                    && order.isEarlier(last)
+                    && (order.isOfAnotherDate(last) || night.isFromSameFile(last))
                     && night.wasTakenByAnotherNight(name, Long.MAX_VALUE))
         .map(other -> "the earlier %s has replaced %s".formatted(other.night(), name));
   }
 
+  /** Whether an earlier date's write gives other rows for having come after this one. */
+  private boolean isOutOfOrder(Change earlier, NightReceipt.Write own) {
+    return night.order().isOfAnotherDate(earlier)
+        && !own.effect().keepsContents()
+        && earlier.effect().disturbs(own.effect())
+        && !earlier.effect().isApartFrom(own.effect());
+  }
+
   private boolean isLastDateToWrite(String name) {
-    return night.ledger().recordedWrites(name).stream()
-        .filter(it -> !it.isOwn())
-        .map(it -> it.receipt().orElseThrow().night())
-        .filter(this::isOfSameBackfill)
-        .allMatch(this::isEarlierDate);
-  }
-
-  private boolean isEarlierDate(String other) {
-    return isOfSameBackfill(other) && other.compareTo(night.ledger().night()) < 0;
-  }
-
-  private boolean isOfSameBackfill(String other) {
-    String own = night.ledger().night();
-    int at = own.lastIndexOf('@');
-    return Stream.of(own, other).allMatch(name -> name.matches("(?s).*@\\d{4}-\\d\\d-\\d\\d"))
-        && other.startsWith(own.substring(0, at + 1));
+    return night.order().writesTo(name).stream()
+        .filter(night.order()::isOfAnotherDate)
+        .allMatch(night.order()::isEarlier);
   }
 
   private Optional<String> changeOfMeaning(

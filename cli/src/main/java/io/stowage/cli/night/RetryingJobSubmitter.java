@@ -5,6 +5,7 @@ import com.google.common.collect.Multimap;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.stowage.catalog.job.JobReceipt;
 import io.stowage.catalog.job.ReceiptRequest;
+import io.stowage.catalog.job.UnseenSubpartitions;
 import io.stowage.cli.client.CoordinatorConnector;
 import io.stowage.cli.client.SqlErrorClassifier;
 import io.stowage.cli.client.SqlQuoting;
@@ -138,6 +139,20 @@ public final class RetryingJobSubmitter implements AutoCloseable {
             connection ->
                 ExternalInputs.fingerprint(
                     prepare(connection, job.settings(), "", Optional.of(receipt)), inputs));
+  }
+
+  /** Plans a query of a job under that job's settings, and throws what that does. */
+  void explain(ScriptJob job, String query, UnseenSubpartitions unseen) throws SQLException {
+    var receipt = Optional.of(new ReceiptRequest(List.of(), unseen, "", ""));
+    var _ =
+        ask(
+            connection -> {
+              try (Statement statement =
+                  prepare(connection, job.settings(), "", receipt).createStatement()) {
+                statement.setEscapeProcessing(false);
+                return statement.execute("EXPLAIN " + query);
+              }
+            });
   }
 
   List<JobReceipt.Write> writesUnder(String key) throws SQLException {

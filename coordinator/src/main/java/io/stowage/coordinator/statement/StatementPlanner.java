@@ -226,6 +226,10 @@ public final class StatementPlanner {
   private LogicalQuery bindInGroup(SqlStatement.Planned statement, StatementRequest request) {
     LogicalQuery bound = new MaterializedViews(snapshot).bind(statement, request.parameters());
     snapshot.claimed().ifPresent(target -> target.requireEntitled(statement, snapshot, catalog));
+    request
+        .jobSettings()
+        .receipt()
+        .ifPresent(it -> new UnseenSubpartitionGuard(it.unseen(), snapshot.tables()).check(bound));
     if (statement instanceof SqlStatement.CreateTableAs
         && !snapshot.external().opened().isEmpty()) {
       requireShortNames(((LogicalWrite) bound.root().operator()).fields());

@@ -126,15 +126,16 @@ final class ReceiptsSystemTable {
           .forEach(
               (name, state) -> uses.add(new Use(name, "read", receipt.readAt(), state, state)));
     }
+    List<String> kinds =
+        receipt.appendedTo().isEmpty() || !isOwn
+            ? List.of(receipt.extent())
+            : receipt.appendedTo().stream().map(JobReceipt.APPEND_TO::concat).toList();
     for (JobReceipt.Write write : receipt.writes()) {
       if (isOwn || reader.includes(write.name())) {
-        uses.add(
-            new Use(
-                write.name(),
-                receipt.extent(),
-                receipt.publishedAt(),
-                write.before(),
-                write.after()));
+        for (String kind : kinds) {
+          uses.add(
+              new Use(write.name(), kind, receipt.publishedAt(), write.before(), write.after()));
+        }
       }
     }
     return uses;

@@ -78,6 +78,19 @@ public final class SubpartitionPruning {
     return test(scan, table, true);
   }
 
+  /** Whether a row of a subpartition with one of these values could pass the scan's filter. */
+  public static boolean mayPassAny(Scan scan, Table table, List<Value> values) {
+    Subpartitioning by = table.layout().subpartitioning().orElseThrow();
+    var pruning = new SubpartitionPruning(scan, by, table.fields());
+    try {
+      return by.mayBeStale(values.stream())
+          || !pruning.valuesWhere(pruning.condition(scan.filter(), false), values).isEmpty();
+    } catch (StowageException _) {
+      RowSizeAndCancellationGuard.checkCancelled();
+      return true;
+    }
+  }
+
   private static Predicate<DataFile> test(Scan scan, TableManifest manifest, boolean all) {
     Table table = manifest.table();
     if (scan.filter().equals(Literal.TRUE)) {

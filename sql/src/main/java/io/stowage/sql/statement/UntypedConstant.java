@@ -24,6 +24,16 @@ import java.util.Optional;
  */
 public record UntypedConstant(SqlToken token, Optional<String> text, List<DataType> casts)
     implements ColumnDefault {
+  /** Throws unless the text is one constant. */
+  public static UntypedConstant parse(String sql) {
+    TokenCursor tokens = TokenCursor.of(sql);
+    UntypedConstant constant = parse(tokens);
+    if (!tokens.atEnd()) {
+      throw tokens.peek().syntaxError();
+    }
+    return constant;
+  }
+
   static UntypedConstant parse(TokenCursor tokens) {
     SqlToken first = tokens.peek();
     if (tokens.accept("null")) {

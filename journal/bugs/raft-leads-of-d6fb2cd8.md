@@ -6,5 +6,5 @@
 | K33: a drain of over 100,000 files may stall while deletion is suspended | By reading only: `ReplicaTracker.mayLoseRevokedReplica` lets revoked replicas of live files go during a suspension. Only 100,000 whose files have died since could fill the list. |
 | K29: a worker with a full heap lingered | Not reproduced in five more runs of its script, on a machine with four runnable threads for each core; see [its entry](job-worker-with-full-heap-lingers.md). |
 | K30: healthy workers are declared dead under overload | No fix is possible: a worker that gets no processor for six seconds cannot be told from a dead one, and P49 promises both that limit and that a mistake costs only time. That held when two workers of four were stopped for 8 s of every 11: six declarations, and five jobs with right answers. Hundreds of workers were not tried. |
-| K56: a new leader may overlook a missing copy among 100 million files | [Fixed for tables, and not for their history](store-new-leader-overlooks-missing-copy.md) |
+| K56: a new leader may overlook a missing copy among 100 million files | [Fixed](store-new-leader-overlooks-missing-copy.md) |
 | K60: a worker that cannot write shows as `up`, and some bytes are not counted | [Its error is now shown](store-unwritable-worker-looks-healthy.md), and [repair's uncounted repeats](test-slow-network-near-its-limit.md) are gone. The rest was only read, and is left. A member shows as `down` if it takes over 2 s to answer. `retry_bytes` sums tasks' reports, and a task that dies with its worker makes none. `replica_bytes` is fixed when the job ends, before it is known whether a computed copy will have to be sent. |

@@ -10,8 +10,9 @@
 
 **Fix.** Each block of holders keeps the length of its shortest list in the heap, and tables with a file of fewer than three holders come first, the shortest first.
 
-Files that only history keeps, and those of second layouts, are still taken in turn, unless a holder is absent. History's lists are on disk, so finding the short ones would need a new stored index.
+So do tables whose second layout has a file of one holder. History's lists are on disk, so it has a stored index of the attempts that lack a copy, and those are surveyed before the others.
+What was kept before that index existed is still taken in turn, until its holders change or it expires.
 
-**Test.** `ReplicaSurveyTest.aNewLeaderSeesAMissingCopyAtOnceAmongLargeHealthyTables`
+**Test.** `ReplicaSurveyTest.aNewLeaderSeesAMissingCopyAtOnceAmongLargeHealthyTables`, `andOneOfAFileThatOnlyTheHistoryKeeps` and `andOneOfASecondLayout`
 
-**Cost.** Four bytes of heap for each block of up to 1,024 files.
+**Cost.** Four bytes of heap for each block of up to 1,024 files, and a stored key for each kept attempt that lacks a copy. No command reads those keys.

@@ -6,6 +6,7 @@ import com.google.common.collect.Maps;
 import io.stowage.catalog.codec.ImageProto;
 import io.stowage.catalog.paging.PageKey;
 import io.stowage.catalog.paging.PagedSortedMap;
+import io.stowage.catalog.placement.Copyset;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
 import java.nio.ByteBuffer;
@@ -33,6 +34,9 @@ final class KeptFileStore {
 
   /** An attempt that wrote data files, and one that wrote kept deletion vectors for them. */
   private static final PageKey VECTOR_ATTEMPTS = PageKey.section('v');
+
+  /** The attempts that have a file with too few holders. Earlier releases noted none. */
+  private static final PageKey LACKING_COPIES = PageKey.section('l');
 
   private static final int MOST_INDEXED_HOLDERS = 256;
   private static final int MOST_DECODED_FILES = 200_000;
@@ -73,7 +77,14 @@ final class KeptFileStore {
     return index(first, last).map(entry -> entry.key().lastNumber());
   }
 
-  /** Those of them in which one of these workers may hold a file. */
+  /** The attempts from this one on that are known to have a file with too few holders, in order. */
+  Stream<Long> attemptsLackingCopies(long first) {
+    return pages
+        .between(LACKING_COPIES.and(first), LACKING_COPIES.end())
+        .map(entry -> entry.key().lastNumber());
+  }
+
+  /** The attempts from one to another in which one of these workers may hold a file. */
   Stream<Long> attemptsOf(Collection<WorkerId> workers, long first, long last) {
     BitSet wanted = new BitSet();
     workers.forEach(worker -> wanted.set(hashOf(worker)));
@@ -145,6 +156,7 @@ final class KeptFileStore {
       pages.remove(GROUPS.and(attempt));
       pages.remove(ATTRIBUTES.and(attempt));
       pages.remove(HOLDERS.and(attempt));
+      pages.remove(LACKING_COPIES.and(attempt));
       decoded.invalidate(attempt);
     } else {
       store(next);
@@ -162,6 +174,12 @@ final class KeptFileStore {
     indexed.forEach(name -> out.putChar((char) hashOf(new WorkerId(name))));
     pages.put(GROUPS.and(attempt), CompressedMessages.pack(message));
     pages.put(HOLDERS.and(attempt), hashes);
+    if (message.getHolderCountsList().stream()
+        .anyMatch(count -> count > 0 && count < Copyset.COPIES)) {
+      pages.add(LACKING_COPIES.and(attempt));
+    } else {
+      pages.remove(LACKING_COPIES.and(attempt));
+    }
     decoded.put(attempt, kept);
   }
 

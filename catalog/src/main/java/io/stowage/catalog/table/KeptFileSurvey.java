@@ -11,6 +11,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -33,6 +34,9 @@ final class KeptFileSurvey {
   /** Where the pass through all attempts goes on, if one is under way. */
   private OptionalLong passAt = OptionalLong.of(0);
 
+  /** Likewise for the attempts that lack copies, which come first. */
+  private OptionalLong lackingAt = OptionalLong.of(0);
+
   private long topologyVersion;
 
   /** The kept files that need a repair, under keys that no table has. */
@@ -50,6 +54,7 @@ final class KeptFileSurvey {
                 .forEach(queued::addFirst),
         () -> {
           passAt = OptionalLong.of(0);
+          lackingAt = OptionalLong.of(0);
           due.keySet().forEach(queued::addFirst);
         });
     if (topologyVersion != finder.topology().version()) {
@@ -80,13 +85,18 @@ final class KeptFileSurvey {
   }
 
   private boolean hasNext(KeptFileStore kept) {
-    if (queued.isEmpty() && passAt.isPresent()) {
-      kept.attempts(passAt.getAsLong(), Long.MAX_VALUE)
-          .limit(MOST_DUE_ATTEMPTS)
-          .forEach(queued::add);
-      passAt = queued.isEmpty() ? OptionalLong.empty() : OptionalLong.of(queued.getLast() + 1);
-    }
+    lackingAt = refill(lackingAt, kept::attemptsLackingCopies);
+    passAt = refill(passAt, first -> kept.attempts(first, Long.MAX_VALUE));
     return !queued.isEmpty();
+  }
+
+  /** Fills an empty queue from a pass, and returns where that goes on. */
+  private OptionalLong refill(OptionalLong at, LongFunction<Stream<Long>> attemptsFrom) {
+    if (!queued.isEmpty() || at.isEmpty()) {
+      return at;
+    }
+    attemptsFrom.apply(at.getAsLong()).limit(MOST_DUE_ATTEMPTS).forEach(queued::add);
+    return queued.isEmpty() ? OptionalLong.empty() : OptionalLong.of(queued.getLast() + 1);
   }
 
   /** Returns how many files it has looked at. */

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Lists the repairs that are due, at a cost that follows what has changed. For one thread at a
@@ -42,7 +43,10 @@ public final class ReplicaSurvey {
   private static final class SurveyedTable {
     final String key;
 
-    /** Of the attempts that wrote its own files, until it is first complete. */
+    /**
+     * Until it is first complete, the fewest of the attempts that wrote its own files. A second
+     * layout that lacks a copy counts like one missing copy of those.
+     */
     int fewestHolders;
 
     TableVersionSet files;
@@ -63,11 +67,16 @@ public final class ReplicaSurvey {
       this.key = key;
       this.lastTurn = turn;
       this.files = files;
+      int own = fewestHoldersOf(files.versions().stream().map(TableVersion::ownFiles));
+      int any = fewestHoldersOf(files.versions().stream().flatMap(TableVersion::allFiles));
       fewestHolders =
-          files.versions().stream()
-              .flatMap(version -> version.ownFiles().positions().keySet().stream())
-              .mapToInt(attempt -> files.group(attempt).holderLists().fewestHolders())
-              .reduce(Copyset.COPIES, Math::min);
+          any < Copyset.SAFE_COPIES && own == Copyset.COPIES ? Copyset.SAFE_COPIES : own;
+    }
+
+    private int fewestHoldersOf(Stream<StoredFileSet> sets) {
+      return sets.flatMap(set -> set.positions().keySet().stream())
+          .mapToInt(attempt -> files.group(attempt).holderLists().fewestHolders())
+          .reduce(Copyset.COPIES, Math::min);
     }
   }
 

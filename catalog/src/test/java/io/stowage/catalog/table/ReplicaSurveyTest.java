@@ -33,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -138,16 +139,60 @@ class ReplicaSurveyTest {
     List<FileId> lacking = new ArrayList<>();
     for (int table = 0; table < 3; table++) {
       lacking.add(s.write("t" + table, w(0), w(1)));
-      CatalogTestDriver.RunningJob job = s.start("t" + table + "large");
-      DataFile[] files =
-          IntStream.range(0, ReplicaSurvey.NEW_FILES_PER_CALL / 2)
-              .mapToObj(i -> CatalogTestDriver.file(job, i, RoutingInterval.ALL, w(0), w(1), w(2)))
-              .toArray(DataFile[]::new);
-      s.commit(job, new TableChange.Create(CatalogTestDriver.unpartitioned(files)));
+      writeLarge(s, "t" + table + "large", ReplicaSurvey.NEW_FILES_PER_CALL / 2);
     }
     assertThat(reloaded().read(new CatalogQuery.FindRepairs(ALL)).repairs())
         .extracting(repair -> repair.file().id())
         .isEqualTo(lacking);
+  }
+
+  @Test
+  void andOneOfAFileThatOnlyTheHistoryKeeps() throws IOException {
+    var s = new CatalogTestDriver(catalog, 3);
+    writeLarge(s, "large", ReplicaSurvey.NEW_FILES_PER_CALL);
+    FileId lacking = s.write("t", w(0), w(1));
+    s.commit(s.start("large"), new TableChange.Truncate());
+    s.commit(s.start("t"), new TableChange.Truncate());
+    assertThat(reloaded().read(new CatalogQuery.FindRepairs(ALL)).repairs())
+        .extracting(repair -> repair.file().id())
+        .containsExactly(lacking);
+  }
+
+  @Test
+  void andOneOfASecondLayout() throws IOException {
+    var s = new CatalogTestDriver(catalog, 3);
+    writeLarge(s, "earlier", ReplicaSurvey.NEW_FILES_PER_CALL / 2);
+    writeHashed(s, "t", 1);
+    CatalogTestDriver.RunningJob job = s.start("t", "t");
+    DataFile lacking =
+        CatalogTestDriver.file(job, 0, s.files("t").getFirst().interval(), w(0), w(1));
+    s.commit(
+        job,
+        new TableChange.BuildLayout(
+            "second",
+            OptionalLong.empty(),
+            List.of(0),
+            List.of(),
+            false,
+            CatalogTestDriver.contents(s.table("t").layout(), List.of(lacking)),
+            Optional.empty()));
+    var damaged =
+        new ReplicaReport(
+            w(1), s.worker(w(1)).incarnation(), Long.MAX_VALUE, List.of(lacking.id()));
+    catalog.call(new ReplicaCatalogCommand.DropDamagedReplicas(List.of(damaged)));
+    writeLarge(s, "later", ReplicaSurvey.NEW_FILES_PER_CALL / 2);
+    assertThat(reloaded().read(new CatalogQuery.FindRepairs(ALL)).repairs())
+        .extracting(repair -> repair.file().id())
+        .containsExactly(lacking.id());
+  }
+
+  private static void writeLarge(CatalogTestDriver s, String table, int count) {
+    CatalogTestDriver.RunningJob job = s.start(table);
+    DataFile[] files =
+        IntStream.range(0, count)
+            .mapToObj(i -> CatalogTestDriver.file(job, i, RoutingInterval.ALL, w(0), w(1), w(2)))
+            .toArray(DataFile[]::new);
+    s.commit(job, new TableChange.Create(CatalogTestDriver.unpartitioned(files)));
   }
 
   @Test

@@ -25,13 +25,15 @@ import java.util.stream.IntStream;
  * @param erasing whether the table may still have such files. Without it, rows that are deleted
  *     later would make an old file due.
  * @param lostRows whether its range bounds may be keys of rows that it no longer has
+ * @param grown whether it was given rows after its range bounds were set. This is recorded only by
+ *     a change after which its versions no longer tell.
  */
 public record TableGoals(
-    long columnsDroppedAt, long erasedThrough, boolean erasing, boolean lostRows) {
+    long columnsDroppedAt, long erasedThrough, boolean erasing, boolean lostRows, boolean grown) {
   public static final TableGoals NONE = new TableGoals(0, 0, false);
 
   public TableGoals(long columnsDroppedAt, long erasedThrough, boolean erasing) {
-    this(columnsDroppedAt, erasedThrough, erasing, false);
+    this(columnsDroppedAt, erasedThrough, erasing, false, false);
   }
 
   /** Older releases did not record a DROP COLUMN, so any altered table may have had one. */
@@ -42,15 +44,20 @@ public record TableGoals(
   }
 
   public TableGoals erasingThrough(long dataVersion) {
-    return new TableGoals(columnsDroppedAt, Math.max(erasedThrough, dataVersion), true, lostRows);
+    return new TableGoals(
+        columnsDroppedAt, Math.max(erasedThrough, dataVersion), true, lostRows, grown);
   }
 
   public TableGoals erased() {
-    return new TableGoals(columnsDroppedAt, erasedThrough, false, lostRows);
+    return new TableGoals(columnsDroppedAt, erasedThrough, false, lostRows, grown);
   }
 
   public TableGoals withLostRows(boolean lost) {
-    return new TableGoals(columnsDroppedAt, erasedThrough, erasing, lost);
+    return new TableGoals(columnsDroppedAt, erasedThrough, erasing, lost, grown);
+  }
+
+  public TableGoals withGrown(boolean hasGrown) {
+    return new TableGoals(columnsDroppedAt, erasedThrough, erasing, lostRows, hasGrown);
   }
 
   public boolean hasLostRowsAfter(TableChange change) {
@@ -90,7 +97,7 @@ public record TableGoals(
 
   public TableGoals after(TableChange change, Optional<Table> old, Table next) {
     if (change.alteration().isPresent() && dropsColumn(old.orElseThrow(), next)) {
-      return new TableGoals(next.dataVersion(), erasedThrough, erasing, lostRows);
+      return new TableGoals(next.dataVersion(), erasedThrough, erasing, lostRows, grown);
     }
     return change.erases() ? erasingThrough(next.dataVersion()) : this;
   }

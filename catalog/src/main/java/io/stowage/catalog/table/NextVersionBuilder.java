@@ -46,7 +46,10 @@ public final class NextVersionBuilder {
               return next.with(
                   goals
                       .after(change, tables.table(key), table)
-                      .withLostRows(goals.hasLostRowsAfter(change) && tracksLostRows(table)));
+                      .withLostRows(goals.hasLostRowsAfter(change) && tracksLostRows(table))
+                      .withGrown(
+                          OvergrownTableFinder.mustRecordGrowth(
+                              tables.versionsOf(key), change, table)));
             });
   }
 
@@ -75,7 +78,11 @@ public final class NextVersionBuilder {
     return withCurrent(tables.versionsOf(key).with(liveFiles.groupsOf(version)), version, true)
         .with(
             new TableGoals(
-                columnsDroppedAt, goals.erasedThrough(), false, tracksLostRows(version.table())));
+                columnsDroppedAt,
+                goals.erasedThrough(),
+                false,
+                tracksLostRows(version.table()),
+                false));
   }
 
   TableVersionSet withPublished(String key, TableManifest manifest, long number) {

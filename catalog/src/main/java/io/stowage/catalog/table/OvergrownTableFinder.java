@@ -1,6 +1,7 @@
 package io.stowage.catalog.table;
 
 import com.google.common.collect.MapMaker;
+import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.reply.OvergrownTable;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.model.layout.Scheme;
@@ -70,8 +71,7 @@ public final class OvergrownTableFinder {
     return family.stream()
         .filter(
             versions ->
-                only.map(tableOf(versions).name()::equals)
-                    .orElseGet(() -> hasGainedRows(tableOf(versions))))
+                only.map(tableOf(versions).name()::equals).orElseGet(() -> hasGainedRows(versions)))
         .filter(
             versions -> !slicesOf(versions).refines(finest) || isOversized(versions, clusterSlices))
         .map(
@@ -84,8 +84,27 @@ public final class OvergrownTableFinder {
   }
 
   /** Whatever sets a layout gives the table equal versions. */
-  private static boolean hasGainedRows(Table table) {
-    return table.dataVersion() != table.layoutVersion();
+  private static boolean hasGainedRows(TableVersionSet versions) {
+    Table table = tableOf(versions);
+    return table.dataVersion() != table.layoutVersion() || versions.goals().grown();
+  }
+
+  /**
+   * Whether a table still counts as having gained rows after a change. One of its columns or of its
+   * group gives it equal versions too, although nobody has chosen its bounds anew.
+   */
+  static boolean mustRecordGrowth(TableVersionSet before, TableChange change, Table next) {
+    var old = before.current().map(TableVersion::table).flatMap(RangeGrowthPolicy::rangesOf);
+    var now = RangeGrowthPolicy.rangesOf(next);
+    if (old.isEmpty() || now.isEmpty() || next.dataVersion() != next.layoutVersion()) {
+      return false;
+    }
+    boolean regroups =
+        change instanceof TableChange.Rewrite
+            && old.get().scheme().bounds().equals(now.get().scheme().bounds())
+            && !old.get().slices().group().equals(now.get().slices().group());
+    boolean keepsLayout = next.layoutVersion() == tableOf(before).layoutVersion();
+    return (keepsLayout || regroups || change.alteration().isPresent()) && hasGainedRows(before);
   }
 
   private boolean isOversized(TableVersionSet table, int clusterSlices) {

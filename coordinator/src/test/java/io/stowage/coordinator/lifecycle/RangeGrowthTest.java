@@ -18,6 +18,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RangeGrowthTest extends InMemoryClusterTestBase {
   private static final String RANGES =
@@ -90,6 +92,38 @@ class RangeGrowthTest extends InMemoryClusterTestBase {
     assertThat(Set.copyOf(homes("t").subList(3, 9))).hasSizeGreaterThan(1);
     assertThat(client.run("SELECT count(DISTINCT k), sum(k) FROM t"))
         .isEqualTo("170000|14449915000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ADD other text",
+        "RENAME k TO l",
+        "DROP v",
+        "ALTER v TYPE text",
+        "REGROUP SLICES 1"
+      })
+  void aSplitThatIsDueOutlastsAChangeThatSetsNoBounds(String change) {
+    String rows = "SELECT k, 0 AS v FROM (%s) r";
+    client.run("CREATE TABLE t " + RANGES + " AS " + rows.formatted(keys(0, 60_000, 1)));
+    client.run("INSERT INTO t " + rows.formatted(keys(60_000, 170_000, 1)));
+    client.run("ALTER TABLE t " + change);
+    client.run("BEGIN; ALTER TABLE t ADD note text; COMMIT");
+    maintain();
+    assertThat(rowsByPartition("t").split(" ")).hasSizeGreaterThan(3);
+  }
+
+  @Test
+  void aChangeOfColumnsDoesNotUndoBoundsThatWereJustSet() {
+    client.run("CREATE TABLE t " + RANGES + " AS " + keys(0, 170_000, 1));
+    client.run("ALTER TABLE t ADD a text");
+    maintain();
+    assertThat(rowsByPartition("t")).isEqualTo("20000 20000 130000");
+    client.run("INSERT INTO t VALUES (170000); ALTER TABLE t ADD b text");
+    client.run("ALTER TABLE t SET " + RANGES.replace("40000", "30000"));
+    client.run("ALTER TABLE t ADD c text");
+    maintain();
+    assertThat(rowsByPartition("t")).isEqualTo("20000 10000 140001");
   }
 
   @Test

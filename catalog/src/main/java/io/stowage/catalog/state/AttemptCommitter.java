@@ -91,7 +91,8 @@ final class AttemptCommitter {
       return new CommitReply.Conflict("another sending of the transaction was committed");
     }
     Optional<String> conflict =
-        new CommitConflictDetector(tables, attempt, target).conflict(command.change());
+        new CommitConflictDetector(tables, attempt, target, nodes.clusterVersion())
+            .conflict(command.change());
     if (conflict.isPresent()) {
       return new CommitReply.Conflict(conflict.get());
     }

@@ -9,6 +9,7 @@ import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.TablePart;
+import io.stowage.protocol.version.SoftwareRelease;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,12 +24,15 @@ public final class CommitConflictDetector {
   private final TableMetadataStore tables;
   private final JobAttempt attempt;
   private final String key;
+  private final int clusterVersion;
 
   /** The attempt must have a target, and {@code key} is that of what its name means now. */
-  public CommitConflictDetector(TableMetadataStore tables, JobAttempt attempt, String key) {
+  public CommitConflictDetector(
+      TableMetadataStore tables, JobAttempt attempt, String key, int clusterVersion) {
     this.tables = tables;
     this.attempt = attempt;
     this.key = key;
+    this.clusterVersion = clusterVersion;
   }
 
   /** Returns the reason why the change cannot be applied, if there is one. */
@@ -55,7 +59,12 @@ public final class CommitConflictDetector {
   /** Whether the target's name has passed to another table since the attempt read it. */
   private boolean hasPinnedAnother() {
     return attempt.readsTarget()
-        && attempt.inputs().stream().noneMatch(input -> input.key().equals(key));
+        && attempt.inputs().stream()
+            .filter(
+                input ->
+                    attempt.target().equals(Optional.of(input.table()))
+                        || clusterVersion < SoftwareRelease.SWAPPED_TARGET_VERSION)
+            .noneMatch(input -> input.key().equals(key));
   }
 
   private boolean appliesTo(Table table, TableChange change) {

@@ -69,6 +69,9 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
    */
   public static final int OWNED_HISTORY_VERSION = 7;
 
+  /** The cluster version from which a write conflicts if its source has taken its target's name. */
+  public static final int SWAPPED_TARGET_VERSION = 7;
+
   /** The cluster version from which a change of layout keeps the number of a table's copies. */
   public static final int REWRITES_KEEP_COPIES_VERSION = 7;
 

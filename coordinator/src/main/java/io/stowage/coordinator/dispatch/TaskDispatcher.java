@@ -583,7 +583,8 @@ public final class TaskDispatcher {
   private void accept(TaskExecution run, TaskReport report, WorkerId worker) {
     TaskExecution original = originals.get(run);
     if (run.isReported() || run.launches() > 1 || original != null) {
-      repeatedBytes += report.counters().shuffledBytes();
+      int repeats = run.takeLostRuns() + (run.isReported() || original != null ? 1 : 0);
+      repeatedBytes += Math.max(1, repeats) * report.counters().shuffledBytes();
     }
     if (original != null) {
       original.addCopy(report, worker);
@@ -596,6 +597,7 @@ public final class TaskDispatcher {
     running.remove(batch);
     batch.outcomes().cancel(true);
     batch.tasks().forEach(run -> run.ended(batch.worker()));
+    batch.tasks().forEach(TaskExecution::lostWithWorker);
   }
 
   /**

@@ -46,6 +46,7 @@ final class TaskExecution {
   private @Nullable TaskOutput output;
   private int launches;
   private int forgivenLaunches;
+  private int lostRuns;
   private boolean released;
   private boolean retired;
 
@@ -69,6 +70,18 @@ final class TaskExecution {
 
   void replaceInput(int node, AssignedInput assignedInput) {
     assignment = assignment.with(Map.of(node, assignedInput));
+  }
+
+  /** Notes a run that went with its worker, and so will never report what it has fetched. */
+  void lostWithWorker() {
+    lostRuns++;
+  }
+
+  /** How many such runs there have been since the last call. */
+  int takeLostRuns() {
+    int lost = lostRuns;
+    lostRuns = 0;
+    return lost;
   }
 
   int launches() {

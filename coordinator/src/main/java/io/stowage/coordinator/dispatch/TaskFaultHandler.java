@@ -56,7 +56,10 @@ final class TaskFaultHandler {
 
   void handleFault(TaskFault fault, TaskExecution run, WorkerId worker) {
     switch (fault) {
-      case TaskFault.WorkerLost(WorkerId culprit) when culprit.equals(worker) -> giveUp(worker);
+      case TaskFault.WorkerLost(WorkerId culprit) when culprit.equals(worker) -> {
+        run.lostWithWorker();
+        giveUp(worker);
+      }
       case TaskFault.WorkerLost(WorkerId holder) -> {
         run.metBrokenLink(worker, holder);
         data.links().add(worker, holder, originals.containsKey(run));

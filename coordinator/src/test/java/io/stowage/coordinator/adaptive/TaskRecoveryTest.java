@@ -30,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -78,6 +79,28 @@ final class TaskRecoveryTest {
     assertThat(finished.shuffled()).isEqualTo(undisturbed.shuffled());
     assertThat(finished.executed().metrics().retries()).isPositive();
     assertThat(finished.executed().metrics().retryBytes()).isPositive();
+  }
+
+  @Test
+  void everyRunThatIsLostWithItsWorkerCountsAsRepeatedWork() throws InterruptedException {
+    AtomicInteger runs = new AtomicInteger();
+    fixture.interceptor =
+        (stage, tasks, send) ->
+            stage.id() == 2 && runs.incrementAndGet() <= 2
+                ? send.get()
+                    .thenApply(
+                        _ ->
+                            List.of(
+                                new TaskOutcome.Failed(
+                                    new TaskFault.WorkerLost(tasks.getFirst().worker()))))
+                : send.get();
+    PlanRunnerFixture.FinishedJob finished =
+        fixture.run("SELECT max(n + k) FROM (SELECT k, lag(id) OVER () AS n FROM facts) t");
+
+    assertThat(runs).hasValue(3);
+    assertThat(finished.executed().metrics().retryBytes())
+        .isPositive()
+        .isEqualTo(2 * finished.shuffled());
   }
 
   @Test

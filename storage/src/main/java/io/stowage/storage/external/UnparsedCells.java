@@ -40,9 +40,12 @@ final class UnparsedCells {
     this.lines = new long[rows];
   }
 
-  /** Returns an empty instance with a little more capacity than this one has used. */
+  /**
+   * Returns an empty instance with a little more capacity than this one has used, long rows apart.
+   */
   UnparsedCells successor() {
-    return new UnparsedCells(bytes.size() + bytes.size() / 8, count + 16, rows + 1);
+    int usual = Math.min(bytes.size(), FULL_BYTES);
+    return new UnparsedCells(usual + usual / 8, count + 16, rows + 1);
   }
 
   /** The sink that the bytes of the current cell are appended to. */

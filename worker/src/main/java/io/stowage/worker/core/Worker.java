@@ -1,6 +1,7 @@
 package io.stowage.worker.core;
 
 import io.stowage.execution.memory.MemoryPool;
+import io.stowage.execution.memory.MemoryReservation;
 import io.stowage.execution.operator.TaskCheckpoint;
 import io.stowage.execution.task.SharedWorkerResources;
 import io.stowage.execution.task.TaskResult;
@@ -55,6 +56,7 @@ import io.stowage.worker.replica.ReplicaSender;
 import io.stowage.worker.scheduler.JobShare;
 import io.stowage.worker.scheduler.TaskScheduler;
 import io.stowage.worker.text.CopyChunkLoader;
+import io.stowage.worker.text.CopyLoadBudget;
 import io.stowage.worker.text.QueuedCopyChunk;
 import io.stowage.worker.text.ResultRowFormatter;
 import io.stowage.worker.transfer.LinkPressure;
@@ -78,6 +80,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -108,6 +111,7 @@ public final class Worker implements WorkerApi, AutoCloseable {
   private final ReplicaSender sender;
   private final ReplicaReceiver replicaReceiver;
   private final CopyComputer copyComputer;
+  private final CopyLoadBudget copyLoads;
   private final StageExecutionServices services;
   private final AtomicReference<FileWritePolicy> writePolicy;
   private final WorkerAttemptRegistry attempts;
@@ -130,6 +134,7 @@ public final class Worker implements WorkerApi, AutoCloseable {
     TempFolders scratch = new TempFolders(disks, "scratch");
     MemoryPool memory = new MemoryPool(spec.memory());
     TaskOutputMemoryBudget space = new TaskOutputMemoryBudget(memory, scratch);
+    copyLoads = new CopyLoadBudget(memory);
     this.clock = clock;
     cores = spec.cores();
     store = LocalDataFileStore.on(disks, "files");
@@ -266,14 +271,18 @@ public final class Worker implements WorkerApi, AutoCloseable {
         () -> {
           WorkerAttemptState attempt = attempts.join(number);
           QueuedCopyChunk waiting = new QueuedCopyChunk(chunk, services.space());
+          long bytes = CopyLoadBudget.bytesFor(chunk.bytes().size());
+          Function<TaskCheckpoint, TaskOutcome> work =
+              checkpoint -> {
+                try (var reservation = new MemoryReservation(services.resources().memory())) {
+                  reservation.resize(bytes);
+                  return keep(attempt, parse(checkpoint, number, task, fields, waiting));
+                }
+              };
+          JobShare share = attempt.shareOf(WorkerAttemptState.NO_USER, SchedulingClass.DEFAULT);
           CompletableFuture<TaskOutcome> loaded =
-              services
-                  .scheduler()
-                  .submit(
-                      attempt.shareOf(WorkerAttemptState.NO_USER, SchedulingClass.DEFAULT),
-                      attempt.cancellation(),
-                      checkpoint ->
-                          keep(attempt, parse(checkpoint, number, task, fields, waiting)));
+              copyLoads.whenItFits(
+                  bytes, () -> services.scheduler().submit(share, attempt.cancellation(), work));
           var _ = loaded.whenComplete((_, _) -> waiting.close());
           return loaded.exceptionally(failure -> new TaskOutcome.Failed(services.faultOf(failure)));
         });

@@ -1,4 +1,3 @@
-# Open: rank 3.
 """Security: once a RESTORE has removed a column, a view shows its readers another column that gets that name by a later RESTORE or a RENAME.
 
 Promise: docs/history.md, a view of a column that has taken a dropped one's name since must be created again.

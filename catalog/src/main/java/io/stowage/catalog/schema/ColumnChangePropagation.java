@@ -13,7 +13,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Carries the renaming and dropping of a table's columns over to its views and its comments. */
@@ -76,9 +78,13 @@ final class ColumnChangePropagation {
 
   /**
    * For a table that has just got these earlier columns back. Each takes its former name, and a
-   * column that had taken that name meanwhile ends.
+   * column that had taken that name meanwhile ends. So does any other of those that it has just
+   * had.
    */
-  static void restore(Namespace names, String table, List<NamedId> columns) {
+  static void restore(Namespace names, String table, List<NamedId> columns, List<Field> replaced) {
+    if (columns.isEmpty()) {
+      return;
+    }
     ObjectDefinitionStore definitions = names.objects().definitions();
     var nameNow = definitions.of(names.keyOf(table)).columnIds().presentNames();
     Map<String, Optional<String>> changes = new TreeMap<>();
@@ -91,6 +97,11 @@ final class ColumnChangePropagation {
         changes.putIfAbsent(then.name(), Optional.empty());
       }
     }
+    Set<String> restored = columns.stream().map(NamedId::name).collect(Collectors.toSet());
+    replaced.stream()
+        .map(Field::name)
+        .filter(column -> !restored.contains(column))
+        .forEach(column -> changes.putIfAbsent(column, Optional.empty()));
     rename(names, table, changes);
     if (!revived.isEmpty()) {
       ObjectDefinition renamed = definitions.of(names.keyOf(table));

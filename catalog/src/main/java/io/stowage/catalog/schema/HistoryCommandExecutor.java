@@ -20,6 +20,7 @@ import io.stowage.model.schema.ObjectKind;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.PastTableName;
 import io.stowage.model.schema.SchemaCommand;
+import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.WorkerId;
 import java.util.ArrayList;
@@ -146,9 +147,11 @@ record HistoryCommandExecutor(NamespaceEditor editor, ObjLongConsumer<String> qu
     requireRoom(access().ownerOf(names().keyOf(name)), name, source);
     objects().history().beforeChange(names().keyForChange(name));
     List<NamedId> columns = earlierColumnsOf(name, source);
+    List<Field> replaced =
+        objects().tables().table(names().keyOf(name)).map(Table::fields).orElse(List.of());
     publish(name, source, withLayouts);
     noteKeptFiles(name);
-    ColumnChangePropagation.restore(names(), name, columns);
+    ColumnChangePropagation.restore(names(), name, columns, replaced);
   }
 
   /** None unless the source is a version of the same table. */

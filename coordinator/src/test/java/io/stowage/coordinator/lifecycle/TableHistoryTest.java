@@ -381,6 +381,27 @@ class TableHistoryTest extends InMemoryClusterTestBase {
     assertThat(client.run("TABLE v")).isEqualTo("open");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"RESTORE FOR VERSION AS OF %s", "RENAME pay TO b", "ADD b TEXT"})
+  void aColumnThatARestoreRemovesEndsUntilItIsRestored(String namesake) {
+    client.run("CREATE TABLE t AS SELECT 1 AS k, 'hidden' AS pay");
+    String without = "ALTER TABLE t RESTORE FOR VERSION AS OF " + version("t");
+    client.run("ALTER TABLE t ADD b TEXT DEFAULT 'hidden'");
+    String hidden = version("t");
+    client.run(without);
+    client.run("ALTER TABLE t ADD b TEXT DEFAULT 'open'; CREATE VIEW v AS SELECT b FROM t");
+    client.run("CREATE VIEW keys AS SELECT k FROM t");
+    String open = version("t");
+
+    client.run(without);
+    client.run("ALTER TABLE t " + namesake.replace("%s", hidden));
+
+    assertThat(client.error("TABLE v")).startsWith("42703");
+    assertThat(client.run("TABLE keys")).isEqualTo("1");
+    client.run("ALTER TABLE t RESTORE FOR VERSION AS OF " + open);
+    assertThat(client.run("TABLE v")).isEqualTo("open");
+  }
+
   @Test
   void anEarlierVersionWithoutDataDiffersFromAnEmptyOne() {
     client.run("CREATE MATERIALIZED VIEW m AS SELECT 1 AS k WHERE false WITH NO DATA");

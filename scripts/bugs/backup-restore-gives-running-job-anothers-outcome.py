@@ -1,4 +1,3 @@
-# Open: rank 3.
 """Wrong answer: a keyed job that runs while `stowage restore` ends gets the outcome of a restored job, so a cancelled COPY runs on, and its repeat succeeds without any file.
 
 Promise: docs/job-keys.md, a repeat gets the first sending's answers, and the same error if that failed or was cancelled.
@@ -10,7 +9,7 @@ import os
 import tempfile
 
 from _store import wait_for
-from harness import cluster, expect_equal, main
+from harness import cluster, expect, expect_equal, main
 
 
 def reproduce() -> None:
@@ -28,7 +27,8 @@ def reproduce() -> None:
                 first = pool.submit(client.outcome, copy)
                 assert wait_for(lambda running=running: s.rows(running), 30, 0.2)
                 if key != 'control':
-                    print('restore:', c.stowage('restore', backup, check=False).returncode)
+                    refused = c.stowage('restore', backup, check=False)
+                    expect('the restore names the job that is in its way', refused.returncode and 'has not ended' in refused.stderr, refused)
                 for job, in s.rows(running):
                     s.run(f'CANCEL JOB {job}')
                 told = first.result() if wait_for(first.done, 15, 0.2) else 'still running'
@@ -36,6 +36,8 @@ def reproduce() -> None:
                 expect_equal(f'{key}: its repeat fails', str(c.session().outcome(copy))[:5], '57014')
                 assert not os.path.exists(target)
                 expect_equal(f'{key}: no two jobs have one id', s.rows('SELECT id FROM system.jobs GROUP BY id HAVING count(*) > 1'), [])
+            c.stowage('restore', backup)
+            expect_equal('afterwards the restore succeeds', s.rows('SELECT count(*) FROM t'), [(10,)])
 
 
 main(reproduce)

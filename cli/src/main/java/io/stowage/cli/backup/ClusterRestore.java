@@ -5,8 +5,12 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.stowage.catalog.client.RemoteCatalog;
+import io.stowage.catalog.job.JobFilter;
+import io.stowage.catalog.job.JobRecord;
+import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.Copyset;
+import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.RestoreCatalogCommand;
 import io.stowage.catalog.server.LocationEncryption;
 import io.stowage.catalog.state.BackedUpCluster;
@@ -42,6 +46,7 @@ public record ClusterRestore(
     RemoteCatalog catalog, RpcTransport transport, BackupFolder folder, Consumer<String> progress) {
   private static final int PART_BYTES = 1 << 20;
   private static final int MOST_ROUNDS = 4;
+  private static final int MOST_LOOKS_AT_JOBS = 5;
   private static final Duration BETWEEN_ROUNDS = Duration.ofSeconds(3);
 
   /** Without a name, it takes the latest. */
@@ -68,7 +73,9 @@ public record ClusterRestore(
                   name, missing.size(), copies.urlAfter(Optional.empty(), missing.getFirst())));
     }
     long restore = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
-    catalog.call(stored.beginning(restore, folder.location().url() + " " + name));
+    var beginning = stored.beginning(restore, folder.location().url() + " " + name);
+    catalog.call(beginning);
+    awaitJobsUpTo(beginning.lastJob());
     Predicate<Location> usable = new LocationEncryption(key)::canDecrypt;
     stage(restore, download(stored, copies, usable));
     List<String> own = BackupFolder.locations(catalog).map(each -> each.location().name()).toList();
@@ -91,6 +98,27 @@ public record ClusterRestore(
                 progress.accept(
                     "The credentials of %s were encrypted with other secrets, so it was left out."
                         .formatted(location)));
+  }
+
+  /** The backup's jobs will take these ids, and no job gets one once the restore has begun. */
+  private void awaitJobsUpTo(long lastJob) throws InterruptedException {
+    JobFilter inTheWay =
+        JobFilter.inStates(JobState.QUEUED, JobState.RUNNING)
+            .withIdsIn(new JobFilter.Range(0, lastJob));
+    var query = new CatalogQuery.ListJobs(inTheWay, false, false, CatalogQuery.MAX_PAGE);
+    for (int looks = 1; ; looks++) {
+      Optional<JobRecord> job = catalog.call(query).stream().filter(inTheWay::accepts).findFirst();
+      if (job.isEmpty()) {
+        return;
+      }
+      if (looks == MOST_LOOKS_AT_JOBS) {
+        throw new StowageException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "job %d has not ended, and the backup has a job with its id; wait for it or cancel it, and restore again"
+                .formatted(job.get().id()));
+      }
+      Thread.sleep(Duration.ofSeconds(1));
+    }
   }
 
   /**

@@ -56,6 +56,7 @@ public final class JobCatalogClient {
   private volatile OptionalLong firstUnderKey = OptionalLong.empty();
   private Optional<KeyHolder> holder = Optional.empty();
   private Optional<String> pool = Optional.empty();
+  private long submittedAt;
   private boolean sent;
   private int turn;
   private boolean suspect;
@@ -81,6 +82,7 @@ public final class JobCatalogClient {
   /** Continues a job that this coordinator has taken over from a dead one. */
   public void adopt(JobRecord job) {
     owner = job.owner();
+    submittedAt = job.submittedAt();
     id = OptionalLong.of(job.id());
     pool = Optional.of(job.submission().pool());
     sent = true;
@@ -372,6 +374,12 @@ public final class JobCatalogClient {
    * cancels that job.
    */
   public JobRecord await(JobRecord job, StatementCancellation cancellation) {
+    if (id.equals(OptionalLong.of(job.id())) && job.submittedAt() != submittedAt) {
+      throw new StowageException(
+          SqlState.STATEMENT_COMPLETION_UNKNOWN,
+          "job %d has ended, but a restore has replaced its record, so its outcome is unknown"
+              .formatted(job.id()));
+    }
     try {
       return job.ended() ? job : batchedRequests.awaitEnd(job.id(), cancellation);
     } catch (StowageException e) {
@@ -413,6 +421,7 @@ public final class JobCatalogClient {
   private Optional<JobRecord> jobWithOutcome(SubmitReply reply) {
     return switch (reply) {
       case SubmitReply.Recorded(JobRecord job, Optional<BeginReply> _) -> {
+        submittedAt = job.submittedAt();
         id = OptionalLong.of(job.id());
         pool = Optional.of(job.submission().pool());
         yield Optional.of(job).filter(JobRecord::ended);

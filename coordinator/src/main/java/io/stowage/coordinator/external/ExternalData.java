@@ -2,9 +2,6 @@ package io.stowage.coordinator.external;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.model.external.ExternalTableName;
-import io.stowage.model.external.ExternalUrls;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -26,17 +23,5 @@ public record ExternalData(Map<String, ExternalTable> tables, Optional<ExternalS
     return isAboutRows && tables.values().stream().anyMatch(ExternalTable::makesClaims)
         ? new StowageException(SqlState.FALSE_FILE_CLAIM, String.valueOf(error.getMessage()), error)
         : error;
-  }
-
-  /** The URLs of its files as they were written, and the locations of its Iceberg tables. */
-  public List<String> sources() {
-    return tables.keySet().stream()
-        .flatMap(name -> ExternalTableName.parse(name).stream())
-        .flatMap(
-            call ->
-                call.function().equals(ExternalTableName.READ_ICEBERG)
-                    ? call.urls().stream().limit(1)
-                    : call.urls().stream().map(ExternalUrls::literal))
-        .toList();
   }
 }

@@ -203,6 +203,20 @@ public final class ExternalTableResolver {
     return Map.copyOf(opened);
   }
 
+  /** The URLs of the opened files as they were written, and the locations of Iceberg tables. */
+  public List<String> sources() {
+    return opened.keySet().stream()
+        .flatMap(name -> ExternalTableName.parse(name).stream())
+        .flatMap(
+            call ->
+                call.function().equals(ExternalTableName.READ_ICEBERG)
+                    ? call.urls().stream().limit(1)
+                    : call.urls().stream().map(ExternalUrls::literal))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
   /** The innermost location that has a canonical URL under it, and grants the privilege. */
   public Location location(String url, Privilege privilege) {
     return locationAmong(locations.get(), url, privilege)

@@ -122,7 +122,8 @@ record CoordinatorContext(
                                             PlanningMemory.measuredBy(
                                                 metrics::notePlanBytes,
                                                 () -> planner.plan(request, input, job))))))
-        .through(snapshot.views());
+        .through(snapshot.views())
+        .readingOutside(snapshot.external().sources());
   }
 
   /**

@@ -57,7 +57,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -78,7 +77,7 @@ public final class AttemptContext implements AutoCloseable {
   private Optional<OutputRoomListener> roomListener = Optional.empty();
   private int firstTaskOfTurn;
   private final List<DataFile> laterFiles = new ArrayList<>();
-  private final Set<String> outsideSources = new ConcurrentSkipListSet<>();
+  private volatile List<String> outsideSources = List.of();
   private final long attempt;
   private final Map<String, TableManifest> inputs;
   private final LaterHolders holders;
@@ -332,7 +331,6 @@ public final class AttemptContext implements AutoCloseable {
         new AttemptDataTracker(manifests, plan.external(), plan.group(), topologies, holders);
     roomListener.ifPresent(data::askForRoom);
     sink = plan.external().sink();
-    outsideSources.addAll(plan.external().sources());
     if (orphaned.isPresent() && number == attempt && firstTask == 0) {
       data.inherit(InheritedTasks.collect(on, orphaned.get().number(), data.usableWorkers()));
       orphaned = Optional.empty();
@@ -375,9 +373,13 @@ public final class AttemptContext implements AutoCloseable {
     }
   }
 
-  /** The {@linkplain io.stowage.coordinator.external.ExternalData#sources sources} of its plans. */
+  /** As in {@link io.stowage.catalog.job.KeptResult}. */
   public List<String> outsideSources() {
-    return List.copyOf(outsideSources);
+    return outsideSources;
+  }
+
+  void noteOutsideSources(List<String> sources) {
+    outsideSources = sources;
   }
 
   /** Where the attempt has written outside the cluster, if it has. */

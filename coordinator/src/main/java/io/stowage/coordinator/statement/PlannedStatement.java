@@ -23,6 +23,19 @@ public record PlannedStatement(JobReadWriteSet readWriteSet, JobDemand demand, B
     return new PlannedStatement(readWriteSet.through(views), demand, body);
   }
 
+  /** The same, for a result that tells of these places, whether or not any task scans them. */
+  public PlannedStatement readingOutside(List<String> sources) {
+    return sources.isEmpty() || isProvisional()
+        ? this
+        : new PlannedStatement(
+            readWriteSet,
+            demand,
+            attemptContext -> {
+              attemptContext.noteOutsideSources(sources);
+              return body.run(attemptContext);
+            });
+  }
+
   /**
    * Whether it only says what Begin must pin, and is to be planned again with the system tables as
    * they are at that moment.

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LocationsTest extends ExternalFilesTestBase {
   private static final String DENIED = "42501";
@@ -25,6 +27,46 @@ class LocationsTest extends ExternalFilesTestBase {
   void aUrlMayBePutTogetherFromItsSchemeAndTheRest() {
     assertThat(run("SELECT * FROM read_csv('file' || '://@/a.csv')")).isEqualTo("1");
     assertThat(run("SELECT * FROM read_csv(format('%s://@/a.csv', 'file'))")).isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        READ,
+        READ + " WHERE false",
+        "SELECT count(*) FROM read_csv('@/a.csv')",
+        "EXPLAIN " + READ,
+        "EXPLAIN ANALYZE " + READ + " LIMIT 0",
+        "EXPLAIN CREATE TABLE t AS " + READ
+      })
+  void aRepeatShowsNothingOfALocationAfterARevoke(String query) {
+    String alone = "SET job_key = 'alone'; " + query;
+    String inTransaction = "SET job_key = 'transaction'; BEGIN; " + query;
+    List<String> first = List.of(run(alone), run(inTransaction));
+    run("COMMIT");
+    assertThat(List.of(run(alone), run(inTransaction))).isEqualTo(first);
+    run("COMMIT");
+
+    admin.run("REVOKE SELECT ON LOCATION lake FROM ann");
+
+    if (query.startsWith("EXPLAIN")) {
+      assertThat(run(alone)).endsWith("Its plan was not kept.");
+    } else {
+      assertThat(error(alone)).startsWith("0A000");
+    }
+    assertThat(error(inTransaction)).startsWith("40003");
+  }
+
+  @Test
+  void aRepeatOfAQueryOfHerOwnCopyNeedsNoRightToItsSource() {
+    String query = "SET job_key = 'k'; TABLE own";
+    run("CREATE TEMPORARY TABLE own AS " + READ);
+    assertThat(run(query)).endsWith("1");
+
+    admin.run("REVOKE SELECT ON LOCATION lake FROM ann");
+
+    assertThat(run("TABLE own")).isEqualTo("1");
+    assertThat(run(query)).endsWith("1");
   }
 
   @Test

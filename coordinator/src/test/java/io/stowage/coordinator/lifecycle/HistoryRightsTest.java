@@ -2,6 +2,7 @@ package io.stowage.coordinator.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.coordinator.reply.StatementReply;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -137,6 +138,61 @@ final class HistoryRightsTest extends InMemoryClusterTestBase {
     }
     assertThat(eve.error(sql)).startsWith(isGrantable ? "no error" : "42501");
     client.run(sql);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"UNDROP TABLE t, 42P01, no error", "PURGE TABLE t, no error, 42P01"})
+  void aDroppedTableIsOnlyItsOwners(String sql, String forOthers, String versionAfterwards) {
+    String version = present("t");
+    admin.run("CREATE USER former; CREATE USER stranger");
+    client.run("GRANT ALL ON t TO eve, former; REVOKE ALL ON t FROM former; DROP TABLE t");
+
+    for (String name : List.of("eve", "former", "stranger")) {
+      SessionTestClient user = cluster.first().connect(name);
+      assertThat(user.error(sql)).as(name).startsWith(forOthers);
+      assertThat(user.error(version)).as(name).startsWith("42");
+      assertThat(user.run("TABLE system.table_history")).as(name).isEmpty();
+    }
+    assertThat(client.run(version)).isEqualTo("1000");
+    client.run(sql);
+    assertThat(client.error(version)).startsWith(versionAfterwards);
+  }
+
+  @Test
+  void aReceiptShowsOthersOnlyTheWritesToTablesThatTheyMayUse() {
+    admin.run("CREATE USER former; CREATE USER stranger");
+    client.run("GRANT ALL ON t TO eve, former; SET job_receipt = '*|load|monday'");
+    client.run("INSERT INTO t VALUES (0, 0)");
+    admin.run("REVOKE ALL ON t FROM former");
+    String receipts =
+        "SELECT DISTINCT name, night, label FROM system.job_receipts WHERE name <> ''";
+
+    assertThat(client.run(receipts)).isEqualTo("t|monday|load");
+    assertThat(eve.run(receipts)).startsWith("t|").doesNotContain("monday", "load");
+    for (String name : List.of("former", "stranger")) {
+      assertThat(cluster.first().connect(name).run("TABLE system.job_receipts")).as(name).isEmpty();
+    }
+  }
+
+  @Test
+  void backupsAndPoolsAreOnlyASuperusers() {
+    admin.run("CREATE POOL night; CREATE USER former; CREATE USER stranger");
+    client.run("GRANT ALL ON t TO eve, former; REVOKE ALL ON t FROM former");
+    cluster.catalog().call(new ReplicaCatalogCommand.PinNamedBackup(1, "monthly", false));
+    List<String> changes =
+        List.of(
+            "CREATE POOL day",
+            "ALTER POOL night WITH (share = 2)",
+            "DROP POOL night",
+            "ALTER USER eve SET pool = day");
+
+    for (String name : List.of("ann", "eve", "former", "stranger")) {
+      SessionTestClient user = cluster.first().connect(name);
+      assertThat(user.run("TABLE system.backups")).as(name).isEmpty();
+      assertThat(changes).allSatisfy(sql -> assertThat(user.error(sql)).startsWith("42501"));
+    }
+    assertThat(admin.run("SELECT name FROM system.backups")).isEqualTo("monthly");
+    changes.forEach(admin::run);
   }
 
   @ParameterizedTest

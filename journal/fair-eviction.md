@@ -18,6 +18,6 @@ All were reasoned, and none was timed.
 | Which reading of free space counts then? | One from ten seconds after the failure | Both others were tried on real disks. The one from the attempt's start was up to five seconds old, and two versions went for nothing. The one at the error is always zero. |
 
 ## What is left
-- Only a table's data files are measured. A COPY's unsorted input, deletion vectors and background jobs get no room beyond the fifth that is kept free.
+- Only a table's data files, and the temporary files beside them, are measured. A COPY's unsorted input, deletion vectors and background jobs get no room beyond the fifth that is kept free.
 - Another job may take the room that was made.
 - A file that two kept versions share counts as freed by either.

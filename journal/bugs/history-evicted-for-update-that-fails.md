@@ -1,11 +1,15 @@
-# History is evicted for an UPDATE that fails anyway (open)
+# History was evicted for a write that failed anyway
 
-**Found by.** A model that tested the fixes of history and backups.
+**Found by.** A model that tested the fixes of history and backups. One that tested the operator's tools found the same with an INSERT that shuffles.
 
 **How it showed.** On full disks an UPDATE had a dropped table evicted, and then failed with 53100.
 
-**Cause.** Not established. Writing may need more room for a moment than the measured output.
+**Cause.** Only the output's files were measured. The job also keeps its changed or shuffled rows in temporary files until it has written them, and a worker reports those as spare room.
+Besides, the files that the failed attempt has finished stay until the next one has begun, and that one started to write at once.
 
-**Fix.** None has been tried.
+**Fix.** A measuring task also reports the most that its worker's temporary files took, which is subtracted from the room. After an eviction the next attempt waits, once it has begun, until all its files fit.
 
-**Test.** The script of this name, which is expected to fail.
+**Cost.** Other jobs' temporary files count too, so beside them more can be evicted, or nothing. Those of a worker that only receives copies are not counted.
+
+**Test.** The script of this name, and `HistoryEvictionTest.anOutputThatWouldNotFitBesideItsTemporaryFilesEvictsNothing`.
+On disks of 96 MB, UPDATEs of 27 and 32 MB beside 42 and 36 MB of dropped tables got their room and succeeded, with and without a hash layout.

@@ -5,34 +5,14 @@ The log has room set aside, so that member goes on leading, and jobs succeed. It
 Promise: P54, the catalog goes on without a minority of its members, and docs/catalog.md: a member whose write fails stops taking part.
 Cause: CatalogBackupSource writes the image to the leader's own disk, and that failure does not make it step down.
 """
-import contextlib
 import os
-import shutil
-import subprocess
-from collections.abc import Iterator
 
 import _raft
 import harness
 
 
-@contextlib.contextmanager
-def moved_to_small_disk(folder: str) -> Iterator[None]:
-    os.rename(folder, f'{folder}.old')
-    os.mkdir(folder)
-    subprocess.run(['mount', '-t', 'tmpfs', '-o', 'size=64m', 'tmpfs', folder], check=True)
-    try:
-        shutil.copytree(f'{folder}.old', folder, dirs_exist_ok=True)
-        yield
-    finally:
-        subprocess.run(['umount', '--lazy', folder], check=True)
-
-
 def reproduce() -> None:
-    with harness.cluster(workers=2, catalogs=3) as cluster, contextlib.ExitStack() as disks:
-        cluster.stowage('down')
-        for member in _raft.members(cluster):
-            disks.enter_context(moved_to_small_disk(f'{cluster.dir}/{member}'))
-        cluster.stowage('up')
+    with harness.cluster_on_small_disks('catalog', 64, workers=2, catalogs=3) as cluster:
         cluster.session().run('CREATE TABLE t AS SELECT 1 AS a')
         leader = _raft.wait_for(lambda: _raft.leader(cluster), 20)
         follower = min(set(_raft.members(cluster)) - {leader})

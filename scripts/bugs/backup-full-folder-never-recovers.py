@@ -7,22 +7,7 @@ Promise: P111, a backup "can be run again if it breaks off", and P220.
 Cause: ClusterBackup.run deletes unused files only in prune, after it has published. It could first delete those that neither a stored
 backup nor the new state needs.
 """
-import contextlib
-import os
-import subprocess
-from collections.abc import Iterator
-
 import harness
-
-
-@contextlib.contextmanager
-def small_disk(path: str) -> Iterator[str]:
-    os.mkdir(path)
-    subprocess.run(['mount', '-t', 'tmpfs', '-o', 'size=8m', 'tmpfs', path], check=True)
-    try:
-        yield path
-    finally:
-        subprocess.run(['umount', '--lazy', path], check=True)
 
 
 def rows(count: int) -> str:
@@ -31,7 +16,7 @@ def rows(count: int) -> str:
 
 
 def reproduce() -> None:
-    with harness.cluster(workers=2) as cluster, small_disk(f'{cluster.scratch}/disk') as disk:
+    with harness.cluster(workers=2) as cluster, harness.small_disk(f'{cluster.scratch}/disk', 8) as disk:
         def error_of_backup() -> str:
             done = cluster.stowage('backup', f'{disk}/backups', '--keep', 1, check=False)
             return done.stderr.strip() if done.returncode else ''

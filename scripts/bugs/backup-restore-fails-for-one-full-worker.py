@@ -6,27 +6,14 @@ Promise: P275, the writes of a worker that cannot write move, and P221.
 Cause: in each round, ClusterRestore.download has TableRelocator choose the same two holders, whatever they have answered. Jobs and
 repair choose a stand-in.
 """
-import contextlib
 import os
-import subprocess
-from collections.abc import Iterator
 
 import _store
 import harness
 
 
-@contextlib.contextmanager
-def small_disk(path: str) -> Iterator[str]:
-    os.mkdir(path)
-    subprocess.run(['mount', '-t', 'tmpfs', '-o', 'size=32m', 'tmpfs', path], check=True)
-    try:
-        yield path
-    finally:
-        subprocess.run(['umount', '--lazy', path], check=True)
-
-
 def restored_rows(backups: str, full: bool) -> list | str:
-    with harness.cluster() as new, small_disk(f'{new.scratch}/disk') as disk, _store.extra_workers(new) as start:
+    with harness.cluster() as new, harness.small_disk(f'{new.scratch}/disk', 32) as disk, _store.extra_workers(new) as start:
         session = new.session()
         start('small', 'fourth', f'{disk}/worker')
         assert _store.wait_for(lambda: len(_store.workers_up(session)) == 4, 60)

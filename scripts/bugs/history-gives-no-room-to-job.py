@@ -3,24 +3,9 @@
 Promise: docs/history.md, history gives way to a job that has found the disks full, but only if its output then fits.
 Cause: JobRetryLoop took a full disk for absent workers, and never asked for an eviction. Nothing knew the output's size.
 """
-import contextlib
-import os
-import subprocess
-from collections.abc import Iterator
-
 import harness
 
 WORKERS, DISK_MB, ROWS_PER_MB = 2, 96, 160_000
-
-
-@contextlib.contextmanager
-def small_disk(path: str) -> Iterator[str]:
-    os.mkdir(path)
-    subprocess.run(['mount', '-t', 'tmpfs', '-o', f'size={DISK_MB}m', 'tmpfs', path], check=True)
-    try:
-        yield path
-    finally:
-        subprocess.run(['umount', '--lazy', path], check=True)
 
 
 def create(table: str, megabytes: int) -> str:
@@ -28,14 +13,7 @@ def create(table: str, megabytes: int) -> str:
 
 
 def reproduce() -> None:
-    with harness.cluster(workers=WORKERS, layout_budget=0) as cluster, contextlib.ExitStack() as disks:
-        cluster.stowage('down')
-        for worker in range(WORKERS):
-            folder = f'{cluster.dir}/worker-{worker}'
-            os.rename(folder, f'{folder}.large')
-            subprocess.run(['cp', '-a', f'{folder}.large/.', disks.enter_context(small_disk(folder))], check=True)
-        cluster.stowage('up')
-        disks.callback(cluster.stowage, 'down', check=False)
+    with harness.cluster_on_small_disks('worker', DISK_MB, workers=WORKERS, layout_budget=0) as cluster:
         session = cluster.session()
         session.run(create('a', 30), create('b', 30), 'DROP TABLE a', 'DROP TABLE b')
         evicted = 'SELECT evicted_versions FROM system.history_totals'

@@ -9,9 +9,19 @@ public interface OutputRoomListener {
   /** The most that could be made to fit on one worker. Empty if measuring is of no use. */
   OptionalLong mostBytesWorthMeasuring();
 
+  void measured(OutputSize size);
+
   /**
-   * Of the files that are not yet stored, {@code bytes} is the size of one copy, and {@code
-   * byWorker} that of all copies.
+   * The room that writing an output takes.
+   *
+   * @param bytes one copy of the files that are not yet stored
+   * @param unstored all copies of those
+   * @param stored the copies of the other files, which stay until the next attempt has begun
+   * @param temporary what temporary files take while the files are written
    */
-  void measured(long bytes, Map<WorkerId, Long> byWorker);
+  record OutputSize(
+      long bytes,
+      Map<WorkerId, Long> unstored,
+      Map<WorkerId, Long> stored,
+      Map<WorkerId, Long> temporary) {}
 }

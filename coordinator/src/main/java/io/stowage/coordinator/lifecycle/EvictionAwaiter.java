@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
@@ -39,14 +40,20 @@ final class EvictionAwaiter implements OutputRoomListener {
   private long mostSpare;
 
   private int measurements;
-  private long outputBytes;
-  private Map<WorkerId, Long> needed = Map.of();
+  private Optional<OutputSize> measured = Optional.empty();
+  private Optional<OutputSize> evictedFor = Optional.empty();
 
   EvictionAwaiter(
       Catalog catalog, ToLongFunction<WorkerId> spareBytes, StatementCancellation cancellation) {
     this.catalog = catalog;
     this.spareBytes = spareBytes;
     this.cancellation = cancellation;
+  }
+
+  /** For an attempt that has begun, since only that frees the files of the one before. */
+  void awaitRoomThatWasMade() {
+    evictedFor.ifPresent(size -> await(() -> fits(size, size.stored()), UNTIL_DELETED));
+    evictedFor = Optional.empty();
   }
 
   void beginAttempt(Collection<WorkerId> workers) {
@@ -67,29 +74,38 @@ final class EvictionAwaiter implements OutputRoomListener {
   }
 
   @Override
-  public void measured(long bytes, Map<WorkerId, Long> byWorker) {
-    outputBytes = bytes;
-    needed = byWorker;
+  public void measured(OutputSize size) {
+    measured = Optional.of(size);
   }
 
   /** Whether history was evicted for the output of the attempt that has just failed. */
   boolean makeRoom() {
-    Map<WorkerId, Long> output = needed;
-    needed = Map.of();
-    if (output.isEmpty()) {
+    if (measured.isEmpty()) {
       return false;
     }
-    BooleanSupplier fits =
-        () ->
-            output.entrySet().stream()
-                .allMatch(each -> each.getValue() <= spareBytes.applyAsLong(each.getKey()));
+    OutputSize size = measured.get();
+    measured = Optional.empty();
     cancellation.sleep(UNTIL_CLEANED_UP);
-    await(() -> fits.getAsBoolean() || !hasJustEvicted(), BETWEEN_EVICTIONS);
-    if (new HistoryEvictor(catalog).makeRoomFor(outputBytes, output, spareBytes) == 0) {
+    await(() -> fits(size, Map.of()) || !hasJustEvicted(), BETWEEN_EVICTIONS);
+    if (new HistoryEvictor(catalog)
+            .makeRoomFor(size.bytes(), size.unstored(), worker -> roomOn(worker, size))
+        == 0) {
       return false;
     }
-    await(fits, UNTIL_DELETED);
+    evictedFor = Optional.of(size);
     return true;
+  }
+
+  private boolean fits(OutputSize size, Map<WorkerId, Long> besides) {
+    return size.unstored().entrySet().stream()
+        .allMatch(
+            each ->
+                each.getValue() + besides.getOrDefault(each.getKey(), 0L)
+                    <= roomOn(each.getKey(), size));
+  }
+
+  private long roomOn(WorkerId worker, OutputSize size) {
+    return spareBytes.applyAsLong(worker) - size.temporary().getOrDefault(worker, 0L);
   }
 
   private void await(BooleanSupplier condition, Duration longest) {

@@ -344,6 +344,7 @@ final class JobLifecycle {
   }
 
   private AttemptOutcome run(PlannedStatement planned, BeginReply.Begun begun) {
+    eviction.awaitRoomThatWasMade();
     var _ = context.clusterView().topology(begun.topologyVersion());
     if (conflicts >= CONFLICTS_BEFORE_HOLD
         && request.jobSettings().isMaintenance()

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Maps;
 import io.stowage.catalog.reply.HistoryStatus;
 import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.coordinator.dispatch.OutputRoomListener.OutputSize;
 import io.stowage.coordinator.repair.HistoryEvictor;
 import io.stowage.coordinator.repair.HistoryTrimmer;
 import io.stowage.coordinator.request.StatementCancellation;
@@ -89,9 +90,23 @@ class HistoryEvictionTest extends InMemoryClusterTestBase {
 
     var awaiter =
         new EvictionAwaiter(cluster.first(), _ -> evicted() * AMPLE, new StatementCancellation());
-    awaiter.measured(1 << 20, onEachWorker(1 << 20));
+    awaiter.measured(new OutputSize(1 << 20, onEachWorker(1 << 20), Map.of(), Map.of()));
     assertThat(awaiter.makeRoom()).isTrue();
     assertThat(evicted()).isOne();
+  }
+
+  @Test
+  void anOutputThatWouldNotFitBesideItsTemporaryFilesEvictsNothing() {
+    makeLarge("t");
+    client.run("DROP TABLE t");
+    long kept = Long.parseLong(client.run("SELECT kept_bytes FROM system.history_totals"));
+    var awaiter = new EvictionAwaiter(cluster.first(), _ -> 0, new StatementCancellation());
+
+    awaiter.measured(
+        new OutputSize(kept / 2, onEachWorker(kept / 2), Map.of(), onEachWorker(kept)));
+
+    assertThat(awaiter.makeRoom()).isFalse();
+    client.run("UNDROP TABLE t");
   }
 
   @Test

@@ -42,6 +42,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
 
 /**
@@ -77,10 +78,16 @@ public final class StageTaskRunner implements CloseableResource {
         : run(task, links, new FileTarget(sink, Optional.empty()));
   }
 
+  /**
+   * Reports the files' size as replica bytes, and as spilled bytes the most that this worker's
+   * temporary files took while they grew.
+   */
   private TaskResult measure(Task task, TaskInputOutput links, long mostBytes) {
+    var mostTempBytes = new LongAccumulator(Math::max, 0);
     var sink =
         new MeasuringFileSink(
             more -> {
+              mostTempBytes.accumulate(resources.tempFolders().disks().tempBytes());
               if (measuredBytes.addAndGet(more) > mostBytes) {
                 throw new StowageException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED, "the output is larger than any room for it");
@@ -88,7 +95,9 @@ public final class StageTaskRunner implements CloseableResource {
             });
     TaskReport ran = run(task, links, new FileTarget(sink, Optional.empty())).report();
     long bytes = ran.files().stream().mapToLong(DataFile::size).sum();
-    return new TaskResult(ran.withoutFiles(new TaskCounters(0, 0, 0, 0, 0, 0, bytes)), List.of());
+    long beyondSpilled = mostTempBytes.get() - ran.counters().spilledBytes();
+    return new TaskResult(
+        ran.withoutFiles(new TaskCounters(0, 0, beyondSpilled, 0, 0, 0, bytes)), List.of());
   }
 
   private TaskResult run(Task task, TaskInputOutput links, FileTarget target) {

@@ -64,6 +64,25 @@ class BackupFolderSharingTest {
   }
 
   @Test
+  void aUserFromBeforeARestoreGetsNoRestoredUsersKeys() throws Exception {
+    try (var lost = new BackupTestCluster(location)) {
+      lost.sql.execute("CREATE USER ann");
+      lost.sql.execute("CREATE TABLE t AS SELECT 7 AS k");
+      lost.backUp(1);
+    }
+    try (var heir = new BackupTestCluster(location)) {
+      heir.sql.execute("CREATE USER operator SUPERUSER");
+      assertThatThrownBy(heir::restore)
+          .hasMessageContaining("user \"operator\" was created before");
+
+      heir.sql.execute("DROP USER operator");
+      heir.sql.execute("CREATE USER operator SUPERUSER");
+      heir.restore();
+      assertThat(heir.sql.rows("TABLE t")).containsExactly("7");
+    }
+  }
+
+  @Test
   void neitherAWrongClockNorALateDeletionHarmsTheNextBackup() throws Exception {
     try (var cluster = new BackupTestCluster(location)) {
       cluster.sql.execute("CREATE TABLE t AS SELECT 7 AS k");

@@ -4,6 +4,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
+import io.stowage.catalog.access.CatalogUser;
 import io.stowage.catalog.client.RemoteCatalog;
 import io.stowage.catalog.job.JobFilter;
 import io.stowage.catalog.job.JobRecord;
@@ -76,6 +77,7 @@ public record ClusterRestore(
     var beginning = stored.beginning(restore, folder.location().url() + " " + name);
     catalog.call(beginning);
     awaitJobsUpTo(beginning.lastJob());
+    requireNoUserUpTo(beginning.lastJob());
     Predicate<Location> usable = new LocationEncryption(key)::canDecrypt;
     stage(restore, download(stored, copies, usable));
     List<String> own = BackupFolder.locations(catalog).map(each -> each.location().name()).toList();
@@ -118,6 +120,18 @@ public record ClusterRestore(
                 .formatted(job.get().id()));
       }
       Thread.sleep(Duration.ofSeconds(1));
+    }
+  }
+
+  /** Jobs and their keys know a user only by the id of the job that created it. */
+  private void requireNoUserUpTo(long lastJob) {
+    for (CatalogUser user : catalog.call(new CatalogQuery.ListUsers())) {
+      if (user.since() > 0 && user.since() <= lastJob) {
+        throw new StowageException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "user \"%s\" was created before the restore, and could pass for one of the backup's; drop that user, or create it anew now, and restore again"
+                .formatted(user.name()));
+      }
     }
   }
 

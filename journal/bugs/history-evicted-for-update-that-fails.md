@@ -12,4 +12,4 @@ Besides, the files that the failed attempt has finished stay until the next one 
 **Cost.** Other jobs' temporary files count too, so beside them more can be evicted, or nothing. Those of a worker that only receives copies are not counted.
 
 **Test.** The script of this name, and `HistoryEvictionTest.anOutputThatWouldNotFitBesideItsTemporaryFilesEvictsNothing`.
-On disks of 96 MB, UPDATEs of 27 and 32 MB beside 42 and 36 MB of dropped tables got their room and succeeded, with and without a hash layout.
+On disks of 96 MB, UPDATEs of 27 and 32 MB beside 42 and 36 MB of dropped tables got their room and succeeded, with and without a hash layout. So did the INSERT that shuffles.

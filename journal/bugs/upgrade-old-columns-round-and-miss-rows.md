@@ -27,5 +27,17 @@ These designs were then weighed, and none was built.
 | Convert those whose CREATE TABLE is in the job history | It changes stored rows and the answers of working programs, as above, and could make two keys equal. The history has 55 hours at full load, so tables that were declared alike would get different types. |
 | Relabel those without a rewrite, the CHAR(n) as a BPCHAR | It also depends on the history. The column would lose its length limit, and joins on it would move rows. A TEXT that was written since may not be JSON. |
 
+**An error in place of the rounding** was tried next. A plain NUMERIC of version 5 has that rule already, so the same writes were sent to the recorded clusters of both versions.
+
+| Written | Version 4's column | Under the rule, even with 16 places |
+|---|---|---|
+| A price, a third of it, or a DOUBLE of 1/3 | Stored | Stored |
+| A price times two rates of nine places | Rounded | 22003 |
+| A DOUBLE of 1/3000 | Rounded | 22003 |
+| A COPY of `0.30000000000000004` | Rounded | Fails |
+
+The rule could only go by the type, so these ordinary loads would also stop on each column that was declared NUMERIC(38, 10), where rounding is right. The manuals of versions 4 and 6 promise it for both.
+An error for a missed row has the same flaw: `'AB  ' = 'AB'` is rightly false in a VARCHAR(5), and two spellings of a document rightly differ in a TEXT.
+
 **What is left.** No rule on the stored table can be right for both tables, so a complete fix is not possible. One for the tables that the job history still knows is possible,
 at the price of an upgrade that changes rows. `ALTER COLUMN ... TYPE` lets the owner make that choice.

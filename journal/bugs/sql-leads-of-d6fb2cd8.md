@@ -17,6 +17,8 @@
 | A branch of UNION ALL loses its ORDER BY on the way to a client | Kept, and stated. PostgreSQL does not keep that order either in a parallel plan, as fuzzer seed 8300065 showed. | |
 | `DictionaryAwareEvaluator` gives kernels the placeholders of NULLs | By the code, it no longer does: it passes them as NULL. | |
 | After ALTER TYPE, a CHECK's quoted numbers and texts are read as the new type | Fixed: [sql-check-reads-its-constants-as-new-type](sql-check-reads-its-constants-as-new-type.md). | `retyped-checks.sql` |
+| A correlated `c IN (outer_char, outer_text)` counted the text's trailing spaces | Fixed. Only constants became CHARs, and in PostgreSQL so does all that reads no row of the query. | `char.sql` |
+| ALTER VIEW ... RENAME COLUMN was called a syntax error | Fixed. It is refused with 0A000. | `SessionStatementsTest` |
 | `DROP SUBPARTITION (current_date - 400)` says that there is no such type | Left. It takes only constants, and changes nothing. | |
 
 ## 50,000 random queries

@@ -232,6 +232,8 @@ class SessionStatementsTest {
             "SELECT (jsonb_each_text('{}')).*",
             "SELECT b IS NULL FROM calls b",
             "SELECT * FROM calls FOR UPDATE",
+            "ALTER VIEW v RENAME COLUMN a TO b",
+            "ALTER VIEW v ALTER a SET DEFAULT 1",
             "SELECT * FROM calls TABLESAMPLE SYSTEM (1)",
             "SELECT * FROM ROWS FROM (generate_series(1, 2))",
             "SELECT * FROM calls ORDER BY id USING <")) {

@@ -80,3 +80,12 @@ EXECUTE as_varchar('ab ');
 PREPARE as_inferred AS SELECT c = $1, $1 < c FROM mixed ORDER BY id;
 EXECUTE as_inferred('ab ');
 EXECUTE as_inferred('ab '::text);
+
+-- The columns of an outer query count as constants in a list, and so become CHARs.
+CREATE TABLE outer_codes (id int, c char(3), x text);
+INSERT INTO outer_codes VALUES (1, 'a', 'b'), (2, 'z', 'a '), (3, 'z', 'a'), (4, 'z', NULL);
+CREATE TABLE inner_codes (c char(3));
+INSERT INTO inner_codes VALUES ('a');
+SELECT (SELECT i.c IN (o.c, o.x) FROM inner_codes i), (SELECT i.c NOT IN (o.x, 'b') FROM inner_codes i), (SELECT i.c IN (o.x) FROM inner_codes i) FROM outer_codes o ORDER BY id;
+SELECT id FROM outer_codes o WHERE EXISTS (SELECT FROM inner_codes i WHERE i.c IN (o.x, o.c)) ORDER BY id;
+SELECT i.c IN (o.c, o.x), i.c IN ((SELECT max(x) FROM outer_codes WHERE id = 2), 'b') FROM inner_codes i, outer_codes o ORDER BY id;

@@ -92,3 +92,27 @@ SET TIME ZONE 'UTC';
 INSERT INTO shifts (id) VALUES (2);
 SELECT id, starts::text, ends::text FROM shifts ORDER BY 1;
 DROP TABLE shifts;
+
+-- A body keeps the columns of its * and its NATURAL join, and a whole row has those of the present.
+create table skids AS SELECT 1 AS id, 10 AS kg;
+create table bays AS SELECT 1 AS id, 5 AS depot, 0 AS spare;
+create table docks AS SELECT 1 AS id, 5 AS depot;
+CREATE FUNCTION skids_in_bays() RETURNS bigint LANGUAGE sql RETURN (SELECT count(*) FROM skids NATURAL JOIN bays);
+CREATE FUNCTION distinct_docks() RETURNS bigint LANGUAGE sql RETURN (SELECT count(*) FROM (SELECT DISTINCT * FROM docks) s);
+CREATE FUNCTION dock_as_json() RETURNS jsonb LANGUAGE sql RETURN (SELECT to_jsonb(d) FROM docks d ORDER BY 1 LIMIT 1);
+CREATE FUNCTION all_skids() RETURNS SETOF skids LANGUAGE sql AS 'SELECT * FROM skids';
+CREATE FUNCTION one_skid(n int) RETURNS skids LANGUAGE sql AS 'SELECT * FROM skids WHERE id = n';
+CREATE VIEW skid_feed AS SELECT to_jsonb(r) AS doc, r.* FROM all_skids() r;
+CREATE VIEW outer_feed AS SELECT n, to_jsonb(r) AS doc FROM generate_series(1, 2) n LEFT JOIN all_skids() r ON id = n;
+CREATE VIEW single_feed AS SELECT to_jsonb(r) AS doc, kg FROM one_skid(1) r;
+ALTER TABLE bays ADD kg int DEFAULT 7;
+ALTER TABLE docks ADD kg int DEFAULT 7;
+INSERT INTO docks VALUES (1, 5, 8);
+SELECT skids_in_bays(), distinct_docks(), dock_as_json();
+ALTER TABLE bays DROP spare;
+SELECT skids_in_bays();
+ALTER TABLE skids RENAME kg TO tons;
+ALTER TABLE skids ADD depot int DEFAULT 1;
+SELECT * FROM skid_feed;
+SELECT * FROM outer_feed ORDER BY n;
+SELECT * FROM single_feed;

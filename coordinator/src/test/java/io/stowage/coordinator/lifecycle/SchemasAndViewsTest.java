@@ -399,6 +399,22 @@ class SchemasAndViewsTest extends InMemoryClusterTestBase {
   }
 
   @Test
+  void aStarInABodyTakesLaterColumnsOnlyWhereItMust() {
+    client.run(
+        """
+        CREATE TABLE rates AS SELECT 1 AS a;
+        CREATE FUNCTION listed() RETURNS TABLE (a int) BEGIN ATOMIC SELECT * FROM rates; END;
+        CREATE FUNCTION whole() RETURNS SETOF rates BEGIN ATOMIC SELECT * FROM rates; END;
+        CREATE FUNCTION n() RETURNS bigint RETURN (SELECT count(*) FROM rates);
+        ALTER TABLE rates ADD b int DEFAULT 2""");
+    assertThat(client.run("SELECT * FROM listed()")).isEqualTo("1");
+    assertThat(client.run("SELECT b FROM whole()")).isEqualTo("2");
+
+    client.run("DROP TABLE rates; CREATE TABLE rates AS SELECT 3 AS c");
+    assertThat(client.run("SELECT a + n() FROM listed()")).isEqualTo("4");
+  }
+
+  @Test
   void aFunctionReadsTheColumnThatHasReplacedOneOfItsOwn() {
     client.run(
         "CREATE TABLE rates AS SELECT 1 AS a, 2 AS b; CREATE FUNCTION rate() RETURNS int RETURN (SELECT a FROM rates)");

@@ -172,13 +172,19 @@ record FromClauseBinder(StatementBindingContext context, NameScope outer) {
         function
             .name()
             .synthetic(function.name().kind(), ObjectNames.localName(function.name().value()));
+    List<BoundQuery> present = new ArrayList<>();
     BoundQuery query =
         readsFiles
             ? new ExternalTableCallBinder(context, scope).bind(function)
             : SqlFunctionBinder.find(context, function.name())
-                .map(defined -> name.locateErrors(() -> defined.rows(function, scope)))
+                .map(
+                    defined -> name.locateErrors(() -> defined.rows(function, scope, present::add)))
                 .orElseGet(() -> new RowFunctionCallBinder(context, scope).bind(function));
     BoundFrom rows = aliased(query, Optional.of(name), function.alias());
+    if (!present.isEmpty() && function.alias().map(Alias::columns).orElse(List.of()).isEmpty()) {
+      rows =
+          new BoundFrom(rows.plan(), rows.names().withWholeRow(present.getFirst()), rows.order());
+    }
     return readsFiles || query.fields().size() > 1 || !function.declared().isEmpty()
         ? rows
         : new BoundFrom(rows.plan(), rows.names().asScalar(), rows.order());

@@ -19,6 +19,7 @@ import io.stowage.sql.lexer.CanonicalTableName;
 import io.stowage.sql.lexer.SqlTextException;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
+import io.stowage.sql.parser.FunctionDeclaration;
 import io.stowage.sql.parser.ParsedQuery;
 import io.stowage.sql.parser.StoredViewText;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
@@ -44,6 +45,8 @@ import java.util.stream.IntStream;
 record RelationBinder(StatementBindingContext context) {
   static final int MOST_NESTED_VIEWS = 64;
 
+  private static final Set<String> BEFORE_STAR = SqlToken.words("select distinct all , .");
+
   BoundQuery bind(List<SqlToken> name) {
     return bind(name, _ -> {});
   }
@@ -66,16 +69,17 @@ record RelationBinder(StatementBindingContext context) {
 
   /**
    * Gives renamed columns the names by which the function's body knows them, and leaves out those
-   * that were added later under a name to which it has given another meaning.
+   * that were added later. Those that it does not name stay if it returns the table's rows, or if
+   * they may replace some that a {@code *} has lost.
    */
   private BoundQuery asKnownToFunction(View.Input input, BoundQuery present) {
     if (input.columns().isEmpty()) {
       return present;
     }
+    View function = context.expanding.getFirst();
+    List<SqlToken> tokens = TokenCursor.of(function.query()).takeUntil(_ -> false);
     Set<String> taken = new HashSet<>();
-    TokenCursor.of(context.expanding.getFirst().query()).takeUntil(_ -> false).stream()
-        .filter(SqlToken::isName)
-        .forEach(token -> taken.add(token.value()));
+    tokens.stream().filter(SqlToken::isName).forEach(token -> taken.add(token.value()));
     Map<String, String> knownAs = new HashMap<>();
     Set<String> dropped = new HashSet<>();
     for (View.InputColumn column : input.columns()) {
@@ -89,6 +93,17 @@ record RelationBinder(StatementBindingContext context) {
     knownAs
         .entrySet()
         .removeIf(it -> dropped.contains(it.getKey()) && !taken.contains(it.getValue()));
+    boolean returnsItsRows =
+        FunctionDeclaration.parse(TokenCursor.of(function.query()))
+            .tableOfRows(function)
+            .equals(Optional.of(input.relation()));
+    boolean starMayLackColumns =
+        !dropped.isEmpty()
+            && IntStream.range(1, tokens.size())
+                .anyMatch(i -> tokens.get(i).is("*") && tokens.get(i - 1).isOneOf(BEFORE_STAR));
+    if (!returnsItsRows && !starMayLackColumns) {
+      taken.addAll(present.names());
+    }
     taken.removeAll(dropped);
     taken.removeAll(knownAs.keySet());
     List<Integer> kept =

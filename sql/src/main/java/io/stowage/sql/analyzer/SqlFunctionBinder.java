@@ -42,6 +42,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -224,8 +225,12 @@ public final class SqlFunctionBinder {
         : Optional.empty();
   }
 
-  /** A call in FROM. */
-  BoundQuery rows(FromClauseItem.TableFunction call, NameScope scope) {
+  /**
+   * A call in FROM. If its caller knows other columns than its rows have now, {@code onPresent} is
+   * given the same rows with those.
+   */
+  BoundQuery rows(
+      FromClauseItem.TableFunction call, NameScope scope, Consumer<BoundQuery> onPresent) {
     List<ExpressionSyntax> written = new ArrayList<>(call.arguments());
     call.options()
         .forEach(
@@ -244,12 +249,45 @@ public final class SqlFunctionBinder {
         && !arguments.stream().allMatch(BoundExpression::isConstant)) {
       throw call.name().unsupported("a random argument here", "compute it in a subquery");
     }
-    BoundQuery query =
+    BoundQuery present = within(() -> query(tree(), arguments));
+    BoundQuery known =
         new RelationBinder(context)
             .asKnownToCaller(
                 CanonicalTableName.asFunction(call.name()),
                 declared.tableOfRows(function),
-                within(() -> query(tree(), arguments)));
+                present);
+    if (known.names().equals(present.names()) && known.fields().equals(present.fields())) {
+      return rows(call, scope, arguments, known);
+    }
+    BoundQuery both =
+        rows(
+            call,
+            scope,
+            arguments,
+            new BoundQuery(
+                known.plan(),
+                Stream.concat(known.names().stream(), present.names().stream()).toList(),
+                Stream.concat(known.fields().stream(), present.fields().stream()).toList(),
+                known.order(),
+                true));
+    int width = known.fields().size();
+    onPresent.accept(without(both, 0, width));
+    return without(both, width, width + present.fields().size());
+  }
+
+  private static BoundQuery without(BoundQuery query, int from, int to) {
+    List<String> names = new ArrayList<>(query.names());
+    List<BoundExpression> fields = new ArrayList<>(query.fields());
+    names.subList(from, to).clear();
+    fields.subList(from, to).clear();
+    return new BoundQuery(query.plan(), names, fields, query.order(), true);
+  }
+
+  private BoundQuery rows(
+      FromClauseItem.TableFunction call,
+      NameScope scope,
+      List<BoundExpression> arguments,
+      BoundQuery query) {
     LogicalPlanBuilder rows =
         new LogicalPlanBuilder(context.ids, query.plan()).filter(strictness(arguments));
     List<BoundExpression> fields = new ArrayList<>(query.fields());

@@ -100,6 +100,10 @@ record SchemaStatementParser(TokenCursor tokens, String text) {
       return new SqlStatement.Administer(
           text, new AccessCommand.SetOwner(name, tokens.name().value()), Optional.empty());
     }
+    if ((kind == ObjectKind.VIEW || kind == ObjectKind.MATERIALIZED_VIEW)
+        && tokens.peek().isOneOf(SqlToken.words("rename alter set reset"))) {
+      throw tokens.peek().unsupported("this change of a view", "drop it, and create it again");
+    }
     if (kind != ObjectKind.TABLE) {
       throw tokens.peek().syntaxError("RENAME TO or OWNER TO");
     }

@@ -259,7 +259,7 @@ public final class TypeCoercion {
                           && common(Literal.nullOf(type), expr).isPresent() ->
                       BoundExpression.of(to(expr, type.heldAs()));
                   case BoundExpression.Typed(Expr expr, TypeDetail detail)
-                      when term.isConstant()
+                      when isConstant.test(term)
                           && detail == TypeDetail.NONE
                           && expr.type().equals(DataType.TEXT)
                           && PaddedText.isPadded(sought) ->

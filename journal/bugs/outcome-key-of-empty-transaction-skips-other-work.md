@@ -6,6 +6,7 @@
 
 **Cause.** Such a key was set aside only if the transaction had adopted it, which only a message of the simple protocol made it do. Two siblings: a key that was set before an empty BEGIN and COMMIT stayed too,
 and in the simple protocol a query of the catalogs made the key vanish, so that the repeat of the work after the COMMIT ran twice.
+A model that tested clients found that too, and that a ROLLBACK took such a key from the retry.
 
 **Fix.** One rule for every COMMIT without a job. A free key names the next work, with all its message and its retry after a ROLLBACK. Under a used one, writes and the queries that its job had get 55000.
 A program that commits its SET and then repeats its work sends the same bytes as the pool, so no rule can serve both in silence. Refusing only writes under autocommit would have left a pool without autocommit as it was.

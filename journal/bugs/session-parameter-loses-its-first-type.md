@@ -8,6 +8,6 @@
 
 **Cause.** A parameter without a declared type was always passed on as text.
 
-**Fix.** One that was described as a BOOLEAN, REAL or DOUBLE is read as that, and then cast. Others stay text, because a key compares them as they were spelled. So `1.5`, first a NUMERIC, is still refused by a column that has become an INTEGER.
+**Fix.** One that was described as a BOOLEAN, REAL or DOUBLE is read as that, and then cast. The other types followed in [client-prepared-timestamp-is-cut-to-date](client-prepared-timestamp-is-cut-to-date.md).
 
 **Test.** `ParameterTypesTest`

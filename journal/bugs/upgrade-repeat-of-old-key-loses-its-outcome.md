@@ -15,3 +15,4 @@
 **Cost.** Such a repeat reads its user's job history once.
 
 **What is left.** No fix is possible for the later pages. Nothing that version 5 stored ties them to the key, and an ended job has lost its parameters. An equal job may be another client's, so success could drop rows, and running could double them.
+Version 5 said so itself: "A batch ends at its Sync", and its own repeat stored the later pages again.

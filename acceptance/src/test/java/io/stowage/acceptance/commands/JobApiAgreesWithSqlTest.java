@@ -58,6 +58,14 @@ final class JobApiAgreesWithSqlTest {
     ALTER TABLE a COMPACT
     CREATE VIEW v AS SELECT k FROM a
     CREATE MATERIALIZED VIEW m AS TABLE v
+    CREATE SCHEMA s
+    CREATE FUNCTION s.f() RETURNS bigint RETURN (SELECT count(*) FROM b)
+    CREATE TABLE s.d AS SELECT s.f() AS n
+    ALTER TABLE s.d ALTER n TYPE text
+    ALTER TABLE s.d ADD CONSTRAINT one UNIQUE (n)
+    ALTER TABLE s.d RENAME TO e
+    DROP SCHEMA s CASCADE
+    ALTER TABLE days DROP SUBPARTITION (1)
     CREATE TABLE c CLONE a
     CREATE LOCATION lake '@' WITH (catalog 'jdbc', catalog_uri 'jdbc:sqlite:@/lake.db')
     COPY a TO '@/a.parquet'

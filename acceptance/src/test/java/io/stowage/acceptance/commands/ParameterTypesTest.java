@@ -18,7 +18,12 @@ final class ParameterTypesTest {
   @AutoClose private final CommandTestbed cluster = new CommandTestbed();
 
   @ParameterizedTest
-  @CsvSource({"boolean, text, true", "real, float8, 0.1", "float8, int, 1.75"})
+  @CsvSource({
+    "boolean, text, true",
+    "real, float8, 0.1",
+    "float8, int, 1.75",
+    "numeric, int, 1.75"
+  })
   void aValueIsCastToTheNewTypeOfItsColumn(String first, String later, String value)
       throws SQLException {
     cluster.execute(
@@ -26,6 +31,29 @@ final class ParameterTypesTest {
             .formatted(first, later, value));
 
     assertThat(cluster.column("SELECT count(*) FROM t GROUP BY v")).containsExactly("2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "timestamp | date | 2024-03-10 | 2024-03-10 12:00 | 0",
+        "numeric | int | 1 | 1.25 | 0",
+        "date | timestamp | 2024-03-10 | 2024-03-10 12:00 | 1",
+        "text | char(3) | a | 'a ' | 0"
+      })
+  void aParameterIsComparedAsItsFirstType(
+      String first, String later, String stored, String value, String count) throws SQLException {
+    try (Connection connection = cluster.connect();
+        var statement = connection.createStatement()) {
+      statement.execute(
+          "CREATE TABLE t (v %s); INSERT INTO t VALUES ('%s'); PREPARE p AS SELECT count(*) FROM t WHERE v >= $1"
+              .formatted(first, stored));
+      String query = "EXECUTE p ('%s')".formatted(value);
+      assertThat(CommandTestbed.column(connection, query)).containsExactly(count);
+      statement.execute("ALTER TABLE t ALTER v TYPE " + later);
+      assertThat(CommandTestbed.column(connection, query)).containsExactly(count);
+    }
   }
 
   @Test

@@ -8,6 +8,7 @@ import com.google.common.collect.ObjectArrays;
 import io.stowage.acceptance.cluster.ExternalProcessRun;
 import io.stowage.catalog.job.JobSubmission;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -23,6 +24,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -475,7 +477,10 @@ final class ResentBatchTest {
     "node, 100, 3",
     "node, 1000, 1",
     "node, 1000, 2",
-    "node, 1000, 3"
+    "node, 1000, 3",
+    "odbc, 1, 1",
+    "odbc, 100, 2",
+    "odbc, 1000, 3"
   })
   void soIsThatOfAnotherClient(String client, int page, int cut) throws SQLException {
     sendBy(client, "transaction", page, cut).succeeded();
@@ -504,6 +509,18 @@ final class ResentBatchTest {
           "node",
           ODBC_SCRIPT.resolveSibling("node_keyed_batch.js"),
           cluster.url(),
+          scope,
+          page,
+          pages);
+    }
+    if (client.equals("odbc")) {
+      requireOdbc();
+      return ExternalProcessRun.run(
+          PYTHON,
+          "-B",
+          ODBC_SCRIPT.resolveSibling("odbc_keyed_pages.py"),
+          port,
+          CommandTestbed.PASSWORD,
           scope,
           page,
           pages);
@@ -546,11 +563,15 @@ final class ResentBatchTest {
     }
   }
 
-  private static ExternalProcessRun sendByOdbc(int port, String mode, String scope)
-      throws Exception {
+  private static void requireOdbc() {
     ExternalProcessRun.run(
             PYTHON, "-c", "import pyodbc; assert 'PostgreSQL Unicode' in pyodbc.drivers()")
         .require("python3-pyodbc and odbc-postgresql");
+  }
+
+  private static ExternalProcessRun sendByOdbc(int port, String mode, String scope)
+      throws Exception {
+    requireOdbc();
     return ExternalProcessRun.run(
         PYTHON, "-B", ODBC_SCRIPT, port, CommandTestbed.PASSWORD, mode, scope);
   }
@@ -660,6 +681,67 @@ final class ResentBatchTest {
         .isEqualTo("1");
     assertThat(cutQueryOfBatch(query.formatted(rows), true)).isEqualTo(told);
     assertThat(cluster.column(COUNTS)).containsExactly("2 2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT now()",
+        "SELECT localtimestamp",
+        "SELECT gen_random_uuid()",
+        "SELECT count(*) FROM read_csv('%s')",
+        "SELECT count(*) FROM t WHERE EXISTS (SELECT 1 FROM system.tables)"
+      })
+  void soDoesNoQueryOfFilesOrTheClock(String form, @TempDir Path folder) throws Exception {
+    cluster.execute("CREATE LOCATION inbox '%s'".formatted(folder.toRealPath()));
+    String query = form.formatted(folder.toRealPath());
+    Files.writeString(folder.resolve("1.csv"), "id,depot\n1,HAM\n");
+    String first = cutQueryOfBatch(query, true);
+    Files.writeString(folder.resolve("2.csv"), "id,depot\n2,HAM\n");
+
+    assertThat(cutQueryOfBatch(query, true)).isEqualTo(first);
+    assertThat(cluster.column(COUNTS)).containsExactly("2 2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1", "1 / 0"})
+  void aBatchThatIsDeclaredInItsFirstPartOutlastsItsRollback(String value) throws SQLException {
+    String first = "INSERT INTO t VALUES (%s)".formatted(value);
+    String next = "BEGIN; INSERT INTO t VALUES (2); COMMIT";
+    for (int sending = 0; sending < 2; sending++) {
+      assertThat(send("BEGIN", DECLARE, KEY, first, "ROLLBACK", next, next))
+          .hasSize(value.equals("1") ? 0 : 1);
+    }
+    assertThat(cluster.column(COUNTS)).containsExactly("2 1");
+  }
+
+  @Test
+  void aBatchGoesOnPastAPartThatFailedUnderASavepoint() throws SQLException {
+    String failing = "BEGIN; SAVEPOINT p; INSERT INTO t VALUES (1 / 0)";
+    String next = "BEGIN; INSERT INTO t VALUES (1); COMMIT";
+    assertThat(send(DECLARE, KEY, failing, "ROLLBACK TO p", "ROLLBACK", next))
+        .containsExactly("22012");
+
+    assertThat(send(DECLARE, KEY, failing, "ROLLBACK TO p", "ROLLBACK", next, next))
+        .containsExactly("22012");
+    assertThat(cluster.column(COUNTS)).containsExactly("2 1");
+  }
+
+  @Test
+  void aQueryThatWasRolledBackIsDescribedAsItWasThen() throws SQLException {
+    for (int sending = 0; sending < 2; sending++) {
+      try (Connection connection = connectDeclared();
+          Statement statement = connection.createStatement();
+          PreparedStatement query = connection.prepareStatement("SELECT n FROM stage")) {
+        for (String text : List.of(KEY, "CREATE TABLE stage AS SELECT 1 AS n", "BEGIN")) {
+          statement.execute(text);
+        }
+        assertThat(query.getMetaData().getColumnTypeName(1)).isEqualTo("int4");
+        assertThat(query.executeQuery().next()).isTrue();
+        statement.execute("ROLLBACK");
+        statement.execute("DROP TABLE stage");
+      }
+    }
   }
 
   private String cutQueryOfBatch(String query, boolean goesOn) {

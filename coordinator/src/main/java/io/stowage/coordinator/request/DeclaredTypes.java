@@ -34,7 +34,7 @@ public record DeclaredTypes(int positions, int types) {
 
   private static Optional<String> kindOf(ParameterValue parameter) {
     return switch (parameter) {
-      case ParameterValue.Untyped _ -> Optional.empty();
+      case ParameterValue.Untyped _, ParameterValue.Described _ -> Optional.empty();
       case ParameterValue.Typed(Literal(Value value, DataType type)) ->
           Optional.of(kindOf(type)).filter(_ -> !(value instanceof Value.Null));
       case ParameterValue.Text _ -> Optional.of(kindOf(DataType.TEXT));

@@ -186,7 +186,10 @@ public final class JobSubmissionCodec {
             urgencyOf(submission),
             ReceiptRequest.of(submission));
     List<ParameterValue> parameters =
-        submission.parameters().stream().map(JobSubmissionCodec::decode).toList();
+        ParameterValue.describedAs(
+            KeyContext.describedTypesOf(submission.fingerprint(), submission.text())
+                .orElse(List.of()),
+            submission.parameters().stream().map(JobSubmissionCodec::decode).toList());
     // An unsound query must fail in an attempt, where failures are recorded.
     return new StatementRequest(
         jobSettings,
@@ -365,6 +368,7 @@ public final class JobSubmissionCodec {
     return switch (parameter) {
       case ParameterValue.Untyped(Optional<String> text) ->
           text.map(value -> "=" + value).orElse("");
+      case ParameterValue.Described(PgType _, String text) -> "=" + text;
       case ParameterValue.Text(String text) -> PLAIN_TEXT + "=" + text;
       case ParameterValue.Padded(String text) -> PADDED_TEXT + "=" + text;
       case ParameterValue.TypedArray(PgType type, String text) -> type + "=" + text;

@@ -42,8 +42,11 @@ public record KeyContext(
 
   /** The types that the parameters of this statement had when the holder's client sent it. */
   public static Optional<List<PgType>> describedTypesOf(KeyHolder holder, SqlStatement statement) {
-    return Optional.ofNullable(
-            holder.sent().parameterTypes().get(JobSubmissionCodec.digestOf(statement.text())))
+    return describedTypesOf(holder.sent(), statement.text());
+  }
+
+  static Optional<List<PgType>> describedTypesOf(SubmissionFingerprint sent, String text) {
+    return Optional.ofNullable(sent.parameterTypes().get(JobSubmissionCodec.digestOf(text)))
         .map(
             oids ->
                 Splitter.on(',')

@@ -135,8 +135,15 @@ public record StatementRequest(
   public static boolean isJob(SqlStatement statement) {
     return statement.writes().isPresent()
         || statement.writesOutside()
-        || statement.reads().stream()
-            .noneMatch(
-                table -> table.startsWith(SYSTEM_SCHEMA) || PgCatalogDatabase.hasRelation(table));
+        || statement.reads().stream().noneMatch(StatementRequest::isSystemTable);
+  }
+
+  public static boolean readsOnlySystemTables(SqlStatement statement) {
+    return statement.reads().stream()
+        .allMatch(name -> isSystemTable(name) || PgCatalogDatabase.isOwnCall(name));
+  }
+
+  private static boolean isSystemTable(String name) {
+    return name.startsWith(SYSTEM_SCHEMA) || PgCatalogDatabase.hasRelation(name);
   }
 }

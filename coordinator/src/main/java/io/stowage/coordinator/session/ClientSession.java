@@ -386,12 +386,12 @@ public final class ClientSession implements AutoCloseable {
       SqlStatement statement, boolean infersTypes) {
     boolean isQuery = statement instanceof SqlStatement.Select;
     if (!(statement instanceof SqlStatement.Planned
-        && isJob(statement)
+        && isWork(statement)
         && (infersTypes || isQuery))) {
       return Optional.empty();
     }
     return transaction
-        .earlierSending()
+        .earlierSending(statement)
         .flatMap(holder -> RepeatedReply.describe(statement, infersTypes, holder));
   }
 
@@ -541,7 +541,14 @@ public final class ClientSession implements AutoCloseable {
           SqlStatement.ChangeIndex _,
           SqlStatement.ChangeSecondLayout _,
           SqlStatement.SplitPartition _ -> {
-        if (isJob(statement)) {
+        if (!isJob(statement) && isWork(statement) && batch.hasLentKey()) {
+          // It has no job of its own that could keep its rows.
+          transaction.beginImplicitly();
+        }
+        if (isWork(statement) && !transaction.hasKey()) {
+          batch.requireNoUnkeptQuery(statement);
+        }
+        if (takesKey(statement)) {
           if (!transaction.hasKey()) {
             batch.expectJobWithoutKey(statement, !transaction.isOpen() || transaction.needsKey());
           }
@@ -577,7 +584,10 @@ public final class ClientSession implements AutoCloseable {
       // PostgreSQL, too, passes over the tables that the user may not analyze.
       if (e.state() != SqlState.INSUFFICIENT_PRIVILEGE
           && !batch.isRepeating()
-          && transaction.earlierSending().filter(it -> it.job().failure().isEmpty()).isEmpty()) {
+          && transaction
+              .earlierSending(query)
+              .filter(it -> it.job().failure().isEmpty())
+              .isEmpty()) {
         throw e;
       }
     }
@@ -652,6 +662,17 @@ public final class ClientSession implements AutoCloseable {
     return PgCatalogQueries.queryOf(statement).isEmpty() && StatementRequest.isJob(statement);
   }
 
+  private boolean takesKey(SqlStatement statement) {
+    return transaction.isOpen() ? isWork(statement) : isJob(statement);
+  }
+
+  /** Whether it is a job, or a query that reads other tables beside system tables. */
+  static boolean isWork(SqlStatement statement) {
+    return isJob(statement)
+        || (PgCatalogQueries.queryOf(statement).isEmpty()
+            && !StatementRequest.readsOnlySystemTables(statement));
+  }
+
   private StatementRequest requestFor(
       SqlStatement statement, List<ParameterValue> parameters, ParameterOrigin origin) {
     Duration parsed = parser.takeParsingTime();
@@ -679,9 +700,9 @@ public final class ClientSession implements AutoCloseable {
                       KeptReplies.NONE))
               : Optional.empty();
       return new StatementRequest(
-          resolved.settings().withKey(isJob(statement) ? settings.takeKey() : Optional.empty()),
+          resolved.settings().withKey(takesKey(statement) ? settings.takeKey() : Optional.empty()),
           resolved.statement(),
-          parameters,
+          ParameterValue.describedAs(origin.describedTypes(), parameters),
           parsed,
           settings.transactionStart(),
           inTransaction() && !transaction.isImplicit()
@@ -701,7 +722,7 @@ public final class ClientSession implements AutoCloseable {
         || (own != 0
             && !statement.changes().isEmpty()
             && transaction
-                .earlierSending()
+                .earlierSending(statement)
                 .filter(first -> outcomes.hasTemporaryTablesOf(first.job(), own))
                 .filter(
                     first ->

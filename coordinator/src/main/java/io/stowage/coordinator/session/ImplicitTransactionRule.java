@@ -53,7 +53,7 @@ final class ImplicitTransactionRule {
             || hasBegun
             || transaction.stream()
                     .filter(ImplicitTransactionRule::isQuery)
-                    .filter(ClientSession::isJob)
+                    .filter(ClientSession::isWork)
                     .count()
                 > 1);
   }

@@ -8,6 +8,10 @@ import io.stowage.coordinator.request.KeyMismatchException;
 import io.stowage.coordinator.request.RepeatCheck;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.external.ExternalTableName;
+import io.stowage.sql.analyzer.RandomValuePlanner;
+import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.statement.ConnectionCommand;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.HashSet;
@@ -38,6 +42,11 @@ import java.util.stream.Stream;
  */
 final class KeyedBatch {
   private static final int MOST_SHAPES = 1000;
+
+  /** The functions whose values depend on the time. */
+  private static final Set<String> CLOCK_WORDS =
+      SqlToken.words(
+          "now age transaction_timestamp statement_timestamp current_date current_time current_timestamp localtime localtimestamp");
 
   /** {@code query} is empty, or else names a query that comes before this part. */
   private record Part(String batch, int number, String query) {
@@ -133,8 +142,8 @@ final class KeyedBatch {
             && next.isPresent()
             && isDeclared()
             && !settings.hasKey()
-            && !query.reads().isEmpty()
-            && ClientSession.isJob(query)
+            && mayAnswerOtherwise(query)
+            && ClientSession.isWork(query)
             && !isEndedBy(query)
             && isAlone.getAsBoolean();
     if (getsKey) {
@@ -207,14 +216,20 @@ final class KeyedBatch {
     return settings.hasKey() || unusedKey.isPresent();
   }
 
-  /** Gives a job the key that may be meant for it, and refuses one that may be a repeat. */
-  void expectJobWithoutKey(SqlStatement statement, boolean mayTakeKey) {
-    boolean isWrite = ImplicitTransactionRule.mayWrite(statement);
-    if (!isWrite && !statement.reads().isEmpty() && isRepeating()) {
+  /** For a statement without a key. */
+  void requireNoUnkeptQuery(SqlStatement statement) {
+    if (!ImplicitTransactionRule.mayWrite(statement)
+        && isDeclared()
+        && mayAnswerOtherwise(statement)
+        && isRepeating()) {
       throw new StowageException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "an earlier sending of this batch got further, and the rows of this query were not kept; send it before SET job_key");
     }
+  }
+
+  /** Gives a job the key that may be meant for it, and refuses one that may be a repeat. */
+  void expectJobWithoutKey(SqlStatement statement, boolean mayTakeKey) {
     if (unusedKey.isEmpty()) {
       return;
     }
@@ -226,12 +241,26 @@ final class KeyedBatch {
         settings.set(SettingDefinition.JOB_KEY.name(), key, false);
         precedesBlock = isBlock;
       }
-    } else if (isWrite || (!statement.reads().isEmpty() && hasHad(holder.get(), statement))) {
+    } else if (ImplicitTransactionRule.mayWrite(statement)
+        || (mayAnswerOtherwise(statement) && hasHad(holder.get(), statement))) {
       throw new StowageException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "this statement has not run, since the key \"%s\", which has a job and was left by a transaction without work, may or may not be meant for it; if it is, SET that key again in this statement's own transaction, and otherwise RESET job_key"
               .formatted(key));
     }
+  }
+
+  /** A pool's {@code SELECT 1} does not, and may come in one sending only. */
+  private static boolean mayAnswerOtherwise(SqlStatement query) {
+    return !query.reads().isEmpty()
+        || TokenCursor.of(query.text()).takeUntil(_ -> false).stream()
+            .filter(SqlToken::isName)
+            .map(SqlToken::value)
+            .anyMatch(
+                word ->
+                    ExternalTableName.FUNCTIONS.contains(word)
+                        || RandomValuePlanner.isRandom(word)
+                        || CLOCK_WORDS.contains(word));
   }
 
   private static boolean hasHad(KeyHolder holder, SqlStatement query) {
@@ -247,6 +276,10 @@ final class KeyedBatch {
       return;
     }
     start(key.get());
+    if (isDeclared()) {
+      // The later parts would otherwise run without a key, if this one is rolled back.
+      settings.keepThroughRollback(SettingDefinition.JOB_KEY_SCOPE);
+    }
     if (ImplicitTransactionRule.mayWrite(statement)) {
       noteShape(statement);
     }

@@ -231,6 +231,13 @@ final class SessionSettings {
     return key;
   }
 
+  /** Keeps a rollback from undoing what the transaction has set this to, unless that is local. */
+  void keepThroughRollback(SettingDefinition setting) {
+    Optional<String> value = Optional.ofNullable(present.lasting().get(setting.name()));
+    start =
+        start.map(own -> new Start(own.settings().with(setting.name(), value, false), own.time()));
+  }
+
   static List<Field> fields(SqlStatement.ShowSetting show) {
     return show.name()
         .map(name -> Stream.of(SettingDefinition.named(name).name()))

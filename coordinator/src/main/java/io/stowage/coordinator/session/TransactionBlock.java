@@ -100,7 +100,7 @@ final class TransactionBlock {
 
   /** Whether an error would be the outcome of its key if it were rolled back now. */
   boolean hasHadError() {
-    return hasFailed() || writes.hasRecoverableError();
+    return hasFailed() || writes.hasRecoverableError() || writes.earlierFailure().isPresent();
   }
 
   boolean hasKey() {
@@ -112,11 +112,9 @@ final class TransactionBlock {
     return writes.hasStarted() ? writes.givenKey() : settings.key().or(writes::givenKey);
   }
 
-  /** The job that has that key, if the next job may be a repeat of it. */
-  Optional<KeyHolder> earlierSending() {
-    return writes.hasStarted()
-        ? writes.earlierSending()
-        : upcomingKey().flatMap(outcomes::holderOf);
+  /** The job of an earlier sending under that key, if this statement may be a repeat. */
+  Optional<KeyHolder> earlierSending(SqlStatement next) {
+    return writes.earlierSending(upcomingKey(), next);
   }
 
   /** The number of its workspace, or 0 if it has none. */
@@ -299,7 +297,7 @@ final class TransactionBlock {
   /** Runs a statement, and keeps what it writes private if it can. */
   StatementReply run(StatementRequest request) {
     hasRun |= state == State.OPEN;
-    if (hasKey() && !ClientSession.isJob(request.statement())) {
+    if (hasKey() && !ClientSession.isWork(request.statement())) {
       writes.noteQueryOfCatalogs();
     }
     if (userChanges.take(

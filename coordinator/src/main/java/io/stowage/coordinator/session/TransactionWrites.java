@@ -129,11 +129,19 @@ final class TransactionWrites {
     return replay().isPresent();
   }
 
-  /** The job that has the key, if this may be a repeat of it. */
-  Optional<KeyHolder> earlierSending() {
-    return sending.isPresent()
-        ? replay().map(TransactionReplay::first)
-        : key.flatMap(outcomes::holderOf);
+  /** The job that this may be a repeat of, if it goes on with that statement and key. */
+  Optional<KeyHolder> earlierSending(Optional<String> upcomingKey, SqlStatement next) {
+    if (sending.isPresent()) {
+      return replay().map(TransactionReplay::first);
+    }
+    Optional<String> own = hasStarted() ? key : upcomingKey;
+    return own.flatMap(outcomes::holderOf)
+        .map(
+            part ->
+                rollback
+                    .flatMap(it -> it.find(own.orElseThrow(), next))
+                    .map(RepeatCheck::holder)
+                    .orElse(part));
   }
 
   /** Whether a write is only to be replayed, so that this error in preparing it does not count. */
@@ -154,7 +162,7 @@ final class TransactionWrites {
     if (statement.changes().isEmpty() && TransactionChanges.describeChange(statement).isPresent()) {
       return publishAsPart(sent);
     }
-    if (!ClientSession.isJob(statement)) {
+    if (!ClientSession.isWork(statement)) {
       return workspace.read(sent);
     }
     TransactionSending own = start(statement);

@@ -59,6 +59,18 @@ class KeptRepliesTest extends InMemoryClusterTestBase {
     assertThat(other.lastJob("sql_text")).isEqualTo("DROP TABLE t");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"system.tables", "pg_class"})
+  void aTransactionKeepsTheRowsOfATableBesideASystemTable(String system) {
+    for (SessionTestClient sender : List.of(client, other)) {
+      assertThat(
+              sender.run(
+                  KEY + "BEGIN; SELECT count(*) FROM t WHERE EXISTS (TABLE %s)".formatted(system)))
+          .isEqualTo("1000");
+      assertThat(sender.run("DELETE FROM t; COMMIT")).isEqualTo("COMMIT");
+    }
+  }
+
   @Test
   void aRepeatedTransactionGetsEveryReplyOfTheFirst() {
     Function<SessionTestClient, List<String>> send =

@@ -342,6 +342,7 @@ final class GatewayWithFakeBackend implements StatementExecutor, AutoCloseable {
                 switch (parameter) {
                   case ParameterValue.TypedArray array -> Literal.text(array.text());
                   case ParameterValue.Text(String text) -> Literal.text(text);
+                  case ParameterValue.Described described -> Literal.text(described.text());
                   case ParameterValue.Padded(String text) -> Literal.text(text);
                   case ParameterValue.Typed(Literal literal) -> literal;
                   case ParameterValue.Untyped(Optional<String> text) ->

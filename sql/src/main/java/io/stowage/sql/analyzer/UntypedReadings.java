@@ -155,8 +155,12 @@ public final class UntypedReadings {
   }
 
   private static boolean isLeft(PgType first, Reading later) {
-    return (!first.isArray() || later.type().isArray())
-        && differs(first.base(), later.type().base());
+    return isLeft(first, later.type());
+  }
+
+  /** Whether a text may have another value as the later type than by way of the first. */
+  public static boolean isLeft(PgType first, PgType later) {
+    return (!first.isArray() || later.isArray()) && differs(first.base(), later.base());
   }
 
   /** The types of text differ in their trailing spaces, but convert alike to other types. */

@@ -1,7 +1,9 @@
 package io.stowage.sql.bind;
 
+import com.google.common.collect.Streams;
 import io.stowage.model.expr.Literal;
 import io.stowage.sql.pgtype.PgType;
+import java.util.List;
 import java.util.Optional;
 
 /** The value that a client gave for a parameter such as {@code $1}. */
@@ -11,6 +13,12 @@ public sealed interface ParameterValue {
    * requires. NULL has no text.
    */
   record Untyped(Optional<String> text) implements ParameterValue {}
+
+  /**
+   * A text without a declared type, for which the client was told one. It counts as {@link Untyped}
+   * unless its place has come to require another type.
+   */
+  record Described(PgType type, String text) implements ParameterValue {}
 
   /** A value of the type that the client declared. */
   record Typed(Literal literal) implements ParameterValue {}
@@ -23,4 +31,18 @@ public sealed interface ParameterValue {
 
   /** An array of the type that the client declared, with a text such as {@code {1,2}}. */
   record TypedArray(PgType type, String text) implements ParameterValue {}
+
+  /** The same values, of which those without a type know the one that their client was told. */
+  static List<ParameterValue> describedAs(List<PgType> types, List<ParameterValue> values) {
+    return types.size() != values.size()
+        ? values
+        : Streams.zip(
+                types.stream(),
+                values.stream(),
+                (type, value) ->
+                    value instanceof Untyped(Optional<String> text) && text.isPresent()
+                        ? new Described(type, text.get())
+                        : value)
+            .toList();
+  }
 }

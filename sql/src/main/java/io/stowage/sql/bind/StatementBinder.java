@@ -117,27 +117,49 @@ public record StatementBinder(TableLookup tables, ClusterShape cluster, Instant 
       } catch (StowageException _) {
         throw e;
       }
-      return planWithFirstTypes(statement, terms, ofNulls).orElseThrow(() -> e);
+      return planWithFirstTypes(statement, terms, firstTypes(parameters, ofNulls))
+          .orElseThrow(() -> e);
     }
-    return planWithFirstTypes(statement, terms, readings).orElse(eachAnew);
+    return planWithFirstTypes(statement, terms, firstTypes(parameters, readings)).orElse(eachAnew);
   }
 
   private static List<BoundExpression> observed(
       List<ParameterValue> parameters, UntypedReadings readings, boolean withValues) {
     List<BoundExpression> terms = new ArrayList<>();
     for (ParameterValue parameter : parameters) {
+      Optional<String> text =
+          switch (parameter) {
+            case ParameterValue.Untyped untyped -> untyped.text();
+            case ParameterValue.Described described -> Optional.of(described.text());
+            default -> Optional.empty();
+          };
       terms.add(
-          parameter instanceof ParameterValue.Untyped(Optional<String> text) && text.isPresent()
+          text.isPresent()
               ? readings.parameter(terms.size(), text.filter(_ -> withValues))
               : term(parameter));
     }
     return terms;
   }
 
+  /** Those that a later use has left, and those that a change of columns has. */
+  private static Map<Integer, PgType> firstTypes(
+      List<ParameterValue> parameters, UntypedReadings readings) {
+    Map<Integer, PgType> first = readings.firstTypesThatWereLeft();
+    readings
+        .firstTypes()
+        .forEach(
+            (index, now) -> {
+              if (parameters.get(index) instanceof ParameterValue.Described(PgType told, String _)
+                  && UntypedReadings.isLeft(told, now)) {
+                first.put(index, told);
+              }
+            });
+    return first;
+  }
+
   /** Empty if the first types change nothing, or do not fit all places. */
   private Optional<LogicalQuery> planWithFirstTypes(
-      SqlStatement.Planned statement, List<BoundExpression> terms, UntypedReadings readings) {
-    Map<Integer, PgType> first = readings.firstTypesThatWereLeft();
+      SqlStatement.Planned statement, List<BoundExpression> terms, Map<Integer, PgType> first) {
     if (first.isEmpty()) {
       return Optional.empty();
     }
@@ -327,6 +349,8 @@ public record StatementBinder(TableLookup tables, ClusterShape cluster, Instant 
   private static BoundExpression term(ParameterValue parameter) {
     return switch (parameter) {
       case ParameterValue.Untyped(Optional<String> text) -> BoundExpression.Untyped.of(text);
+      case ParameterValue.Described(PgType _, String text) ->
+          BoundExpression.Untyped.of(Optional.of(text));
       // Drivers declare their strings as VARCHAR.
       case ParameterValue.Typed(Literal literal) ->
           BoundExpression.of(

@@ -105,6 +105,8 @@ public record QueryInterpreter(VirtualDatabase database, BindingEnvironment sess
       case ParameterValue.Typed(Literal literal) -> InterpretedExpression.of(literal);
       case ParameterValue.Untyped(Optional<String> text) ->
           InterpretedExpression.constant(PgBaseType.UNKNOWN.type(), PgValues.of(text));
+      case ParameterValue.Described(PgType _, String text) ->
+          parameter(new ParameterValue.Untyped(Optional.of(text)), types);
       case ParameterValue.Text(String text) -> InterpretedExpression.of(Literal.text(text));
       case ParameterValue.Padded(String text) ->
           types.cast(InterpretedExpression.of(Literal.text(text)), PgBaseType.BPCHAR.type());

@@ -1,0 +1,14 @@
+# A query of a table and a system table read the present in a repeat
+
+**Found by.** A model that tested clients and keys.
+
+**How it showed.** The repeat of a keyed transaction saw its own UPDATE.
+
+**Cause.** A query that names any system table is no job, and only the rows of jobs were kept.
+
+**Fix.** In a transaction or a declared batch, such a query is kept like any other.
+One that is sent by itself under a key is still open. It has always left the key to the next job, as `ListingSnapshotTest` requires, and a program that relies on that would store its next write twice if the query took it.
+
+**Test.** `KeptRepliesTest.aTransactionKeepsTheRowsOfATableBesideASystemTable` and `ResentBatchTest.soDoesNoQueryOfFilesOrTheClock`. What is open has the script of this name.
+
+**Cost.** A key that follows such a query in its transaction is too late (25001), as the manual has always said.

@@ -11,7 +11,7 @@
 **Fix.** COPY quotes one more value in such a row than in the header, as in `"name",city`, which every reader of CSV takes for the same texts. `read_csv` keeps a line that is quoted so.
 A header that another program has quoted throughout is still passed over.
 
-**What stays.** If another program wrote the row exactly as the header, or all names need quotes anyway, nothing tells the file from joined ones, and it is read as those.
+**What stays.** If another program wrote the row exactly as the header, nothing tells the file from joined ones, and it is read as those.
 To refuse it would stop every load of joined files without numbers, which the manual promises, and no option drops only the repeated headers.
 
 **Cost.** That one line differs from PostgreSQL's by its quotes.

@@ -323,4 +323,21 @@ class CsvTwoReadingsTest extends CsvFilesTestBase {
       assertThat(readAt(folder.resolve(below + "/a.csv" + ending))).hasLineCount(4);
     }
   }
+
+  @Test
+  void aHeaderWithOneMoreQuoteAboveNumbersIsNoRow() throws IOException {
+    String joined = "depot name,kg\nHAM,9\n%s\nBRE,10\n";
+    assertThat(read(joined.formatted("\"depot name\",\"kg\""))).endsWith("HAM|9\nBRE|10");
+    assertThat(read(joined.formatted("\"depot name\",kg")))
+        .contains("line 3", "it may be a row, or repeat the header");
+  }
+
+  @Test
+  void aRowThatCopyCannotSetApartFromItsHeaderIsNotDropped() throws IOException {
+    String header = "\"name, first\",\"city, land\"\n";
+    assertThat(read(header + "ann,HAM\n" + header, "header", "true"))
+        .contains("line 3", "it may be a row, or repeat the header");
+    assertThat(read(header + "ann,HAM\n" + header, "header", "false", "skip", "1"))
+        .endsWith("ann|HAM\nname, first|city, land");
+  }
 }

@@ -153,4 +153,14 @@ class FileNamesAndValuesTest extends ExternalFilesTestBase {
           .containsExactlyInAnyOrder("Ann|Leeds", name + "|city", "Bob|York");
     }
   }
+
+  @Test
+  void aJsonLineWithoutItsFoldersKeyHasTheFoldersValue() throws IOException {
+    write("in/day=1/a.jsonl", "{\"id\": 1}\n");
+    write("in/day=2/a.jsonl", "{\"id\": 2, \"day\": 2}\n{\"id\": 3}\n");
+    assertThat(run("SELECT id, day FROM read_json('@/in') ORDER BY id").lines())
+        .containsExactly("1|1", "2|2", "3|2");
+    write("in/day=3/a.jsonl", "{\"id\": 4, \"day\": 5}\n");
+    assertThat(error("SELECT id, day FROM read_json('@/in')")).contains("other values than");
+  }
 }

@@ -12,6 +12,7 @@ import java.util.List;
  * @param header the header's cells as they are written, unless a line with these is a row
  * @param quotedNames how many of them have quotes
  * @param doubtsRepeats whether such a line may be a row as well, and so is an error
+ * @param isAboveValues whether the header has a name above numbers or dates
  * @param doubtsTotals whether a row that looks like totals is an error
  * @param notes what was decided without being told, for the user
  */
@@ -25,6 +26,7 @@ record CsvLayout(
     List<String> header,
     int quotedNames,
     boolean doubtsRepeats,
+    boolean isAboveValues,
     EmptyRows emptyRows,
     boolean doubtsTotals,
     boolean isWrittenByCopy,
@@ -55,6 +57,7 @@ record CsvLayout(
         header,
         quotedNames,
         doubtsRepeats,
+        isAboveValues,
         emptyRows,
         doubtsTotals,
         isWrittenByCopy,

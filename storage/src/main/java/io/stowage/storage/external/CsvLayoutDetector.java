@@ -291,6 +291,7 @@ final class CsvLayoutDetector {
         List.of(),
         /* quotedNames= */ 0,
         /* doubtsRepeats= */ false,
+        /* isAboveValues= */ false,
         emptyRows(),
         doubtsTotals(),
         isOwnFile,
@@ -344,8 +345,9 @@ final class CsvLayoutDetector {
     boolean isLikeRows =
         columns < 2 || evidence.startsWithValue() || isOwnFile || hasOnlyValuesOf(below, header);
     // Above text, name,city is hardly a row as well, but A,B may be.
-    boolean mayBeCodes =
-        !evidence.isHeader() && names.stream().anyMatch(name -> name.length() == 1);
+    boolean mayBeCodes = names.stream().anyMatch(name -> name.length() == 1);
+    // COPY sets a row apart from such a header by more quotes, if any can be added.
+    boolean needsAllQuotes = names.stream().allMatch(syntax::needsQuotes);
     return new CsvLayout(
         syntax,
         names,
@@ -355,7 +357,8 @@ final class CsvLayoutDetector {
         header.nextLine(),
         isLikeRows ? List.of() : header.cells().subList(0, columns),
         header.quotedCells(),
-        mayBeCodes,
+        !evidence.isHeader() && (mayBeCodes || needsAllQuotes),
+        evidence.isHeader(),
         emptyRows(),
         doubtsTotals(),
         isOwnFile,

@@ -193,10 +193,7 @@ final class CsvRowReader implements AutoCloseable {
     if (treatment == EmptyRows.DOUBTFUL) {
       throw doubtfulEmptyRow();
     }
-    if (repeatsHeader(cells)) {
-      if (layout.doubtsRepeats()) {
-        throw doubtfulRepeat();
-      }
+    if (hasHeadersTexts(cells) && repeatsHeader()) {
       return false;
     }
     if (width != layout.width() || (width > columns && !cells.openRowIsBlankFrom(columns))) {
@@ -208,13 +205,20 @@ final class CsvRowReader implements AutoCloseable {
 
   /**
    * Files that were joined into one have their headers among the rows. COPY sets a row with the
-   * same texts apart by quoting one more of them.
+   * same texts apart by quoting one more of them, but among numbers that may be a header as well.
    */
-  private boolean repeatsHeader(UnparsedCells cells) {
+  private boolean repeatsHeader() {
+    boolean isSetApart = tokenizer.quotedCells() == layout.quotedNames() + 1;
+    if (isSetApart ? layout.isAboveValues() : layout.doubtsRepeats()) {
+      throw doubtfulRepeat();
+    }
+    return !isSetApart;
+  }
+
+  private boolean hasHeadersTexts(UnparsedCells cells) {
     List<String> header = layout.header();
     int first = cells.openRow();
     return !header.isEmpty()
-        && tokenizer.quotedCells() != layout.quotedNames() + 1
         && (cellIs(cells, first, firstName)
             || cellIs(cells, first, markedName)
             || cellIs(cells, first, markedQuotedName))

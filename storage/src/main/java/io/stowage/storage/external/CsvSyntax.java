@@ -23,4 +23,8 @@ record CsvSyntax(char delimiter, char quote, char escape, boolean trim, String n
   String delimiterText() {
     return delimiter == '\t' ? "\\t" : String.valueOf(delimiter);
   }
+
+  boolean needsQuotes(String text) {
+    return text.chars().anyMatch(c -> c == delimiter || c == quote || c == '\n' || c == '\r');
+  }
 }

@@ -188,22 +188,24 @@ public final class ExternalSplitReader implements AutoCloseable {
           storedType.equals(column.type())
               && StoredValueConverter.scalarOf(storedType).equals(DataType.JSONB);
       Vector values = isFitted ? typed : DeclaredTypeFitter.fit(typed, column.type());
-      constants.get(c).ifPresent(constant -> requireOnly(constant, values, column.type()));
-      return values;
+      return constants.get(c).map(only -> agreeing(only, values, column.type())).orElse(values);
     } catch (StowageException e) {
       throw ParquetFileColumns.inColumn(object.object().url(), column.name(), e);
     }
   }
 
   /** Files are skipped by their constants, so a file that stores such a field too must agree. */
-  private static void requireOnly(Value constant, Vector values, DataType type) {
+  private Vector agreeing(Value constant, Vector values, DataType type) {
+    boolean mayLack = file.rowsMayLackColumns();
     for (int row = 0; row < values.size(); row++) {
-      if (Value.compare(values.value(row, type), constant) != 0) {
+      boolean lacks = mayLack && values.isNull(row);
+      if (!lacks && Value.compare(values.value(row, type), constant) != 0) {
         throw new StowageException(
             SqlState.BAD_COPY_FILE_FORMAT,
             "it has other values than the file's folder or partition names; rename the folder or the column");
       }
     }
+    return mayLack ? Vector.constant(type, constant, values.size()) : values;
   }
 
   @Override

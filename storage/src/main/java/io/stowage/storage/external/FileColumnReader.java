@@ -13,6 +13,11 @@ interface FileColumnReader extends AutoCloseable {
   /** At least one row, with a vector for each wanted column that the file has; null at the end. */
   @Nullable Batch next();
 
+  /** Whether single rows may lack a column, which they then give as NULL. */
+  default boolean rowsMayLackColumns() {
+    return false;
+  }
+
   /** For Parquet, the position in the file of the first row that {@link #next} last returned. */
   long position();
 

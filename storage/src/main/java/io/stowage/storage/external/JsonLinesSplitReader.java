@@ -212,6 +212,11 @@ final class JsonLinesSplitReader implements FileColumnReader {
   }
 
   @Override
+  public boolean rowsMayLackColumns() {
+    return true;
+  }
+
+  @Override
   public long position() {
     return 0;
   }

@@ -70,6 +70,7 @@ The entries also use these terms:
 - [Workers' processor time](worker-cpu.md). Small workers promote objects at once and encode blocks more tightly, which saved about a quarter of their time.
 - [Warming up the JVM](warm-up.md). Builds are trained into an ahead-of-time cache, and only large workers and coordinators use the optimizing compiler.
 - [Groups on 260 machines](groups-on-260-machines.md). Ten times the jobs of cbe1aa43, with workers that are still compiling.
+- [Earlier builds on one machine](earlier-runs-on-one-machine.md). The night against Spark and DuckDB, hot keys, little memory, a saturated link, whole nights and loading.
 - [Earlier builds on many machines](earlier-runs-at-scale.md). An hour on 600 workers, 97 capped machines, and the failure on 1,000.
 - [The target's mix on 260 machines](target-mix-on-260-machines.md). Slow machines collapsed under their callers' connections, and still set the tail.
 - [Fewer slices on a small cluster](slices-on-small-clusters.md). A task and a file for each core cost small jobs more than their rows.
@@ -1173,7 +1174,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - The first round after a restart takes 1.6 to 1.8 times as long as later ones, in builds without the ahead-of-time cache.
 - A receiver does not download until the sending stage has ended.
 - On one machine at scale 1, over half of the time is not in operators, and [no one cost is large](flat-profile.md).
-  [The targets on one machine](../docs/performance.md) for speed are mostly missed. The night at scale 10 against Spark has only two rounds.
+  [The targets on one machine](earlier-runs-on-one-machine.md) for speed are mostly missed. The night at scale 10 against Spark has only two rounds.
 - Whole nights miss their target for CPU.
 - `retry_bytes` misses repeats that are abandoned, and `wire_bytes` is counted before the link's compression.
 
@@ -1183,7 +1184,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - The cost of a scan assumes that a table's rows are stored in the order of their dates. No statistic confirms it.
 
 ### Choosing layouts
-- [A first night of 9,000 jobs](../docs/performance.md#a-night-of-9000-jobs) sorts 69% of the old rows and takes 91% of the old CPU, against targets of 65% and 80%.
+- [A first night of 9,000 jobs](earlier-runs-on-one-machine.md#a-night-of-9000-jobs) sorts 69% of the old rows and takes 91% of the old CPU, against targets of 65% and 80%.
   With 60% more disk it moves 20.4% of the old bytes, against 17%.
 - A second layout can lead the search to [a join order that moves more](stored-joins.md#why-tpc-h-sorts-more), as in TPC-H query 7.
 - A coordinator that starts knows only the latest 20,000 jobs, so `system.layouts.reads` can differ between coordinators.
@@ -1194,7 +1195,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - Any two changes of one table conflict, even of different rows, and the loser runs again.
 - RETURNING is refused. A scattered change reads every page of the columns that it needs.
 - Only subpartitions prove that a DELETE takes a whole file. A range partition's file is read first, and then dropped.
-- [The night after 30 days of MERGEs](../docs/performance.md#daily-merges) was no slower in one run of 2,000 jobs, but it was warmer and had a quieter machine than the night before. It sorts 26% more rows.
+- [The night after 30 days of MERGEs](earlier-runs-on-one-machine.md#daily-merges) was no slower in one run of 2,000 jobs, but it was warmer and had a quieter machine than the night before. It sorts 26% more rows.
 
 ### Not started
 - The Spark engine.
@@ -1237,7 +1238,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ### External files
 - Nothing has been run against Amazon's S3, or measured against any remote store.
-- Sixteen workers [load an unpartitioned table 9.1 times as fast as one](../docs/performance.md#loading), against a target of 12.
+- Sixteen workers [load an unpartitioned table 9.1 times as fast as one](earlier-runs-on-one-machine.md#loading), against a target of 12.
 - Each core gets a fixed share of the files, so a slow worker delays a load until its tasks are run again elsewhere.
 - A COPY to a URL writes no `name=value` folders, and EXPLAIN ANALYZE refuses it.
 - The fuzzers, the simulation and `bench faults` use no external files. A view cannot read them.

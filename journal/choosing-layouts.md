@@ -32,7 +32,7 @@ Time is counted in jobs and not in seconds. A clock would expire everything betw
 ## Figures
 `./stowage bench nights` at 6b2efd21, at scale 1 on 8 workers, with the default budget and every answer checked. Bytes are `wire_bytes`, plus the
 exchanges and replicas of background jobs. At 9615486 a freight round had about 110 MB. These shares include the better plans that came with the
-same release. [docs/performance.md](../docs/performance.md) has the runs at full length, with processor time.
+same release. [Another entry](earlier-runs-on-one-machine.md) has the runs at full length, with processor time.
 
 | Freight | Jobs | Exchanges, MB | Background, MB | MB a round | Of 110 MB | Layouts | Their disk |
 |---|---|---|---|---|---|---|---|

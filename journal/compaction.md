@@ -79,7 +79,7 @@ times, whose checksums agreed with those from before the INSERTs. Automatic layo
 | With second layouts: workers' CPU seconds, in three runs | 35.5, 36.5, 35.2 | 34.3, 33.6, 32.8 |
 
 Compaction won every pair, by 3% without layouts and 6% with them. That is within this machine's noise: before the INSERTs, with equal tables, the two
-clusters differed by 6% the other way. [Whole nights](../docs/performance.md#whole-nights) has the figures with automatic layouts.
+clusters differed by 6% the other way. [Whole nights](earlier-runs-on-one-machine.md#whole-nights) has the figures with automatic layouts.
 
 **Wrong guess: 91 runs would cost the night much more.** They had made three jobs over emulated second layouts 1.5 to 2.6 times as expensive. But most freight jobs
 read a range of days, and daily files let a scan skip the others. Shipment ids also rise with time, so the runs of the largest tables hardly overlap,

@@ -40,3 +40,26 @@ Run once more, alone, it held. Four of them no longer test what they meant to, a
 | `raft-rollback-deletes-confirmed-files` | Mostly reports its bug | Compaction rightly deletes the files that it watches, before its power cut |
 | `external-glob-reads-half-published` | Cannot tell | It holds up the upload of the marker, and not of a data file |
 | `external-export-not-synced`, `external-output-not-synced` | Hold, but see little | They do not follow paths through `/proc/self/fd` |
+
+## From d6fb2cd8 to release 0.7.0
+The two builds ran in turn, three times each, on a virtual machine of 32 cores that ran nothing else, with [the manual's commands](../docs/performance.md#the-method). Every answer was right.
+A cell has each run's median round. Spark competed only in the runs of the new build.
+
+| | d6fb2cd8 | 82551565 |
+|---|---|---|
+| The night at scale 1, jobs an hour | 153,935; 184,916; 170,421 | 181,489; 210,769; 168,097 |
+| Over DuckDB's | 0.97; 0.97; 0.98 | 1.01; 1.00; 0.88 |
+| Over Spark's | | 8.58; 8.77; 7.11 |
+| Its exchanges in round 1, MB | 188.9; 190.0; 189.7 | 191.8; 192.3; 192.4 |
+| Its copies in round 1, MB | 178.8 | 178.8 |
+| The same night under `blind`, jobs an hour | 140,072; 156,190; 129,396 | 113,371; 130,180; 109,032 |
+| Its exchanges in round 1, MB | 561.5; 580.1; 604.9 | 619.5; 621.7; 635.5 |
+| TPC-H at scale 1, jobs an hour | 141,253; 164,128; 141,525 | 152,117; 148,253; 153,599 |
+| Its exchanges in round 1, MB | 133.6; 133.5; 133.2 | 133.8; 133.5; 133.8 |
+| Three recurring nights with patches, MB | 1,001.8; 1,002.8; 1,002.9 | 1,000.5; 1,000.1; 999.0 |
+| Without patches, MB | 1,618.3; 1,619.5; 1,619.2 | 1,619.2; 1,618.1; 1,617.8 |
+| Their workers' processor time with patches, s | 63.1; 61.3; 55.0 | 61.8; 61.9; 62.3 |
+
+The rates of the default planner overlap, so no cost shows in them. The night's exchanges grew by 1.4%. All 29 patches of the recurring nights are still made.
+`blind` moves 7% more and ran about a fifth slower, probably because [the bound on bytes](added-operators.md) now takes transformations from it; that was not traced. It makes the lead over `blind` look larger than before.
+The rate of the recurring nights was not recorded.

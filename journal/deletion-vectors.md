@@ -89,7 +89,7 @@ Every answer was checked. Each day merges 0.09% of the rows of each of the 13 gr
 
 The bytes stand: 8% more in all, most of it for building the emptied layouts again once. The times do not prove the target of 10%. The machine was busy, and a second night
 that is faster than the first shows how large the noise is. A run with 320 jobs, before the splice, gave 77.7 s and 76.8 s of CPU.
-[A longer run on a quiet machine](../docs/performance.md#daily-merges) came later.
+[A longer run on a quiet machine](earlier-runs-on-one-machine.md#daily-merges) came later.
 
 ## Tests
 All on a busy machine, at about 087d66b7.

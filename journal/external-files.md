@@ -68,7 +68,7 @@ table, so "one worker" is a third of a cluster of three, which writes the same t
 | Hashed and sorted | 3 | 3.85 | 9.4 | 68 | 3 | 1.4 |
 | Hashed and sorted | 6 | 4.57 | 20.8 | 118 | 5.2 | 1.65 |
 
-[On a quiet machine](../docs/performance.md#loading), 16 workers reached 9.1 and 12.1 times half a cluster of two.
+[On a quiet machine](earlier-runs-on-one-machine.md#loading), 16 workers reached 9.1 and 12.1 times half a cluster of two.
 The hours are arithmetic, and assume that the source and the network keep up. Each worker receives 117 GB from the source and twice that
 in copies, which takes 47 minutes at 1 Gbit/s before any exchange.
 

@@ -57,7 +57,7 @@ The collector took 19%, copying the same task outputs and hash tables between su
 Workers with under 256 MB of heap for each core now use the last row. Larger heaps were not tried with it, and keep their flags.
 
 With two workers of four cores and `512m`, all 40 jobs of a checked night at scale 3 were right. Its speed beside a run with ten times the memory was not measured here:
-that ratio needs a quiet machine, and belongs to [the recorded runs](../docs/performance.md).
+that ratio needs a quiet machine, and belongs to [the recorded runs](earlier-runs-on-one-machine.md).
 
 ## Small changes that were kept
 | Share of a worker's time | Before | After |

@@ -43,7 +43,7 @@ rows, and 60% of them with one key, which gives the hot task 5.2 times its share
 | Sum of the whole partition | 222 | 321 | 1.45 | 171 | 224 | 1.31 | 1.36 |
 
 The even key is faster too, partly from other changes and partly because the machine's speed drifts, so only the ratios compare. `rank` is at the target, not
-safely below it. [docs/performance.md](../docs/performance.md) has the runs of the real benchmark.
+safely below it. [Another entry](earlier-runs-on-one-machine.md) has the runs of the real benchmark.
 
 ## Wrong guesses
 - The first version grouped the rows into ranges on the task's thread. That took 17% of the task's time, almost twice what the shared sorting then took. Most of it

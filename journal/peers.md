@@ -95,7 +95,7 @@ seconds into a night of 120 jobs, all were right, each had one row in `system.jo
 ## On a quiet machine
 The settings were tried again on a 32-core machine that ran nothing else, two trials at a time on 16 cores each. Each trial loaded the
 tables once, and changed the settings between runs of the same jobs. Answers were not checked in these trials, but they are in
-[the recorded runs](../docs/performance.md). Cells are thousand jobs an hour, with processor seconds in brackets.
+[the recorded runs](earlier-runs-on-one-machine.md). Cells are thousand jobs an hour, with processor seconds in brackets.
 
 ### Spark
 Four executors of four cores. Scale 1 had two passes of 80 jobs, the second in reverse order. Scale 10 had one pass of 40 jobs.

@@ -53,7 +53,7 @@ was checked. Commit 9615486 ran the same jobs with 99.1 MB of exchanges and 1.71
 | 60% | 9,000 jobs, by arithmetic (target 17%) | | | **17.4%** | 67% | |
 
 So a first night with 60% misses its target by a little. Of its 17.4 points, 1.8 are builds and 1.9 are exchanges that were paid while the evidence grew.
-That arithmetic proved too hopeful: [a full night with a new seed](../docs/performance.md#a-night-of-9000-jobs) gave 20.4%, and 28.6% at the default budget.
+That arithmetic proved too hopeful: [a full night with a new seed](earlier-runs-on-one-machine.md#a-night-of-9000-jobs) gave 20.4%, and 28.6% at the default budget.
 
 The system chose the same four joins that had been emulated by hand: `invoices` with `shipments` (8 MB), `parcels` with `shipments` (20 MB), `legs` with `shipments` (32 MB) and `legs` with `parcels` (60 MB).
 What still moves in a round, in MB:

@@ -45,7 +45,7 @@ CPU seconds are `core_pct` times 8 cores times `jobs_s`.
 
 Jobs per hour differed by under 1% in both pairs, which on so busy a machine says little.
 
-[On a quiet machine](../docs/performance.md#encryption-and-the-network-work-on-loopback), at 5e6581a, the night at scale 1 with TLS did
+[On a quiet machine](earlier-runs-on-one-machine.md#encryption-and-the-network-work-on-loopback), at 5e6581a, the night at scale 1 with TLS did
 1.18, 0.97 and 0.92 times the jobs an hour of the plain one, in three alternating pairs of 200 jobs. The median cost of 3% agrees with
 the processor time above, but each run lasted five seconds, and the noise is larger than the cost.
 

@@ -3,7 +3,7 @@
 **In short.** Rounds are checked by checksum and dropped one at a time, so that background jobs are counted and outputs do not inflate the disk budget.
 
 Second layouts pay only over thousands of jobs, and their cost lies in jobs that no client sent. `bench night` could not show either, so
-`bench nights` was added. [The results](../docs/performance.md#whole-nights). The choices below are reasoned, and the alternatives were not built.
+`bench nights` was added. [The results](earlier-runs-on-one-machine.md#whole-nights). The choices below are reasoned, and the alternatives were not built.
 
 - **Outputs are dropped after each round.** `bench night` checks all outputs at the end. But the layouts' budget is a share of all tables, and 25
   rounds of outputs are about five times the inputs, so keeping them would have multiplied the budget.

@@ -13,7 +13,7 @@ import java.util.concurrent.Semaphore;
  * Looks up the passwords of created users. Nothing is cached, so a change holds everywhere as soon
  * as its statement returns.
  */
-final class LoginAccountLookup {
+public final class LoginAccountLookup {
   /**
    * These callers are not authenticated yet, and would pile up while the catalog is unreachable.
    */
@@ -22,11 +22,11 @@ final class LoginAccountLookup {
   private final Catalog catalog;
   private final Semaphore asking = new Semaphore(MOST_AT_ONCE);
 
-  LoginAccountLookup(Catalog catalog) {
+  public LoginAccountLookup(Catalog catalog) {
     this.catalog = catalog;
   }
 
-  Optional<LoginAccount> accountOf(String name) {
+  public Optional<LoginAccount> accountOf(String name) {
     if (!asking.tryAcquire()) {
       throw new StowageException(
           SqlState.CANNOT_CONNECT_NOW, "too many users are logging in; try again shortly");

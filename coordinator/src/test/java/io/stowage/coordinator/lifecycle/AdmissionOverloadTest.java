@@ -143,16 +143,7 @@ class AdmissionOverloadTest extends InMemoryClusterTestBase {
       SessionTestClient watcher = heir.connect("bob");
       cluster.declareDead(cluster.first());
 
-      InMemoryTestCluster.eventually(
-          () -> {
-            heir.tick();
-            return watcher
-                    .run("SELECT waiting_for FROM system.jobs")
-                    .lines()
-                    .filter(it -> it.startsWith("a place in pool single"))
-                    .count()
-                == 20;
-          });
+      awaitJobsWaitingForPool(heir, watcher, "single", 20);
       assertThat(
               watcher.run(
                   "SELECT target FROM system.jobs WHERE user_name = 'ann' AND state = 'running'"))

@@ -67,6 +67,21 @@ abstract class InMemoryClusterTestBase {
     return count;
   }
 
+  /** Lets a coordinator work until exactly so many jobs say that they wait for a pool. */
+  static void awaitJobsWaitingForPool(
+      InMemoryTestCluster.TestCoordinator node, SessionTestClient watcher, String pool, int jobs) {
+    InMemoryTestCluster.eventually(
+        () -> {
+          node.tick();
+          return watcher
+                  .run("SELECT waiting_for FROM system.jobs")
+                  .lines()
+                  .filter(it -> it.startsWith("a place in pool " + pool))
+                  .count()
+              == jobs;
+        });
+  }
+
   /** Runs the compactions that are due, as the maintenance loop does, until none is left. */
   void compactInBackground() {
     InMemoryTestCluster.TestCoordinator first = cluster.first();

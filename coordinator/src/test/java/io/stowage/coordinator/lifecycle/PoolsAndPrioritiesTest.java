@@ -68,16 +68,7 @@ class PoolsAndPrioritiesTest extends InMemoryClusterTestBase {
       watcher = heir.connect("admin");
       cluster.declareDead(cluster.first());
 
-      InMemoryTestCluster.eventually(
-          () -> {
-            heir.tick();
-            return watcher
-                    .run("SELECT waiting_for FROM system.jobs")
-                    .lines()
-                    .filter(it -> it.startsWith("a place in pool night"))
-                    .count()
-                == 19;
-          });
+      awaitJobsWaitingForPool(heir, watcher, "night", 19);
     }
     InMemoryTestCluster.eventually(
         () -> {

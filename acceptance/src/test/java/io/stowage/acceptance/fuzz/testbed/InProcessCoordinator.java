@@ -10,6 +10,7 @@ import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.coordinator.lifecycle.JobService;
 import io.stowage.coordinator.lifecycle.JobServiceOptions;
 import io.stowage.coordinator.membership.ClusterView;
+import io.stowage.coordinator.node.LoginAccountLookup;
 import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.coordinator.request.JobSettings;
 import io.stowage.coordinator.session.ClientSession;
@@ -17,9 +18,7 @@ import io.stowage.gateway.login.ClientTlsPolicy;
 import io.stowage.gateway.login.LoginAccounts;
 import io.stowage.gateway.server.ConnectionLimits;
 import io.stowage.gateway.server.PostgresProtocolServer;
-import io.stowage.model.access.LoginAccount;
 import io.stowage.model.access.UserIdentity;
-import io.stowage.model.limit.UserLimit;
 import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.security.TlsKeyring;
 import io.stowage.worker.local.InProcessEngine;
@@ -67,25 +66,11 @@ public final class InProcessCoordinator implements AutoCloseable {
     return PostgresProtocolServer.start(
         NodeAddress.loopback(0),
         false,
-        new LoginAccounts(password, new UUID(0, 0), this::accountOf),
+        new LoginAccounts(password, new UUID(0, 0), new LoginAccountLookup(catalog)::accountOf),
         new ClientTlsPolicy(
             () -> plain, new ClientTlsPolicy.Options(List.of(), Optional.empty(), false), true),
         user -> new ClientSession(user, jobs),
         ConnectionLimits.DEFAULT);
-  }
-
-  private Optional<LoginAccount> accountOf(String name) {
-    return read(new CatalogQuery.ReadUser(name))
-        .flatMap(
-            user ->
-                user.password()
-                    .map(
-                        password ->
-                            new LoginAccount(
-                                user.principal(),
-                                password,
-                                user.superuser(),
-                                user.limit(UserLimit.MAX_SESSIONS))));
   }
 
   public void set(String setting, String value) {

@@ -26,6 +26,7 @@ import java.util.stream.IntStream;
 public final class LogicalFacts {
   private static final int FEW_COLUMNS = 8;
   private static final int MOST_NEEDED_COLUMNS = 32;
+  private static final int MOST_CLASSES_SEARCHED = 32;
 
   /** Every column that still has one value for each row, whether or not it is returned. */
   private final ColumnSet scope;
@@ -38,6 +39,9 @@ public final class LogicalFacts {
 
   private final ColumnSet notNull;
   private final Map<ColumnSet, ColumnSet> closures = new HashMap<>();
+
+  /** Filled at the first lookup among many classes. */
+  private final Map<Integer, ColumnEquivalenceClass> classesByColumnId = new HashMap<>();
 
   /** Rows that agree in {@code from} agree in {@code to}. */
   private record Dependency(ColumnSet from, ColumnSet to) {}
@@ -155,6 +159,17 @@ public final class LogicalFacts {
   }
 
   private ColumnEquivalenceClass equivalenceOf(ColumnOrLiteral operand) {
+    if (equivalences.size() > MOST_CLASSES_SEARCHED && operand instanceof Column column) {
+      if (classesByColumnId.isEmpty()) {
+        for (ColumnEquivalenceClass equivalence : equivalences) {
+          equivalence
+              .members()
+              .forEach(one -> classesByColumnId.putIfAbsent(one.id(), equivalence));
+        }
+      }
+      ColumnEquivalenceClass found = classesByColumnId.get(column.id());
+      return found != null ? found : ColumnEquivalenceClass.of(column);
+    }
     for (ColumnEquivalenceClass equivalence : equivalences) {
       if (equivalence.contains(operand)) {
         return equivalence;

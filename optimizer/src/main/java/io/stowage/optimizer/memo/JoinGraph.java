@@ -64,6 +64,9 @@ final class JoinGraph {
    */
   private record KeyClass(List<Column> members, long relations, List<Double> distinct) {}
 
+  /** A key class between a set and one more relation, with its distinct values in each. */
+  private record Link(long relations, double earlier, double last) {}
+
   private record Condition(Expr test, long relations, double selectivity) {}
 
   /**
@@ -339,26 +342,27 @@ final class JoinGraph {
    * not 10,000 to match with the week of a sale.
    */
   private double shareMatchingInKeys(long earlier, long last) {
-    List<KeyClass> linking = new ArrayList<>();
+    List<Link> linking = new ArrayList<>();
     for (KeyClass keyClass : classes) {
       if ((keyClass.relations() & earlier) != 0 && (keyClass.relations() & last) != 0) {
-        linking.add(keyClass);
+        linking.add(
+            new Link(keyClass.relations(), distinct(keyClass, earlier), distinct(keyClass, last)));
       }
     }
-    linking.sort(Comparator.comparingDouble(key -> distinct(key, earlier) / distinct(key, last)));
+    linking.sort(Comparator.comparingDouble(key -> key.earlier() / key.last()));
     double share = 1;
     double left = Double.MAX_VALUE;
     while (!linking.isEmpty()) {
       JoinKeySelectivity match = new JoinKeySelectivity();
       long holders = earlier;
       double kept = 1;
-      for (Iterator<KeyClass> keys = linking.iterator(); keys.hasNext(); ) {
-        KeyClass key = keys.next();
+      for (Iterator<Link> keys = linking.iterator(); keys.hasNext(); ) {
+        Link key = keys.next();
         if ((key.relations() & holders) != 0) {
           holders &= key.relations();
-          double own = Math.min(left, distinct(key, last));
-          match.add(distinct(key, earlier), own);
-          kept = Math.min(kept, distinct(key, earlier) / own);
+          double own = Math.min(left, key.last());
+          match.add(key.earlier(), own);
+          kept = Math.min(kept, key.earlier() / own);
           keys.remove();
         }
       }

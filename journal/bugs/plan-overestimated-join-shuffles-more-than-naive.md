@@ -14,6 +14,11 @@ the matches of an outer join are counted like an inner join's, and a text that i
 **What failed.** The exemption was first removed altogether. A model that tested this found that `avg(kg) ... ORDER BY name` then formed 20 billion pairs, where it had taken 0.1 s.
 Nothing bounds the width of a quotient, a deviation or the largest text, so such a plan has no proof. That was worse than the bug, and was undone.
 
-**Still open, by reading.** A plan that counts no pairs is still exempted by a wrong estimate. Three variants of the script with a sorted average did not show that, so it has no script. The next step is to count them before any exemption.
+**Second fix.** If nothing bounded the rest of a plan, no pairs were counted at all. Four tables that were joined by a key and two ORs with casts moved 29.6 MB, against 19.3.
+Pairs are now counted before any exemption, up to twice what the transformed plan is expected to move. That costs one more counting stage for such a job.
 
-**Test.** `TransformedPlanGuardTest.aJoinThatIsOnlyExpectedToHaveBillionsOfPairsEarnsNothing` and `neitherDoesOneThatSortsAnAverage`.
+**Still open.** `plan-uncounted-join-shuffles-more-than-naive` moves 26.9 MB, against 16.6. Its join reads a DISTINCT, whose rows do not exist before an exchange, so its pairs cannot be counted.
+Giving way whenever that is so would bring the hours back for every real join of that kind. By reading, a plan that moves over twice its estimate can still exceed what was counted.
+
+**Test.** `TransformedPlanGuardTest.aJoinThatIsOnlyExpectedToHaveBillionsOfPairsEarnsNothing` and `itsPairsAreCountedEvenIfTheRestOfThePlanHasNoBound`.
+`neitherDoesOneThatSortsAResultOfUnknownWidth` holds the exemption for `avg`, `stddev`, `var_pop`, a quotient and the largest text.

@@ -61,6 +61,7 @@ final class TransformedPlanGuard {
   private static final int MOST_SKEW = 64;
 
   private static final int LEAST_GROWTH = 2;
+  private static final int ESTIMATE_MARGIN = 2;
 
   private final JobPlan plain;
   private final AttemptDataTracker data;
@@ -143,12 +144,25 @@ final class TransformedPlanGuard {
           bytes == 0 || isExempt || allowsBeforeOthers(launch.subtree(), bytes, job, running);
     }
     if (!isAllowed && !isSureToFinish && avoidsVeryManyPairs(job.plan())) {
-      isSureToFinish = true;
-      isExempt = true;
+      var _ = proves(this::naiveBytes, naiveInputs, expectedToMove(job, running));
+      isExempt = avoidsVeryManyPairs(job.plan());
+      isSureToFinish = isExempt;
     }
     isAllowed |= isExempt;
     movedBytes += isAllowed ? bytes : 0;
     return isAllowed;
+  }
+
+  /** What the plan will have moved in the end, if its estimates are not far too low. */
+  private long expectedToMove(MidQueryReplanner job, List<PhysicalPlan> running) {
+    double rest = 0;
+    for (PhysicalPlan node : ReadyFragmentFinder.notStarted(job.plan(), job.finished(), running)) {
+      if (node.operator() instanceof Exchange(ExchangeKind movement)) {
+        int copies = movement instanceof ExchangeKind.Broadcast ? data.usableWorkers().size() : 1;
+        rest += (double) node.estimate().bytes() * copies;
+      }
+    }
+    return (long) ((double) movedBytes + ESTIMATE_MARGIN * rest);
   }
 
   /** The estimate is not believed once a count of such a join's pairs has fallen short. */

@@ -12,6 +12,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The byte bound is that of the query as written, whatever a transformation might add to it. */
 class TransformedPlanGuardTest {
@@ -111,13 +113,22 @@ class TransformedPlanGuardTest {
     assertThat(job.shuffled()).isLessThanOrEqualTo(job.executed().metrics().naiveBytes());
   }
 
-  @Test
-  void neitherDoesOneThatSortsAnAverage() throws InterruptedException {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "avg(b.id)",
+        "stddev(b.id)",
+        "var_pop(b.id)",
+        "max(b.region)",
+        "sum(b.id) / count(*)"
+      })
+  void neitherDoesOneThatSortsAResultOfUnknownWidth(String result) throws InterruptedException {
     fixture.run(
         "CREATE TABLE offers PARTITIONED BY HASH (id) AS SELECT i AS id, i % 20 AS class, 'r' || i % 11 AS region FROM generate_series(1, 200000) g(i)");
     FinishedJob job =
         fixture.run(
-            "SELECT a.region, avg(b.id) FROM offers a JOIN offers b USING (class) GROUP BY 1 ORDER BY 1");
+            "SELECT a.region, %s FROM offers a JOIN offers b USING (class) GROUP BY 1 ORDER BY 1"
+                .formatted(result));
     assertThat(job.executed().bytesGivenUp()).isEmpty();
     assertThat(job.rows()).hasSize(11);
   }
@@ -130,6 +141,14 @@ class TransformedPlanGuardTest {
         "CREATE TABLE crates PARTITIONED BY HASH (barcode) AS SELECT 7 * i AS barcode, i % 50 AS pallet, i AS customer FROM generate_series(0, 99999) g(i)");
     withinBound(TOTALS.formatted("crates", FINAL_ONLY));
     withinBound(TOTALS.formatted("crates", FINAL_ONLY).replace("JOIN", "LEFT JOIN"));
+  }
+
+  @Test
+  void itsPairsAreCountedEvenIfTheRestOfThePlanHasNoBound() throws InterruptedException {
+    fixture.run(
+        "CREATE TABLE t AS SELECT i AS id, 3 * i AS label, i::text AS code FROM generate_series(1, 300000) i");
+    withinBound(
+        "SELECT count(*) FROM t a JOIN t d ON d.id = a.id JOIN t c ON a.code::int IN (c.id, c.label) JOIN t b ON a.code::int IN (b.id, b.label)");
   }
 
   @Test

@@ -14,8 +14,7 @@ Two other ways were reasoned, and not built. Computing the cast below the join a
 If a value does fail, and only a test of both rows keeps the job from failing, that build side's pairs are still all tested.
 
 A model that tested this fix found three more shapes. A guard that stands before the OR, and an OR within a branch, are now searched too.
-**Still open** is `plan-two-joins-with-casts-test-every-pair`: of two such ORs in one WHERE, only the last join gets one. The other would have to sink below that join,
-where it would see rows that the query drops first, and could fail on them. That was not tried. Written in ON, both are searched.
+Two such ORs in one WHERE were [fixed later](plan-two-joins-with-casts-test-every-pair.md).
 
 **Test.** `AdaptiveExecutionTest.aJoinSearchesKeysThatCanFail` and `aSearchedKeyFailsOnlyForPairsThatReachIt`.
 

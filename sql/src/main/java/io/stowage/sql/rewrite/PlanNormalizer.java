@@ -19,6 +19,7 @@ import io.stowage.sql.rewrite.filter.PushDownFilters;
 import io.stowage.sql.rewrite.filter.SimplifyExpressions;
 import io.stowage.sql.rewrite.filter.SimplifyOuterJoins;
 import io.stowage.sql.rewrite.join.ExtractJoinKeys;
+import io.stowage.sql.rewrite.join.LinkCrossJoinsByOr;
 import io.stowage.sql.rewrite.join.MoveProjectsOutOfJoinTrees;
 import io.stowage.sql.rewrite.join.PushDownSemiJoins;
 import io.stowage.sql.rewrite.order.MergeAndReorderWindows;
@@ -59,6 +60,7 @@ public final class PlanNormalizer {
         SimplifyOuterJoins::apply,
         PushDownFilters::apply,
         LinkJoinsThroughOuterKey::apply,
+        everywhere(LinkCrossJoinsByOr::apply),
         everywhere(new ExtractJoinKeys(fresh)::apply),
         InferTransitivePredicates::apply,
         PushDownFilters::apply,

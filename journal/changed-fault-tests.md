@@ -270,4 +270,4 @@ It disagreed with the first reader about `raft-restart-waits-for-member-on-bad-d
 
 ## A timeout of `SqlFuzzTest`
 A MERGE of seed 16, with many nested joins, passed its limit of 120 s in one full run of two. It takes over 40 s on a small cluster of d6fb2cd8 too, yet by itself the whole seed passed twice in 36 s.
-Whether load or a race decides that is not known. We raised the limit to 600 s, and undid that when a second reader found it weaker. The MERGE is still to be traced.
+We raised the limit to 600 s, and undid that when a second reader found it weaker. It was then [traced and fixed](bugs/plan-shared-subplan-computed-for-empty-join.md).

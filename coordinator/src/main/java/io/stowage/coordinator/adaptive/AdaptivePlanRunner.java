@@ -19,6 +19,7 @@ import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.JobPlan;
+import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.PhysicalOperator;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.RecursiveRows;
@@ -252,7 +253,7 @@ public final class AdaptivePlanRunner {
       settleIfRepaid(wave);
       replanner.advance(
           wave, running, repaying.isEmpty() ? thresholds.replanning() : Duration.ZERO);
-      stopNeedlessStages();
+      stopNeedlessStages(kept);
       dispatcher.retireAllBut(
           Sets.union(kept, ReadyFragmentFinder.stillRead(replanner.plan(), replanner.finished())),
           thresholds.workerMemory() / LINGERING_OUTPUTS);
@@ -292,29 +293,20 @@ public final class AdaptivePlanRunner {
     bytesGivenUp = OptionalLong.of(budget.shuffledBytes());
     repaying.addAll(plain.repaying());
     ofJob = ofJob.restartedWith(plain.plan());
-    if (repaying.isEmpty()) {
-      // This makes new nodes, and savings are proven only for the old ones.
-      ofJob.narrowScans();
-    }
+    // This makes new nodes, and savings are proven only for the old ones.
+    ofJob.narrowScansExceptIn(repaying);
     replanner = ofJob;
     progress.transformationsGivenUp();
   }
 
   /** Gives up the running stages whose rows could only meet an input that has turned out empty. */
-  private void stopNeedlessStages() throws InterruptedException {
+  private void stopNeedlessStages(Set<Integer> kept) throws InterruptedException {
     Set<PhysicalPlan> needless = running.isEmpty() ? Set.of() : needlessFragments();
     for (int i = 0; i < running.size(); i++) {
       StageExecution stage = running.get(i);
-      List<PhysicalPlan> readers =
-          replanner
-              .plan()
-              .nodes()
-              .filter(
-                  node ->
-                      RecursiveRows.scansOf(node.operator())
-                          .anyMatch(scan -> scan.outputId() == stage.id()))
-              .toList();
-      if (!readers.isEmpty() && needless.containsAll(readers)) {
+      if (!listener.reads(stage.id())
+          && !kept.contains(stage.id())
+          && NeedlessFragmentFinder.isNeedless(stage.id(), replanner.plan(), needless)) {
         running.set(i, dispatcher.replaceByEmpty(stage));
         budget.chargeAbandoned(stage);
       }
@@ -403,8 +395,19 @@ public final class AdaptivePlanRunner {
             Lists.transform(ready, ReadyFragmentFinder.Fragment::plan))
         .stream()
         .filter(_ -> !budget.extras().isPatch() && repaying.isEmpty())
-        .flatMap(NeedlessFragmentFinder::inputsWorthMeasuring)
+        .flatMap(
+            node ->
+                NeedlessFragmentFinder.inputsWorthMeasuring(
+                    node, replanner.plan(), this::isAvailable))
         .map(input -> new ReadyFragmentFinder.Fragment(input, Optional.empty()));
+  }
+
+  private boolean isAvailable(PhysicalPlan node) {
+    return node.operator() instanceof MaterializedScan scan
+        ? replanner.finished().contains(scan.outputId())
+        : node.input().operator() instanceof MaterializedScan
+            && isAvailable(node.input())
+            && newAdapter().isInputReady(node);
   }
 
   /**
@@ -475,7 +478,21 @@ public final class AdaptivePlanRunner {
         ? Set.of()
         : NeedlessFragmentFinder.of(
             replanner.plan(),
-            id -> replanner.finished().contains(id) && data.stage(id).output().rows() == 0);
+            id -> replanner.finished().contains(id) && data.stage(id).output().rows() == 0,
+            this::maySkip);
+  }
+
+  /**
+   * Later rounds read the subplans of a recursion's round. A patch, and a plan that has taken over,
+   * count on the bytes that theirs save.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  private boolean maySkip(int outputId) {
+    return !listener.reads(outputId)
+        && replanner == ofJob
+        && !budget.extras().isPatch()
+        && repaying.isEmpty()
+        && !(replanner.plan().materialized(outputId).operator() instanceof RecursiveRows);
   }
 
   private AdaptiveFragmentDecider newAdapter() {

@@ -15,4 +15,9 @@ public interface FinishedStageListener {
       AttemptDataTracker data,
       AdaptiveThresholds thresholds)
       throws InterruptedException;
+
+  /** Whether it needs all rows of this shared subplan, even if the plan itself needs none. */
+  default boolean reads(int outputId) {
+    return false;
+  }
 }

@@ -72,8 +72,17 @@ final class MidQueryReplanner {
 
   /** Narrows the scans of a plan that has not started, by the ranges of their partners' keys. */
   void narrowScans() {
+    narrowScansExceptIn(Set.of());
+  }
+
+  /** Likewise, but these materialized subplans keep their very nodes. */
+  void narrowScansExceptIn(Set<Integer> unchanged) {
     if (settings.planner() != PlannerMode.NAIVE) {
-      plan = JoinKeyRangePushdown.apply(plan, tables());
+      JobPlan narrowed = JoinKeyRangePushdown.apply(plan, tables());
+      SequencedMap<Integer, PhysicalPlan> materialized =
+          new LinkedHashMap<>(narrowed.materialized());
+      unchanged.forEach(id -> materialized.put(id, plan.materialized(id)));
+      plan = new JobPlan(materialized, narrowed.root());
     }
   }
 

@@ -36,6 +36,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -140,6 +141,11 @@ final class DeletionVectorStages implements FinishedStageListener {
     }
   }
 
+  @Override
+  public boolean reads(int outputId) {
+    return query.changes().equals(OptionalInt.of(outputId));
+  }
+
   /**
    * In place of {@link #finished}, for a query that has moved no row: the workers that have found
    * the ids write the vectors. Returns false, and does nothing, if a file's ids are on two workers.
@@ -159,7 +165,7 @@ final class DeletionVectorStages implements FinishedStageListener {
 
   boolean computesChanges(StageExecution stage) {
     return query.changes().isPresent()
-        ? stage.id() == query.changes().getAsInt()
+        ? reads(stage.id())
         : stage.plan().operator() instanceof ResultSink;
   }
 

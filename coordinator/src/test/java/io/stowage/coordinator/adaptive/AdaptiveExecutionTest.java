@@ -126,6 +126,37 @@ final class AdaptiveExecutionTest {
         .containsExactly("0");
   }
 
+  /** Each query has a part of a trillion rows. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(SELECT n FROM t WHERE md5(n::text) < '0') e JOIN huge x USING (n) JOIN huge y USING (n)",
+        "(SELECT n FROM t WHERE md5(n::text) < '0') e LEFT JOIN huge x USING (n)",
+        "t JOIN huge x ON t.nothing = x.n::numeric JOIN huge y ON x.n = y.n",
+        "(SELECT a.n FROM t a JOIN t b ON a.k = b.k AND md5((a.n + b.n)::text) < '0') e LEFT JOIN huge x USING (n)"
+      })
+  @Timeout(300)
+  void nothingIsComputedForAJoinThatCanHaveNoRows(String joins) throws InterruptedException {
+    fixture.run(
+        "CREATE TABLE t PARTITIONED BY HASH (k) AS SELECT i AS n, -i AS k, NULL::int AS nothing FROM generate_series(1, 1000) i");
+    assertThat(
+            fixture
+                .run(
+                    "WITH huge AS (SELECT DISTINCT (a.n * b.n + c.n * d.n) % 1000 AS n FROM t a, t b, t c, t d) SELECT count(x.n) FROM "
+                        + joins)
+                .rows())
+        .containsExactly("0");
+  }
+
+  @Test
+  void aSharedSubplanRunsIfOneOfItsReadersNeedsIt() throws InterruptedException {
+    assertThat(
+            agreesWithNaive(
+                    "WITH s AS MATERIALIZED (SELECT a, count(*) AS c FROM (SELECT DISTINCT k, a FROM dims) d GROUP BY a) SELECT count(s.c) FROM (SELECT DISTINCT k FROM facts WHERE v * v < 0) e LEFT JOIN s ON e.k = s.a UNION ALL SELECT 400 / count(*) FROM s")
+                .rows())
+        .containsExactlyInAnyOrder("0", "2");
+  }
+
   /** Testing every pair would take hours. Ten texts at a time differ only after their prefixes. */
   @Test
   @Timeout(300)
@@ -176,6 +207,32 @@ final class AdaptiveExecutionTest {
     PlanRunnerFixture.FinishedJob job = fixture.run("SELECT count(*) FROM t s " + join);
     assertThat(job.rows()).containsExactly("600000");
     assertThat(job.executed().measured().values()).allMatch(size -> size.rows() < 10_000_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "t a, t b, t c WHERE a.code::int IN (b.id, b.label) AND a.code::int IN (c.id, c.label)",
+        "t b, t c, t a WHERE a.code::int IN (b.id, b.label) AND a.code::int IN (c.id, c.label)",
+        "t a, t b, t c, t d WHERE a.code::int IN (c.id, c.label) AND a.code::int IN (b.id, b.label) AND d.id = a.id"
+      })
+  @Timeout(300)
+  void eachOfSeveralJoinsSearchesAnOrThatCanFail(String joins) throws InterruptedException {
+    fixture.run(
+        "CREATE TABLE t AS SELECT i AS id, 3 * i AS label, i::text AS code FROM generate_series(1, 300000) i");
+    PlanRunnerFixture.FinishedJob job = fixture.run("SELECT count(*) FROM " + joins);
+    assertThat(job.rows()).containsExactly("600000");
+    assertThat(job.executed().measured().values()).allMatch(size -> size.rows() < 10_000_000);
+  }
+
+  @Test
+  void aJoinStillGuardsSeveralOrsThatCanFail() throws InterruptedException {
+    fixture.run(
+        "CREATE TABLE t AS SELECT i AS id, 3 * i AS label, CASE WHEN i = 30 THEN 'none' ELSE i::text END AS code FROM generate_series(1, 30) i");
+    String sql =
+        "SELECT count(*) FROM t a, t b, t c, t d WHERE a.code::int IN (b.id, b.label) AND a.code::int IN (c.id, c.label) AND d.id = a.id + %d";
+    assertThat(fixture.run(sql.formatted(1)).rows()).containsExactly("56");
+    assertThatThrownBy(() -> fixture.run(sql.formatted(0))).hasMessageContaining("none");
   }
 
   @Test

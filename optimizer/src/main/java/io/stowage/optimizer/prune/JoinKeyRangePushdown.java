@@ -13,6 +13,7 @@ import io.stowage.model.plan.Join;
 import io.stowage.model.plan.JoinSide;
 import io.stowage.model.plan.PhysicalJoin;
 import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.Project;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.TableScan;
 import io.stowage.model.plan.UnionAll;
@@ -162,6 +163,11 @@ public final class JoinKeyRangePushdown {
               node.delivered(),
               node.estimate());
     }
+    Optional<Column> uncast = argumentOfCast(node, column);
+    if (uncast.isPresent()) {
+      return node.withInputs(
+          List.of(pushDown(node.input(), uncast.get(), Optional.empty(), moved)));
+    }
     boolean movedBelow = moved || node.operator() instanceof Exchange;
     List<PhysicalPlan> inputs = new ArrayList<>(node.inputs());
     for (int i = 0; i < inputs.size(); i++) {
@@ -171,6 +177,21 @@ public final class JoinKeyRangePushdown {
       }
     }
     return node.withInputs(inputs);
+  }
+
+  /** A cast has another range than its argument, but is NULL if that is. */
+  private static Optional<Column> argumentOfCast(PhysicalPlan node, Column column) {
+    if (node.operator() instanceof Project project) {
+      for (Project.Assignment assignment : project.assignments()) {
+        if (assignment.column().equals(column)
+            && assignment.value() instanceof FunctionCall call
+            && call.function() == ScalarFunction.CAST
+            && call.arguments().getFirst() instanceof Column argument) {
+          return Optional.of(argument);
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   /** The column of an input that may be filtered in place of a column of the node's output. */

@@ -11,6 +11,8 @@ Models that tested these parts read them from the code, or saw them once.
 | CLONE and AS OF took a materialized view WITH NO DATA for empty. | Only scans of its name were checked. Both fail with 55000 for its current version. [A later fix](history-version-without-data-reads-empty.md) covers earlier ones. | `TableHistoryTest.aMaterializedViewWithoutDataIsNotTakenForEmpty` |
 
 ## Fixed from the code
+For a damaged file of a backup, `restore` said "send it again", as for a replica, and gave no URL. It now names the file (`DamagedBackupFolderTest.aRestoreNamesTheDamagedFile`).
+
 A backup to a URL that failed moved `taken_at` in `system.backups`, since it ended with the same command as one that succeeded. That command now carries the time of the last whole backup.
 `ClusterBackupTest.aBackupThatFailsIsNotListedAsTaken` checks it.
 

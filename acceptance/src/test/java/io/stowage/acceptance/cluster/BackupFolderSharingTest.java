@@ -44,6 +44,8 @@ class BackupFolderSharingTest {
       assertThat(heir.sql.rows(sums)).containsExactly("4095|90|5050|4095|6");
       assertThat(heir.sql.rows("SELECT count(*) FROM system.grants WHERE grantee = 'ann'"))
           .containsExactly("1");
+      assertThat(heir.sql.rows("SELECT state FROM system.jobs WHERE job_key = 'load'"))
+          .containsExactly("done");
       assertThatThrownBy(() -> heir.sql.execute("INSERT INTO t VALUES (1, 'x')"))
           .hasMessageContaining("t_pkey");
       assertThatThrownBy(() -> heir.sql.execute("INSERT INTO t VALUES (0, 'x')"))

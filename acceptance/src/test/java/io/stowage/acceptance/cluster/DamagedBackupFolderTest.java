@@ -1,6 +1,7 @@
 package io.stowage.acceptance.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
@@ -86,6 +87,22 @@ class DamagedBackupFolderTest {
       damage(store, ofB, Damage.FLIP, new Random(SEED));
       assertThat(cluster.backUp(3)).contains(older.getLast() + " cannot be restored", ofB);
       assertThat(cluster.folder.names()).contains(older.getFirst());
+    }
+  }
+
+  @Test
+  void aRestoreNamesTheDamagedFile(@TempDir Path folder) throws Exception {
+    var location = new Location("backups", "file://" + folder.toRealPath(), Map.of());
+    ObjectStore store = ObjectStore.of(location);
+    try (var lost = new BackupTestCluster(location)) {
+      lost.sql.execute("CREATE TABLE a AS SELECT 1 AS k");
+      lost.backUp(1);
+    }
+    String file = Iterables.getOnlyElement(urlsUnder(store, location.url() + "/files/"));
+    damage(store, file, Damage.FLIP, new Random(SEED));
+
+    try (var heir = new BackupTestCluster(location)) {
+      assertThatThrownBy(heir::restore).hasMessageContaining(file + " is damaged");
     }
   }
 

@@ -100,6 +100,14 @@ record BackupTransfers(LocalDataFileStore store) implements BackupTransferApi {
     try (ReplicaFileWriter target = store.receive(file.id())) {
       read(objects, new StoredObject(url, file.size(), ""), target::write);
       target.complete(file.size(), file.checksum());
+    } catch (StowageException e) {
+      throw e.state() == SqlState.DATA_CORRUPTED
+          ? new StowageException(
+              e.state(),
+              "the backup's file %s is damaged; replace it with a good copy, or restore another backup"
+                  .formatted(url),
+              e)
+          : e;
     }
   }
 

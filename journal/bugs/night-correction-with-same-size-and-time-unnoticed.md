@@ -1,11 +1,13 @@
-# A corrected file with the same size and time goes unnoticed (open)
+# A corrected file with the same size and time went unnoticed
 
 **Found by.** A model that tested nights.
 
-**How it showed.** The night stayed done, with the old rows. `--rerun` reads the file.
+**How it showed.** The night stayed done, with the old rows.
 
-**Cause.** A file system's version of a file is its time of modification.
+**Cause.** A file system's version of a file is its time of modification, which a program can set.
 
-**Fix.** None. Both options were reasoned, and neither was built. The time of the inode's last change also moves with `chmod`, or when an archived file is brought back, and each of those would make an append stale for good. A hash of the bytes would have the coordinator read every input of every run.
+**Fix.** A night's fingerprint also has the time of the inode's last change. A hash of the bytes would have the coordinator read every input of every run.
 
-**Test.** The script, as an expected failure.
+**Test.** `NightWatchesTest.aCorrectedFileMayHaveItsFormerSizeAndTime`
+
+**Cost.** One more `stat` for each file. After a `chmod`, or when an archived file is brought back, its job runs again. If that job appends, it is stale, and the night needs `--ignore-changes`.

@@ -395,7 +395,7 @@ final class NightReceiptsTest {
     assertStale(run("monday", night), "no longer in its files");
 
     cluster.execute("DELETE FROM t");
-    run("monday", night, "--rerun=t").succeeded();
+    run("monday", night, "--rerun=monday.sql:1").succeeded();
     run("monday", night).succeeded();
     assertThat(keysOf("t")).containsExactly("20");
   }
@@ -452,7 +452,7 @@ final class NightReceiptsTest {
     assertStale(run("monday", export.formatted("SELECT 7 AS k")), "what others have written to");
     assertThat(exportedKeys()).containsExactly("99");
 
-    run("monday", night, "--rerun=monday.sql").succeeded();
+    run("monday", night, "--rerun=monday.sql:1").succeeded();
     assertThat(exportedKeys()).containsExactly("4");
   }
 
@@ -635,7 +635,7 @@ final class NightReceiptsTest {
     assertThat(keysOf("r")).containsExactly("1");
 
     cluster.execute("ALTER TABLE r ALTER k TYPE numeric(9, 2)");
-    run("monday", night.formatted(second), "--rerun=r").succeeded();
+    run("monday", night.formatted(second), "--rerun=r", "--rerun=monday.sql:2").succeeded();
     assertThat(keysOf("r")).containsExactly("2.25");
   }
 
@@ -660,7 +660,7 @@ final class NightReceiptsTest {
     }
 
     cluster.execute("ALTER TABLE r ALTER k TYPE numeric(9, 2)");
-    run("monday", night, "--rerun=r").succeeded();
+    run("monday", night, "--rerun=r", "--rerun=monday.sql:1").succeeded();
     assertThat(keysOf("r")).containsExactly("3.25");
     assertThat(run("monday", night).succeeded()).contains("has done 4 of the jobs");
   }

@@ -44,18 +44,50 @@ final class ExternalChanges {
   }
 
   /** The jobs, from this one on, that replace what it reads. */
-  Stream<Integer> overwritersOf(int job) {
-    return ExternalInputs.of(night.job(job)).stream()
-        .flatMap(input -> graph.overwritersOfExternalInput(given.get(job), input))
-        .map(given::indexOf);
+  List<Integer> overwritersOf(int job) throws SQLException {
+    List<Integer> overwriters = new ArrayList<>();
+    for (String input : ExternalInputs.of(night.job(job))) {
+      for (int other : possibleOverwritersOf(job, input)) {
+        if (ExternalInputs.isIceberg(input) || replacesFileOf(other, job)) {
+          overwriters.add(other);
+        }
+      }
+    }
+    return overwriters;
   }
 
-  /** Its inputs, but for those that the night itself goes on to replace. */
-  List<String> watchedInputsOf(int job) {
-    return ExternalInputs.of(night.job(job)).stream()
-        .filter(
-            input -> graph.overwritersOfExternalInput(given.get(job), input).findAny().isEmpty())
-        .toList();
+  /** Of an input that cannot be read, nothing tells the files. */
+  private boolean replacesFileOf(int writer, int reader) throws SQLException {
+    InputFingerprint read = fingerprintOf(reader);
+    return ExternalInputs.unreadableIn(read.digest()) > 0
+        || read.replaced().stream()
+            .anyMatch(ExportTargets.of(Stream.of(night.job(writer)))::includeAny);
+  }
+
+  private List<Integer> possibleOverwritersOf(int job, String input) {
+    return graph.overwritersOfExternalInput(given.get(job), input).map(given::indexOf).toList();
+  }
+
+  WatchedInputs watchedInputsOf(int job) {
+    Set<String> inputs = new HashSet<>();
+    Set<String> nearExports = new HashSet<>();
+    List<Integer> exporters = new ArrayList<>();
+    for (String input : ExternalInputs.of(night.job(job))) {
+      List<Integer> overwriters = possibleOverwritersOf(job, input);
+      if (overwriters.isEmpty() || !ExternalInputs.isIceberg(input)) {
+        inputs.add(input);
+      }
+      if (!overwriters.isEmpty() && !ExternalInputs.isIceberg(input)) {
+        nearExports.add(input);
+        exporters.addAll(overwriters);
+      }
+    }
+    return new WatchedInputs(
+        inputs, nearExports, ExportTargets.of(exporters.stream().distinct().map(night::job)));
+  }
+
+  boolean readsSystemTables(int job) {
+    return graph.readsSystemTables(given.get(job));
   }
 
   Optional<String> changeOfInputs(int job, SendingLabel label) throws SQLException {
@@ -81,7 +113,7 @@ final class ExternalChanges {
         }
       }
     }
-    return !new InputFingerprint("", files)
+    return !new InputFingerprint("", files, List.of())
         .hasAllFilesOf(night.receipt(job).map(it -> it.label().inputs()).orElse(""));
   }
 

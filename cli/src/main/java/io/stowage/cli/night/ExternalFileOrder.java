@@ -64,7 +64,7 @@ final class ExternalFileOrder {
   }
 
   /**
-   * The jobs, from this one on, that write files which a call of {@code read_csv} or its like
+   * The jobs, from this one on, that may write files which a call of {@code read_csv} or its like
    * reads.
    */
   Stream<Integer> overwritersOf(int job, String call) {
@@ -111,7 +111,7 @@ final class ExternalFileOrder {
                     || !(tokens.get(at + 3).is(",") || tokens.get(at + 3).is(")")));
   }
 
-  private static List<String> spellingsOf(String text) {
+  static List<String> spellingsOf(String text) {
     return canonical(text).filter(url -> url.length() <= LONGEST_URL).stream()
         .flatMap(url -> Stream.concat(Stream.of(url), withoutLinks(url).stream()))
         .toList();

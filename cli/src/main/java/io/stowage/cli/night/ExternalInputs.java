@@ -4,13 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
+import io.stowage.catalog.job.ReceiptRequest;
 import io.stowage.cli.client.SqlErrorClassifier;
+import io.stowage.cli.client.SqlQuoting;
 import io.stowage.coordinator.external.ExternalTable;
 import io.stowage.model.external.ExternalTableName;
 import io.stowage.sql.lexer.IcebergTableReference;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.statement.SqlStatement;
+import java.net.URLDecoder;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -18,7 +21,9 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** Has the cluster take the fingerprint of the files and Iceberg tables that a job reads. */
@@ -29,19 +34,25 @@ final class ExternalInputs {
 
   /** What stands for them in a FROM clause. The name of a column may be among them. */
   static List<String> of(ScriptJob job) {
+    return job.statements().stream().flatMap(statement -> of(statement).stream()).toList();
+  }
+
+  private static List<String> of(SqlStatement statement) {
     List<String> inputs = new ArrayList<>();
-    for (SqlStatement statement : job.statements()) {
-      List<SqlToken> tokens = TokenCursor.of(statement.text()).takeUntil(_ -> false);
-      for (int at = 0; at + 1 < tokens.size(); at++) {
-        if (ExternalTableName.FUNCTIONS.contains(tokens.get(at).value())
-            && tokens.get(at + 1).is("(")) {
-          inputs.add(
-              statement.text().substring(tokens.get(at).start(), closing(tokens, at + 1).end()));
-        }
+    List<SqlToken> tokens = TokenCursor.of(statement.text()).takeUntil(_ -> false);
+    for (int at = 0; at + 1 < tokens.size(); at++) {
+      if (ExternalTableName.FUNCTIONS.contains(tokens.get(at).value())
+          && tokens.get(at + 1).is("(")) {
+        inputs.add(
+            statement.text().substring(tokens.get(at).start(), closing(tokens, at + 1).end()));
       }
-      ScriptObjectUse.icebergReadsOf(statement).forEach(table -> inputs.add(callFor(table)));
     }
+    ScriptObjectUse.icebergReadsOf(statement).forEach(table -> inputs.add(callFor(table)));
     return inputs;
+  }
+
+  static boolean isIceberg(String input) {
+    return input.toLowerCase(Locale.ROOT).startsWith(ExternalTableName.READ_ICEBERG);
   }
 
   private static String callFor(IcebergTableReference table) {
@@ -64,35 +75,89 @@ final class ExternalInputs {
     return tokens.get(at);
   }
 
-  static InputFingerprint fingerprint(Connection connection, List<String> inputs)
+  /** The connection must have the job's settings, and is left with those that the job makes. */
+  static InputFingerprint fingerprint(Connection connection, ScriptJob job, WatchedInputs watched)
       throws SQLException {
     StringBuilder all = new StringBuilder();
     int unreadable = 0;
     Set<Integer> files = new HashSet<>();
-    for (String input : inputs) {
-      try (Statement statement = connection.createStatement()) {
-        statement.setEscapeProcessing(false);
-        try (ResultSet plan = statement.executeQuery("EXPLAIN SELECT 1 FROM " + input)) {
-          while (plan.next()) {
-            String line = plan.getString(1);
-            if (line.startsWith(ExternalTable.FINGERPRINT)) {
+    List<List<String>> replaced = new ArrayList<>();
+    for (SqlStatement statement : job.statements()) {
+      followSetting(connection, statement);
+      for (String input : of(statement).stream().filter(watched.inputs()::contains).toList()) {
+        Optional<List<String>> lines = describe(connection, input, watched.isListed(input));
+        unreadable += lines.isEmpty() ? 1 : 0;
+        for (String line : lines.orElse(List.of())) {
+          if (line.startsWith(ExternalTable.FINGERPRINT) && !watched.isListed(input)) {
+            all.append(line);
+          } else if (line.startsWith(ExternalTable.LISTED_FILE)) {
+            List<String> spellings =
+                ExternalFileOrder.spellingsOf(
+                    URLDecoder.decode(line.substring(line.lastIndexOf(' ') + 1), UTF_8));
+            if (watched.laterExports().includeAny(spellings)) {
+              replaced.add(spellings);
+            } else {
               all.append(line);
-            } else if (line.startsWith(ExternalTable.URL_HASHES)) {
-              Splitter.on(' ')
-                  .omitEmptyStrings()
-                  .split(line.substring(ExternalTable.URL_HASHES.length()))
-                  .forEach(hash -> files.add(Integer.parseUnsignedInt(hash, 16)));
             }
+          } else if (line.startsWith(ExternalTable.URL_HASHES)) {
+            Splitter.on(' ')
+                .omitEmptyStrings()
+                .split(line.substring(ExternalTable.URL_HASHES.length()))
+                .forEach(hash -> files.add(Integer.parseUnsignedInt(hash, 16)));
           }
         }
-      } catch (SQLException e) {
-        if (SqlErrorClassifier.isWorthRetrying(e)) {
-          throw e;
-        }
-        unreadable++;
       }
     }
-    return new InputFingerprint(UNREADABLE.repeat(unreadable) + digestOf(all), files);
+    return new InputFingerprint(UNREADABLE.repeat(unreadable) + digestOf(all), files, replaced);
+  }
+
+  /** A URL may be computed from the time zone or a setting that the job's transaction has set. */
+  private static void followSetting(Connection connection, SqlStatement statement)
+      throws SQLException {
+    if (statement instanceof SqlStatement.SetSetting set && ClusterNames.givesMeaning(set.name())) {
+      var _ =
+          run(
+              connection,
+              "SELECT set_config(%s, %s, false)"
+                  .formatted(SqlQuoting.literal(set.name()), SqlQuoting.literal(set.value())));
+    } else if (statement instanceof SqlStatement.ResetSetting reset
+        && reset.name().filter(ClusterNames::givesMeaning).isPresent()) {
+      var _ = run(connection, "RESET " + reset.name().get());
+    }
+  }
+
+  /** Only an EXPLAIN that asks for a receipt tells the files apart. */
+  private static Optional<List<String>> describe(Connection connection, String input, boolean lists)
+      throws SQLException {
+    var request = new ReceiptRequest(List.of(), lists ? ExternalTable.LIST_FILES : "", "");
+    return run(
+                connection,
+                "SET %s = %s"
+                    .formatted(ReceiptRequest.SETTING, SqlQuoting.literal(request.toString())))
+            .isEmpty()
+        ? Optional.empty()
+        : run(connection, "EXPLAIN SELECT 1 FROM " + input);
+  }
+
+  /** The first column of a statement's rows, or empty if the cluster refuses it. */
+  private static Optional<List<String>> run(Connection connection, String sql) throws SQLException {
+    List<String> lines = new ArrayList<>();
+    try (Statement statement = connection.createStatement()) {
+      statement.setEscapeProcessing(false);
+      if (statement.execute(sql)) {
+        try (ResultSet rows = statement.getResultSet()) {
+          while (rows.next()) {
+            lines.add(rows.getString(1));
+          }
+        }
+      }
+      return Optional.of(lines);
+    } catch (SQLException e) {
+      if (SqlErrorClassifier.isWorthRetrying(e)) {
+        throw e;
+      }
+      return Optional.empty();
+    }
   }
 
   static String digestOf(CharSequence all) {

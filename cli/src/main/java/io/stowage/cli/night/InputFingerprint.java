@@ -3,6 +3,7 @@ package io.stowage.cli.night;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Sets;
 import com.google.common.math.IntMath;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -14,9 +15,11 @@ import java.util.stream.Collectors;
  *
  * @param digest changes whenever the files do, and starts with a mark for each unreadable input
  * @param files the hashes of their URLs
+ * @param replaced the spellings of each file that the night goes on to replace, and that the digest
+ *     leaves out
  */
-record InputFingerprint(String digest, Set<Integer> files) {
-  static final InputFingerprint NONE = new InputFingerprint("", Set.of());
+record InputFingerprint(String digest, Set<Integer> files, List<List<String>> replaced) {
+  static final InputFingerprint NONE = new InputFingerprint("", Set.of(), List.of());
 
   private static final int GROUPS = 64;
   private static final int MOST_TRIES = 20_000;

@@ -7,7 +7,6 @@ import com.google.common.collect.Sets;
 import com.google.common.graph.Traverser;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.model.external.ExternalTableName;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.sql.lexer.IcebergTableReference;
 import java.util.ArrayList;
@@ -15,7 +14,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
@@ -74,6 +72,7 @@ public final class JobDependencyGraph {
   private final List<ScriptJob> jobs;
 
   private final ScriptObjectUse objects;
+  private final IcebergIdentities icebergTables;
   private final ExternalFileOrder files;
   private final List<Set<String>> read = new ArrayList<>();
   private final List<Set<String>> changed = new ArrayList<>();
@@ -101,6 +100,7 @@ public final class JobDependencyGraph {
     this.order = order;
     this.existed = existed;
     this.jobs = jobs;
+    this.icebergTables = icebergTables;
     this.objects = new ScriptObjectUse(jobs, cluster, icebergTables);
     this.files = new ExternalFileOrder(jobs);
     for (int job = 0; job < jobs.size(); job++) {
@@ -171,14 +171,19 @@ public final class JobDependencyGraph {
   }
 
   /**
-   * The jobs that go on to change one of a job's {@link ExternalInputs}, which may include itself.
+   * The jobs that may go on to change one of a job's {@link ExternalInputs}, which may include
+   * itself.
    */
   Stream<Integer> overwritersOfExternalInput(int job, String input) {
-    return input.toLowerCase(Locale.ROOT).startsWith(ExternalTableName.READ_ICEBERG)
-        ? objects.queriedBy(job).stream()
+    return ExternalInputs.isIceberg(input)
+        ? IcebergTableReference.allIn(input).stream()
+            .map(icebergTables::objectOf)
             .flatMap(object -> laterWriters(job, object))
-            .filter(writer -> jobs.get(writer).writesOutside())
         : files.overwritersOf(job, input);
+  }
+
+  boolean readsSystemTables(int job) {
+    return systemReaders.contains(job);
   }
 
   /**

@@ -79,6 +79,13 @@ record NightJobSender(
         var _ = submitter.note(key, "a job of this night has only read", Optional.of(receipt));
       }
       followOutput(planned);
+      Optional<String> change =
+          planned.mustBeCurrent() ? changeSinceBegun(key, label) : Optional.empty();
+      if (change.isPresent()) {
+        return new Result(
+            JobEndState.STALE,
+            "an earlier run began it, and %s since; run the night again".formatted(change.get()));
+      }
       return new Result(
           JobEndState.DONE,
           String.format(Locale.ROOT, "%,d rows, %.2f s", rows, (System.nanoTime() - start) / 1e9));
@@ -95,6 +102,14 @@ record NightJobSender(
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       return new Result(JobEndState.UNKNOWN, "interrupted");
+    }
+  }
+
+  private Optional<String> changeSinceBegun(String key, SendingLabel label) {
+    try {
+      return submitter.changeSinceBegun(key, label);
+    } catch (SQLException _) {
+      return Optional.of("its inputs may have changed");
     }
   }
 

@@ -116,7 +116,24 @@ final class NightLedger {
             "another run of the night %s is under way; wait for it to end".formatted(night));
       }
     }
-    return new NightLedger(night, new NightHistory(night, jobs, earlier), existing, rows);
+    var ledger = new NightLedger(night, new NightHistory(night, jobs, earlier), existing, rows);
+    ledger.requireOwnJobs(records);
+    return ledger;
+  }
+
+  /** A superuser also sees the jobs of a dropped user who had the same name. */
+  private void requireOwnJobs(NightRecords records) throws SQLException {
+    List<Long> unexplained =
+        history.doneJobs().stream()
+            .filter(job -> receiptOf(job).isEmpty())
+            .map(EarlierJob::id)
+            .toList();
+    if (!unexplained.isEmpty() && records.areOfAnotherUser(unexplained)) {
+      throw new StowageException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "the night %s is that of an earlier user with your name; use another --night"
+              .formatted(night));
+    }
   }
 
   private static List<Long> doneAmong(List<EarlierJob> jobs) {

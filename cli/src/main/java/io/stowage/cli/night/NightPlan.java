@@ -47,6 +47,7 @@ public record NightPlan(
    * @param millis how long it took the last time
    * @param sending the job as it is sent
    * @param context as in {@link SendingLabel}
+   * @param mustBeCurrent whether an earlier run has begun it, perhaps before an input was corrected
    * @param isRecorded whether this night has the receipt of its last success
    */
   public record PlannedNightJob(
@@ -58,10 +59,11 @@ public record NightPlan(
       long millis,
       ScriptJob sending,
       String context,
-      List<String> watchedInputs,
+      WatchedInputs watchedInputs,
       DiscardGuard guard,
       UnseenSubpartitions unseen,
       List<KeptColumns> keptColumns,
+      boolean mustBeCurrent,
       boolean isRecorded) {
     public boolean runs() {
       return action == JobAction.RUN || action == JobAction.RERUN;
@@ -137,6 +139,7 @@ public record NightPlan(
               reruns.guardOf(job),
               reruns.unseenBy(job),
               reruns.keptColumnsOf(job),
+              request.followsChanges() && latest.filter(EarlierJob::isUnfinished).isPresent(),
               night.receipt(job).isPresent()));
     }
     return new NightPlan(name, jobs, graph.turnedFiles(), history.firstRun());

@@ -9,8 +9,10 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 
@@ -184,6 +186,41 @@ final class NightRecords {
         "SELECT name, state_before, state_after FROM system.job_receipts WHERE kind NOT IN ('job', 'read') AND job_key = "
             + SqlQuoting.literal(key),
         row -> new JobReceipt.Write(row.getString(1), row.getString(2), row.getString(3)));
+  }
+
+  /** What has changed since the done job under a key read its inputs. */
+  Optional<String> changeSinceBegun(String key, SendingLabel now) throws SQLException {
+    List<ReceiptRow> rows =
+        query(
+            RECEIPT_COLUMNS
+                + "state_now FROM system.job_receipts WHERE job_key = "
+                + SqlQuoting.literal(key),
+            NightRecords::receiptRow);
+    for (NightReceipt receipt : NightReceipt.allIn(rows)) {
+      if (!receipt.label().inputs().equals(now.inputs())
+          || !receipt.label().context().equals(now.context())) {
+        return Optional.of("its files or settings have changed");
+      }
+      for (ReceiptRow row : rows) {
+        if (receipt.reads().containsKey(row.name())
+            && !receipt.writes().containsKey(row.name())
+            && JobReceipt.describedBy(row.name()).isEmpty()
+            && !row.now().equals(row.before())) {
+          return Optional.of(row.name() + " has changed");
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Whether the receipt of one of some jobs with keys hides its key. */
+  boolean areOfAnotherUser(List<Long> jobs) throws SQLException {
+    return !Collections.disjoint(
+        Set.copyOf(jobs),
+        query(
+            "SELECT job_id FROM system.job_receipts WHERE job_key = '' AND job_id >= %d AND job_id <= %d"
+                .formatted(Collections.min(jobs), Collections.max(jobs)),
+            row -> row.getLong(1)));
   }
 
   boolean stillHas(KeptColumns kept) throws SQLException {

@@ -251,7 +251,7 @@ final class RerunTrial {
             .anyMatch(it -> night.jobOf(it).isPresent() || night.isWithdrawn(it));
   }
 
-  private void check(int job) throws ObstacleException {
+  private void check(int job) throws ObstacleException, SQLException {
     requireRepeatable(job);
     String why = "it depends on " + title(job);
     dependentsOf(job).forEach(dependent -> add(dependent, why));
@@ -277,14 +277,15 @@ final class RerunTrial {
     }
   }
 
-  private void requireRepeatable(int job) throws ObstacleException {
+  private void requireRepeatable(int job) throws ObstacleException, SQLException {
     ScriptJob own = night.job(job);
     if (ledger.history().latest(own).filter(EarlierJob::isUnfinished).isPresent()
         && night.step(job).needs().stream().anyMatch(need -> runs(need) && night.isDone(need))) {
       throw new ObstacleException(title(job) + " is still running; wait for it, or cancel it");
     }
     if ((night.isDone(job) || replacesOrphan(job))
-        && external.overwritersOf(job).anyMatch(it -> night.isDone(it) || replacesOrphan(it))) {
+        && external.overwritersOf(job).stream()
+            .anyMatch(it -> night.isDone(it) || replacesOrphan(it))) {
       throw new ObstacleException(title(job) + " reads files that the night goes on to replace");
     }
     if (!night.isDone(job)) {
@@ -806,7 +807,7 @@ final class RerunTrial {
   }
 
   private void checkDiscard(int job, String name) throws ObstacleException {
-    if (forced.contains(job) || night.makerOf(job, name).filter(this::isSent).isPresent()) {
+    if (isNamedByLine(job) || night.makerOf(job, name).filter(this::isSent).isPresent()) {
       return;
     }
     WriteEffect effect =

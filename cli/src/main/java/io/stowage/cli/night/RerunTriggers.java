@@ -112,14 +112,49 @@ record RerunTriggers(
         correctionsAmong(
                 job, name, night.ledger().changesSince(name, read.at(), read.state()).stream())
             .toList();
+    if (changes.isEmpty() && isSource(job, name)) {
+      return changeUnderNewName(job, name);
+    }
     boolean areLeftOut =
         changes.stream().allMatch(it -> !it.isOwn() && night.sharesTableWith(it))
             && probe.sightOf(job, changes) == Sight.BLIND;
     return changes.stream().filter(_ -> !areLeftOut).findFirst().map(Change::describe);
   }
 
+  /** Whether the table that a job finds was there before the night, under whatever name. */
+  private boolean isSource(int job, String name) {
+    return night
+        .makerOf(job, name)
+        .map(
+            maker ->
+                Maps.filterValues(night.footprint(maker).renames, name::equals).keySet().stream()
+                    .anyMatch(from -> isSource(maker, from)))
+        .orElse(true);
+  }
+
+  /** Follows a table that the night goes on to rename, as to archive it. */
+  private Optional<String> changeUnderNewName(int job, String name) {
+    Optional<Integer> mover =
+        night
+            .usersAfter(job, name)
+            .filter(it -> night.footprint(it).effectOn(name).resets())
+            .findFirst();
+    Optional<String> renamed = mover.map(it -> night.footprint(it).renames.get(name));
+    if (renamed.isEmpty()) {
+      return Optional.empty();
+    }
+    return night.receipt(mover.get()).map(it -> it.writes().get(renamed.get())).stream()
+        .flatMap(
+            write -> night.ledger().changesSince(renamed.get(), write.at(), write.after()).stream())
+        .takeWhile(it -> !it.movesName() && !it.effect().has(WriteExtent.OBJECT))
+        .filter(it -> it.changesContents() && !it.isOwn() && !isOfLaterTurn(it))
+        .findFirst()
+        .map(Change::describe)
+        .or(() -> changeUnderNewName(mover.get(), renamed.get()));
+  }
+
   /**
-   * New rows do not count. A view keeps to its table, and so misses another that takes the name.
+   * * New rows do not count. A view keeps to its table, and so misses another that takes the name.
    */
   Optional<String> changeOfTemplate(int job, String name, NightReceipt receipt) {
     NightReceipt.Template read = receipt.templates().get(name);
@@ -193,12 +228,19 @@ record RerunTriggers(
 
   private Optional<String> changeOfOutput(int job, String name, NightReceipt.Write write) {
     if (night.ledger().standingWrites(name).stream()
-        .filter(it -> it.at() > write.at() && it.changesContents() && night.isWithdrawn(it))
+        .filter(it -> it.at() > write.at() && night.isWithdrawn(it))
         .anyMatch(
             it ->
-                write.effect().resets()
-                    || (!it.effect().accumulates() && it.effect().disturbs(write.effect())))) {
+                it.changesContents()
+                    ? write.effect().resets()
+                        || (!it.effect().accumulates() && it.effect().disturbs(write.effect()))
+                    : it.effect().keepsContents() && night.job(job).onlySetsProperties())) {
       return Optional.of("a statement that is no longer in the files has written " + name);
+    }
+    if (night.footprint(job).refreshes.contains(name)
+        && night.ledger().exists(name)
+        && wasChangedBySession(name)) {
+      return Optional.of(name + " has changed since it was refreshed");
     }
     NightOrder order = night.order();
     List<Change> overtakers =
@@ -233,6 +275,17 @@ record RerunTriggers(
                     && (order.isOfAnotherDate(last) || night.isFromSameFile(last))
                     && night.wasTakenByAnotherNight(name, Long.MAX_VALUE))
         .map(other -> "the earlier %s has replaced %s".formatted(other.night(), name));
+  }
+
+  /** Since the last write that has a receipt. A view may have been made anew, and without rows. */
+  private boolean wasChangedBySession(String name) {
+    return !night
+        .ledger()
+        .recordedWrites(name)
+        .getLast()
+        .write()
+        .after()
+        .equals(night.ledger().stateOf(name));
   }
 
   /** Whether an earlier date's write gives other rows for having come after this one. */

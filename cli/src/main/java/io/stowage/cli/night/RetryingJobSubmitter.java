@@ -130,15 +130,13 @@ public final class RetryingJobSubmitter implements AutoCloseable {
   }
 
   /** Of some files and Iceberg tables, as a job with its settings finds them. */
-  InputFingerprint fingerprintOf(ScriptJob job, List<String> inputs) throws SQLException {
-    // Only an EXPLAIN that asks for a receipt tells the files apart.
-    var receipt = new ReceiptRequest(List.of(), "", "");
-    return inputs.isEmpty()
+  InputFingerprint fingerprintOf(ScriptJob job, WatchedInputs watched) throws SQLException {
+    return watched.inputs().isEmpty()
         ? InputFingerprint.NONE
         : ask(
             connection ->
                 ExternalInputs.fingerprint(
-                    prepare(connection, job.settings(), "", Optional.of(receipt)), inputs));
+                    prepare(connection, job.settings(), "", Optional.empty()), job, watched));
   }
 
   /** Plans a query of a job under that job's settings, and throws what that does. */
@@ -157,6 +155,10 @@ public final class RetryingJobSubmitter implements AutoCloseable {
 
   List<JobReceipt.Write> writesUnder(String key) throws SQLException {
     return ask(connection -> new NightRecords(connection).writesUnder(key));
+  }
+
+  Optional<String> changeSinceBegun(String key, SendingLabel now) throws SQLException {
+    return ask(connection -> new NightRecords(connection).changeSinceBegun(key, now));
   }
 
   boolean stillHas(KeptColumns kept) throws SQLException {

@@ -18,6 +18,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.external.ExternalTableName;
 import io.stowage.model.external.ExternalUrls;
 import io.stowage.model.external.Location;
+import io.stowage.model.external.StoredObject;
 import io.stowage.model.limit.ListingLimit;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.LogicalQuery;
@@ -54,7 +55,7 @@ public final class ExternalTableResolver {
   private final Map<Optional<String>, PinnedFiles> listings = new HashMap<>();
 
   private List<Scan> scans = List.of();
-  private boolean notesUrlHashes;
+  private Optional<NightFileNotes> forNight = Optional.empty();
   private boolean trustsClaims = true;
   private boolean limitsTime = true;
 
@@ -167,13 +168,13 @@ public final class ExternalTableResolver {
     return scans.isEmpty() ? "" : ExternalTable.FINGERPRINT + hasher.hash() + "\n";
   }
 
-  /** Adds a line to the {@link #notes}, by which a night tells its files apart. */
-  public void noteUrlHashes() {
-    notesUrlHashes = true;
+  /** Adds lines to the {@link #notes}, by which a night tells its files apart. */
+  public void describeForNight(boolean listsFiles) {
+    forNight = Optional.of(new NightFileNotes(listsFiles));
   }
 
   /** It leaves out the files of Iceberg tables, whose names change with each write. */
-  private String urlHashes() {
+  private List<StoredObject> plainFiles() {
     return scans.stream()
         .flatMap(
             scan -> {
@@ -182,9 +183,8 @@ public final class ExternalTableResolver {
                   ? Stream.empty()
                   : table.files(scan).stream();
             })
-        .map(file -> file.object().url())
-        .map(url -> Integer.toHexString(ExternalTable.hashOf(url)))
-        .collect(Collectors.joining(" ", ExternalTable.URL_HASHES, "\n"));
+        .map(file -> file.object())
+        .toList();
   }
 
   /** The lines of EXPLAIN that say what was decided about the files. */
@@ -195,7 +195,7 @@ public final class ExternalTableResolver {
             .map(note -> ExternalTable.NOTE + note.replaceAll("\\R", " ") + "\n")
             .collect(Collectors.joining())
         + fingerprint()
-        + (notesUrlHashes ? urlHashes() : "");
+        + forNight.map(it -> it.of(plainFiles())).orElse("");
   }
 
   /** The tables that have been opened, by name. */

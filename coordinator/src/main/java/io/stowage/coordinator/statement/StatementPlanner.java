@@ -10,6 +10,7 @@ import io.stowage.coordinator.adaptive.ExecutedPlanOutput;
 import io.stowage.coordinator.admission.JobDemand;
 import io.stowage.coordinator.copyin.CopyInputSpool;
 import io.stowage.coordinator.external.ExternalSink;
+import io.stowage.coordinator.external.ExternalTable;
 import io.stowage.coordinator.progress.PlanReport;
 import io.stowage.coordinator.reply.ResultFormat;
 import io.stowage.coordinator.request.StatementRequest;
@@ -129,9 +130,12 @@ public final class StatementPlanner {
       // A fault may cost time, but must not have a job refused that was accepted.
       snapshot.external().allowSlowPlanning();
     }
-    if (request.jobSettings().receipt().isPresent()) {
-      snapshot.external().noteUrlHashes();
-    }
+    request
+        .jobSettings()
+        .receipt()
+        .ifPresent(
+            it ->
+                snapshot.external().describeForNight(it.label().equals(ExternalTable.LIST_FILES)));
     if (statement instanceof SqlStatement.ChangeIndex index) {
       return new ChangeIndexPlanner(catalog, snapshot, index)
           .plan(request.jobSettings().resolution(), settings);

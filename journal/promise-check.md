@@ -586,4 +586,6 @@ Other changes make the check stricter:
 - `max_jobs` is also judged during faults of coordinators and members.
 - `--default-retention` keeps the tables' history, and `drain` first adds the workers that have not joined, for one of which seed 9104 had waited. Seed 13101 had both and a closed `public`, and held.
 
+The two new excuses each have a forged record, which is caught in that of seed 13006.
+
 A pair of byte counts is still taken again if a layout changed within it. Its `aware` job is held to its own `naive_bytes` all the same.

@@ -12,7 +12,7 @@ They came from the review before the fixes began, and from models that tested th
 | A manifest list that is cut between two blocks | [It is held to the snapshot's totals](iceberg-cut-off-manifest-loses-rows.md). | |
 | REPLACE TABLE keeps a table's UUID | [The columns are compared](iceberg-replaced-table-gets-old-columns.md). | |
 | A row of text that equals its header was dropped | [COPY sets it apart by quotes](csv-text-row-equal-to-header-dropped.md). | |
-| A folder with `a.csv` and `a.csv~` or `a.csv.tmp` gave its rows twice | It is refused, since the second may be a copy or data of its own. | `CsvTwoReadingsTest.aBackupBesideItsFileDoesNotDoubleTheRows` |
+| A folder with `a.csv` and `a.csv~` or `a.csv.tmp` gave its rows twice | It is refused, since the second may be a copy or data of its own. So is any word after a data file's name, as in `a.csv.old`; a number there is taken for a rotated log. | `CsvTwoReadingsTest.aBackupBesideItsFileDoesNotDoubleTheRows` |
 | A gateway's 404 was taken for a dropped table | [Its body must be a catalog's](iceberg-gateway-404-taken-for-drop.md). | |
 | An OAuth2 token expires during a commit | [Another is asked for](iceberg-expired-token-fails-commit.md). | |
 | A struct's float that Iceberg had widened read as 0.1 | Workers are told which nested fields are doubles, and it reads as 0.10000000149011612. | `IcebergEvolutionTest.aRenamedFieldOfAStructIsFoundInFilesWithoutIds` |

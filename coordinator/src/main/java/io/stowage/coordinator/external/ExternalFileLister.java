@@ -37,21 +37,20 @@ final class ExternalFileLister {
   private static final int MOST_FOLDERS_LISTED_APART = 800;
 
   private static final Pattern SPELLS_UNDERSCORE = Pattern.compile("_|\\{(?:[^}]*,)?_|\\[[\\w-]*_");
-  private static final Pattern UNDERSCORED_DATA =
-      Pattern.compile("(?is)_.*\\.(?:parquet|[ct]sv|txt|(?:nd)?jsonl?)(?:\\.gz|\\.zst)?");
+  private static final String DATA_ENDING =
+      "\\.(?:parquet|[ct]sv|txt|(?:nd)?jsonl?)(?:\\.gz|\\.zst)?";
 
-  /** What editors and transfers add to the name of a backup, or of an unfinished file. */
-  private static final List<String> ENDINGS_OF_COPIES =
+  private static final Pattern UNDERSCORED_DATA = Pattern.compile("(?is)_.*" + DATA_ENDING);
+
+  /**
+   * A name, and what was added to it for a backup or an unfinished file: one of the usual endings,
+   * or any word after that of a data file. A number there is how logs are rotated.
+   */
+  private static final List<Pattern> NAMES_OF_COPIES =
       List.of(
-          "~",
-          ".bak",
-          ".orig",
-          ".tmp",
-          ".part",
-          ".partial",
-          ".filepart",
-          ".crdownload",
-          "._COPYING_");
+          Pattern.compile(
+              "(?s)(.*)(~|\\.(?:bak|orig|tmp|part|partial|filepart|crdownload|_COPYING_))"),
+          Pattern.compile("(?is)(.*" + DATA_ENDING + ")([._ -]+\\p{L}[^/]*)"));
 
   /** A file, and the listing that found it. */
   private record Listed(ExternalFileLister by, StoredObject file) {}
@@ -255,13 +254,13 @@ final class ExternalFileLister {
   }
 
   private void requireNoCopyOfAnother(String file) {
-    for (String ending : ENDINGS_OF_COPIES) {
-      if (file.endsWith(ending)
-          && found.containsKey(file.substring(0, file.length() - ending.length()))) {
+    for (Pattern copy : NAMES_OF_COPIES) {
+      Matcher name = copy.matcher(file);
+      if (name.matches() && found.containsKey(name.group(1))) {
         throw new StowageException(
             SqlState.INVALID_PARAMETER_VALUE,
             "%s may be a copy of the file without the ending %s, whose rows would be read twice; delete it, or choose the files with a glob such as *.csv, or with a URL for each"
-                .formatted(file, ending));
+                .formatted(file, name.group(2)));
       }
     }
   }

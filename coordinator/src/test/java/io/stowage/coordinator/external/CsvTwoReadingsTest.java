@@ -315,13 +315,16 @@ class CsvTwoReadingsTest extends CsvFilesTestBase {
 
   @Test
   void aBackupBesideItsFileDoesNotDoubleTheRows() throws IOException {
-    for (String ending : List.of("~", ".tmp", ".bak")) {
+    for (String ending : List.of("~", ".tmp", ".bak", ".old", "_backup", ".before-fix.2")) {
       String below = "with" + ending;
       write(below + "/a.csv", CITIES);
       write(below + "/a.csv" + ending, CITIES);
       assertThat(readAt(folder.resolve(below))).startsWith("22023").contains("a.csv" + ending);
       assertThat(readAt(folder.resolve(below + "/a.csv" + ending))).hasLineCount(4);
     }
+    write("rotated/a.csv", CITIES);
+    write("rotated/a.csv.1", CITIES);
+    assertThat(readAt(folder.resolve("rotated"))).hasLineCount(7);
   }
 
   @Test

@@ -141,6 +141,7 @@ class FileNamesAndValuesTest extends ExternalFilesTestBase {
   void twoSlashesInAKeyAreRefused() {
     assertThat(error("SELECT * FROM read_csv('s3://b/in//day.csv')")).startsWith("22023");
     assertThat(error("COPY (SELECT 1) TO 's3://b/./day.csv'")).startsWith("22023");
+    assertThat(error("CREATE LOCATION doubled 's3://b/lake//x'")).startsWith("22023");
   }
 
   @Test

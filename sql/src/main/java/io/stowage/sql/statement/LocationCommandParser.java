@@ -58,7 +58,7 @@ final class LocationCommandParser {
   private SqlStatement create(boolean replace) {
     String name = tokens.name().value();
     SqlToken url = tokens.take(SqlToken.Kind.STRING, "a URL in quotes");
-    String canonical = url.locateErrors(() -> ExternalUrls.canonical(url.value()));
+    String canonical = url.locateErrors(() -> ExternalUrls.literal(url.value()));
     if (text.length() > MAX_CHARS) {
       throw url.error(
           SqlState.PROGRAM_LIMIT_EXCEEDED,

@@ -10,4 +10,4 @@
 
 **Test.** `NightInputsTest.aLateFileDoesNotTakeThePlaceOfAnArchivedOne`
 
-**Cost.** Up to about 1,000 characters in a receipt. A file that is delivered again under another name needs `--rerun`, and so may a hundred late files among thousands.
+**Cost.** Up to about 1,000 characters in a receipt. A file that is delivered again under another name needs `--rerun`.

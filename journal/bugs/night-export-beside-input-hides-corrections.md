@@ -6,8 +6,10 @@
 
 **Cause.** The guess that orders jobs by the starts of their URLs also decided which inputs were left out of the fingerprint, as a whole. The fingerprint was taken without the transaction's settings.
 
-**Fix.** The guess now only picks the inputs whose files the coordinator lists one by one. Of those, just the files at or below a later COPY's target are left out, and only they make the job stale. The fingerprint follows a transaction's SETs.
+**Fix.** The guess now only picks the COPYs that the coordinator is asked about. `NightListing` lists the input, and gives the files of each such target a fingerprint of their own, which counts until that COPY may have been published. Only a COPY whose files are among the input's makes the job stale. The fingerprint follows a transaction's SETs.
 
-**Test.** `NightWatchesTest.anExportNearAnInputHidesNoChange`, and the two after it
+A first fix took the files from a plain EXPLAIN. That fails once a Parquet export lies in a folder of CSV, or a consumer has taken the only file, so an unchanged night was stale. It also missed the correction of a file whose COPY had failed.
 
-**Cost.** A line of EXPLAIN for each file of such an input. A job is stale once a file that it read, and that the night then replaced, has been taken away.
+**Test.** `NightWatchesTest.anExportNearAnInputHidesNoChange` and the two after it, and the first four of `NightChangesTest`
+
+**Cost.** A second listing of such an input. Beyond 200 spellings of possible targets for one input, all are taken to write it, so its job cannot run again.

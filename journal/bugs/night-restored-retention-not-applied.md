@@ -6,6 +6,8 @@
 
 **Cause.** A withdrawn statement outdated an earlier one only if it had changed the contents.
 
-**Fix.** A job that only sets comments, retentions or layouts runs again after any withdrawn statement of that kind on its table.
+**Fix.** A receipt's label says which comments, retentions and layouts its job has set. The last job that sets one runs again after a withdrawn statement has set the same. A first fix repeated all such jobs of the table, and so a short retention that the night goes on to raise removed history.
 
-**Test.** `NightWatchesTest.aCorrectedCommentOrRetentionCanBeTakenBack`
+**Test.** `NightChangesTest.aSettingThatIsChangedBackIsAppliedAgain` and `aCorrectedSettingRepeatsNoOther`, and `NightWatchesTest.aCorrectedCommentOrRetentionCanBeTakenBack`
+
+**Cost.** A label keeps 20 of these for one transaction, and those of earlier builds have none.

@@ -42,10 +42,6 @@ public record ClusterNames(
     };
   }
 
-  static boolean givesMeaning(String setting) {
-    return setting.equals("timezone") || setting.contains(".");
-  }
-
   /** A digest of the settings that give a job's words their meaning. */
   String contextOf(ScriptJob job) {
     Map<String, String> values = new TreeMap<>();
@@ -56,7 +52,7 @@ public record ClusterNames(
         reset.name().ifPresentOrElse(values::remove, values::clear);
       }
     }
-    values.keySet().removeIf(name -> !givesMeaning(name));
+    values.keySet().removeIf(name -> !name.equals("timezone") && !name.contains("."));
     values.remove("timezone", "UTC");
     return ExternalInputs.digestOf(ObjectNames.schemasOfPath(searchPathOf(job)) + " " + values);
   }

@@ -1,5 +1,7 @@
 package io.stowage.cli.night;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import io.stowage.catalog.job.JobReceipt;
 import io.stowage.coordinator.external.ExternalTable;
 import io.stowage.sql.statement.SqlStatement;
@@ -7,6 +9,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -45,55 +48,50 @@ final class ExternalChanges {
 
   /** The jobs, from this one on, that replace what it reads. */
   List<Integer> overwritersOf(int job) throws SQLException {
-    List<Integer> overwriters = new ArrayList<>();
-    for (String input : ExternalInputs.of(night.job(job))) {
-      for (int other : possibleOverwritersOf(job, input)) {
-        if (ExternalInputs.isIceberg(input) || replacesFileOf(other, job)) {
-          overwriters.add(other);
-        }
-      }
+    SetMultimap<String, Integer> writers = possibleOverwritersOf(job);
+    return writers.isEmpty()
+        ? List.of()
+        : fingerprintOf(job).written().keySet().stream()
+            .flatMap(mark -> writers.get(mark).stream())
+            .toList();
+  }
+
+  private SetMultimap<String, Integer> possibleOverwritersOf(int job) {
+    SetMultimap<String, Integer> writers = HashMultimap.create();
+    for (ExternalInput input : ExternalInputs.of(night.job(job))) {
+      graph
+          .overwritersOfExternalInput(given.get(job), input)
+          .forEach((mark, writer) -> writers.put(mark, given.indexOf(writer)));
     }
-    return overwriters;
+    return writers;
   }
 
-  /** Of an input that cannot be read, nothing tells the files. */
-  private boolean replacesFileOf(int writer, int reader) throws SQLException {
-    InputFingerprint read = fingerprintOf(reader);
-    return ExternalInputs.unreadableIn(read.digest()) > 0
-        || read.replaced().stream()
-            .anyMatch(ExportTargets.of(Stream.of(night.job(writer)))::includeAny);
+  /** Its inputs, each with what the night itself may go on to replace of it. */
+  List<ExternalInput> watchedInputsOf(int job) {
+    return ExternalInputs.of(night.job(job)).stream()
+        .map(it -> it.withMarks(graph.overwritersOfExternalInput(given.get(job), it).keySet()))
+        .toList();
   }
 
-  private List<Integer> possibleOverwritersOf(int job, String input) {
-    return graph.overwritersOfExternalInput(given.get(job), input).map(given::indexOf).toList();
-  }
-
-  WatchedInputs watchedInputsOf(int job) {
-    Set<String> inputs = new HashSet<>();
-    Set<String> nearExports = new HashSet<>();
-    List<Integer> exporters = new ArrayList<>();
-    for (String input : ExternalInputs.of(night.job(job))) {
-      List<Integer> overwriters = possibleOverwritersOf(job, input);
-      if (overwriters.isEmpty() || !ExternalInputs.isIceberg(input)) {
-        inputs.add(input);
-      }
-      if (!overwriters.isEmpty() && !ExternalInputs.isIceberg(input)) {
-        nearExports.add(input);
-        exporters.addAll(overwriters);
-      }
-    }
-    return new WatchedInputs(
-        inputs, nearExports, ExportTargets.of(exporters.stream().distinct().map(night::job)));
-  }
-
-  boolean readsSystemTables(int job) {
-    return graph.readsSystemTables(given.get(job));
+  /** Whether a job, or an earlier spelling of it, may have been published. */
+  private boolean mayHaveWritten(int job) {
+    return night.ledger().history().sendingsOf(night.job(job)).values().stream()
+            .anyMatch(it -> it.isDone() || it.isUnfinished() || it.isInDoubt())
+        || night.footprint(job).writes.keySet().stream()
+            .flatMap(name -> night.ledger().ownWrites(name).stream())
+            .anyMatch(night::isOrphan);
   }
 
   Optional<String> changeOfInputs(int job, SendingLabel label) throws SQLException {
-    return fingerprintOf(job).isSameAs(label.inputs())
+    SetMultimap<String, Integer> writers = possibleOverwritersOf(job);
+    Set<String> unwritten = new HashSet<>(writers.keySet());
+    unwritten.removeIf(mark -> writers.get(mark).stream().anyMatch(this::mayHaveWritten));
+    if (!fingerprintOf(job).isSameAs(label.inputs(), unwritten)) {
+      return Optional.of("its files have changed");
+    }
+    return fingerprintOf(job).hasContentsOf(label.inputs())
         ? Optional.empty()
-        : Optional.of("its files have changed");
+        : Optional.of("its files may have changed, though their sizes and times have not");
   }
 
   /** What only looks like an input was unreadable when the job succeeded too. */
@@ -105,7 +103,7 @@ final class ExternalChanges {
 
   /** Whether a glob or folder may lack a file that the job has read. */
   boolean mayHaveLostFile(int job, Predicate<Integer> isSent) throws SQLException {
-    Set<Integer> files = new HashSet<>(fingerprintOf(job).files());
+    Set<Integer> files = new LinkedHashSet<>(fingerprintOf(job).files());
     for (int writer : writersFor(job).filter(isSent).toList()) {
       for (SqlStatement statement : night.footprint(writer).statements) {
         if (statement instanceof SqlStatement.CopyToLocation copy) {
@@ -113,7 +111,7 @@ final class ExternalChanges {
         }
       }
     }
-    return !new InputFingerprint("", files, List.of())
+    return !new InputFingerprint("", "", files, Map.of())
         .hasAllFilesOf(night.receipt(job).map(it -> it.label().inputs()).orElse(""));
   }
 

@@ -1,5 +1,8 @@
 package io.stowage.cli.night;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import io.stowage.coordinator.external.NightListing;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.external.ExternalTableName;
 import io.stowage.model.external.ExternalUrls;
@@ -36,11 +39,18 @@ final class ExternalFileOrder {
   private final Map<Integer, List<String>> urls = new TreeMap<>();
   private final Map<Integer, List<String>> targets = new TreeMap<>();
 
+  /** For each job, the {@link NightListing#markOf marks} of its target's spellings. */
+  private final SetMultimap<Integer, String> marks = HashMultimap.create();
+
   ExternalFileOrder(List<ScriptJob> jobs) {
     for (int job = 0; job < jobs.size(); job++) {
       for (SqlStatement statement : jobs.get(job).statements()) {
         if (StatementEffect.withoutExplain(statement) instanceof SqlStatement.CopyToLocation copy) {
-          targets.computeIfAbsent(job, _ -> new ArrayList<>()).addAll(spellingsOf(copy.url()));
+          List<String> spellings = spellingsOf(copy.url());
+          targets.computeIfAbsent(job, _ -> new ArrayList<>()).addAll(spellings);
+          for (String url : spellings) {
+            marks.put(job, NightListing.markOf(url, copy.isSingleFile()));
+          }
         }
       }
     }
@@ -65,11 +75,15 @@ final class ExternalFileOrder {
 
   /**
    * The jobs, from this one on, that may write files which a call of {@code read_csv} or its like
-   * reads.
+   * reads, by the marks of their targets. Only a listing tells which do.
    */
-  Stream<Integer> overwritersOf(int job, String call) {
+  SetMultimap<String, Integer> overwritersOf(int job, String call) {
     List<String> read = urlsIn(call);
-    return targets.keySet().stream().filter(other -> other >= job && writesAny(other, read));
+    SetMultimap<String, Integer> writers = HashMultimap.create();
+    targets.keySet().stream()
+        .filter(other -> other >= job && writesAny(other, read))
+        .forEach(other -> marks.get(other).forEach(mark -> writers.put(mark, other)));
+    return writers;
   }
 
   private Stream<Integer> before(int job) {
@@ -111,7 +125,7 @@ final class ExternalFileOrder {
                     || !(tokens.get(at + 3).is(",") || tokens.get(at + 3).is(")")));
   }
 
-  static List<String> spellingsOf(String text) {
+  private static List<String> spellingsOf(String text) {
     return canonical(text).filter(url -> url.length() <= LONGEST_URL).stream()
         .flatMap(url -> Stream.concat(Stream.of(url), withoutLinks(url).stream()))
         .toList();

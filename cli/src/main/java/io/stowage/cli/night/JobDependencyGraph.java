@@ -1,8 +1,10 @@
 package io.stowage.cli.night;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.graph.Traverser;
 import io.stowage.model.error.SqlState;
@@ -72,7 +74,6 @@ public final class JobDependencyGraph {
   private final List<ScriptJob> jobs;
 
   private final ScriptObjectUse objects;
-  private final IcebergIdentities icebergTables;
   private final ExternalFileOrder files;
   private final List<Set<String>> read = new ArrayList<>();
   private final List<Set<String>> changed = new ArrayList<>();
@@ -100,7 +101,6 @@ public final class JobDependencyGraph {
     this.order = order;
     this.existed = existed;
     this.jobs = jobs;
-    this.icebergTables = icebergTables;
     this.objects = new ScriptObjectUse(jobs, cluster, icebergTables);
     this.files = new ExternalFileOrder(jobs);
     for (int job = 0; job < jobs.size(); job++) {
@@ -171,19 +171,17 @@ public final class JobDependencyGraph {
   }
 
   /**
-   * The jobs that may go on to change one of a job's {@link ExternalInputs}, which may include
-   * itself.
+   * The jobs that may go on to change one of a job's inputs, which may include itself, by their
+   * {@link ExternalInput#marks}.
    */
-  Stream<Integer> overwritersOfExternalInput(int job, String input) {
-    return ExternalInputs.isIceberg(input)
-        ? IcebergTableReference.allIn(input).stream()
-            .map(icebergTables::objectOf)
-            .flatMap(object -> laterWriters(job, object))
-        : files.overwritersOf(job, input);
-  }
-
-  boolean readsSystemTables(int job) {
-    return systemReaders.contains(job);
+  SetMultimap<String, Integer> overwritersOfExternalInput(int job, ExternalInput input) {
+    if (input.iceberg().isEmpty()) {
+      return files.overwritersOf(job, input.call());
+    }
+    SetMultimap<String, Integer> found = HashMultimap.create();
+    laterWriters(job, objects.objectOf(input.iceberg().get()))
+        .forEach(writer -> found.put(input.call(), writer));
+    return found;
   }
 
   /**

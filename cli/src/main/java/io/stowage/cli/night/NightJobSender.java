@@ -67,7 +67,8 @@ record NightJobSender(
               submitter.fingerprintOf(job, planned.watchedInputs()).text(),
               ExternalInputs.digestOf(key),
               notes.firstRun(),
-              job.subpartitionDigests());
+              job.subpartitionDigests(),
+              AttributeRule.digestsOf(job));
       var receipt =
           new ReceiptRequest(
               states.discardableBy(planned.guard()),

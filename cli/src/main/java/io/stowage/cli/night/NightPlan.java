@@ -59,7 +59,7 @@ public record NightPlan(
       long millis,
       ScriptJob sending,
       String context,
-      WatchedInputs watchedInputs,
+      List<ExternalInput> watchedInputs,
       DiscardGuard guard,
       UnseenSubpartitions unseen,
       List<KeptColumns> keptColumns,

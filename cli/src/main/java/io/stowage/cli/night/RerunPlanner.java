@@ -69,50 +69,15 @@ final class RerunPlanner {
       for (Map.Entry<Integer, String> each : due.entrySet()) {
         attempt(each.getKey(), each.getValue());
       }
+      // They are tried last, so that an append to a log keeps nothing else from being mended.
       for (int job = 0; job < night.size() && request.followsChanges(); job++) {
-        followSystemTables(job);
+        Optional<String> reason =
+            new CatalogReaderRule(night, job, reasons::containsKey).reasonToRepeat();
+        if (reason.isPresent()) {
+          attempt(job, reason.get());
+        }
       }
     } while (holdBackMore());
-  }
-
-  /**
-   * System tables have no states, and any job may change them. Their reader is tried last, so that
-   * an append to a log keeps nothing else from being mended.
-   */
-  private void followSystemTables(int job) throws SQLException {
-    if (!external.readsSystemTables(job)
-        || !night.job(job).isWrite()
-        || !night.isDone(job)
-        || reasons.containsKey(job)) {
-      return;
-    }
-    long ranAs = night.lastDone(job).orElseThrow().id();
-    boolean isOvertaken =
-        IntStream.range(0, job)
-            .filter(it -> night.job(it).isWrite())
-            .anyMatch(
-                it ->
-                    reasons.containsKey(it)
-                        || night.lastDone(it).filter(done -> done.id() > ranAs).isPresent());
-    if (!isOvertaken) {
-      return;
-    }
-    String reason = "it read system tables, which jobs before it change";
-    Set<String> own = night.footprint(job).writes.keySet();
-    boolean wouldSeeLaterJobs =
-        IntStream.range(job + 1, night.size())
-            .filter(night::isDone)
-            .boxed()
-            .flatMap(it -> night.footprint(it).writes.keySet().stream())
-            .anyMatch(name -> !own.contains(name) && !JobReceipt.isExport(name));
-    if (wouldSeeLaterJobs) {
-      stale.putIfAbsent(
-          job,
-          "%s, but so have jobs after it; if it may see that, add --rerun %s"
-              .formatted(reason, night.job(job).origin()));
-    } else {
-      attempt(job, reason);
-    }
   }
 
   /** Why a job runs again, if it does. */

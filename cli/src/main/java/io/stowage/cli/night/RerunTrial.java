@@ -98,6 +98,7 @@ final class RerunTrial {
         requireInputs(job);
       }
       requirePreparedInputs(job);
+      requireCatalogsAsInItsTurn(job);
       requireNoLaterRows(job);
     }
     return added;
@@ -132,6 +133,7 @@ final class RerunTrial {
           .forEach(dependents::add);
     }
     AlterationRule.recreatorsAfter(night, job).forEach(dependents);
+    new AttributeRule(night, job).laterSetters().forEach(dependents);
     return dependents.build();
   }
 
@@ -370,7 +372,7 @@ final class RerunTrial {
     }
     if (!isNamedByLine(job) && external.mayHaveLostFile(job, this::isSent)) {
       throw new ObstacleException(
-          "%s seems to have read files that are gone; bring them back, or add --rerun %s if their rows may go"
+          "%s seems to have read files that are gone, or too many are new to tell; bring them back, or add --rerun %s if their rows may go"
               .formatted(title(job), night.job(job).origin()));
     }
   }
@@ -379,6 +381,15 @@ final class RerunTrial {
   private boolean isNamedByLine(int job) {
     return request.forced().stream()
         .anyMatch(it -> it.matches(".*:\\d+") && night.job(job).isAt(it));
+  }
+
+  private void requireCatalogsAsInItsTurn(int job) throws ObstacleException {
+    Optional<String> changed = new CatalogReaderRule(night, job, this::runs).changedLater();
+    if (changed.isPresent() && !forced.contains(job)) {
+      throw new ObstacleException(
+          "%s would see in system tables what a later job has done to %s; if it may, add --rerun %s"
+              .formatted(title(job), changed.get(), night.job(job).origin()));
+    }
   }
 
   private void requirePreparedInputs(int job) throws ObstacleException {

@@ -36,6 +36,9 @@ record RerunTriggers(
     if (!receipt.label().context().equals(night.contextOf(job))) {
       return Optional.of("its search path or another setting has changed");
     }
+    if (new AttributeRule(night, job).isOverridden(receipt)) {
+      return Optional.of("a statement that is no longer in the files has set another value");
+    }
     if (!followsChanges) {
       return Optional.empty();
     }
@@ -228,13 +231,11 @@ record RerunTriggers(
 
   private Optional<String> changeOfOutput(int job, String name, NightReceipt.Write write) {
     if (night.ledger().standingWrites(name).stream()
-        .filter(it -> it.at() > write.at() && night.isWithdrawn(it))
+        .filter(it -> it.at() > write.at() && it.changesContents() && night.isWithdrawn(it))
         .anyMatch(
             it ->
-                it.changesContents()
-                    ? write.effect().resets()
-                        || (!it.effect().accumulates() && it.effect().disturbs(write.effect()))
-                    : it.effect().keepsContents() && night.job(job).onlySetsProperties())) {
+                write.effect().resets()
+                    || (!it.effect().accumulates() && it.effect().disturbs(write.effect())))) {
       return Optional.of("a statement that is no longer in the files has written " + name);
     }
     if (night.footprint(job).refreshes.contains(name)

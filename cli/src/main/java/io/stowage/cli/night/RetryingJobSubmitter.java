@@ -130,13 +130,13 @@ public final class RetryingJobSubmitter implements AutoCloseable {
   }
 
   /** Of some files and Iceberg tables, as a job with its settings finds them. */
-  InputFingerprint fingerprintOf(ScriptJob job, WatchedInputs watched) throws SQLException {
-    return watched.inputs().isEmpty()
+  InputFingerprint fingerprintOf(ScriptJob job, List<ExternalInput> inputs) throws SQLException {
+    return inputs.isEmpty()
         ? InputFingerprint.NONE
         : ask(
             connection ->
                 ExternalInputs.fingerprint(
-                    prepare(connection, job.settings(), "", Optional.empty()), job, watched));
+                    prepare(connection, job.settings(), "", Optional.empty()), inputs));
   }
 
   /** Plans a query of a job under that job's settings, and throws what that does. */

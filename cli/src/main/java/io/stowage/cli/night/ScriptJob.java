@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import io.stowage.model.schema.ObjectNames;
-import io.stowage.model.schema.SchemaCommand;
 import io.stowage.sql.pgcatalog.PgCatalogDatabase;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
@@ -83,18 +82,6 @@ public record ScriptJob(
                     .toString())
         .distinct()
         .toList();
-  }
-
-  /** Whether it sets comments, retentions or layouts, and so can always be repeated. */
-  boolean onlySetsProperties() {
-    return statements.stream()
-        .filter(it -> !it.changes().isEmpty() || it.writesOutside())
-        .allMatch(
-            it ->
-                it instanceof SqlStatement.SetLayout
-                    || (it instanceof SqlStatement.ChangeSchema(_, SchemaCommand command)
-                        && (command instanceof SchemaCommand.SetComment
-                            || command instanceof SchemaCommand.SetRetention)));
   }
 
   boolean writesOutside() {

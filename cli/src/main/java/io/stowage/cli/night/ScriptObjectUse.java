@@ -69,6 +69,10 @@ final class ScriptObjectUse {
         readingsOf(job).flatMap(this::reads).toList());
   }
 
+  String objectOf(IcebergTableReference table) {
+    return icebergTables.objectOf(table);
+  }
+
   /** Nothing tells what a materialized view reads while it is dropped. */
   boolean isFullyKnown(int job) {
     return readingsOf(job).allMatch(StatementEffect::isKnown)

@@ -13,6 +13,7 @@ import java.util.List;
  * @param key tells the statements of its transaction from those of others
  * @param firstRun the first run that left its graph, or empty
  * @param subpartitions as {@link ScriptJob#subpartitionDigests}; none are kept if they are too many
+ * @param attributes as {@link AttributeRule#digestsOf}; only the first are kept
  */
 record SendingLabel(
     String file,
@@ -20,9 +21,12 @@ record SendingLabel(
     String inputs,
     String key,
     String firstRun,
-    List<String> subpartitions) {
-  static final SendingLabel NONE = new SendingLabel("", "", "", "", "", List.of());
+    List<String> subpartitions,
+    List<String> attributes) {
+  static final SendingLabel NONE = new SendingLabel("", "", "", "", "", List.of(), List.of());
   private static final int MOST_SUBPARTITIONS = 200;
+  private static final int MOST_ATTRIBUTES = 20;
+  private static final String ATTRIBUTE = "=";
 
   static SendingLabel parse(String text) {
     List<String> parts = Splitter.on('/').splitToList(text);
@@ -33,7 +37,12 @@ record SendingLabel(
             parts.get(2),
             parts.get(3),
             parts.get(4),
-            parts.subList(5, parts.size()))
+            parts.stream().skip(5).filter(it -> !it.startsWith(ATTRIBUTE)).toList(),
+            parts.stream()
+                .skip(5)
+                .filter(it -> it.startsWith(ATTRIBUTE))
+                .map(it -> it.substring(1))
+                .toList())
         : NONE;
   }
 
@@ -43,6 +52,7 @@ record SendingLabel(
     if (subpartitions.size() <= MOST_SUBPARTITIONS) {
       parts.addAll(subpartitions);
     }
+    attributes.stream().limit(MOST_ATTRIBUTES).forEach(it -> parts.add(ATTRIBUTE + it));
     return String.join("/", parts);
   }
 }

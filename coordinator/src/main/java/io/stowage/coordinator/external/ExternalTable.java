@@ -53,12 +53,6 @@ public interface ExternalTable {
   /** The start of the line that tells a night a hash of each file's URL. */
   String URL_HASHES = "Hashes of the files' URLs: ";
 
-  /** The start of each line that tells a night a digest of one file, and its encoded URL. */
-  String LISTED_FILE = "File: ";
-
-  /** The label of the receipt request of an EXPLAIN that is to have such lines. */
-  String LIST_FILES = "files";
-
   /** The start of the note that tells an Iceberg table's UUID. */
   String UUID_NOTE = "The Iceberg table has the UUID ";
 

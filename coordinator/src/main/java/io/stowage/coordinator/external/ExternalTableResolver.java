@@ -15,6 +15,7 @@ import io.stowage.model.access.Privilege;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.external.ExternalFile;
 import io.stowage.model.external.ExternalTableName;
 import io.stowage.model.external.ExternalUrls;
 import io.stowage.model.external.Location;
@@ -55,7 +56,8 @@ public final class ExternalTableResolver {
   private final Map<Optional<String>, PinnedFiles> listings = new HashMap<>();
 
   private List<Scan> scans = List.of();
-  private Optional<NightFileNotes> forNight = Optional.empty();
+  private Optional<NightListing> listing = Optional.empty();
+  private boolean notesUrlHashes;
   private boolean trustsClaims = true;
   private boolean limitsTime = true;
 
@@ -82,7 +84,16 @@ public final class ExternalTableResolver {
   /** Empty unless the name is an {@link ExternalTableName}. */
   public Optional<Table> find(String name) {
     return ExternalTableName.parse(name)
-        .map(call -> opened.computeIfAbsent(name, _ -> open(call)).table());
+        .map(
+            call ->
+                listing.isPresent() && !call.function().equals(ExternalTableName.READ_ICEBERG)
+                    ? listing.get().list(name, locationOf(call), urlsOf(call), clockFor(call))
+                    : opened.computeIfAbsent(name, _ -> open(call)).table());
+  }
+
+  /** Has files only listed from now on, so a statement can be bound but not planned. */
+  public void listOnly(NightListing into) {
+    listing = Optional.of(into);
   }
 
   /**
@@ -161,30 +172,57 @@ public final class ExternalTableResolver {
         // Its columns can change while its files stay the same.
         hasher.putString(table.table().fields().toString(), UTF_8);
       }
-      table
-          .files(scan)
-          .forEach(file -> hasher.putString(file.object() + " " + file.deletes(), UTF_8));
+      table.files(scan).forEach(file -> putVersion(hasher, file));
     }
     return scans.isEmpty() ? "" : ExternalTable.FINGERPRINT + hasher.hash() + "\n";
   }
 
+  static void putVersion(Hasher hasher, ExternalFile file) {
+    hasher.putString(file.object() + " " + file.deletes(), UTF_8);
+  }
+
   /** Adds lines to the {@link #notes}, by which a night tells its files apart. */
-  public void describeForNight(boolean listsFiles) {
-    forNight = Optional.of(new NightFileNotes(listsFiles));
+  public void noteUrlHashes() {
+    notesUrlHashes = true;
   }
 
   /** It leaves out the files of Iceberg tables, whose names change with each write. */
-  private List<StoredObject> plainFiles() {
-    return scans.stream()
-        .flatMap(
-            scan -> {
-              ExternalTable table = Objects.requireNonNull(opened.get(scan.table()));
-              return table instanceof IcebergExternalTable
-                  ? Stream.empty()
-                  : table.files(scan).stream();
-            })
-        .map(file -> file.object())
-        .toList();
+  private String urlHashes() {
+    return urlHashesOf(
+        scans.stream()
+            .flatMap(
+                scan -> {
+                  ExternalTable table = Objects.requireNonNull(opened.get(scan.table()));
+                  return table instanceof IcebergExternalTable
+                      ? Stream.empty()
+                      : table.files(scan).stream();
+                })
+            .map(ExternalFile::object));
+  }
+
+  /**
+   * The oldest come first in a file system, whose versions are times. S3's stay in the order of
+   * their names.
+   */
+  static String urlHashesOf(Stream<StoredObject> files) {
+    return files
+        .sorted(Comparator.comparing(file -> ExternalUrls.isS3(file.url()) ? "" : file.version()))
+        .map(file -> Integer.toHexString(ExternalTable.hashOf(file.url())))
+        .collect(Collectors.joining(" ", ExternalTable.URL_HASHES, "\n"));
+  }
+
+  private String contents() {
+    StringBuilder lines = new StringBuilder();
+    for (Scan scan : scans) {
+      ExternalTable table = Objects.requireNonNull(opened.get(scan.table()));
+      if (!(table instanceof IcebergExternalTable)) {
+        lines.append(
+            ContentFingerprint.lineFor(
+                table.source().location(),
+                table.files(scan).stream().map(ExternalFile::object).toList()));
+      }
+    }
+    return lines.toString();
   }
 
   /** The lines of EXPLAIN that say what was decided about the files. */
@@ -195,7 +233,7 @@ public final class ExternalTableResolver {
             .map(note -> ExternalTable.NOTE + note.replaceAll("\\R", " ") + "\n")
             .collect(Collectors.joining())
         + fingerprint()
-        + forNight.map(it -> it.of(plainFiles())).orElse("");
+        + (notesUrlHashes ? urlHashes() + contents() : "");
   }
 
   /** The tables that have been opened, by name. */
@@ -237,11 +275,32 @@ public final class ExternalTableResolver {
         .max(Comparator.comparingInt(location -> location.url().length()));
   }
 
+  private LongSupplier clockFor(ExternalTableName call) {
+    return ExternalReadOptions.allowsSlowPlanning(call) || !limitsTime || !trustsClaims
+        ? ListingLimit.UNTIMED
+        : System::nanoTime;
+  }
+
+  private static List<String> urlsOf(ExternalTableName call) {
+    return call.urls().stream().map(ExternalUrls::literal).toList();
+  }
+
+  private Location locationOf(ExternalTableName call) {
+    List<String> urls = urlsOf(call);
+    Location location = location(urls.getFirst(), Privilege.SELECT);
+    for (String url : urls) {
+      if (!location(url, Privilege.SELECT).equals(location)) {
+        throw new StowageException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "%s is not under %s, as the first URL is; combine two calls with UNION ALL"
+                .formatted(url, location));
+      }
+    }
+    return location;
+  }
+
   private ExternalTable open(ExternalTableName call) {
-    LongSupplier nanos =
-        ExternalReadOptions.allowsSlowPlanning(call) || !limitsTime || !trustsClaims
-            ? ListingLimit.UNTIMED
-            : System::nanoTime;
+    LongSupplier nanos = clockFor(call);
     if (call.function().equals(ExternalTableName.READ_ICEBERG)) {
       if (call.urls().size() != 2) {
         throw new StowageException(
@@ -253,16 +312,8 @@ public final class ExternalTableResolver {
       return CancellableIo.call(
           () -> new IcebergExternalTable(call, name, pinned, trustsClaims, nanos));
     }
-    List<String> urls = call.urls().stream().map(ExternalUrls::literal).toList();
-    Location location = location(urls.getFirst(), Privilege.SELECT);
-    for (String url : urls) {
-      if (!location(url, Privilege.SELECT).equals(location)) {
-        throw new StowageException(
-            SqlState.FEATURE_NOT_SUPPORTED,
-            "%s is not under %s, as the first URL is; combine two calls with UNION ALL"
-                .formatted(url, location));
-      }
-    }
+    List<String> urls = urlsOf(call);
+    Location location = locationOf(call);
     PinnedFiles files =
         listings.computeIfAbsent(location.option(Location.ENDPOINT), _ -> new PinnedFiles());
     return CancellableIo.call(

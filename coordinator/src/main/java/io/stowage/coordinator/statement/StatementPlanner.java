@@ -10,7 +10,7 @@ import io.stowage.coordinator.adaptive.ExecutedPlanOutput;
 import io.stowage.coordinator.admission.JobDemand;
 import io.stowage.coordinator.copyin.CopyInputSpool;
 import io.stowage.coordinator.external.ExternalSink;
-import io.stowage.coordinator.external.ExternalTable;
+import io.stowage.coordinator.external.NightListing;
 import io.stowage.coordinator.progress.PlanReport;
 import io.stowage.coordinator.reply.ResultFormat;
 import io.stowage.coordinator.request.StatementRequest;
@@ -130,12 +130,19 @@ public final class StatementPlanner {
       // A fault may cost time, but must not have a job refused that was accepted.
       snapshot.external().allowSlowPlanning();
     }
-    request
-        .jobSettings()
-        .receipt()
-        .ifPresent(
-            it ->
-                snapshot.external().describeForNight(it.label().equals(ExternalTable.LIST_FILES)));
+    if (request.jobSettings().receipt().isPresent()) {
+      snapshot.external().noteUrlHashes();
+    }
+    Optional<NightListing> listing =
+        request.jobSettings().receipt().flatMap(NightListing::askedForBy);
+    if (listing.isPresent()
+        && statement instanceof SqlStatement.Explain explain
+        && !explain.analyze()) {
+      snapshot.external().listOnly(listing.get());
+      var _ = new MaterializedViews(snapshot).bind(explain.statement(), request.parameters());
+      return PlannedStatement.withKnownResult(
+          Optional.empty(), AttemptResult.of(StatementRows.plan(listing.get().text())));
+    }
     if (statement instanceof SqlStatement.ChangeIndex index) {
       return new ChangeIndexPlanner(catalog, snapshot, index)
           .plan(request.jobSettings().resolution(), settings);

@@ -89,7 +89,8 @@ final class NightChangesTest {
   @ValueSource(strings = {"'@/in/a.csv'", "'@/in/' || 'a.csv'", "'@/in'"})
   void aReplacedFileCountsUntilTheNightHasReplacedIt(String source) throws Exception {
     String night =
-        LOAD.formatted(source) + "COPY (SELECT 100 / (kg - 5) AS kg FROM t) TO '@/in/a.csv'";
+        LOAD.formatted(source)
+            + "COPY (SELECT 100 / (kg - 5) AS kg FROM t) TO '@/in/a.csv' (HEADER)";
     assertThat(run(night).out()).contains("division by zero");
     deliver("in/a.csv", 15);
     runAndRunAgain(night);

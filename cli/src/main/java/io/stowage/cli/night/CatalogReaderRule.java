@@ -33,6 +33,12 @@ record CatalogReaderRule(RecordedNight night, int job, IntPredicate runs) {
           "system.users",
           "system.worker_load");
 
+  /** A bare {@code pg_class} may have been given a schema of the search path. */
+  static boolean mayBeSystemTable(String name) {
+    return ObjectNames.isProvidedBySystem(name)
+        || PgCatalogDatabase.hasRelation(ObjectNames.localName(name));
+  }
+
   /** Why it is out of date, or will be. */
   Optional<String> reasonToRepeat() {
     if (!applies()) {
@@ -70,9 +76,7 @@ record CatalogReaderRule(RecordedNight night, int job, IntPredicate runs) {
         && night.job(job).isWrite()
         && night.footprint(job).reads.stream()
             .filter(name -> !NOT_OF_OBJECTS.contains(name))
-            .anyMatch(
-                name ->
-                    ObjectNames.isProvidedBySystem(name) || PgCatalogDatabase.hasRelation(name));
+            .anyMatch(CatalogReaderRule::mayBeSystemTable);
   }
 
   private long doneAs(int any) {

@@ -9,7 +9,6 @@ import com.google.common.collect.Sets;
 import com.google.common.graph.Traverser;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.model.schema.ObjectNames;
 import io.stowage.sql.lexer.IcebergTableReference;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -107,7 +106,7 @@ public final class JobDependencyGraph {
       read.add(objects.readBy(job));
       changed.add(objects.changedBy(job));
       noteUseOfSettings(job);
-      if (read.get(job).stream().anyMatch(ObjectNames::isProvidedBySystem)
+      if (read.get(job).stream().anyMatch(CatalogReaderRule::mayBeSystemTable)
           || jobs.get(job).statements().stream().anyMatch(ScriptJob::queriesCatalogs)) {
         systemReaders.add(job);
       }

@@ -1,6 +1,7 @@
 package io.stowage.acceptance.commands;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.acceptance.cluster.ExternalProcessRun;
 import io.stowage.acceptance.sqlfuzz.database.InProcessCluster;
@@ -87,6 +88,11 @@ final class CommandTestbed implements AutoCloseable {
       }
       return values.stream().sorted().toList();
     }
+  }
+
+  static void assertStale(ExternalProcessRun run, String reason) {
+    assertThat(run.out() + run.err()).containsPattern("] stale .*" + reason);
+    assertThat(run.exit()).isEqualTo(1);
   }
 
   /** Breaks every client's connection. */

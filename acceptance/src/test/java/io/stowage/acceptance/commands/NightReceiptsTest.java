@@ -1,5 +1,6 @@
 package io.stowage.acceptance.commands;
 
+import static io.stowage.acceptance.commands.CommandTestbed.assertStale;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
@@ -64,10 +65,7 @@ final class NightReceiptsTest {
     correctSource();
     run("monday", night).succeeded();
     cluster.execute("INSERT INTO t VALUES (99, 5)");
-    correctSource();
-
-    assertStale(run("monday", night), "what others have written to t");
-    assertThat(keysOf("t")).containsExactly("2", "99");
+    assertCorrectionIsStale(night, "what others have written to t", "2", "99");
   }
 
   @ParameterizedTest
@@ -85,10 +83,7 @@ final class NightReceiptsTest {
   void norAnotherNightsAppend() throws Exception {
     run("monday", RELOAD).succeeded();
     run("tuesday", "INSERT INTO t VALUES (99, 5)").succeeded();
-    correctSource();
-
-    assertStale(run("monday", RELOAD), "what others have written to t");
-    assertThat(keysOf("t")).containsExactly("1", "99");
+    assertCorrectionIsStale(RELOAD, "what others have written to t", "1", "99");
   }
 
   @Test
@@ -98,10 +93,7 @@ final class NightReceiptsTest {
     assertThat(run("monday", night).out()).contains("2 done, 1 failed");
     cluster.execute("INSERT INTO t VALUES (99, 5); CREATE TABLE late AS SELECT 7 AS k, 5 AS day");
     run("monday", night).succeeded();
-    correctSource();
-
-    assertStale(run("monday", night), "what others have written to t");
-    assertThat(keysOf("t")).containsExactly("1", "7", "99");
+    assertCorrectionIsStale(night, "what others have written to t", "1", "7", "99");
   }
 
   @ParameterizedTest
@@ -113,10 +105,7 @@ final class NightReceiptsTest {
     run("monday", night).succeeded();
     Files.delete(file);
     cluster.execute("DROP TABLE north");
-    correctSource();
-
-    assertStale(run("monday", night), "needs");
-    assertThat(keysOf("t")).containsExactly("1", "7");
+    assertCorrectionIsStale(night, "needs", "1", "7");
   }
 
   @Test
@@ -154,10 +143,7 @@ final class NightReceiptsTest {
       })
   void anAppendWhoseInputHasChangedIsStale(String night) throws Exception {
     run("monday", night).succeeded();
-    correctSource();
-
-    assertStale(run("monday", night), "has changed source");
-    assertThat(keysOf("t")).containsExactly("1");
+    assertCorrectionIsStale(night, "has changed source", "1");
   }
 
   @ParameterizedTest
@@ -241,11 +227,7 @@ final class NightReceiptsTest {
   void aNameThatMeansAnotherTableIsAChange(String change) throws Exception {
     cluster.execute("CREATE TABLE yard.source AS SELECT 7 AS k");
     String night = "SET search_path = yard, public; CREATE TABLE public.r AS TABLE source";
-    run("monday", night).succeeded();
-    cluster.execute(change);
-    run("monday", night).succeeded();
-
-    assertThat(keysOf("r")).containsExactly("1");
+    assertThat(keysOfReportAfter(night, change)).containsExactly("1");
   }
 
   @Test
@@ -513,11 +495,11 @@ final class NightReceiptsTest {
       })
   void whatIsDefinedByATableFollowsItsSwapAndItsColumns(String definition) throws Exception {
     String night = definition + "; CREATE OR REPLACE TABLE r AS TABLE v";
-    run("monday", night).succeeded();
-    cluster.execute(
-        "CREATE TABLE n AS SELECT 20 AS k, 5 AS day; ALTER TABLE source RENAME TO old; ALTER TABLE n RENAME TO source");
-    run("monday", night).succeeded();
-    assertThat(keysOf("r")).containsExactly("20");
+    assertThat(
+            keysOfReportAfter(
+                night,
+                "CREATE TABLE n AS SELECT 20 AS k, 5 AS day; ALTER TABLE source RENAME TO old; ALTER TABLE n RENAME TO source"))
+        .containsExactly("20");
 
     cluster.execute("ALTER TABLE source ADD COLUMN fee int DEFAULT 3");
     run("monday", night).succeeded();
@@ -566,10 +548,7 @@ final class NightReceiptsTest {
         RELOAD
             + "INSERT INTO t VALUES (NULL, 5); DELETE FROM t WHERE k IS NULL; ALTER TABLE t ALTER k SET NOT NULL";
     run("monday", night).succeeded();
-    correctSource();
-
-    assertStale(run("monday", night), "makes its table anew");
-    assertThat(keysOf("t")).containsExactly("1");
+    assertCorrectionIsStale(night, "makes its table anew", "1");
   }
 
   @ParameterizedTest
@@ -683,10 +662,10 @@ final class NightReceiptsTest {
     String night =
         form.formatted("CREATE VIEW v AS TABLE source; CREATE VIEW w AS TABLE v")
             + "; CREATE TABLE r (LIKE w); INSERT INTO r TABLE w";
-    run("monday", night).succeeded();
-    cluster.execute("CREATE OR REPLACE TABLE source AS SELECT 'x' AS note, 2.25 AS k");
-    run("monday", night).succeeded();
-    assertThat(keysOf("r")).containsExactly("2.25");
+    assertThat(
+            keysOfReportAfter(
+                night, "CREATE OR REPLACE TABLE source AS SELECT 'x' AS note, 2.25 AS k"))
+        .containsExactly("2.25");
 
     run("monday", night.replace("TABLE source", "SELECT 'y' AS k")).succeeded();
     assertThat(keysOf("r")).containsExactly("y");
@@ -698,11 +677,8 @@ final class NightReceiptsTest {
   void aViewFollowsTheNewMeaningOfAName() throws Exception {
     String night =
         "SET search_path = yard, public; CREATE VIEW public.v AS TABLE source; CREATE TABLE public.r AS TABLE public.v";
-    run("monday", night).succeeded();
-    cluster.execute("CREATE TABLE yard.source AS SELECT 7 AS k, 5 AS day");
-    run("monday", night).succeeded();
-
-    assertThat(keysOf("r")).containsExactly("7");
+    assertThat(keysOfReportAfter(night, "CREATE TABLE yard.source AS SELECT 7 AS k, 5 AS day"))
+        .containsExactly("7");
     assertThat(run("monday", night).succeeded()).contains("has done 2 of the jobs");
   }
 
@@ -710,11 +686,7 @@ final class NightReceiptsTest {
   void aLikeFollowsANewKey() throws Exception {
     String night =
         "CREATE TABLE r (LIKE source INCLUDING ALL); INSERT INTO r VALUES (7, 5), (7, 5) ON CONFLICT DO NOTHING";
-    run("monday", night).succeeded();
-    cluster.execute("ALTER TABLE source ADD UNIQUE (k)");
-    run("monday", night).succeeded();
-
-    assertThat(keysOf("r")).containsExactly("7");
+    assertThat(keysOfReportAfter(night, "ALTER TABLE source ADD UNIQUE (k)")).containsExactly("7");
   }
 
   @ParameterizedTest
@@ -772,17 +744,28 @@ final class NightReceiptsTest {
     return text.replace("@", folder.toRealPath().toString());
   }
 
+  /** Corrects the source, and expects the table t to keep some keys. */
+  private void assertCorrectionIsStale(String night, String reason, String... keys)
+      throws Exception {
+    correctSource();
+    assertStale(run("monday", night), reason);
+    assertThat(keysOf("t")).containsExactly(keys);
+  }
+
+  /** Runs a night before and after a session's change, and returns the keys of the table r. */
+  private List<String> keysOfReportAfter(String night, String change) throws Exception {
+    run("monday", night).succeeded();
+    cluster.execute(change);
+    run("monday", night).succeeded();
+    return keysOf("r");
+  }
+
   private void correctSource() throws SQLException {
     cluster.execute("UPDATE source SET k = k + 1");
   }
 
   private List<String> keysOf(String table) throws SQLException {
     return cluster.column("SELECT k FROM " + table);
-  }
-
-  private static void assertStale(ExternalProcessRun run, String reason) {
-    assertThat(run.out() + run.err()).containsPattern("] stale .*" + reason);
-    assertThat(run.exit()).isEqualTo(1);
   }
 
   private ExternalProcessRun run(String name, String night, String... options) throws IOException {

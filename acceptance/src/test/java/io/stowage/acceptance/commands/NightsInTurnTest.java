@@ -1,5 +1,6 @@
 package io.stowage.acceptance.commands;
 
+import static io.stowage.acceptance.commands.CommandTestbed.assertStale;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.acceptance.cluster.ExternalProcessRun;
@@ -316,10 +317,5 @@ final class NightsInTurnTest {
 
   private List<Integer> totals() throws SQLException {
     return cluster.column("SELECT kg FROM totals").stream().map(Integer::valueOf).sorted().toList();
-  }
-
-  private static void assertStale(ExternalProcessRun run, String reason) {
-    assertThat(run.out() + run.err()).containsPattern("] stale .*" + reason);
-    assertThat(run.exit()).isEqualTo(1);
   }
 }

@@ -3,6 +3,7 @@ package io.stowage.catalog.job;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
 import com.google.common.collect.Multimap;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -14,6 +15,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -29,6 +32,8 @@ public record UnseenSubpartitions(String text) {
   static final String MARK = "!";
 
   private static final int MOST_VALUES = 20_000;
+  private static final Pattern DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
+  private static final Pattern LAST_NUMBER = Pattern.compile("(?<!\\d)\\d{1,18}+(?=\\D*+$)");
 
   public static UnseenSubpartitions of(Multimap<String, String> valuesByTable) {
     StringBuilder text = new StringBuilder();
@@ -90,18 +95,21 @@ public record UnseenSubpartitions(String text) {
         .map(Optional::get);
   }
 
+  /** The next day if the value has a date in it, and else the next number. */
   private static Optional<String> successorOf(String value) {
-    if (value.matches("0|-?[1-9]\\d{0,17}")) {
-      return Optional.of(String.valueOf(Long.parseLong(value) + 1));
+    Matcher date = DATE.matcher(value);
+    if (date.find()) {
+      try {
+        return Optional.of(date.replaceFirst(LocalDate.parse(date.group()).plusDays(1).toString()));
+      } catch (DateTimeException _) {
+        return Optional.empty();
+      }
     }
-    if (!value.matches("DATE '\\d{4}-\\d\\d-\\d\\d'")) {
+    Matcher number = LAST_NUMBER.matcher(value);
+    if (!number.find()) {
       return Optional.empty();
     }
-    try {
-      return Optional.of(
-          "DATE '%s'".formatted(LocalDate.parse(value.substring(6, 16)).plusDays(1)));
-    } catch (DateTimeException _) {
-      return Optional.empty();
-    }
+    String next = String.valueOf(Long.parseLong(number.group()) + 1);
+    return Optional.of(number.replaceFirst(Strings.padStart(next, number.group().length(), '0')));
   }
 }

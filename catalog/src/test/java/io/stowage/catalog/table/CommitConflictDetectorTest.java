@@ -7,11 +7,15 @@ import io.stowage.catalog.client.CatalogTestDriver;
 import io.stowage.catalog.client.InMemoryCatalog;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.reply.CommitReply;
+import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.schema.ObjectKind;
 import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import java.time.InstantSource;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
 class CommitConflictDetectorTest {
@@ -27,6 +31,24 @@ class CommitConflictDetectorTest {
     assertThat(commit()).isInstanceOf(CommitReply.Conflict.class);
     assertThat(s.files("live")).map(DataFile::id).containsExactly(staged);
     assertThat(s.files("staging")).map(DataFile::id).containsExactly(live);
+  }
+
+  @Test
+  void norIsALayoutThatWasBuiltFromBoth() {
+    swap();
+    var contents =
+        CatalogTestDriver.unpartitioned(
+            CatalogTestDriver.file(job, 0, RoutingInterval.ALL, w(0), w(1)));
+    var build =
+        new TableChange.BuildLayout(
+            "second",
+            OptionalLong.empty(),
+            List.of(0),
+            List.of(),
+            false,
+            contents,
+            Optional.empty());
+    assertThat(s.commit(job, build)).isInstanceOf(CommitReply.Conflict.class);
   }
 
   @Test

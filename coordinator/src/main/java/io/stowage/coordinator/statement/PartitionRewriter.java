@@ -24,6 +24,7 @@ import io.stowage.model.table.SqlIdentifiers;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.TableStatistics;
+import io.stowage.model.type.ArrayType;
 import io.stowage.model.type.DataType;
 import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.sql.statement.SqlStatement;
@@ -84,10 +85,7 @@ record PartitionRewriter(
         SELECT %4$s, %7$s FROM c WHERE %5$s
         """
             .formatted(
-                list(
-                    keys.size(),
-                    k ->
-                        SqlIdentifiers.quote(table.fields().get(keys.get(k)).name()) + " AS k" + k),
+                list(keys.size(), k -> sortable(table.fields().get(keys.get(k))) + " AS k" + k),
                 SqlIdentifiers.quoteTable(table.name()),
                 list(keys.size(), k -> "k" + k + range.directions().get(k).suffix()),
                 list(keys.size(), k -> "k" + k),
@@ -103,6 +101,15 @@ record PartitionRewriter(
                     new RoutingPoint(row.subList(0, keys.size())),
                     new RoutingPoint(row.subList(keys.size(), row.size()))))
         .toList();
+  }
+
+  /** SQL cannot sort json, which is routed by its text. */
+  private static String sortable(Field key) {
+    String name = SqlIdentifiers.quote(key.name());
+    if (key.type() instanceof ArrayType(DataType element) && element.equals(DataType.JSON)) {
+      return name + "::text[]";
+    }
+    return key.type().equals(DataType.JSON) ? name + "::text" : name;
   }
 
   /** Writes the rows of these files into new ones, under another partitioning. */

@@ -126,6 +126,19 @@ class RangeGrowthTest extends InMemoryClusterTestBase {
     assertThat(rowsByPartition("t")).isEqualTo("20000 10000 140001");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"to_json(k)", "ARRAY[to_json(k)]"})
+  void aKeyOfJsonIsSplitByItsText(String key) {
+    client.run(
+        "CREATE TABLE t PARTITIONED BY RANGE (j) PARTITIONS 2 AS SELECT %s AS j, k FROM (%s) r"
+            .formatted(key, keys(0, 1000, 1)));
+    client.run("ALTER TABLE t SPLIT PARTITION 0");
+    assertThat(rowsByPartition("t").split(" ")).hasSize(3).doesNotContain("0");
+    client.run("ALTER TABLE t SPLIT LARGE PARTITIONS TARGET 50 ROWS");
+    assertThat(rowsByPartition("t").split(" ")).allMatch(rows -> Integer.parseInt(rows) <= 100);
+    assertThat(client.run("SELECT count(*), sum(k) FROM t")).isEqualTo("1000|499500");
+  }
+
   @Test
   void aSplitWaitsForATransactionThatHasWrittenToTheTable() {
     client.run("CREATE TABLE t " + RANGES + " AS " + keys(0, 60_000, 1));

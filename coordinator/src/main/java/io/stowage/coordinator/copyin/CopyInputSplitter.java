@@ -10,7 +10,8 @@ sealed interface CopyInputSplitter permits TextCopyInputSplitter, BinaryCopyInpu
   record InputRange(long offset, int length, long firstLine) {}
 
   /**
-   * A splitter for the format. Each range ends at the first record boundary after the given size.
+   * A splitter for the format. Each range ends at the first record boundary after the given size,
+   * or before a long record of text.
    */
   static CopyInputSplitter of(CopyOptions options, int rangeBytes) {
     return options.format() == CopyOptions.Format.BLOCKS

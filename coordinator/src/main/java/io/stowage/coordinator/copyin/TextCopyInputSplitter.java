@@ -16,6 +16,11 @@ final class TextCopyInputSplitter implements CopyInputSplitter {
   private static final int END_MARK = '\\' << 8 | '.';
   private static final int END_MARK_BYTES = 2;
 
+  /**
+   * A longer record that does not fit a range begins the next, which spares the workers' memory.
+   */
+  private static final int LONG_RECORD_BYTES = 1 << 20;
+
   private final int mostLineBytes = RowSizeAndCancellationGuard.current().lineBytes();
   private final boolean quoted;
   private final byte quote;
@@ -89,7 +94,7 @@ final class TextCopyInputSplitter implements CopyInputSplitter {
   @Override
   public List<InputRange> finish() {
     if (!inHeader && offset > rangeStart) {
-      cut();
+      cutAt(offset, line);
     }
     return List.copyOf(ranges);
   }
@@ -104,6 +109,12 @@ final class TextCopyInputSplitter implements CopyInputSplitter {
     ended =
         (length == END_MARK_BYTES + 1 && (lastBytes >> 8 & 0xFFFF) == END_MARK)
             || (length == END_MARK_BYTES + 2 && lastBytes == (END_MARK << 16 | '\r' << 8 | '\n'));
+    if (!inHeader
+        && length > LONG_RECORD_BYTES
+        && recordStart > rangeStart
+        && offset - rangeStart > rangeBytes) {
+      cutAt(recordStart, recordLine);
+    }
     afterReturn = false;
     recordStart = offset;
     recordLine = line;
@@ -112,13 +123,13 @@ final class TextCopyInputSplitter implements CopyInputSplitter {
       rangeStart = offset;
       rangeLine = line;
     } else if (offset - rangeStart >= rangeBytes) {
-      cut();
+      cutAt(offset, line);
     }
   }
 
-  private void cut() {
-    ranges.add(new InputRange(rangeStart, Math.toIntExact(offset - rangeStart), rangeLine));
-    rangeStart = offset;
-    rangeLine = line;
+  private void cutAt(long end, long nextLine) {
+    ranges.add(new InputRange(rangeStart, Math.toIntExact(end - rangeStart), rangeLine));
+    rangeStart = end;
+    rangeLine = nextLine;
   }
 }

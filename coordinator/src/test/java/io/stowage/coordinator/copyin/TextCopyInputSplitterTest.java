@@ -61,6 +61,18 @@ class TextCopyInputSplitterTest {
   }
 
   @Test
+  void aLongRecordThatDoesNotFitBeginsTheNextRange() {
+    var copy = (SqlStatement.CopyIn) StatementParser.parseOne("COPY t FROM STDIN");
+    var cutter = new TextCopyInputSplitter(copy.options(), 4_000_000);
+    cutter.scan(
+        ("x".repeat(2_999_999) + "\n").repeat(2).concat("y\n").getBytes(StandardCharsets.UTF_8));
+    assertThat(cutter.finish())
+        .containsExactly(
+            new CopyInputSplitter.InputRange(0, 3_000_000, 1),
+            new CopyInputSplitter.InputRange(3_000_000, 3_000_002, 2));
+  }
+
+  @Test
   void aHeaderAloneIsNoRecord() {
     assertThat(cut("(FORMAT csv, HEADER)", "h")).isEmpty();
   }

@@ -29,6 +29,9 @@ final class AggregateAccumulatorSet {
   private final List<AggregateArgumentReader> inputs;
   private final VectorArena scratch = VectorArena.reusing();
 
+  /** The groups for which the accumulators' arrays have room. */
+  private int capacity;
+
   /** Calls with one filter share the rows that it accepts. */
   private final List<List<Integer>> callsByFilter;
 
@@ -80,6 +83,9 @@ final class AggregateAccumulatorSet {
   void grow(int groups) {
     requireWithinRowLimit(weightBound(groups), groups);
     accumulators.forEach(accumulator -> accumulator.grow(groups));
+    if (groups > capacity) {
+      capacity = AggregateAccumulator.grown(capacity, groups);
+    }
   }
 
   static void requireWithinRowLimit(long weight, int groups) {
@@ -200,6 +206,15 @@ final class AggregateAccumulatorSet {
 
   Batch states(int from, int to) {
     return Batch.of(to - from, accumulators.stream().map(a -> a.states(from, to)).toList());
+  }
+
+  /**
+   * About how much the states will take with so many groups. The growth of small arrays is left
+   * out, since few groups may have large states that do not grow with them.
+   */
+  long bytesFor(int groups) {
+    long now = bytes();
+    return groups > capacity && capacity >= 2 * Batch.TARGET_ROWS ? now + now / 2 : now;
   }
 
   long bytes() {

@@ -79,7 +79,7 @@ final class InMemoryAggregationTable {
 
   /** About how much memory the groups will take with this many more rows. */
   long bytesWith(int rows) {
-    return table.bytesWith(rows) + accumulators.bytes();
+    return table.bytesWith(rows) + accumulators.bytesFor(size() + rows);
   }
 
   /** Removes every group, but keeps the arrays for reuse. */

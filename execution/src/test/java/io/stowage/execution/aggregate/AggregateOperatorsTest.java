@@ -150,6 +150,30 @@ class AggregateOperatorsTest {
   }
 
   @Test
+  void aTableForeseesTheGrowthOfItsStates() {
+    List<AggregateCall> calls =
+        IntStream.range(0, 50)
+            .mapToObj(
+                i ->
+                    new AggregateCall(
+                        new Column(3 + i, "max", DataType.BIGINT),
+                        AggregateFunction.MAX,
+                        Optional.of(VALUE),
+                        Optional.empty()))
+            .toList();
+    var table = new InMemoryAggregationTable(Aggregate.of(List.of(KEY), calls), COLUMNS);
+    TestOperatorStreams.drain(
+        TestOperatorStreams.series(COLUMNS, 100_000, _ -> 7, i -> i * 1001, i -> i),
+        batch -> {
+          long foreseen = table.bytesWith(batch.rows());
+          table.add(batch);
+          if (table.size() > 4 * Batch.TARGET_ROWS) {
+            assertThat(table.accumulators().bytes()).isLessThanOrEqualTo(foreseen);
+          }
+        });
+  }
+
+  @Test
   void groupsOfTenTimesTheMemorySpillAlsoWithinOneSegment() {
     int groups = 500_000;
     for (List<Column> segment : List.of(List.<Column>of(), List.of(SEGMENT))) {

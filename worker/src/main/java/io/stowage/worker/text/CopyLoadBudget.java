@@ -15,8 +15,8 @@ import java.util.function.Supplier;
 public final class CopyLoadBudget {
   private static final int SHARES_PER_POOL = 3;
 
-  /** The chunk itself, and its longest row as it is split, parsed and encoded. */
-  private static final int TIMES_THE_CHUNK = 3;
+  /** The chunk itself, and a row as long as that while it is split, parsed and encoded. */
+  private static final int TIMES_THE_CHUNK = 5;
 
   private record Waiter(long bytes, CompletableFuture<Void> turn) {}
 

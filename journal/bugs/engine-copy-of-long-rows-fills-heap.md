@@ -4,7 +4,7 @@
 
 **How it showed.** With `--seed 41`, episodes 88, 91 and 92 overlap: a GROUP BY with 109 aggregates, a table of 17,375 partitions, and a COPY of rows of 4 MB. A worker of 300 MB ran out of memory, and survived.
 
-**Cause.** We had blamed the spill. Heap dumps showed its tasks within their reservations, and these beside them, in a heap of 175 MB:
+**Cause.** We had blamed the spill. In heap dumps its tasks held about 75 MB of a pool of 87, in a heap of 175. These were not counted:
 
 - Two loads of COPY's chunks held 37 MB that nothing counted. A chunk had two rows, and each load had several copies of one.
 - In a like workload, the states of aggregates grew by half before that was asked for. Four tasks held 94 MB of a pool of 87.

@@ -34,7 +34,11 @@ public record JoinBounds(List<List<Bound>> branches) {
    * interval, as in {@code until IS NULL OR at < until}.
    */
   public record Bound(
-      CorrelatedComparison comparison, boolean innerNullPasses, boolean outerNullPasses) {}
+      CorrelatedComparison comparison, boolean innerNullPasses, boolean outerNullPasses) {
+    private Bound with(CorrelatedComparison other) {
+      return new Bound(other, innerNullPasses, outerNullPasses);
+    }
+  }
 
   /** Empty if the condition has nothing to search by. */
   public static Optional<JoinBounds> of(Expr condition, Predicate<Column> isInner) {
@@ -64,10 +68,7 @@ public record JoinBounds(List<List<Bound>> branches) {
    * computed text. Texts that differ may have equal prefixes, so those bounds include their ends.
    */
   public JoinBounds onPrefixes(int characters) {
-    return new JoinBounds(
-        branches.stream()
-            .map(bounds -> bounds.stream().map(bound -> onPrefix(bound, characters)).toList())
-            .toList());
+    return mapping(bound -> onPrefix(bound, characters));
   }
 
   private static Bound onPrefix(Bound bound, int characters) {
@@ -80,13 +81,11 @@ public record JoinBounds(List<List<Bound>> branches) {
     UnaryOperator<Expr> prefix =
         text ->
             FunctionCall.of(ScalarFunction.LEFT, DataType.TEXT, text, Literal.bigint(characters));
-    return new Bound(
+    return bound.with(
         new CorrelatedComparison(
             whole.isUpperBound() ? ScalarFunction.LESS_OR_EQUAL : ScalarFunction.GREATER_OR_EQUAL,
             prefix.apply(whole.inner()),
-            prefix.apply(whole.outer())),
-        bound.innerNullPasses(),
-        bound.outerNullPasses());
+            prefix.apply(whole.outer())));
   }
 
   /** Whether all bounds have the same value on one side, which is then a point in an interval. */
@@ -112,11 +111,8 @@ public record JoinBounds(List<List<Bound>> branches) {
         || readsOneSide(call, isInner)) {
       return Optional.empty();
     }
-    List<Expr> guards = earlier.stream().filter(one -> readsOneSide(one, isInner)).toList();
     List<List<Bound>> branches = new ArrayList<>();
-    for (Expr disjunct : call.arguments()) {
-      Expr branch =
-          Expr.and(Stream.concat(guards.stream(), disjunct.conjuncts().stream()).toList());
+    for (Expr branch : call.arguments()) {
       List<Bound> own = boundsIn(withHashedKey(guarded(branch, isInner), isInner), isInner);
       Optional<JoinBounds> found =
           own.isEmpty() ? of(branch, isInner) : Optional.of(new JoinBounds(List.of(own)));
@@ -125,7 +121,32 @@ public record JoinBounds(List<List<Bound>> branches) {
       }
       branches.addAll(found.get().branches());
     }
-    return Optional.of(new JoinBounds(branches)).filter(_ -> branches.size() <= MOST_BRANCHES);
+    return Optional.of(new JoinBounds(branches))
+        .filter(_ -> branches.size() <= MOST_BRANCHES)
+        .map(bounds -> bounds.guardedBy(earlier, isInner));
+  }
+
+  /** As {@link #guarded}, for tests before an OR. They come last, so that no branch walks them. */
+  private JoinBounds guardedBy(List<Expr> earlier, Predicate<Column> isInner) {
+    List<Expr> ofInner = earlier.stream().filter(one -> one.columns().allMatch(isInner)).toList();
+    List<Expr> ofOuter =
+        earlier.stream()
+            .filter(one -> !one.columns().allMatch(isInner) && one.columns().noneMatch(isInner))
+            .toList();
+    return mapping(
+        bound -> {
+          CorrelatedComparison plain = bound.comparison();
+          return bound.with(
+              new CorrelatedComparison(
+                  plain.function(),
+                  onlyIf(ofInner, plain.inner()),
+                  onlyIf(ofOuter, plain.outer())));
+        });
+  }
+
+  private JoinBounds mapping(UnaryOperator<Bound> change) {
+    return new JoinBounds(
+        branches.stream().map(bounds -> bounds.stream().map(change).toList()).toList());
   }
 
   /**
@@ -223,7 +244,7 @@ public record JoinBounds(List<List<Bound>> branches) {
             .map(
                 function ->
                     new CorrelatedComparison(function, comparison.inner(), comparison.outer()))
-            .map(half -> new Bound(half, bound.innerNullPasses(), bound.outerNullPasses()));
+            .map(bound::with);
   }
 
   /** Recognizes a comparison, also in an OR with tests of its columns for NULL. */

@@ -7,5 +7,6 @@
 **Cause.** The layout is kept as text, which was read in the refreshing session's zone.
 
 **Fix.** Its bounds are read in the creator's zone, like the view's other literals.
+A model that tested this suspected the same of `SUBPARTITIONED BY (at::date)`, and was right. All the clauses are now read in that zone.
 
-**Test.** `MaterializedViewRacesTest.aRefreshFromAnotherTimeZoneKeepsTheDeclaredBounds`.
+**Test.** `MaterializedViewRacesTest.aRefreshFromAnotherTimeZoneKeepsTheDeclaredBounds` and `andTheDaysOfItsSubpartitions`.

@@ -102,4 +102,13 @@ class MaterializedViewRacesTest extends InMemoryClusterTestBase {
     client.run("SET TIME ZONE 'America/Lima'; REFRESH MATERIALIZED VIEW days");
     assertThat(cluster.manifest("days").table().layout()).isEqualTo(declared);
   }
+
+  @Test
+  void andTheDaysOfItsSubpartitions() {
+    client.run(
+        "SET TIME ZONE 'Asia/Tokyo'; CREATE MATERIALIZED VIEW days PARTITIONED BY HASH (at) SUBPARTITIONED BY (at::date) AS SELECT timestamptz '2024-01-01' AS at");
+    var declared = cluster.manifest("days").table().layout();
+    client.run("SET TIME ZONE 'America/Lima'; REFRESH MATERIALIZED VIEW days");
+    assertThat(cluster.manifest("days").table().layout()).isEqualTo(declared);
+  }
 }

@@ -14,7 +14,6 @@ import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Interval;
-import io.stowage.model.type.SqlTimeZone;
 import io.stowage.model.type.Value;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.statement.LayoutClauses;
@@ -40,7 +39,11 @@ record LayoutBinder(
     this(fields, cluster, fields.stream().map(Field::name).toList()::indexOf);
   }
 
-  TablePartitioning spread(LayoutClauses.Partitioning clause) {
+  Optional<TablePartitioning> partitioning(LayoutClauses clauses) {
+    return clauses.inTheirZone(() -> clauses.partitioning().map(this::spread));
+  }
+
+  private TablePartitioning spread(LayoutClauses.Partitioning clause) {
     return switch (clause) {
       case LayoutClauses.Replicated _ -> new TablePartitioning.Replicated();
       case LayoutClauses.Unpartitioned(OptionalInt partitions) ->
@@ -54,7 +57,7 @@ record LayoutBinder(
   /** The layout that the clauses declare. Without a partitioning clause, it has the one given. */
   Layout layout(LayoutClauses clauses, TablePartitioning otherwise) {
     return new Layout(
-        clauses.partitioning().map(this::spread).orElse(otherwise),
+        partitioning(clauses).orElse(otherwise),
         order(clauses.sortedBy()),
         subpartitioning(clauses));
   }
@@ -62,7 +65,10 @@ record LayoutBinder(
   Optional<Subpartitioning> subpartitioning(LayoutClauses clauses) {
     return clauses.subpartitionedBy().isEmpty()
         ? Optional.empty()
-        : Optional.of(new SubpartitioningBinder(fields, cluster).bind(clauses.subpartitionedBy()));
+        : clauses.inTheirZone(
+            () ->
+                Optional.of(
+                    new SubpartitioningBinder(fields, cluster).bind(clauses.subpartitionedBy())));
   }
 
   List<SortField> order(List<OrderedColumn> sortedBy) {
@@ -126,12 +132,7 @@ record LayoutBinder(
     List<RoutingPoint> bounds = new ArrayList<>();
     for (List<UntypedConstant> written : clause.bounds()) {
       RoutingPoint bound =
-          clause
-              .zone()
-              .orElseGet(SqlTimeZone::current)
-              .apply(
-                  () ->
-                      bound(written, types(keys).stream().map(Routing::keyTypeWithScale).toList()));
+          bound(written, types(keys).stream().map(Routing::keyTypeWithScale).toList());
       if (!bounds.isEmpty() && routing.compare(bounds.getLast(), bound) >= 0) {
         throw invalid(written.getFirst(), "each bound must come after the one before it");
       }

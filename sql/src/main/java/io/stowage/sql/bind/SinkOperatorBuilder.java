@@ -91,7 +91,7 @@ record SinkOperatorBuilder(ClusterShape cluster) {
                     new SortKey(stored.getOrDefault(key.column(), key.column()), key.direction()))
             .toList();
     LayoutBinder binder = new LayoutBinder(fields, cluster);
-    Optional<TablePartitioning> spread = create.layout().partitioning().map(binder::spread);
+    Optional<TablePartitioning> spread = binder.partitioning(create.layout());
     List<SortField> sortedBy = binder.order(create.layout().sortedBy());
     Field.requireFewEnough(fields);
     LogicalWrite declared =

@@ -76,9 +76,8 @@ final class LayoutClauseParser {
     List<OrderedColumn> keys = tokens.list(this::ordered);
     return Optional.of(
         tokens.accept("bounds")
-            ? new LayoutClauses.Range(
-                keys, OptionalInt.empty(), tokens.list(this::bound), Optional.empty())
-            : new LayoutClauses.Range(keys, partitions(), List.of(), Optional.empty()));
+            ? new LayoutClauses.Range(keys, OptionalInt.empty(), tokens.list(this::bound))
+            : new LayoutClauses.Range(keys, partitions(), List.of()));
   }
 
   private OptionalInt partitions() {

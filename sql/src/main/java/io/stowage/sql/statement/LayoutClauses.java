@@ -7,18 +7,28 @@ import io.stowage.sql.lexer.TokenCursor;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.Supplier;
 
 /**
  * A layout as it was written; any part may be missing.
  *
  * @param subpartitionedBy the tokens of the expression, the last of which only marks its end
+ * @param zone the one in which they were written, if it is not the session's
  */
 public record LayoutClauses(
     Optional<Partitioning> partitioning,
     List<SqlToken> subpartitionedBy,
-    List<OrderedColumn> sortedBy) {
+    List<OrderedColumn> sortedBy,
+    Optional<SqlTimeZone> zone) {
   public static final LayoutClauses NONE =
       new LayoutClauses(Optional.empty(), List.of(), List.of());
+
+  public LayoutClauses(
+      Optional<Partitioning> partitioning,
+      List<SqlToken> subpartitionedBy,
+      List<OrderedColumn> sortedBy) {
+    this(partitioning, subpartitionedBy, sortedBy, Optional.empty());
+  }
 
   /** The clause that says how rows are spread. */
   public sealed interface Partitioning {}
@@ -29,16 +39,9 @@ public record LayoutClauses(
   /** PARTITIONED BY BUCKET, which routes rows as Iceberg's bucket transform does. */
   public record Bucket(SqlToken key, OptionalInt partitions) implements Partitioning {}
 
-  /**
-   * PARTITIONED BY RANGE; each of the {@code bounds} has values for the first keys.
-   *
-   * @param zone that of the bounds, if it is not the session's
-   */
+  /** PARTITIONED BY RANGE; each of the {@code bounds} has values for the first keys. */
   public record Range(
-      List<OrderedColumn> keys,
-      OptionalInt partitions,
-      List<List<UntypedConstant>> bounds,
-      Optional<SqlTimeZone> zone)
+      List<OrderedColumn> keys, OptionalInt partitions, List<List<UntypedConstant>> bounds)
       implements Partitioning {}
 
   /** REPLICATED. */
@@ -60,13 +63,11 @@ public record LayoutClauses(
 
   /** The same clauses, as they were meant by a session in this zone. */
   public LayoutClauses writtenIn(SqlTimeZone zone) {
-    return new LayoutClauses(
-        partitioning.map(
-            clause ->
-                clause instanceof Range range
-                    ? new Range(range.keys(), range.partitions(), range.bounds(), Optional.of(zone))
-                    : clause),
-        subpartitionedBy,
-        sortedBy);
+    return new LayoutClauses(partitioning, subpartitionedBy, sortedBy, Optional.of(zone));
+  }
+
+  /** Reads a part of the clauses in the zone in which they were written. */
+  public <T> T inTheirZone(Supplier<T> reading) {
+    return zone.orElseGet(SqlTimeZone::current).apply(reading);
   }
 }

@@ -2,7 +2,6 @@ package io.stowage.coordinator.adaptive;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
-import io.stowage.coordinator.taskplanning.NaiveExchangePointFinder;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.Filter;
@@ -135,7 +134,7 @@ final class NeedlessFragmentFinder {
 
   /** Each measurement uses up a scan or a join, so that there is an end to them. */
   private static boolean isUnmeasured(PhysicalPlan input) {
-    return !NaiveExchangePointFinder.isReplicated(input)
+    return ReadyFragmentFinder.canBeMaterialized(input)
         && input
             .nodes()
             .map(PhysicalPlan::operator)

@@ -178,6 +178,13 @@ final class ReadyFragmentFinder {
         .findFirst();
   }
 
+  /** Whether a scan of this subtree's output would have every column that it is sorted by. */
+  static boolean canBeMaterialized(PhysicalPlan subtree) {
+    return !NaiveExchangePointFinder.isReplicated(subtree)
+        && subtree.delivered().order().stream()
+            .allMatch(key -> subtree.columns().contains(key.column()));
+  }
+
   /**
    * The plan in which a subtree has become the materialized output {@code id}, computed by {@code
    * stage}.

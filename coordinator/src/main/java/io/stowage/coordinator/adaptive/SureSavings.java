@@ -77,7 +77,7 @@ final class SureSavings {
     for (PhysicalPlan node : nodes) {
       List<Saving> below = best(node.inputs(), sizes);
       Optional.of(node)
-          .filter(top -> isTwin(top) && !NaiveExchangePointFinder.isReplicated(top))
+          .filter(top -> isTwin(top) && ReadyFragmentFinder.canBeMaterialized(top))
           .flatMap(this::savingOf)
           .filter(whole -> whole.bytes(sizes) > total(below, sizes))
           .ifPresentOrElse(chosen::add, () -> chosen.addAll(below));

@@ -2,9 +2,10 @@
 
 **Found by.** `SqlFuzzTest`, whose seed 16 passed its limit of 120 s in one full run of three, and seeds 8300396 and 8300445 of a long run.
 
-**How it showed.** A MERGE on tables of a few rows took over 30 s on an idle machine. PostgreSQL answers at once.
+**How it showed.** A MERGE on tables of a few rows passed any limit that it was given. PostgreSQL answers it at once in some runs, and passes its own 5 s in others.
+The fuzzer then leaves the statement out, so the test did not fail every time.
 
-**Cause.** It was no race. A WITH query of about ten billion rows was computed in full, and load only made that slower. It was joined to a target whose keys were all NULL. Four things kept the job from seeing that:
+**Cause.** A WITH query of about ten billion rows was computed in full. It was joined to a target whose keys were all NULL. Four things kept the job from seeing that:
 
 | Gap | Now |
 |---|---|
@@ -12,6 +13,8 @@
 | A plain plan that took over and had bytes to repay dropped none at all | Only the repaying subplans stay as they are |
 | A shared subplan ran even if none of its readers was needed | It is skipped, unless it holds a statement's changed rows, or a recursion, a patch or a repayment counts on it |
 | An empty left input of a LEFT JOIN did not spare the right one, and only a scan was ever run early to see whether it is empty (seed 8300445) | Both inputs are spared, and small joins run early too |
+
+In three runs of the seed at a load of over 100, the MERGE then took 0.2 to 0.4 s.
 
 **Test.** `NeedlessWorkTest` has the MERGE on larger tables. `AdaptiveExecutionTest.nothingIsComputedForAJoinThatCanHaveNoRows` has four cases, which all timed out before.
 

@@ -139,6 +139,34 @@ final class NightsInTurnTest {
   }
 
   @Test
+  void aNightsSecondCommandFollowsWhatItsFirstHasMadeAnew() throws Exception {
+    String work = LOAD + "CREATE OR REPLACE TABLE s AS SELECT * FROM loads WHERE day = '${DAY}'";
+    for (int day : List.of(1, 2, 1)) {
+      night(day, work).succeeded();
+      report(day).succeeded();
+      deliver(1, 1000);
+    }
+    assertThat(totals()).containsExactly(20, 1000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void itsFirstLeavesNoLaterRowsForTheSecond(boolean hasReported) throws Exception {
+    String work = LOAD + "CREATE OR REPLACE TABLE s AS TABLE loads";
+    night(1, work).succeeded();
+    if (hasReported) {
+      report(1).succeeded();
+    }
+    night(2, work).succeeded();
+    if (!hasReported) {
+      report(2).succeeded();
+    }
+    deliver(1, 1000);
+
+    assertStale(night(1, work), "after this one's turn");
+  }
+
+  @Test
   void aDateThatIsAddedInFrontIsCheckedToo() throws Exception {
     backfill(2, LOAD + TOTAL + "loads").succeeded();
     assertStale(backfill(1, LOAD + TOTAL + "loads"), "after this one's turn");
@@ -300,6 +328,11 @@ final class NightsInTurnTest {
         Stream.concat(
             Stream.of("--night=day" + day, "--param=DAY=2027-01-0" + day, "--param=N=" + day),
             Stream.of(options)));
+  }
+
+  private ExternalProcessRun report(int day) throws IOException {
+    Path file = Files.writeString(folder.resolve("report.sql"), TOTAL + "s");
+    return cluster.stowage("run", "--night=day" + day, "--param=DAY=2027-01-0" + day, file);
   }
 
   private ExternalProcessRun run(String text, Stream<String> options) throws IOException {

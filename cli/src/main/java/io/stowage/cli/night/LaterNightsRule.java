@@ -126,6 +126,7 @@ record LaterNightsRule(
             .flatMap(it -> it.receipt().stream())
             .toList();
     return !isCarriedOver
+        && !night.mayHaveOtherReaders()
         && !starts.isEmpty()
         && (resets(writer, name) || night.makerOf(writer, name).isPresent())
         && (starts.stream().anyMatch(it -> laterNights.contains(it.night()))

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -24,6 +25,7 @@ final class NightOrder {
   private final String night;
   private final Set<String> begunEarlier = new HashSet<>();
   private final ListMultimap<String, Change> writes = ArrayListMultimap.create();
+  private final Set<String> filesInTurn = new HashSet<>();
   private boolean hasLaterDates;
 
   /** It knows of no other night until it has read. */
@@ -32,7 +34,12 @@ final class NightOrder {
   }
 
   /** Reads the writes to some objects, and to all that is outside the cluster. */
-  void read(Set<String> names, NightHistory history, NightRecords records) throws SQLException {
+  void read(
+      Set<String> names,
+      Predicate<Change> isFromOwnFiles,
+      NightHistory history,
+      NightRecords records)
+      throws SQLException {
     Optional<String> backfill = backfillOf(night);
     OptionalLong ofLaterDate =
         backfill.isPresent() ? records.firstJobAfter(night, backfill.get()) : OptionalLong.empty();
@@ -52,6 +59,19 @@ final class NightOrder {
     if (receipts.stream().anyMatch(it -> !isOfSameBackfill(it.night()))) {
       begunEarlier.addAll(records.nightsBegunBefore(history.firstJob()));
     }
+    Set<String> takers = new HashSet<>();
+    writes.values().stream()
+        .filter(it -> it.effect().resets() && isLater(it) && isFromOwnFiles.test(it))
+        .forEach(it -> nightOf(it).ifPresent(takers::add));
+    if (!takers.isEmpty()) {
+      takers.add(night);
+      filesInTurn.addAll(records.filesOf(takers, first));
+    }
+  }
+
+  /** All the files of this night and of the later ones that start its tables afresh, if any do. */
+  Set<String> filesInTurn() {
+    return filesInTurn;
   }
 
   boolean hasLaterDates() {

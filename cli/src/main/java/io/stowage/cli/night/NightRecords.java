@@ -137,6 +137,16 @@ final class NightRecords {
     return rows;
   }
 
+  /** The digests of the files that some of the user's nights have run, from some job on. */
+  List<String> filesOf(Set<String> nights, long firstJob) throws SQLException {
+    return queryIn(
+        "SELECT DISTINCT label FROM system.job_receipts WHERE job_id >= %d AND kind = 'job' AND night"
+            .formatted(firstJob),
+        nights.stream().map(SqlQuoting::literal).toList(),
+        "",
+        row -> SendingLabel.parse(row.getString(1)).file());
+  }
+
   private static boolean isOutside(String name) {
     return JobReceipt.isExport(name) || name.startsWith(JobReceipt.OUTSIDE);
   }

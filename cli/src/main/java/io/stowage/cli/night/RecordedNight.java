@@ -79,7 +79,7 @@ final class RecordedNight {
 
   /** Call it only if the night's name may have been used. */
   void readOtherNights(NightRecords records) throws SQLException {
-    order.read(users.keySet(), ledger.history(), records);
+    order.read(users.keySet(), this::isFromNightsFiles, ledger.history(), records);
   }
 
   NightOrder order() {
@@ -180,7 +180,12 @@ final class RecordedNight {
     return change.receipt().filter(it -> files.contains(it.label().file())).isPresent();
   }
 
-  /** Likewise, but the file may also be one of an earlier run that this one leaves out. */
+  /** Whether a file that the command leaves out may read a table that nights take turns with. */
+  boolean mayHaveOtherReaders() {
+    return !files.containsAll(order.filesInTurn());
+  }
+
+  /** Whether a job from a file of any of this night's runs made the change, in whichever night. */
   boolean isFromNightsFiles(Change change) {
     return isFromSameFile(change)
         || change.receipt().filter(it -> ledger.hasRunFile(it.label().file())).isPresent();

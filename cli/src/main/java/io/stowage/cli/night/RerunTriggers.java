@@ -6,6 +6,7 @@ import io.stowage.cli.night.NightLedger.Change;
 import io.stowage.cli.night.SubpartitionProbe.Sight;
 import io.stowage.model.schema.WriteExtent;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -191,9 +192,21 @@ record RerunTriggers(
         night.ledger().standingWrites(name).stream()
             .anyMatch(it -> it.effect().resets() && night.isOrphan(it) && !night.isWithdrawn(it));
     // A work table goes on to hold other rows, of this night or of another.
-    return changes
-        .takeWhile(it -> !(isWorkTable && it.effect().resets() && !night.isOrphan(it)))
-        .takeWhile(it -> !(isMadeByAnotherFile && it.effect().resets() && !it.isOwn()))
+    List<Change> all =
+        changes
+            .takeWhile(it -> !(isWorkTable && it.effect().resets() && !night.isOrphan(it)))
+            .toList();
+    List<Change> inOwnTurns = new ArrayList<>();
+    boolean isTaken = false;
+    for (Change change : all) {
+      if (isMadeByAnotherFile && change.effect().resets()) {
+        isTaken = !change.isOwn();
+      }
+      if (!isTaken || change.isOwn()) {
+        inOwnTurns.add(change);
+      }
+    }
+    return inOwnTurns.stream()
         .filter(
             it ->
                 it.changesContents()

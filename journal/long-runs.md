@@ -46,11 +46,14 @@ Both fuzzers compare with a real run under `planner = naive`: `fuzz` for every j
 | `bench hostile --first 15 --episodes 111 --seed 41`, 10 minutes | 00b20f13c | **Failed.** [Ended sorts filled the heap](bugs/engine-ended-sorts-fill-heap.md), which is fixed. Three duplicate keys were wrongly counted as problems. |
 | The same with 252 episodes, 22 minutes | With most of those fixes | **Failed its own check**, as below. No node died, and all 5,880 jobs of the night were right, beside 4,681 hostile statements. |
 
-- One worker ran out of memory twice within ten seconds, while rows were spilled and merged, and survived. **That is open, and has no script.**
+- One worker ran out of memory twice within ten seconds, while rows were spilled and merged, and survived. [That is fixed](bugs/engine-copy-of-long-rows-fills-heap.md).
 - One COPY TO STDOUT got 53000 for want of 24 MB, beside other statements of its user. The check does not allow that.
 - The cluster was "still busy" afterwards. The benchmark's process had been paused for a minute just then, to measure the nodes, which spoils that check.
 
-45 s after the last episode, each node had about as many threads as at the start, and the workers' live heaps were no larger. The coordinator's had grown from 37 to 51 MB.
+The run of 252 episodes was made twice more, at loads of 70 to 120. With part of that fix, a worker ran out of memory again. With all of it, for 23 minutes, none did, no node died, and all 5,760 jobs of the night were right.
+**It still failed its own check**, by the same 53000 for a COPY TO STDOUT. That is the [stated limit of one user's memory](../docs/security.md#limits-on-clients), which the run's clients share. The check was left as it is.
+
+In the first run of 252, 45 s after the last episode, each node had about as many threads as at the start, and the workers' live heaps were no larger. The coordinator's had grown from 37 to 51 MB.
 The catalog members' had grown from under 26 MB to between 106 and 177, and each worker's folder from 3 MB to 1.6 GB. The run leaves tables, their history and its jobs' records behind,
 which may explain both. **So it is not shown that the catalog's memory and the disks come back.** The night runs as the same user as the hostile statements.
 

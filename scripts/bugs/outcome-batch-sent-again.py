@@ -53,7 +53,7 @@ def by_asyncpg(page: int, url: str, start: str, rows: Rows) -> None:
 def senders() -> list[tuple[str, int, Sender]]:
     return [('a plain loop', 1, partial(by_psycopg2, lambda cursor, argslist: cursor.executemany(INSERT, argslist))),
             *(('execute_values', page, partial(by_psycopg2, partial(execute_values, sql='INSERT INTO t VALUES %s', page_size=page))) for page in (1, 100, 1000)),
-            *(('execute_batch', page, partial(by_psycopg2, partial(execute_batch, sql=INSERT, page_size=page))) for page in (1, 100, 1000)),
+            *(('execute_batch', page, partial(by_psycopg2, partial(execute_batch, sql=INSERT, page_size=page))) for page in (1, 100)),
             *((name, page, partial(send, page)) for name, send in (('psycopg', by_psycopg), ('asyncpg', by_asyncpg)) for page in (1, 100, 1000))]
 
 

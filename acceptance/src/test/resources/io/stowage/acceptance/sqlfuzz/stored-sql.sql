@@ -105,10 +105,13 @@ CREATE FUNCTION one_skid(n int) RETURNS skids LANGUAGE sql AS 'SELECT * FROM ski
 CREATE VIEW skid_feed AS SELECT to_jsonb(r) AS doc, r.* FROM all_skids() r;
 CREATE VIEW outer_feed AS SELECT n, to_jsonb(r) AS doc FROM generate_series(1, 2) n LEFT JOIN all_skids() r ON id = n;
 CREATE VIEW single_feed AS SELECT to_jsonb(r) AS doc, kg FROM one_skid(1) r;
+CREATE FUNCTION dock_rows() RETURNS bigint LANGUAGE sql RETURN (SELECT count(DISTINCT d) FROM docks d);
+CREATE VIEW dock_count AS SELECT count(DISTINCT d) AS n FROM skids s LEFT JOIN docks d USING (id);
 ALTER TABLE bays ADD kg int DEFAULT 7;
 ALTER TABLE docks ADD kg int DEFAULT 7;
 INSERT INTO docks VALUES (1, 5, 8);
 SELECT skids_in_bays(), distinct_docks(), dock_as_json();
+SELECT dock_rows(), n FROM dock_count;
 ALTER TABLE bays DROP spare;
 SELECT skids_in_bays();
 ALTER TABLE skids RENAME kg TO tons;

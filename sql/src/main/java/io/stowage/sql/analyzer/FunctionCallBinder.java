@@ -266,7 +266,7 @@ record FunctionCallBinder(ExpressionBinder expressions, ExpressionSyntax.Functio
                 ConditionalFunctionResolver.when(
                     binder.context().wholeRows.markerOf(source.name()),
                     value.apply(
-                        source.columns().stream()
+                        source.wholeRow().stream()
                             .map(FromClauseNamespace.VisibleColumn::value)
                             .toList())));
   }

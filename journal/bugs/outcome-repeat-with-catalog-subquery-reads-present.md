@@ -11,4 +11,5 @@ One that is sent by itself under a key is still open. It has always left the key
 
 **Test.** `KeptRepliesTest.aTransactionKeepsTheRowsOfATableBesideASystemTable` and `ResentBatchTest.soDoesNoQueryOfFilesOrTheClock`. What is open has the script of this name.
 
-**Cost.** A key that follows such a query in its transaction is too late (25001), as the manual has always said.
+**Cost.** A key that follows such a query in its transaction is too late (25001), as the manual has always said. A transaction of nothing but such queries uses its key up, so a write after it needs its own.
+A model that tested this found that a call of a function counted as a table. It does not now, so the tables in its body are still read anew beside a system table.

@@ -3,7 +3,8 @@
 
 Promise: docs/job-keys.md, "the repeat gets the first sending's answers".
 Cause: such a query leaves the key to the next job, and programs may rely on that. See journal/bugs/outcome-repeat-with-catalog-subquery-reads-present.md.
-Until it is fixed: send it between BEGIN and COMMIT.
+The same holds in a transaction if only a function's body names the ordinary table.
+Until it is fixed: name the table, and send the query between BEGIN and COMMIT.
 """
 from harness import cluster, expect_equal, main
 

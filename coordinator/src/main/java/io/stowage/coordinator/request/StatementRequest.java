@@ -2,6 +2,7 @@ package io.stowage.coordinator.request;
 
 import io.stowage.catalog.job.KeptReplies;
 import io.stowage.catalog.job.SubmissionFingerprint;
+import io.stowage.model.schema.ObjectNames;
 import io.stowage.sql.bind.ParameterValue;
 import io.stowage.sql.pgcatalog.PgCatalogDatabase;
 import io.stowage.sql.statement.CopyOptions;
@@ -140,7 +141,7 @@ public record StatementRequest(
 
   public static boolean readsOnlySystemTables(SqlStatement statement) {
     return statement.reads().stream()
-        .allMatch(name -> isSystemTable(name) || PgCatalogDatabase.isOwnCall(name));
+        .allMatch(name -> isSystemTable(name) || name.endsWith(ObjectNames.FUNCTION_MARK));
   }
 
   private static boolean isSystemTable(String name) {

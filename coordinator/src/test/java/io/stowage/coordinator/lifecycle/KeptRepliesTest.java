@@ -72,6 +72,14 @@ class KeptRepliesTest extends InMemoryClusterTestBase {
   }
 
   @Test
+  void aFunctionBesideASystemTableIsNoTable() {
+    client.run("CREATE FUNCTION loud(word text) RETURNS text RETURN upper(word)");
+    client.run("BEGIN; SELECT loud(name) FROM system.tables; " + KEY + "DELETE FROM t; COMMIT");
+
+    assertThat(client.lastJob("job_key")).isEqualTo("k");
+  }
+
+  @Test
   void aRepeatedTransactionGetsEveryReplyOfTheFirst() {
     Function<SessionTestClient, List<String>> send =
         sender -> {

@@ -52,7 +52,8 @@ public final class PgCatalogDatabase implements VirtualDatabase {
    * all but calls one of these functions.
    */
   public static boolean answers(LazilyParsedQuery query) {
-    List<String> tables = query.tables().stream().filter(name -> !isOwnCall(name)).toList();
+    List<String> tables =
+        query.tables().stream().filter(name -> !isOwnCall(ObjectNames.localName(name))).toList();
     if (!tables.isEmpty()) {
       return tables.stream().allMatch(PgCatalogDatabase::hasRelation);
     }
@@ -85,9 +86,7 @@ public final class PgCatalogDatabase implements VirtualDatabase {
                     .toList());
   }
 
-  /** Whether one of the names that a query reads is that of a function of this database. */
-  public static boolean isOwnCall(String read) {
-    String name = ObjectNames.localName(read);
+  private static boolean isOwnCall(String name) {
     return name.endsWith(ObjectNames.FUNCTION_MARK)
         && hasFunction(name.replace(ObjectNames.FUNCTION_MARK, ""));
   }

@@ -11,5 +11,6 @@ One that is sent by itself under a key is still open. It has always left the key
 
 **Test.** `KeptRepliesTest.aTransactionKeepsTheRowsOfATableBesideASystemTable` and `ResentBatchTest.soDoesNoQueryOfFilesOrTheClock`. What is open has the script of this name.
 
-**Cost.** A key that follows such a query in its transaction is too late (25001), as the manual has always said. A transaction of nothing but such queries uses its key up, so a write after it needs its own.
-A model that tested this found that a call of a function counted as a table. It does not now, so the tables in its body are still read anew beside a system table.
+**Cost.** A key that follows such a query in its transaction is too late (25001), as the manual has always said. A transaction of nothing but such queries uses its key up.
+A model that tested this found that the write after it, which used to get that key, then ran twice. It is now refused until a key is set or RESET.
+It also found that a call of a function counted as a table. It does not now, so the tables in its body are still read anew beside a system table.

@@ -12,3 +12,6 @@ A VARCHAR goes on being used as a TEXT, and a number that becomes an integer goe
 **Test.** `retyped-checks.sql` of `ScriptsAgreeWithPostgresTest`.
 
 **Cost.** As in PostgreSQL, a TEXT whose CHECK compares it with a string cannot become a number. One ALTER cannot make integers of several columns of a CHECK that divides (0A000).
+
+**What is left.** A model that tested this found that between CHAR and VARCHAR or TEXT, an IN list finds a common type with its column anew, and so counts other trailing spaces than in PostgreSQL.
+One of its cases was right before. The list would have to be written as `= ANY` of an array, which has not been tried: `sql-check-list-after-alter-type-compares-spaces-otherwise`.

@@ -80,6 +80,11 @@ final class KeyedBatch {
    */
   private int listedWrites;
 
+  /** Whether it has had a job, and whether a query of other tables beside system tables. */
+  private boolean hasJob;
+
+  private boolean hasLookup;
+
   /** The part that may follow. If it is a retry, any write or BEGIN is that part. */
   private Optional<Part> next = Optional.empty();
 
@@ -276,6 +281,8 @@ final class KeyedBatch {
       return;
     }
     start(key.get());
+    hasJob |= ClientSession.isJob(statement);
+    hasLookup |= !ClientSession.isJob(statement);
     if (isDeclared()) {
       // The later parts would otherwise run without a key, if this one is rolled back.
       settings.keepThroughRollback(SettingDefinition.JOB_KEY_SCOPE);
@@ -322,6 +329,10 @@ final class KeyedBatch {
     if (current.isPresent()) {
       Part part = current.get();
       boolean hasTakenKey = !settings.key().equals(Optional.of(part.key()));
+      if (hasTakenKey && hasLookup && !hasJob && !isUnspent && !isDeclared()) {
+        // Its client may have counted it among the queries that leave a key to the next write.
+        unusedKey = Optional.of(part.key());
+      }
       if (hasTakenKey && part.query().isEmpty()) {
         queries = isUnspent ? queries : 0;
         next = Optional.of(isUnspent ? part : new Part(part.batch(), part.number() + 1));
@@ -342,6 +353,8 @@ final class KeyedBatch {
     isUnspent = false;
     isBlock = false;
     precedesBlock = false;
+    hasJob = false;
+    hasLookup = false;
     listedWrites = 0;
   }
 

@@ -71,6 +71,17 @@ class KeptRepliesTest extends InMemoryClusterTestBase {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"%1$s; %1$s", "BEGIN; %s; COMMIT"})
+  void aWriteAfterNothingButSuchQueriesDoesNotRunWithoutItsKey(String form) {
+    String query = "SELECT count(*) FROM t WHERE EXISTS (TABLE system.tables)";
+    client.message(KEY);
+    client.message(form.formatted(query));
+
+    assertThat(client.error("DELETE FROM t")).startsWith("55000");
+    assertThat(client.message("RESET job_key; DELETE FROM t")).endsWith("DELETE 1000");
+  }
+
   @Test
   void aFunctionBesideASystemTableIsNoTable() {
     client.run("CREATE FUNCTION loud(word text) RETURNS text RETURN upper(word)");

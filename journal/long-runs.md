@@ -74,3 +74,14 @@ which may explain both. **So it is not shown that the catalog's memory and the d
 Eight of these also ran at 3cd12ced, and all their checks held: the four of a folder, both pauses of a CREATE, and in S3 the kill of a CREATE and the pause of an append. No run failed or was cut short.
 In both runs that paused a folder in a file system, the script could not parse four reports of calls, whose paths had a space, and let those calls through uncounted.
 [Earlier runs](bugs/external-last-review.md#faults-at-each-step) covered only some combinations.
+
+## The SQL fuzzer, after needless subplans were skipped
+`scripts/fuzz-sql` ran 50,000 queries from seed 8400000, at the lowest priority and at loads of 60 to 120. No answer was wrong, and none of Stowage's statements timed out. Each run still ended as FAILED, for its slow plans.
+
+| Seeds from | Judged | Right | Internal errors | Planned in over 3 s of the clock |
+|---|---|---|---|---|
+| 8400000 | 24,804 | 24,779 | 1, [then fixed](bugs/plan-takeover-cuts-out-join-without-its-order.md) | 24 |
+| 8400250, after that fix | 15,872 | 15,854 | 0 | 18 |
+| 8400410, likewise | 8,941 | 8,935 | 0 | 6 |
+
+The longest planning took 16.9 s. The slow plans were not repeated on an idle machine.

@@ -29,4 +29,12 @@ A refusal in the job's turn comes after other jobs have run. So the command firs
 - The first run of an UPDATE, DELETE or MERGE in a night without a date. `BEGIN; DELETE ... WHERE day = ...; INSERT ...; COMMIT` with a late file must work after the next night, also on a table without subpartitions.
 
 ## What the fuzzer found
-`DatedNightsFuzzTest` runs the same files for two or three dates, as a backfill or as named nights, in four rounds. Its first 200 stories gave no wrong table, and 102 of them ended stale.
+`DatedNightsFuzzTest` runs the same files for two or three dates, as a backfill or as named nights, in four rounds. It ran 560 stories while the rules were still changing, and none gave a wrong table.
+
+| | Done | Stale | Failed for a late file |
+|---|---|---|---|
+| Stories, by their last round | 272 | 288 | 0 |
+| Rounds | 1,432 | 686 | 122 |
+
+Of the 102 stale stories among the first 200, 47 would have appended twice, 25 read a table that others had written since the night prepared it, and 14 would have read a later night's rows.
+It gives every command all the files and alters no table, so testers, and not it, found the bugs that need those.

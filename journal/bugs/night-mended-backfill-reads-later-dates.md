@@ -10,4 +10,4 @@
 
 **Test.** `NightsInTurnTest`, of whose first 29 cases 19 failed before the fix, and `DatedNightsFuzzTest`.
 
-**Cost.** A job that reads a table without subpartitions, or an Iceberg table, is stale once a later night has appended to it, even if its WHERE leaves those rows out. So is one that picks its day by a join. Mending takes up to four more queries of system tables, and an EXPLAIN for each job concerned.
+**Cost.** A job that reads a table without subpartitions, or an Iceberg table, is stale once a later night has appended to it, even if its WHERE leaves those rows out. So is one that picks its day by a join, and the DELETE or MERGE of a date that is added in front of a backfill. Mending takes up to four more queries of system tables, and an EXPLAIN for each job concerned.

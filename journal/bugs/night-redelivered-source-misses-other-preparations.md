@@ -10,4 +10,4 @@
 
 **Test.** `NightsInTurnTest.aSourceThatIsDeliveredAnewIsNotReadUnprepared`, and the one after it
 
-**Cost.** If a session corrects by hand a table that the night loads without making it, the readers of that table are stale until `--rerun FILE:LINE`. To tell a correction from a new delivery, the catalog would have to keep the extent of every write.
+**Cost.** If a session corrects or alters by hand a table that the night loads without making it, the readers of that table are stale until `--rerun FILE:LINE`. To tell a correction from a new delivery, the catalog would have to keep the extent of every write.

@@ -85,6 +85,8 @@ final class NightsInTurnTest {
       strings = {
         LOAD + SO_FAR,
         LOAD + "BEGIN;" + SO_FAR + "; COMMIT",
+        "ALTER TABLE loads ADD COLUMN IF NOT EXISTS kg int;" + LOAD + SO_FAR,
+        "ALTER TABLE loads ALTER kg SET NOT NULL;" + LOAD + SO_FAR,
         LOAD
             + "CREATE OR REPLACE VIEW v AS SELECT * FROM loads WHERE day <= '${DAY}';"
             + TOTAL
@@ -164,6 +166,22 @@ final class NightsInTurnTest {
     deliver(1, 1000);
 
     assertStale(night(1, work), "after this one's turn");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        LOAD
+            + "CREATE OR REPLACE TABLE n AS SELECT count(*) FROM information_schema.columns;"
+            + SO_FAR,
+        LOAD + SO_FAR + "; INSERT INTO plain SELECT DATE '${DAY}', count(*) FROM system.tables"
+      })
+  void aStaleReaderOfSystemTablesStopsNoJobAndNoDate(String text) throws Exception {
+    backfill(1, text).succeeded();
+    deliver(1, 1000);
+
+    assertStale(backfill(1, text), "system tables");
+    assertThat(totals()).containsExactly(1000, 1020);
   }
 
   @Test

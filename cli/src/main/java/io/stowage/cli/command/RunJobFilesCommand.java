@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -72,6 +73,8 @@ public final class RunJobFilesCommand extends CliSubcommand {
 
   @Mixin ProgressOption progressOption;
 
+  private boolean hasPassedOverStaleJob;
+
   @Override
   public Integer call() throws IOException, SQLException {
     require(concurrency > 0, "The concurrency must be positive.");
@@ -87,7 +90,9 @@ public final class RunJobFilesCommand extends CliSubcommand {
     // A mistake in the files is reported without a cluster.
     List<ScriptJob> first = jobsIn(texts, days.stream().findFirst());
     if (days.isEmpty()) {
-      return runNight(name, first, List.of()) ? OK : CommandLine.ExitCode.SOFTWARE;
+      return runNight(name, first, List.of()) && !hasPassedOverStaleJob
+          ? OK
+          : CommandLine.ExitCode.SOFTWARE;
     }
     List<String> nights = days.stream().map(day -> name + "@" + day.date()).toList();
     for (int at = 0; at < days.size(); at++) {
@@ -101,7 +106,7 @@ public final class RunJobFilesCommand extends CliSubcommand {
         return CommandLine.ExitCode.SOFTWARE;
       }
     }
-    return OK;
+    return hasPassedOverStaleJob ? CommandLine.ExitCode.SOFTWARE : OK;
   }
 
   private boolean isNamed() {
@@ -129,7 +134,7 @@ public final class RunJobFilesCommand extends CliSubcommand {
     return jobs;
   }
 
-  /** Returns whether all its jobs are done. */
+  /** Returns whether all its jobs are done, or stale and passed over. */
   private boolean runNight(String night, List<ScriptJob> jobs, List<String> laterNights)
       throws IOException, SQLException {
     try (var submitter = new RetryingJobSubmitter(target.coordinators(), PATIENCE)) {
@@ -183,9 +188,11 @@ public final class RunJobFilesCommand extends CliSubcommand {
     plan.jobs().stream()
         .filter(job -> job.action() == NightPlan.JobAction.RERUN)
         .forEach(this::announce);
-    Multiset<JobEndState> endings = HashMultiset.create(run(plan, submitter));
-    summarize(endings);
-    return endings.stream().allMatch(JobEndState::isDone);
+    List<JobEndState> endings = run(plan, submitter);
+    summarize(HashMultiset.create(endings));
+    hasPassedOverStaleJob |= plan.jobs().stream().anyMatch(NightPlan.PlannedNightJob::isPassedOver);
+    return IntStream.range(0, endings.size())
+        .allMatch(job -> endings.get(job).isDone() || plan.jobs().get(job).isPassedOver());
   }
 
   private void announce(NightPlan.PlannedNightJob job) {

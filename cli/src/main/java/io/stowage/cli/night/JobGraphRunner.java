@@ -87,7 +87,11 @@ public record JobGraphRunner(
           int job = ready.remove();
           boolean mayRun =
               jobs.get(job).step().prerequisites().stream()
-                  .allMatch(need -> endings[need].isDone());
+                  .allMatch(
+                      need ->
+                          endings[need].isDone()
+                              || (endings[need] == JobEndState.STALE
+                                  && jobs.get(need).isPassedOver()));
           var _ = running.submit(() -> new EndedJob(job, mayRun ? sender.send(job) : SKIPPED));
         }
         EndedJob next = nextOf(running);

@@ -48,6 +48,7 @@ public record NightPlan(
    * @param sending the job as it is sent
    * @param context as in {@link SendingLabel}
    * @param mustBeCurrent whether an earlier run has begun it, perhaps before an input was corrected
+   * @param isPassedOver whether it is stale, but keeps no job and no later date from running
    * @param isRecorded whether this night has the receipt of its last success
    */
   public record PlannedNightJob(
@@ -64,6 +65,7 @@ public record NightPlan(
       UnseenSubpartitions unseen,
       List<KeptColumns> keptColumns,
       boolean mustBeCurrent,
+      boolean isPassedOver,
       boolean isRecorded) {
     public boolean runs() {
       return action == JobAction.RUN || action == JobAction.RERUN;
@@ -140,6 +142,7 @@ public record NightPlan(
               reruns.unseenBy(job),
               reruns.keptColumnsOf(job),
               request.followsChanges() && latest.filter(EarlierJob::isUnfinished).isPresent(),
+              reruns.isPassedOver(job),
               night.receipt(job).isPresent()));
     }
     return new NightPlan(name, jobs, graph.turnedFiles(), history.firstRun());

@@ -8,6 +8,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.ObjectNames;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,6 +40,9 @@ final class RerunPlanner {
   private final Map<Integer, String> reasons = new HashMap<>();
   private final Map<Integer, String> stale = new HashMap<>();
 
+  /** The stale readers of system tables whose output no other job reads. They hold nothing back. */
+  private final Map<Integer, String> passedOver = new HashMap<>();
+
   /** Throws if a job that is forced cannot run, or a new one comes too late. */
   RerunPlanner(
       RecordedNight night, ExternalChanges external, SubpartitionProbe probe, RerunRequest request)
@@ -66,6 +70,7 @@ final class RerunPlanner {
     // No table may be emptied for a job that a stale one then keeps from running.
     do {
       reasons.clear();
+      passedOver.clear();
       for (Map.Entry<Integer, String> each : due.entrySet()) {
         attempt(each.getKey(), each.getValue());
       }
@@ -73,8 +78,11 @@ final class RerunPlanner {
       for (int job = 0; job < night.size() && request.followsChanges(); job++) {
         Optional<String> reason =
             new CatalogReaderRule(night, job, reasons::containsKey).reasonToRepeat();
-        if (reason.isPresent()) {
+        if (reason.isPresent() && !stale.containsKey(job)) {
           attempt(job, reason.get());
+          if (stale.containsKey(job) && !isOutputRead(job)) {
+            passedOver.put(job, stale.remove(job));
+          }
         }
       }
     } while (holdBackMore());
@@ -88,7 +96,22 @@ final class RerunPlanner {
 
   /** Why a job should run and cannot. */
   Optional<String> staleness(int job) {
-    return Optional.ofNullable(stale.get(job));
+    return Optional.ofNullable(stale.getOrDefault(job, passedOver.get(job)));
+  }
+
+  /** Whether the job is stale, but the jobs after it may run. */
+  boolean isPassedOver(int job) {
+    return passedOver.containsKey(job) && !reasons.containsKey(job);
+  }
+
+  private boolean isOutputRead(int job) {
+    return IntStream.range(0, night.size())
+        .filter(other -> other != job)
+        .anyMatch(
+            other ->
+                !Collections.disjoint(
+                        night.footprint(other).reads, night.footprint(job).writes.keySet())
+                    || external.writersFor(other).anyMatch(writer -> writer == job));
   }
 
   /** The job as it is to be sent. */

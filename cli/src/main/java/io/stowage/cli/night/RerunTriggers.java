@@ -306,6 +306,7 @@ record RerunTriggers(
   private boolean isOutOfOrder(Change earlier, NightReceipt.Write own) {
     return night.order().isOfAnotherDate(earlier)
         && !own.effect().keepsContents()
+        && !(own.effect().isOnly(WriteExtent.DEFINITION) && earlier.effect().touched().isPresent())
         && earlier.effect().disturbs(own.effect())
         && !earlier.effect().isApartFrom(own.effect());
   }

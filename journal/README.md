@@ -176,6 +176,7 @@ The entries also use these terms:
 - [Limits on clients](client-limits.md). A user's sessions may hold only as much memory as then remains free, and a cancellation works even if the client has stopped reading.
 - [TLS](tls.md). Nodes use mutual TLS through BoringSSL with one shared certificate, and a challenge and response on loopback.
 - [Declared batches](declared-batches.md). The client says where a batch ends.
+- [Nights in turn](nights-in-turn.md). A mended night may read nothing that a later one has written.
 - [Receipts for nights](night-receipts.md). A done job is judged by what the catalog recorded.
 
 ### Testing

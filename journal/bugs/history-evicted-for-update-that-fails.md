@@ -7,9 +7,9 @@
 **Cause.** Only the output's files were measured. The job also keeps its changed or shuffled rows in temporary files until it has written them, and a worker reports those as spare room.
 Besides, the files that the failed attempt has finished stay until the next one has begun, and that one started to write at once.
 
-**Fix.** A measuring task also reports the most that its worker's temporary files took, which is subtracted from the room. After an eviction the next attempt waits, once it has begun, until all its files fit.
+**Fix.** A measuring task also reports the most that its attempt's temporary files took on its worker, which is subtracted from the room. After an eviction the next attempt waits, once it has begun, until all its files fit.
 
-**Cost.** Other jobs' temporary files count too, so beside them more can be evicted, or nothing. Those of a worker that only receives copies are not counted.
+**Cost.** The temporary files on a worker that only receives copies are not counted.
 
 **Test.** The script of this name, and `HistoryEvictionTest.anOutputThatWouldNotFitBesideItsTemporaryFilesEvictsNothing`.
 On disks of 96 MB, UPDATEs of 27 and 32 MB beside 42 and 36 MB of dropped tables got their room and succeeded, with and without a hash layout. So did the INSERT that shuffles.

@@ -79,15 +79,15 @@ public final class StageTaskRunner implements CloseableResource {
   }
 
   /**
-   * Reports the files' size as replica bytes, and as spilled bytes the most that this worker's
-   * temporary files took while they grew.
+   * Reports the files' size as replica bytes, and as spilled bytes the most that its attempt's
+   * temporary files took on this worker while they grew.
    */
   private TaskResult measure(Task task, TaskInputOutput links, long mostBytes) {
     var mostTempBytes = new LongAccumulator(Math::max, 0);
     var sink =
         new MeasuringFileSink(
             more -> {
-              mostTempBytes.accumulate(resources.tempFolders().disks().tempBytes());
+              mostTempBytes.accumulate(resources.tempAccount().bytesOfAttempt());
               if (measuredBytes.addAndGet(more) > mostBytes) {
                 throw new StowageException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED, "the output is larger than any room for it");

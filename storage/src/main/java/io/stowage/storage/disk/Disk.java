@@ -47,10 +47,6 @@ public final class Disk {
     return spareBytes;
   }
 
-  long tempBytes() {
-    return tempBytes.sum();
-  }
-
   void addTempBytes(long more) {
     tempBytes.add(more);
   }

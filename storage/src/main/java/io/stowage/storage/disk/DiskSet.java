@@ -67,11 +67,6 @@ public final class DiskSet {
     return working.stream().mapToLong(Disk::spareBytes).sum();
   }
 
-  /** What temporary files take now. */
-  public long tempBytes() {
-    return working.stream().mapToLong(Disk::tempBytes).sum();
-  }
-
   /** What is wrong with a disk that is still in use, because it is only full or is the last. */
   public Optional<String> error() {
     return working.stream()

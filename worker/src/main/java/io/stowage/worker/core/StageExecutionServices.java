@@ -18,6 +18,7 @@ import io.stowage.worker.replica.OutputFileReplicator;
 import io.stowage.worker.scheduler.TaskScheduler;
 import io.stowage.worker.transfer.LinkPressure;
 import io.stowage.worker.transfer.TransferScheduler;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The worker-wide services that the execution of every stage uses.
@@ -41,8 +42,10 @@ record StageExecutionServices(
   /**
    * The same, with temporary files that count against a user's quota, and a job's view of memory.
    */
-  StageExecutionServices chargedTo(TempQuota quota, MemoryPool memory, UnreportedSpills spills) {
-    TempSpaceTracker.UserAllowance allowance = tempSpace.accountFor(quota);
+  StageExecutionServices chargedTo(
+      TempQuota quota, MemoryPool memory, UnreportedSpills spills, AtomicLong attemptsTempBytes) {
+    TempSpaceTracker.UserAllowance allowance =
+        tempSpace.accountFor(quota).countingIn(attemptsTempBytes);
     return new StageExecutionServices(
         self,
         workers,

@@ -79,6 +79,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -249,7 +250,10 @@ public final class Worker implements WorkerApi, AutoCloseable {
           return start(
               new WorkerStageExecution(
                   services.chargedTo(
-                      stage.tempQuota(), attempt.memory(), attempt.outputs().spills()),
+                      stage.tempQuota(),
+                      attempt.memory(),
+                      attempt.outputs().spills(),
+                      attempt.tempBytes()),
                   attempt,
                   stage,
                   tasks));
@@ -338,7 +342,10 @@ public final class Worker implements WorkerApi, AutoCloseable {
         () ->
             copyComputer.compute(
                 request,
-                services.chargedTo(stage.tempQuota(), memory(), new UnreportedSpills()).resources(),
+                services
+                    .chargedTo(
+                        stage.tempQuota(), memory(), new UnreportedSpills(), new AtomicLong())
+                    .resources(),
                 shareOfCopies(stage)));
   }
 

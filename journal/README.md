@@ -216,6 +216,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`access-clone-settles-for-taken-name`](bugs/access-clone-settles-for-taken-name.md). A superuser's clone settled for a name that a user had taken.
 - [`access-clones-in-transaction-escape-stored-bytes-limit`](bugs/access-clones-in-transaction-escape-stored-bytes-limit.md). Clones in one transaction escaped max_stored_bytes.
 - [`access-dropped-user-reads-on-through-portal`](bugs/access-dropped-user-reads-on-through-portal.md). A dropped user read on through a driver's cursor.
+- [`access-earlier-users-keep-taking-names`](bugs/access-earlier-users-keep-taking-names.md). The earlier users of an upgraded cluster can still take each other's names (open).
 - [`access-erased-values-stay-in-catalog`](bugs/access-erased-values-stay-in-catalog.md). Erased values stayed in the catalog, and nothing said so.
 - [`access-erasure-misses-private-clone`](bugs/access-erasure-misses-private-clone.md). An erasure named no temporary or uncommitted clone.
 - [`access-grant-opens-history`](bugs/access-grant-opens-history.md). A GRANT opened what had been removed before it.
@@ -224,6 +225,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`access-open-purge-destroys-anothers-table`](bugs/access-open-purge-destroys-anothers-table.md). An open PURGE destroyed another user's table.
 - [`access-qualified-call-skips-execute`](bugs/access-qualified-call-skips-execute.md). `pg_catalog.f()` called a function without EXECUTE.
 - [`access-recursive-with-reads-closed-table`](bugs/access-recursive-with-reads-closed-table.md). A recursive WITH query read a table that its user may not read.
+- [`access-repeat-explains-revoked-location`](bugs/access-repeat-explains-revoked-location.md). A keyed EXPLAIN of files was repeated after a REVOKE on their location.
 - [`access-repeat-gets-revoked-and-erased-rows`](bugs/access-repeat-gets-revoked-and-erased-rows.md). A repeated query got rows that had been revoked or erased.
 - [`access-repeat-reads-revoked-location`](bugs/access-repeat-reads-revoked-location.md). A keyed query's repeat got the rows of a location after a REVOKE.
 - [`access-retention-escapes-stored-bytes-limit`](bugs/access-retention-escapes-stored-bytes-limit.md). A retention kept any multiple of `max_stored_bytes`.
@@ -246,11 +248,14 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`backup-restore-drops-location-of-same-name`](bugs/backup-restore-drops-location-of-same-name.md). A restore silently left out a location.
 - [`backup-restore-fails-for-one-full-worker`](bugs/backup-restore-fails-for-one-full-worker.md). A restore failed for one full worker of four.
 - [`backup-restore-forgets-other-folders`](bugs/backup-restore-forgets-other-folders.md). A restored cluster forgot its source's other folders.
-- [`backup-restore-gives-running-job-anothers-outcome`](bugs/backup-restore-gives-running-job-anothers-outcome.md). A job that runs as a restore ends gets a restored job's outcome (open).
+- [`backup-restore-gives-running-job-anothers-outcome`](bugs/backup-restore-gives-running-job-anothers-outcome.md). A job that ran as a restore ended got a restored job's outcome.
+- [`backup-restore-gives-user-a-dropped-users-keys`](bugs/backup-restore-gives-user-a-dropped-users-keys.md). A restored user gets the keys of a user who was dropped before the restore.
+- [`backup-restore-gives-user-anothers-keys`](bugs/backup-restore-gives-user-anothers-keys.md). A user from before a restore shared a restored user's job keys.
 - [`backup-restored-catalog-forgets-backups-name`](bugs/backup-restored-catalog-forgets-backups-name.md). A named catalog backup lost its name when it was restored.
 - [`backup-restored-cluster-refused-its-folder`](bugs/backup-restored-cluster-refused-its-folder.md). A restored cluster was refused its folder.
 - [`backup-two-to-one-file-share-draft`](bugs/backup-two-to-one-file-share-draft.md). Two backups of the catalog to one file shared a draft.
 - [`backup-wrong-clock-makes-old-backup-latest`](bugs/backup-wrong-clock-makes-old-backup-latest.md). A wrong clock made an old backup the latest.
+- [`client-prepared-timestamp-is-cut-to-date`](bugs/client-prepared-timestamp-is-cut-to-date.md). A prepared statement's TIMESTAMP was cut to a DATE.
 - [`command-released-demo-crashes`](bugs/command-released-demo-crashes.md). `stowage demo` crashed in an unpacked release.
 - [`csv-bad-lines-of-replaced-file-lost`](bugs/csv-bad-lines-of-replaced-file-lost.md). The bad lines of a replaced file were lost.
 - [`csv-clean-rows-refused-as-totals`](bugs/csv-clean-rows-refused-as-totals.md). Clean files of small numbers with both signs were refused for subtotals.
@@ -262,10 +267,12 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`csv-first-row-with-code-taken-for-header`](bugs/csv-first-row-with-code-taken-for-header.md). A first row with a code was taken for a possible header.
 - [`csv-header-taken-for-title`](bugs/csv-header-taken-for-title.md). A header was passed over as a title.
 - [`csv-headers-and-totals-misread-as-rows`](bugs/csv-headers-and-totals-misread-as-rows.md). Totals above or among the rows, and a repeated header, were rows.
+- [`csv-joined-header-with-one-quote-read-as-row`](bugs/csv-joined-header-with-one-quote-read-as-row.md). A repeated header with one more quote was read as a row.
 - [`csv-labelled-last-total-doubles-sum`](bugs/csv-labelled-last-total-doubles-sum.md). A last row such as `Total 2026` doubled every sum.
 - [`csv-late-decimal-comma-read-as-thousands`](bugs/csv-late-decimal-comma-read-as-thousands.md). `1,250` below the sample was read as 1250.
 - [`csv-letters-and-versions-lose-their-text`](bugs/csv-letters-and-versions-lose-their-text.md). The code `F` became false.
 - [`csv-order-lines-refused-as-totals`](bugs/csv-order-lines-refused-as-totals.md). Order lines were refused as having totals.
+- [`csv-own-file-loses-row-equal-to-quoted-header`](bugs/csv-own-file-loses-row-equal-to-quoted-header.md). A row that equalled a header of only quoted names was dropped.
 - [`csv-padding-and-day-numbers-kept`](bugs/csv-padding-and-day-numbers-kept.md). Padded CSV text keeps its spaces.
 - [`csv-row-equal-to-short-header-dropped`](bugs/csv-row-equal-to-short-header-dropped.md). Rows that equalled a header of single letters were dropped.
 - [`csv-rows-below-header-miscounted`](bugs/csv-rows-below-header-miscounted.md). `skip_after_header` and `header => true` dropped a row of data.
@@ -275,6 +282,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`csv-thousands-read-as-fraction-between-commas`](bugs/csv-thousands-read-as-fraction-between-commas.md). Between commas, 1.250 was a fraction beside decimal commas.
 - [`csv-title-taken-for-header`](bugs/csv-title-taken-for-header.md). A title as wide as the table became its header.
 - [`csv-total-beside-averages-doubles-sum`](bugs/csv-total-beside-averages-doubles-sum.md). A total beside averages, or of terms that cancel, was read as a row.
+- [`engine-copy-of-long-rows-fills-heap`](bugs/engine-copy-of-long-rows-fills-heap.md). A small worker ran out of memory in a COPY of long rows beside a spill.
 - [`engine-ended-sorts-fill-heap`](bugs/engine-ended-sorts-fill-heap.md). Sorts that had ended filled the heap.
 - [`engine-merge-of-dictionaries-fills-heap`](bugs/engine-merge-of-dictionaries-fills-heap.md). A merge of many files filled the heap with their dictionaries.
 - [`engine-sorts-and-samples-not-reserved`](bugs/engine-sorts-and-samples-not-reserved.md). A sort and an aggregate used memory that they had not reserved.
@@ -290,6 +298,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`external-json-key-like-folder-reads-null`](bugs/external-json-key-like-folder-reads-null.md). A key that resembled a folder's column was NULL.
 - [`external-json-late-key-overwrites-another`](bugs/external-json-late-key-overwrites-another.md). A late key `T` overwrote the column `t`.
 - [`external-json-late-key-refused`](bugs/external-json-late-key-refused.md). A late key failed a valid query.
+- [`external-location-with-two-slashes-opens-another-folder`](bugs/external-location-with-two-slashes-opens-another-folder.md). A location with two slashes opened the folder with one.
 - [`external-parquet-times-ignore-session-zone`](bugs/external-parquet-times-ignore-session-zone.md). Parquet's times were converted in UTC.
 - [`external-replanned-query-never-runs-prepared`](bugs/external-replanned-query-never-runs-prepared.md). A prepared query of JSON Lines failed at every try.
 - [`external-s3-listing-never-ends`](bugs/external-s3-listing-never-ends.md). Listing many folders with unlike names never ended.
@@ -305,14 +314,17 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`files-underscore-name-silently-skipped`](bugs/files-underscore-name-silently-skipped.md). `_late.csv` was silently left out.
 - [`history-as-of-reads-namesake-on-path`](bugs/history-as-of-reads-namesake-on-path.md). AS OF read a namesake further down the search path.
 - [`history-brief-full-disk-ends-undrop`](bugs/history-brief-full-disk-ends-undrop.md). A disk that was full for seconds ended UNDROP.
-- [`history-column-that-restore-removed-passes-for-another`](bugs/history-column-that-restore-removed-passes-for-another.md). A column that RESTORE removed passes for a later one (open).
+- [`history-column-that-restore-removed-passes-for-another`](bugs/history-column-that-restore-removed-passes-for-another.md). A column that RESTORE removed passed for a later one.
 - [`history-drop-if-exists-purges-earlier-table`](bugs/history-drop-if-exists-purges-earlier-table.md). DROP TABLE IF EXISTS ... PURGE purged earlier tables.
 - [`history-erasure-after-restore-names-no-backup`](bugs/history-erasure-after-restore-names-no-backup.md). After a restore, an erasure named no backup folder.
 - [`history-erasure-misses-backup-of-source`](bugs/history-erasure-misses-backup-of-source.md). An erasure did not name the backup of a clone's source.
-- [`history-evicted-for-update-that-fails`](bugs/history-evicted-for-update-that-fails.md). History is evicted for an UPDATE that fails anyway (open).
+- [`history-evicted-for-anothers-temporary-files`](bugs/history-evicted-for-anothers-temporary-files.md). History was evicted for another session's temporary files.
+- [`history-evicted-for-update-that-fails`](bugs/history-evicted-for-update-that-fails.md). History was evicted for a write that failed anyway.
 - [`history-forgotten-name-means-namesake`](bugs/history-forgotten-name-means-namesake.md). AS OF a time read a namesake of a table that the catalog had forgotten.
 - [`history-former-owner-pays-for-kept-files`](bugs/history-former-owner-pays-for-kept-files.md). A former owner paid for kept files.
+- [`history-gives-no-room-to-copy-or-delete`](bugs/history-gives-no-room-to-copy-or-delete.md). A COPY's input and a DELETE get no room from history (open).
 - [`history-gives-no-room-to-job`](bugs/history-gives-no-room-to-job.md). History gave no room to a short job, and all of it to a long one that could not fit.
+- [`history-huge-change-holds-up-catalog`](bugs/history-huge-change-holds-up-catalog.md). A change of a table of very many files holds up the whole catalog (open).
 - [`history-late-packets-backdate-versions`](bugs/history-late-packets-backdate-versions.md). Late packets backdated versions.
 - [`history-leads-of-d6fb2cd8`](bugs/history-leads-of-d6fb2cd8.md). Leads about backups, history and upgrades.
 - [`history-listing-is-of-another-moment`](bugs/history-listing-is-of-another-moment.md). `system.table_history` was of another moment than the rows beside it.
@@ -336,6 +348,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`iceberg-failed-batch-keeps-earlier-rows`](bugs/iceberg-failed-batch-keeps-earlier-rows.md). A failed batch kept rows in Iceberg, under a definite error.
 - [`iceberg-filter-sees-deleted-rows`](bugs/iceberg-filter-sees-deleted-rows.md). A condition saw rows that an equality delete had removed.
 - [`iceberg-gateway-404-taken-for-drop`](bugs/iceberg-gateway-404-taken-for-drop.md). A gateway's 404 was taken for a dropped table.
+- [`iceberg-held-commit-lands-after-two-replacements`](bugs/iceberg-held-commit-lands-after-two-replacements.md). A held commit to an empty Iceberg table lands after two replacements.
 - [`iceberg-late-commit-names-deleted-files`](bugs/iceberg-late-commit-names-deleted-files.md). A late commit named deleted files.
 - [`iceberg-lazy-snapshots-fail-every-insert`](bugs/iceberg-lazy-snapshots-fail-every-insert.md). Lazily loaded snapshots failed every INSERT.
 - [`iceberg-moved-table-refused-as-cut-off`](bugs/iceberg-moved-table-refused-as-cut-off.md). A moved Iceberg table was refused as cut off.
@@ -355,11 +368,13 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`job-first-stage-slow-beside-endless-jobs`](bugs/job-first-stage-slow-beside-endless-jobs.md). A first stage got less than its share beside endless jobs (partly open).
 - [`job-idle-suspect-keeps-others-waiting`](bugs/job-idle-suspect-keeps-others-waiting.md). A suspect query with an idle cursor kept all other suspects waiting.
 - [`job-late-bid-isolates-suspect-again`](bugs/job-late-bid-isolates-suspect-again.md). A late message kept every suspect job waiting for an idle cursor.
+- [`job-late-copies-miss-replica-bytes`](bugs/job-late-copies-miss-replica-bytes.md). `replica_bytes` misses a computed copy that is sent after all (K60, open).
 - [`job-regroup-fails-inside-after-plain-index`](bugs/job-regroup-fails-inside-after-plain-index.md). A plain index made healthy files unreadable.
 - [`job-regroup-makes-other-jobs-queue`](bugs/job-regroup-makes-other-jobs-queue.md). Writers that waited for a background REGROUP kept other jobs queued.
 - [`job-regroup-starves-writers-beside-transactions`](bugs/job-regroup-starves-writers-beside-transactions.md). A background REGROUP lost to transactions for ever, and held the other writers.
 - [`job-takeover-restarts-timeout`](bugs/job-takeover-restarts-timeout.md). A takeover restarted `statement_timeout`.
 - [`job-write-waits-for-background-regroup`](bugs/job-write-waits-for-background-regroup.md). An INSERT waited for a whole background REGROUP.
+- [`json-folder-column-in-some-files-refused`](bugs/json-folder-column-in-some-files-refused.md). JSON Lines were refused if only some repeated their folder's key.
 - [`layout-choice-fails-on-dropped-column`](bugs/layout-choice-fails-on-dropped-column.md). A round of choosing layouts failed on a column that had just been dropped.
 - [`layout-refresh-moves-bounds-with-time-zone`](bugs/layout-refresh-moves-bounds-with-time-zone.md). A REFRESH from another time zone moved the declared bounds.
 - [`layout-regroup-leaves-stored-join-stale`](bugs/layout-regroup-leaves-stored-join-stale.md). A background REGROUP left a stored join stale.
@@ -382,6 +397,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`night-archived-file-of-glob-loses-its-rows`](bugs/night-archived-file-of-glob-loses-its-rows.md). A late file took the place of an archived one.
 - [`night-archived-file-still-loses-its-rows`](bugs/night-archived-file-still-loses-its-rows.md). An archived export still lost its rows.
 - [`night-as-of-reader-runs-out-of-order`](bugs/night-as-of-reader-runs-out-of-order.md). A night purged a table before an earlier statement had read its history.
+- [`night-backfill-with-alter-cannot-be-mended`](bugs/night-backfill-with-alter-cannot-be-mended.md). A backfill whose dates alter their table could no longer be mended.
 - [`night-carried-rows-still-erase-next-night`](bugs/night-carried-rows-still-erase-next-night.md). Rows that were carried over still erased the next night's.
 - [`night-computed-url-reads-old-file`](bugs/night-computed-url-reads-old-file.md). A job with a computed URL did not wait for the COPY before it.
 - [`night-copy-replaces-file-that-appears-last`](bugs/night-copy-replaces-file-that-appears-last.md). A rerun's COPY replaced files that appeared after its last check.
@@ -393,14 +409,16 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`night-corrected-transaction-drops-anothers-table`](bugs/night-corrected-transaction-drops-anothers-table.md). A corrected DROP SCHEMA dropped somebody else's table.
 - [`night-corrected-view-breaks-other-views`](bugs/night-corrected-view-breaks-other-views.md). A corrected view broke another's view.
 - [`night-corrected-while-running-appends-twice`](bugs/night-corrected-while-running-appends-twice.md). An INSERT that was corrected while it ran was applied twice.
-- [`night-correction-with-same-size-and-time-unnoticed`](bugs/night-correction-with-same-size-and-time-unnoticed.md). A corrected file with the same size and time goes unnoticed (open).
+- [`night-correction-with-same-size-and-time-unnoticed`](bugs/night-correction-with-same-size-and-time-unnoticed.md). A corrected file with the same size and time went unnoticed.
 - [`night-done-after-catalog-restore`](bugs/night-done-after-catalog-restore.md). After a restore of the catalog, a night stayed done despite a correction.
 - [`night-done-despite-changed-input`](bugs/night-done-despite-changed-input.md). A night stayed done although its input had changed.
 - [`night-done-though-new-file-is-unreadable`](bugs/night-done-though-new-file-is-unreadable.md). A correction that could not be read left the night done.
 - [`night-drop-index-runs-out-of-order`](bugs/night-drop-index-runs-out-of-order.md). A night sent DROP INDEX before the statements above it.
 - [`night-earlier-file-saves-new-rows`](bugs/night-earlier-file-saves-new-rows.md). A file that was to save a table ran after the file that replaced it.
+- [`night-export-beside-input-hides-corrections`](bugs/night-export-beside-input-hides-corrections.md). An export near an input hid the corrections of that input.
 - [`night-finished-late-erases-next-nights-rows`](bugs/night-finished-late-erases-next-nights-rows.md). A night that was finished late erased the next one's rows.
 - [`night-iceberg-if-not-exists-keeps-old-rows`](bugs/night-iceberg-if-not-exists-keeps-old-rows.md). IF NOT EXISTS kept an Iceberg table's old rows.
+- [`night-iceberg-source-unwatched-beside-target`](bugs/night-iceberg-source-unwatched-beside-target.md). An Iceberg source was not watched beside the target.
 - [`night-if-not-exists-keeps-former-type-and-rounds`](bugs/night-if-not-exists-keeps-former-type-and-rounds.md). IF NOT EXISTS kept a night's former table.
 - [`night-if-not-exists-misses-remade-source`](bugs/night-if-not-exists-misses-remade-source.md). IF NOT EXISTS missed a source that the night makes anew.
 - [`night-index-after-reload-cannot-be-mended`](bugs/night-index-after-reload-cannot-be-mended.md). A reload that was followed by an index could not be mended.
@@ -408,19 +426,28 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`night-late-file-loads-other-nights-rows`](bugs/night-late-file-loads-other-nights-rows.md). Finishing a night loaded the next night's staged rows again.
 - [`night-leads-of-d6fb2cd8`](bugs/night-leads-of-d6fb2cd8.md). Leads about nights, the console and clients.
 - [`night-like-keeps-former-type-and-rounds`](bugs/night-like-keeps-former-type-and-rounds.md). A late load was rounded into a table made LIKE its former source.
+- [`night-long-backfill-by-timestamp-is-stale`](bugs/night-long-backfill-by-timestamp-is-stale.md). A long backfill by timestamps or texts could no longer be mended.
+- [`night-many-late-files-taken-for-lost`](bugs/night-many-late-files-taken-for-lost.md). Many late files were taken for lost ones.
+- [`night-many-late-files-with-old-times-are-stale`](bugs/night-many-late-files-with-old-times-are-stale.md). Hundreds of late files with old times make a job stale (open).
+- [`night-mend-adopts-running-job-of-old-source`](bugs/night-mend-adopts-running-job-of-old-source.md). A mend waited for a job that had read the uncorrected source.
 - [`night-mended-backfill-leaves-later-days-wrong`](bugs/night-mended-backfill-leaves-later-days-wrong.md). A mended backfill left its later days wrong.
-- [`night-mended-backfill-reads-later-dates`](bugs/night-mended-backfill-reads-later-dates.md). A mended backfill reads the rows of later dates (open).
+- [`night-mended-backfill-reads-later-dates`](bugs/night-mended-backfill-reads-later-dates.md). A mended backfill read the rows of later dates.
 - [`night-mending-one-file-reads-what-later-file-cleared`](bugs/night-mending-one-file-reads-what-later-file-cleared.md). A file that was mended alone read what a later one had cleared.
 - [`night-mending-one-file-uses-other-nights-rows`](bugs/night-mending-one-file-uses-other-nights-rows.md). A file that was mended alone read another night's rows.
-- [`night-ordinary-loads-cannot-be-mended`](bugs/night-ordinary-loads-cannot-be-mended.md). Ordinary loads could not be mended (three are open).
+- [`night-of-dropped-superuser-is-inherited`](bugs/night-of-dropped-superuser-is-inherited.md). A new superuser inherited the nights of a dropped namesake.
+- [`night-ordinary-loads-cannot-be-mended`](bugs/night-ordinary-loads-cannot-be-mended.md). Ordinary loads could not be mended (one is open).
 - [`night-own-key-hides-changed-input`](bugs/night-own-key-hides-changed-input.md). A job with its own key stayed done after a correction.
 - [`night-prepared-input-rule-misses-other-turns`](bugs/night-prepared-input-rule-misses-other-turns.md). Three more turns of another night went unnoticed.
 - [`night-query-of-catalogs-is-told-it-is-wrong`](bugs/night-query-of-catalogs-is-told-it-is-wrong.md). A night failed a valid query of the catalogs.
+- [`night-reader-of-system-tables-blocks-mending`](bugs/night-reader-of-system-tables-blocks-mending.md). A stale reader of system tables kept its night from being mended.
+- [`night-reader-of-system-tables-not-mended`](bugs/night-reader-of-system-tables-not-mended.md). A reader of system tables was never run again.
 - [`night-reader-sees-half-loaded-table`](bugs/night-reader-sees-half-loaded-table.md). A report ran in the middle of another file's load.
 - [`night-redelivered-source-is-not-cleaned-again`](bugs/night-redelivered-source-is-not-cleaned-again.md). A report was computed from a source that had not been cleaned.
-- [`night-redelivered-source-misses-other-preparations`](bugs/night-redelivered-source-misses-other-preparations.md). A source that is prepared by INSERT or DROP SUBPARTITION is not prepared again (open).
+- [`night-redelivered-source-misses-other-preparations`](bugs/night-redelivered-source-misses-other-preparations.md). A source that was prepared by INSERT or DROP SUBPARTITION was read unprepared.
+- [`night-refresh-misses-view-made-anew`](bugs/night-refresh-misses-view-made-anew.md). A REFRESH stayed done after its view had been made anew without rows.
 - [`night-refreshed-view-makes-night-stale`](bugs/night-refreshed-view-makes-night-stale.md). Another session's REFRESH made a night stale.
 - [`night-reload-meets-index-that-is-dropped-later`](bugs/night-reload-meets-index-that-is-dropped-later.md). A reload met an index that the night drops only after it.
+- [`night-rerun-by-name-removes-anothers-rows`](bugs/night-rerun-by-name-removes-anothers-rows.md). A rerun by the name of a table or file removed others' rows.
 - [`night-rerun-by-name-skips-check-of-its-input`](bugs/night-rerun-by-name-skips-check-of-its-input.md). A plain --rerun skipped the check of its input.
 - [`night-rerun-empties-table-it-cannot-refill`](bugs/night-rerun-empties-table-it-cannot-refill.md). A mended night emptied a table that it could not fill again.
 - [`night-rerun-replaces-anothers-export`](bugs/night-rerun-replaces-anothers-export.md). A rerun replaced the files that somebody else had exported since.
@@ -430,9 +457,12 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`night-rerun-undoes-write-after-catalog-restore`](bugs/night-rerun-undoes-write-after-catalog-restore.md). After a restore of the catalog, a rerun removed another session's row.
 - [`night-rerun-undoes-write-made-meanwhile`](bugs/night-rerun-undoes-write-made-meanwhile.md). A row that was added during a rerun was removed by it.
 - [`night-rerun-undoes-write-without-history`](bugs/night-rerun-undoes-write-without-history.md). A rerun removed another session's row from a table without history.
+- [`night-restored-retention-not-applied`](bugs/night-restored-retention-not-applied.md). A retention or comment that was changed back stayed as it was.
 - [`night-reused-name-reports-rows-it-did-not-write`](bugs/night-reused-name-reports-rows-it-did-not-write.md). A night that wrote nothing reported rows.
 - [`night-reverted-statement-is-taken-for-done`](bugs/night-reverted-statement-is-taken-for-done.md). A correction that was taken back left its rows.
+- [`night-second-command-misses-mended-work-table`](bugs/night-second-command-misses-mended-work-table.md). A night's second command missed the mending of its work table.
 - [`night-select-into-cannot-run-again`](bugs/night-select-into-cannot-run-again.md). A night with SELECT INTO could not be mended.
+- [`night-source-that-it-renames-is-unwatched`](bugs/night-source-that-it-renames-is-unwatched.md). A source was not watched once the night had renamed it.
 - [`night-stage-cleared-by-where-bills-other-night-twice`](bugs/night-stage-cleared-by-where-bills-other-night-twice.md). A night read the rows that another had staged in place of its own.
 - [`night-stale-for-no-reason-since-input-rules`](bugs/night-stale-for-no-reason-since-input-rules.md). The rules for inputs stopped nights for no reason.
 - [`night-transaction-hides-its-inputs`](bugs/night-transaction-hides-its-inputs.md). A transaction's reads were overlooked after IF NOT EXISTS.
@@ -449,24 +479,34 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`operator-catalog-restore-garbles-secrets`](bugs/operator-catalog-restore-garbles-secrets.md). A catalog restore garbled a secrets file that had no last line end.
 - [`operator-resume-keeps-files-of-forgotten-backup`](bugs/operator-resume-keeps-files-of-forgotten-backup.md). The files of a backup that a restore had forgotten stayed on the workers.
 - [`outcome-api-truncate-of-several-does-nothing`](bugs/outcome-api-truncate-of-several-does-nothing.md). The job API reported `TRUNCATE a, b` as done, and published nothing.
+- [`outcome-batch-described-query-told-committed`](bugs/outcome-batch-described-query-told-committed.md). A query that a batch had rolled back could not be described in its repeat.
+- [`outcome-batch-query-cut-by-max-rows-reads-present`](bugs/outcome-batch-query-cut-by-max-rows-reads-present.md). A batch's query that was read in part read the present in its repeat.
+- [`outcome-batch-query-of-files-reads-present`](bugs/outcome-batch-query-of-files-reads-present.md). A batch's query of files or the clock read the present in its repeat.
 - [`outcome-batch-query-reads-present`](bugs/outcome-batch-query-reads-present.md). A query of a declared batch read the present in its repeat.
+- [`outcome-batch-stuck-after-failed-transaction-with-savepoint`](bugs/outcome-batch-stuck-after-failed-transaction-with-savepoint.md). A resumed batch stayed at a part that had failed under a savepoint.
 - [`outcome-batch-with-rollback-cannot-be-resumed`](bugs/outcome-batch-with-rollback-cannot-be-resumed.md). A declared batch could not be resumed past a ROLLBACK.
 - [`outcome-committed-set-loses-key`](bugs/outcome-committed-set-loses-key.md). A key was forgotten if its SET was committed before the work.
 - [`outcome-early-error-drops-key-of-batch`](bugs/outcome-early-error-drops-key-of-batch.md). An error before the first write dropped the key.
+- [`outcome-failed-catalog-query-takes-part-of-batch`](bugs/outcome-failed-catalog-query-takes-part-of-batch.md). A failed query of the catalogs takes a part's number (open).
 - [`outcome-key-covers-part-of-message`](bugs/outcome-key-covers-part-of-message.md). A key covered only the first query of its message.
 - [`outcome-key-forgotten-at-rollback`](bugs/outcome-key-forgotten-at-rollback.md). A key from before BEGIN was forgotten at ROLLBACK.
 - [`outcome-key-ignores-what-name-means`](bugs/outcome-key-ignores-what-name-means.md). A write was acknowledged although its name had come to mean another table.
+- [`outcome-key-of-empty-transaction-skips-other-work`](bugs/outcome-key-of-empty-transaction-skips-other-work.md). The key of a transaction without work made a later write a repeat.
 - [`outcome-large-query-repeat-reads-anew`](bugs/outcome-large-query-repeat-reads-anew.md). A repeated query of over 1 MB read the present tables.
 - [`outcome-lent-key-refuses-newly-keyed-write`](bugs/outcome-lent-key-refuses-newly-keyed-write.md). A write with a key of its own was taken for a part.
 - [`outcome-lost-temporary-table-uses-key-up`](bugs/outcome-lost-temporary-table-uses-key-up.md). A lost temporary table used a key up.
 - [`outcome-repeat-acknowledges-rejected-writes`](bugs/outcome-repeat-acknowledges-rejected-writes.md). A repeat acknowledged writes that had been rejected.
 - [`outcome-repeat-empties-temporary-table`](bugs/outcome-repeat-empties-temporary-table.md). A repeat filled its temporary table from rows that had changed.
 - [`outcome-repeat-in-doubt-on-full-queue`](bugs/outcome-repeat-in-doubt-on-full-queue.md). A repeat got 40003 while the queue was full.
+- [`outcome-repeat-misses-error-of-describe`](bugs/outcome-repeat-misses-error-of-describe.md). A repeat does not get the error of a Describe again (open).
+- [`outcome-repeat-of-failed-transaction-commits`](bugs/outcome-repeat-of-failed-transaction-commits.md). The repeat of a failed transaction could commit without an error.
 - [`outcome-repeat-runs-copy-data-as-sql`](bugs/outcome-repeat-runs-copy-data-as-sql.md). A repeated COPY failed before it asked for its rows.
 - [`outcome-repeat-takes-another-course`](bugs/outcome-repeat-takes-another-course.md). A repeat that looked for its table was told 22023.
+- [`outcome-repeat-with-catalog-subquery-reads-present`](bugs/outcome-repeat-with-catalog-subquery-reads-present.md). A query of a table and a system table read the present in a repeat.
 - [`outcome-resumed-batch-has-other-temporary-table`](bugs/outcome-resumed-batch-has-other-temporary-table.md). A resumed batch read another temporary table than its first parts.
 - [`outcome-resumed-batch-has-other-temporary-types`](bugs/outcome-resumed-batch-has-other-temporary-types.md). A resumed batch had a temporary table with other types.
 - [`outcome-resumed-transactions-have-other-temporary-table`](bugs/outcome-resumed-transactions-have-other-temporary-table.md). Resumed transactions of a batch got another temporary table.
+- [`outcome-rollback-undoes-declared-batch`](bugs/outcome-rollback-undoes-declared-batch.md). The rollback of a batch's first part undid its declaration.
 - [`outcome-same-work-refused-as-other-work`](bugs/outcome-same-work-refused-as-other-work.md). The same work was refused as other work.
 - [`patch-added-column-fails-new-view`](bugs/patch-added-column-fails-new-view.md). ADD COLUMN failed a CREATE MATERIALIZED VIEW.
 - [`patch-fails-on-row-that-query-filters-out`](bugs/patch-fails-on-row-that-query-filters-out.md). A patch failed on a row that its query drops.
@@ -490,15 +530,19 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`plan-join-on-or-tests-every-pair-again`](bugs/plan-join-on-or-tests-every-pair-again.md). A join on OR tested every pair if a key had several columns or matched NULL.
 - [`plan-join-on-or-with-cast-tests-every-pair`](bugs/plan-join-on-or-with-cast-tests-every-pair.md). A join on OR tested every pair if a key had a cast that can fail.
 - [`plan-leads-of-d6fb2cd8`](bugs/plan-leads-of-d6fb2cd8.md). Leads and known rows about plans and limits.
+- [`plan-long-list-beside-or-join-too-large-to-plan`](bugs/plan-long-list-beside-or-join-too-large-to-plan.md). A long list beside a join's OR could not be planned.
 - [`plan-numeric-keys-of-two-scales-run-naive`](bugs/plan-numeric-keys-of-two-scales-run-naive.md). A join on NUMERIC keys of two scales ran again with the naive plan.
 - [`plan-overestimated-join-shuffles-more-than-naive`](bugs/plan-overestimated-join-shuffles-more-than-naive.md). An overestimated join let a job shuffle more than the naive plan (partly open).
 - [`plan-scalar-subquery-fails-against-all-of-none`](bugs/plan-scalar-subquery-fails-against-all-of-none.md). A scalar subquery failed although it was compared with no rows.
+- [`plan-shared-subplan-computed-for-empty-join`](bugs/plan-shared-subplan-computed-for-empty-join.md). A shared subplan was computed for a join that could have no rows (partly open).
 - [`plan-stolen-task-moves-shared-rows`](bugs/plan-stolen-task-moves-shared-rows.md). A stolen task of a shared subplan made its readers move rows (K50).
+- [`plan-takeover-cuts-out-join-without-its-order`](bugs/plan-takeover-cuts-out-join-without-its-order.md). A plain plan that took over was rejected by the checker.
+- [`plan-two-joins-with-casts-test-every-pair`](bugs/plan-two-joins-with-casts-test-every-pair.md). Of two joins on ORs with casts, one tested every pair.
 - [`raft-closing-log-deadlocks`](bugs/raft-closing-log-deadlocks.md). A member deadlocked while it closed its log.
 - [`raft-leads-of-d6fb2cd8`](bugs/raft-leads-of-d6fb2cd8.md). Leads about the catalog's members, from the review of d6fb2cd8.
-- [`raft-majority-waits-after-long-pause`](bugs/raft-majority-waits-after-long-pause.md). Two members waited for the third after a long pause.
+- [`raft-majority-waits-after-long-pause`](bugs/raft-majority-waits-after-long-pause.md). Two members wait for the third after a long pause (open).
 - [`raft-member-on-slow-link-never-catches-up`](bugs/raft-member-on-slow-link-never-catches-up.md). A member behind a slow link never caught up.
-- [`raft-restart-waits-for-member-on-bad-disk`](bugs/raft-restart-waits-for-member-on-bad-disk.md). A member could not restart beside one with a full or hung disk.
+- [`raft-restart-waits-for-member-on-bad-disk`](bugs/raft-restart-waits-for-member-on-bad-disk.md). A member cannot restart beside one that has just fallen silent, or whose disk has just hung (open).
 - [`raft-restarted-member-waits-for-absent-one`](bugs/raft-restarted-member-waits-for-absent-one.md). A member that restarted while another was down never voted again.
 - [`raft-retries-choke-slow-link`](bugs/raft-retries-choke-slow-link.md). On a slow link, large requests choked the catalog with repeats of themselves.
 - [`raft-rollback-at-upgrade-goes-unnoticed`](bugs/raft-rollback-at-upgrade-goes-unnoticed.md). A rollback at the first start after an upgrade went unnoticed.
@@ -506,13 +550,14 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`raft-second-restart-waits-for-silent-member`](bugs/raft-second-restart-waits-for-silent-member.md). A member could restart only once a minute beside a silent one.
 - [`raft-stray-file-at-upgrade-stops-catalog`](bugs/raft-stray-file-at-upgrade-stops-catalog.md). A foreign file stopped the catalog at the first start after an upgrade.
 - [`raft-stray-file-stops-catalog`](bugs/raft-stray-file-stops-catalog.md). One foreign file in a worker's folder stopped the catalog for good.
-- [`raft-three-of-five-wait-after-missed-return`](bugs/raft-three-of-five-wait-after-missed-return.md). Three of five members waited after one had missed the return of two.
+- [`raft-three-of-five-wait-after-missed-return`](bugs/raft-three-of-five-wait-after-missed-return.md). Three of five members wait after one has missed the return of two (open).
+- [`raft-wrong-clocks-lose-confirmed-write`](bugs/raft-wrong-clocks-lose-confirmed-write.md). With two wrong clocks, a member rejoined without a confirmed write.
 - [`session-commit-misses-retyped-column-of-view`](bugs/session-commit-misses-retyped-column-of-view.md). COMMIT missed that the column of a new view had another type.
 - [`session-commit-silently-lost-after-savepoint`](bugs/session-commit-silently-lost-after-savepoint.md). A commit stored nothing and returned normally, after a refused ROLLBACK TO.
 - [`session-copy-outlives-change-of-its-columns`](bugs/session-copy-outlives-change-of-its-columns.md). A COPY outlived a change of its columns.
 - [`session-drivers-misread-keys`](bugs/session-drivers-misread-keys.md). Drivers misread keys and parameters.
 - [`session-execute-arguments-differ-from-statement`](bugs/session-execute-arguments-differ-from-statement.md). EXECUTE gave a NUMERIC other digits than INSERT.
-- [`session-function-blocks-drop-of-temporary-table`](bugs/session-function-blocks-drop-of-temporary-table.md). A function keeps transactions from dropping a temporary table (open).
+- [`session-function-blocks-drop-of-temporary-table`](bugs/session-function-blocks-drop-of-temporary-table.md). A function kept transactions from dropping what it names.
 - [`session-idle-cancel-breaks-open-cursor`](bugs/session-idle-cancel-breaks-open-cursor.md). A cancel request to an idle session ended its cursor.
 - [`session-if-not-exists-hides-public-table`](bugs/session-if-not-exists-hides-public-table.md). IF NOT EXISTS and `import` hid a shared table.
 - [`session-null-parameter-loses-declared-type`](bugs/session-null-parameter-loses-declared-type.md). A NULL parameter lost its declared type.
@@ -528,6 +573,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`sql-advised-layout-loses-tables-order`](bugs/sql-advised-layout-loses-tables-order.md). Advice lost a table's order, and overlooked views and the search path.
 - [`sql-catalog-query-garbles-arrays`](bugs/sql-catalog-query-garbles-arrays.md). A query of the catalogs garbled arrays.
 - [`sql-change-takes-unmatched-row-for-a-row`](bugs/sql-change-takes-unmatched-row-for-a-row.md). UPDATE, MERGE and DELETE took the padding of an outer join for a row.
+- [`sql-check-reads-its-constants-as-new-type`](bugs/sql-check-reads-its-constants-as-new-type.md). After ALTER TYPE, a CHECK read its constants as the new type.
 - [`sql-check-runs-in-its-creators-zone`](bugs/sql-check-runs-in-its-creators-zone.md). Stored SQL was read in the wrong time zone.
 - [`sql-collected-lists-do-not-line-up`](bugs/sql-collected-lists-do-not-line-up.md). Collected values lost the order of their rows.
 - [`sql-do-nothing-drops-rows-without-conflict`](bugs/sql-do-nothing-drops-rows-without-conflict.md). ON CONFLICT DO NOTHING left out rows that conflicted with no stored row.
@@ -545,17 +591,19 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`sql-series-draws-random-start-for-each-row`](bugs/sql-series-draws-random-start-for-each-row.md). A series with a random start drew it again for each row.
 - [`sql-skipped-with-query-fails`](bugs/sql-skipped-with-query-fails.md). A WITH query failed although nothing needed it.
 - [`sql-split-loses-tables-order`](bugs/sql-split-loses-tables-order.md). SPLIT PARTITION lost a table's order.
+- [`sql-star-in-function-takes-added-columns`](bugs/sql-star-in-function-takes-added-columns.md). A function's `*` and NATURAL join took in later columns.
 - [`sql-try-cast-keeps-array-with-bad-element`](bugs/sql-try-cast-keeps-array-with-bad-element.md). TRY_CAST did not give NULL wherever CAST fails.
 - [`sql-unnest-fails-on-row-that-where-excludes`](bugs/sql-unnest-fails-on-row-that-where-excludes.md). A function in FROM failed on a row that WHERE excludes.
 - [`sql-upsert-reports-false-duplicate`](bugs/sql-upsert-reports-false-duplicate.md). ON CONFLICT DO UPDATE reported a duplicate that would never exist.
 - [`sql-valid-syntax-called-an-error`](bugs/sql-valid-syntax-called-an-error.md). Valid statements were told that their syntax is wrong.
 - [`sql-view-of-function-reads-other-column`](bugs/sql-view-of-function-reads-other-column.md). A view of a function's rows read another column.
+- [`sql-view-of-functions-whole-row-keeps-old-columns`](bugs/sql-view-of-functions-whole-row-keeps-old-columns.md). A view of a function's whole row kept its former columns.
 - [`sql-view-of-whole-row-keeps-old-columns`](bugs/sql-view-of-whole-row-keeps-old-columns.md). Stored SQL meant something else after a change of columns.
 - [`store-background-rewrite-gives-up-third-copy`](bugs/store-background-rewrite-gives-up-third-copy.md). A split or a REGROUP turned three copies into two.
 - [`store-cancelled-compact-ends-history`](bugs/store-cancelled-compact-ends-history.md). A cancelled COMPACT had ended the history all the same.
 - [`store-change-of-type-gives-up-third-copy`](bugs/store-change-of-type-gives-up-third-copy.md). ALTER COLUMN TYPE turned three copies into two.
 - [`store-clone-confirmed-on-one-machine`](bugs/store-clone-confirmed-on-one-machine.md). CLONE and RESTORE were confirmed on one machine.
-- [`store-column-change-forgets-due-split`](bugs/store-column-change-forgets-due-split.md). A change of columns makes the system forget a due split (open).
+- [`store-column-change-forgets-due-split`](bugs/store-column-change-forgets-due-split.md). A change of columns made the system forget a due split.
 - [`store-commit-brings-back-lost-layout`](bugs/store-commit-brings-back-lost-layout.md). A COMMIT brought back a second layout that had lost its files.
 - [`store-compact-returns-before-rows-are-erased`](bugs/store-compact-returns-before-rows-are-erased.md). COMPACT said nothing of a worker that still had the rows.
 - [`store-damaged-copy-spool-changes-rows`](bugs/store-damaged-copy-spool-changes-rows.md). Damage on the coordinator's disk changed the rows of a COPY.
@@ -569,6 +617,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`store-open-cursor-blocks-repair`](bugs/store-open-cursor-blocks-repair.md). An open cursor kept damaged copies from being replaced.
 - [`store-open-transactions-keep-table-unsplit`](bugs/store-open-transactions-keep-table-unsplit.md). A table that always had an open transaction was never split.
 - [`store-unwritable-worker-looks-healthy`](bugs/store-unwritable-worker-looks-healthy.md). Nothing showed that a worker could not write.
+- [`table-json-key-cannot-be-split`](bugs/table-json-key-cannot-be-split.md). A table with a RANGE key of json could not be split.
+- [`table-source-renamed-to-target-gets-keys-twice`](bugs/table-source-renamed-to-target-gets-keys-twice.md). A write was applied to its source, once that had taken its target's name.
 - [`test-ports-taken-before-start`](bugs/test-ports-taken-before-start.md). Tests gave their servers ports that anything could take first.
 - [`test-scheduler-races-system-call`](bugs/test-scheduler-races-system-call.md). A test of the task scheduler raced its own task.
 - [`test-stream-aggregate-compares-digits`](bugs/test-stream-aggregate-compares-digits.md). A test of the stream aggregate failed in about one run of fifty.

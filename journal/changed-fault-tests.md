@@ -271,3 +271,35 @@ It disagreed with the first reader about `raft-restart-waits-for-member-on-bad-d
 ## A timeout of `SqlFuzzTest`
 A MERGE of seed 16, with many nested joins, passed its limit of 120 s in one full run of two. It takes over 40 s on a small cluster of d6fb2cd8 too, yet by itself the whole seed passed twice in 36 s.
 We raised the limit to 600 s, and undid that when a second reader found it weaker. It was then [traced and fixed](bugs/plan-shared-subplan-computed-for-empty-join.md).
+
+## The changes from 82551565 to 550d96c9
+A model that wrote none of the changes read every changed or new test, and compared each removed script with its replacement. It ran nothing, so what it says of timing is read from the code.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `raft-restart-waits-for-member-on-bad-disk` | Open again, with its 15 s | The full disk stays guarded. But **the expected failure hides** "no write is lost", and no passing test has a hung disk any more. |
+| `raft-majority-waits-after-long-pause` | Open again | Right, since its fix was undone. **It hides** its control, a pause of 5 s, which had to hold. |
+| `night-ordinary-loads-cannot-be-mended` | Two mended cases are asserted. | **Those assertions cannot fail the build**: they follow the open case, and after a failed check the harness exits with 1 for any exception. `NightsInTurnTest` has like cases. |
+| `ExclusionProtocolTest`, `RejoinSimulation` and their helpers | Deleted, or without clocks and announced stops | Right: they tested the lease, which is gone. The long cuts and the number of seeds stay. |
+| `raft-crashed-member-waits-for-silent-one`, `raft-third-of-five-waits-after-long-crash`, and three scripts of history and restore | No longer open | Stricter. The first holds through its earlier orderly stop; the case that left its description is in the first row's script. |
+| `NightReceiptsTest` | Four tests give `--rerun FILE:LINE`. | One asserted the bug. **Three did not**: nobody else had added rows, and they now accept a cost of the fix. Two of them followed the message's advice, to alter the table and add `--rerun TABLE`, which no longer suffices. The folded helpers assert the same. |
+| `KeyOutcomesTest`, `ResentBatchTest` | The repeat after a committed SET gets 55000. | One asserted a doubled row. The other two were right for a rule that has changed on purpose, at a recorded cost. All still count the rows. |
+| `outcome-key-of-empty-transaction-skips-other-work` | Now `ResentBatchTest` | More cases, but **narrower** by its control: no test sends `SET LOCAL job_key`, which the changelog advises. |
+| `store-column-change-forgets-due-split` | Now `RangeGrowthTest` | More changes and no race, but **narrower**: the script had the INSERT and the ALTER in one transaction. `GrowingTableScenario` still adds the batch that gets around this bug. |
+| `plan-two-joins-with-casts-test-every-pair` | Now `AdaptiveExecutionTest` | The same sizes and more shapes, but **weaker**: 300 s for 10, and no case without casts. Its count of rows does not see pairs that are tested within a join. |
+| The three removed scripts of nights, and `session-function-blocks-drop-of-temporary-table` | The tests that their entries name | Their cases are covered, and fewer outcomes are accepted. |
+| `outcome-batch-sent-again` | Pages of 1,000 | Stricter than before. But that size was added for `execute_batch` and **taken out again, with no reason recorded**. |
+| Six scripts with small disks, `HistoryEvictionTest`, `ReplicaSurveyTest`, the wait for a pool and the lookup of logins | Shared code | The same sizes and assertions |
+| The other tests, and `falsify.py` | More cases | Stricter |
+
+Every new test asserts something, but these show less than they seem to:
+- `DatedNightsFuzzTest` accepts `stale` in every round, so it would pass if nothing could be mended.
+- No test fails if a worker stops using `CopyLoadBudget`.
+- `NightWatchesTest.aJobThatAnEarlierRunHasLeftRunningMayHaveMissedACorrection` and `history-evicted-for-anothers-temporary-files` pass without meeting their bugs if they lose a race.
+- `history-huge-change-holds-up-catalog` and `job-late-copies-miss-replica-bytes` may end either way, and the controls of the other new open scripts cannot fail the build.
+
+These could fail it now and then:
+- `raft-majority-waits-after-long-pause` must show its bug, for which an exclusion that takes over 60 s must come within 70.
+- `raft-third-of-five-waits-after-long-crash` must now hold, and gives its exclusion a fixed 2 s. `raft-three-of-five-wait-after-missed-return` must fail, and gives its own 5 s.
+
+The fixes have their entries in `bugs/`, and the tests that those name exist. Four small ones are a row or a line in a list of leads. 48 older entries name a test that has since been renamed or removed.

@@ -1,4 +1,4 @@
-# A restored user gets the keys of a user who was dropped before the restore
+# A restored user gets the keys of a user who was dropped before the restore (open)
 
 **Found by.** A model that tested the fixes of restore, the catalog and eviction.
 

@@ -1,4 +1,4 @@
-# A held commit to an empty Iceberg table lands after two replacements
+# A held commit to an empty Iceberg table lands after two replacements (open)
 
 **Found by.** A model that fixed [a neighbouring bug](iceberg-replaced-table-leaves-job-in-doubt.md) reasoned that it could happen, and the script then showed it.
 

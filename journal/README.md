@@ -207,7 +207,7 @@ The entries also use these terms:
 - [The baseline](baseline.md). The first commit that ran the whole night is tagged, and later versions are measured against it.
 
 ## Bugs
-Each entry says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
+Each entry says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost. Some older ones name tests that have since been renamed, or removed with rolling upgrades or other code.
 [The promise check](promise-check.md) records the runs that look for more.
 
 ### Found at d6fb2cd8 or since

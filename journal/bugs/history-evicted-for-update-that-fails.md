@@ -1,6 +1,6 @@
 # History was evicted for a write that failed anyway
 
-**Found by.** A model that tested the fixes of history and backups. One that tested the operator's tools found the same with an INSERT that shuffles.
+**Found by.** A model that tested the fixes of history and backups. One that tested the operator's tools found the same with an INSERT that shuffles (`history-evicted-for-shuffling-write-that-fails`).
 
 **How it showed.** On full disks an UPDATE had a dropped table evicted, and then failed with 53100.
 

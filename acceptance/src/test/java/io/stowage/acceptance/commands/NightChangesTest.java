@@ -280,6 +280,76 @@ final class NightChangesTest {
     assertNothingToDo(night);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "in/*.csv, in/all.csv, in/merged.csv",
+    "in/*.csv, in/all.csv, all.csv",
+    "link/*.csv, in/all.csv, all.csv",
+    "in/*.csv, link/all.csv, all.csv",
+    "in, in/out, out"
+  })
+  void anExportWhoseUrlIsCorrectedIsNoLateFile(String source, String wrong, String right)
+      throws Exception {
+    Files.createSymbolicLink(folder.resolve("link"), folder.resolve("in"));
+    String night = LOAD.formatted("'@/" + source + "'") + "COPY t TO '@/%s' (FORMAT csv, HEADER)";
+    run(night.formatted(wrong)).succeeded();
+    runAndRunAgain(night.formatted(right));
+    assertThat(kilosOf("t")).containsExactly("5");
+
+    deliver("in/a.csv", 66);
+    assertStale(run(night.formatted(right)), "(would read|goes on to replace)");
+    assertThat(kilosOf("t")).containsExactly("5");
+  }
+
+  @Test
+  void norDoesACorrectedLoadReadItUntilItIsRemoved() throws Exception {
+    String night = LOAD.formatted("'@/in/*.csv'") + "COPY t TO '@/in/all.csv' (HEADER)";
+    run(night).succeeded();
+    String corrected = night.replace("SELECT kg", "SELECT 2 * kg AS kg").replace("in/all", "all");
+    assertStale(run(corrected), "would read .*in/all.csv");
+
+    Files.delete(folder.resolve("in/all.csv"));
+    runAndRunAgain(corrected);
+    assertThat(kilosOf("t")).containsExactly("10");
+  }
+
+  @Test
+  void norDoesALaterJobReadItBesideItsCorrection() throws Exception {
+    String night = "COPY (SELECT 7 AS kg) TO '@/in/x.csv' (HEADER);" + LOAD.formatted("'@/in'");
+    run(night).succeeded();
+    assertThat(run(night.replace("x.csv", "y.csv"), "--rerun=night.sql").err())
+        .containsPattern("would read .*in/x.csv");
+    assertThat(kilosOf("t")).containsExactly("5", "7");
+  }
+
+  @Test
+  void norIsTheExportOfAFileThatTheCommandLeavesOut() throws Exception {
+    String load = LOAD.formatted("'@/in'");
+    Path export = file("export", "COPY t TO '@/in/all.csv' (HEADER)");
+    cluster.stowage("run", "--night=monday", file("night", load), export).succeeded();
+    assertStale(run(load), "would read .*in/all.csv");
+    assertThat(kilosOf("t")).containsExactly("5");
+
+    run(load, "--rerun=night.sql:1").succeeded();
+    assertThat(kilosOf("t")).containsExactly("5", "5");
+  }
+
+  @Test
+  void theExportsOfLaterDatesAreNoCorrection() throws Exception {
+    String first = "COPY (SELECT %d AS kg) TO '@/bal/day=2027-01-01' (FORMAT parquet, OVERWRITE)";
+    cluster.execute(inFolder(first.formatted(10)));
+    String night =
+        """
+        COPY (SELECT kg + 1 AS kg FROM read_parquet('@/bal') WHERE day = DATE '${DAY}' - 1)
+        TO '@/bal/day=${DAY}' (FORMAT parquet)""";
+    run(night, "--backfill=DAY=2027-01-02..2027-01-04").succeeded();
+    run(night, "--backfill=DAY=2027-01-02..2027-01-05").succeeded();
+    assertThat(kilosOf("read_parquet('@/bal')")).containsExactly("10", "11", "12", "13", "14");
+
+    cluster.execute(inFolder(first.formatted(20)));
+    assertStale(run(night, "--backfill=DAY=2027-01-02..2027-01-05"), "its files have changed");
+  }
+
   private void runAndRunAgain(String night) throws IOException {
     run(night).succeeded();
     assertNothingToDo(night);

@@ -3,10 +3,13 @@ package io.stowage.cli.night;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import io.stowage.catalog.job.JobReceipt;
+import io.stowage.cli.night.NightHistory.EarlierJob;
+import io.stowage.cli.night.NightLedger.Change;
 import io.stowage.coordinator.external.ExternalTable;
 import io.stowage.sql.statement.SqlStatement;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -29,7 +32,10 @@ final class ExternalChanges {
   /** For each job, its place in the order given. */
   private final List<Integer> given = new ArrayList<>();
 
-  private final Map<Integer, InputFingerprint> fingerprints = new HashMap<>();
+  private record Question(int job, List<ExternalInput> inputs) {}
+
+  private final Map<Integer, InputFingerprint> watched = new HashMap<>();
+  private final Map<Question, InputFingerprint> fingerprints = new HashMap<>();
 
   ExternalChanges(RecordedNight night, JobDependencyGraph graph, RetryingJobSubmitter cluster) {
     this.night = night;
@@ -86,12 +92,88 @@ final class ExternalChanges {
     SetMultimap<String, Integer> writers = possibleOverwritersOf(job);
     Set<String> unwritten = new HashSet<>(writers.keySet());
     unwritten.removeIf(mark -> writers.get(mark).stream().anyMatch(this::mayHaveWritten));
-    if (!fingerprintOf(job).isSameAs(label.inputs(), unwritten)) {
+    Optional<String> change = changeBetween(label, fingerprintOf(job), unwritten);
+    return change.isEmpty()
+        ? change
+        : changeBetween(label, fingerprintApartFrom(job, exportsAfter(job)), unwritten);
+  }
+
+  private static Optional<String> changeBetween(
+      SendingLabel then, InputFingerprint now, Set<String> unwritten) {
+    if (!now.isSameAs(then.inputs(), unwritten)) {
       return Optional.of("its files have changed");
     }
-    return fingerprintOf(job).hasContentsOf(label.inputs())
+    return now.hasContentsOf(then.inputs())
         ? Optional.empty()
         : Optional.of("its files may have changed, though their sizes and times have not");
+  }
+
+  /** What later nights of the same files, or this night's withdrawn COPYs, wrote after a job. */
+  private List<String> exportsAfter(int job) {
+    Stream<Change> ofLaterNights =
+        night.order().names().stream()
+            .filter(JobReceipt::isExport)
+            .flatMap(name -> night.order().writesTo(name).stream())
+            .filter(it -> night.order().isLater(it) && night.isFromNightsFiles(it));
+    Stream<Change> withdrawn =
+        orphanedExports(job)
+            .filter(it -> night.isWithdrawn(it) && cameAfter(job, it.name()))
+            .filter(it -> it.write().after().equals(night.ledger().stateOf(it.name())));
+    return Stream.concat(ofLaterNights, withdrawn).map(Change::name).distinct().toList();
+  }
+
+  /**
+   * The URL of an export that a job would read, although its COPY has left the files and either
+   * came after the job or may be about to be written under another URL.
+   */
+  Optional<String> orphanedExportReadBy(int job) throws SQLException {
+    boolean followsNewWriter = writersFor(job).anyMatch(writer -> !night.isDone(writer));
+    List<String> exports =
+        orphanedExports(job)
+            .filter(it -> cameAfter(job, it.name()) || (followsNewWriter && night.isWithdrawn(it)))
+            .map(Change::name)
+            .toList();
+    for (String export : exports) {
+      for (ExternalInput input : ExternalInputs.of(night.job(job))) {
+        Set<String> marks = marksOf(List.of(export), input);
+        if (!marks.isEmpty()
+            && !Collections.disjoint(
+                marks, fingerprintOf(job, List.of(input.withMarks(marks))).written().keySet())) {
+          return Optional.of(export.substring(JobReceipt.EXPORT.length()));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** The night's last writes of exports, by COPYs that have no successor before a job. */
+  private Stream<Change> orphanedExports(int job) {
+    return night.ledger().names().stream()
+        .filter(JobReceipt::isExport)
+        .sorted()
+        .filter(name -> night.writersBefore(job, name).findAny().isEmpty())
+        .flatMap(name -> night.ledger().ownWrites(name).reversed().stream().limit(1))
+        .filter(night::isOrphan);
+  }
+
+  /** Whether a job, or an earlier spelling of it, was done before the night first wrote a name. */
+  private boolean cameAfter(int job, String export) {
+    long written = night.ledger().ownWrites(export).getFirst().receipt().orElseThrow().job();
+    return night.ledger().history().sendingsOf(night.job(job)).values().stream()
+            .filter(EarlierJob::isDone)
+            .anyMatch(it -> it.id() < written)
+        || night.footprint(job).writes.keySet().stream()
+            .flatMap(name -> night.ledger().ownWrites(name).stream())
+            .filter(night::isWithdrawn)
+            .anyMatch(it -> it.receipt().orElseThrow().job() <= written);
+  }
+
+  private static Set<String> marksOf(List<String> exports, ExternalInput input) {
+    Set<String> marks = new HashSet<>(input.marks());
+    if (input.iceberg().isEmpty()) {
+      exports.forEach(export -> marks.addAll(ExternalFileOrder.marksOf(export, input.call())));
+    }
+    return marks;
   }
 
   /** What only looks like an input was unreadable when the job succeeded too. */
@@ -141,10 +223,25 @@ final class ExternalChanges {
   }
 
   private InputFingerprint fingerprintOf(int job) throws SQLException {
-    InputFingerprint known = fingerprints.get(job);
+    InputFingerprint known = watched.get(job);
     if (known == null) {
-      known = cluster.fingerprintOf(night.job(job), watchedInputsOf(job));
-      fingerprints.put(job, known);
+      known = fingerprintOf(job, watchedInputsOf(job));
+      watched.put(job, known);
+    }
+    return known;
+  }
+
+  private InputFingerprint fingerprintApartFrom(int job, List<String> exports) throws SQLException {
+    return fingerprintOf(
+        job, watchedInputsOf(job).stream().map(it -> it.withMarks(marksOf(exports, it))).toList());
+  }
+
+  private InputFingerprint fingerprintOf(int job, List<ExternalInput> inputs) throws SQLException {
+    var question = new Question(job, inputs);
+    InputFingerprint known = fingerprints.get(question);
+    if (known == null) {
+      known = cluster.fingerprintOf(night.job(job), inputs);
+      fingerprints.put(question, known);
     }
     return known;
   }

@@ -2,6 +2,7 @@ package io.stowage.cli.night;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import io.stowage.catalog.job.JobReceipt;
 import io.stowage.coordinator.external.NightListing;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.external.ExternalTableName;
@@ -86,6 +87,15 @@ final class ExternalFileOrder {
     return writers;
   }
 
+  /** The marks of an export, as receipts name it, if a call may read it. */
+  static List<String> marksOf(String export, String call) {
+    List<String> spellings =
+        spellingsOf(export.substring(JobReceipt.EXPORT.length()).replaceFirst("/$", ""));
+    return overlap(spellings, urlsIn(call))
+        ? spellings.stream().map(url -> NightListing.markOf(url, !export.endsWith("/"))).toList()
+        : List.of();
+  }
+
   private Stream<Integer> before(int job) {
     return urls.keySet().stream().takeWhile(other -> urls.containsKey(job) && other < job);
   }
@@ -96,7 +106,10 @@ final class ExternalFileOrder {
   }
 
   private boolean writesAny(int writer, List<String> touched) {
-    List<String> written = targets.getOrDefault(writer, List.of());
+    return overlap(targets.getOrDefault(writer, List.of()), touched);
+  }
+
+  private static boolean overlap(List<String> written, List<String> touched) {
     return touched.stream()
         .anyMatch(url -> written.stream().anyMatch(it -> it.startsWith(url) || url.startsWith(it)));
   }

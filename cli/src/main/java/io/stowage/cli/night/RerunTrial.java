@@ -290,6 +290,14 @@ final class RerunTrial {
             .anyMatch(it -> night.isDone(it) || replacesOrphan(it))) {
       throw new ObstacleException(title(job) + " reads files that the night goes on to replace");
     }
+    if ((night.isDone(job) || replacesOrphan(job)) && !isNamedByLine(job)) {
+      Optional<String> export = external.orphanedExportReadBy(job);
+      if (export.isPresent()) {
+        throw new ObstacleException(
+            "%s would read %s, which this night has written by a COPY that is not in the files; remove that export, or add --rerun %s if it may be read"
+                .formatted(title(job), export.get(), own.origin()));
+      }
+    }
     if (!night.isDone(job)) {
       return;
     }

@@ -10,9 +10,10 @@ from harness import cluster, expect, main
 
 NIGHTS = {
     'control': 'TRUNCATE @; INSERT INTO @ TABLE @_in',
-    'tidy': 'INSERT INTO @_stage TABLE @_in; ALTER TABLE @ REPLACE SUBPARTITION (2) AS TABLE @_stage; TRUNCATE @_stage',
     'day': 'ALTER TABLE @ DROP SUBPARTITION (2); INSERT INTO @ TABLE @_in',
     'carry': 'ALTER TABLE @ REPLACE SUBPARTITION (2) AS SELECT day, kg + (SELECT coalesce(max(kg), 0) FROM @ WHERE day = 1) FROM @_in',
+    # Last, since no assertion after a failed check can fail the build.
+    'tidy': 'INSERT INTO @_stage TABLE @_in; ALTER TABLE @ REPLACE SUBPARTITION (2) AS TABLE @_stage; TRUNCATE @_stage',
 }
 
 

@@ -1,4 +1,4 @@
-# Open: rank 2.
+# Open: rank 2, by a race.
 """Hang: if one of three members is paused for over a minute, and another dies just before it wakes, the two that run
 answer nobody until the dead one is back, although neither has restarted and they can reach each other.
 
@@ -25,12 +25,13 @@ def reproduce() -> None:
     with cluster(catalogs=3, workers=2) as c:
         url = c.url()
         c.session().run('CREATE TABLE t AS SELECT 1 AS n')
-        expect_equal('control: two members go on after a pause of 5 s', answer_after_pause(c, url, 5), [(1,)])
+        control = answer_after_pause(c, url, 5)
+        assert control == [(1,)], f'two members go on after a pause of 5 s: {control}'
         before = _raft.times_caught_up(c, 'catalog-0')
         _raft.start(c, 'catalog-0')
         assert _raft.wait_for(lambda: _raft.times_caught_up(c, 'catalog-0') > before, 40)
         time.sleep(2)
-        expect_equal('and after one of 70 s', answer_after_pause(c, url, 70), [(1,)])
+        expect_equal('two members go on after a pause of 70 s', answer_after_pause(c, url, 70), [(1,)])
 
 
 main(reproduce)

@@ -7,6 +7,7 @@ Cause: the third member cannot rule out that the two went on without it, and tha
 journal/member-exclusion.md says why a silent member is not excluded sooner. The case of a full disk is fixed, and asserted.
 Needs a C compiler to run.
 """
+import itertools
 import os
 import subprocess
 import tempfile
@@ -35,10 +36,26 @@ static int pass(const char *call, int fd) {
 int fsync(int fd) { return pass("fsync", fd); }
 int fdatasync(int fd) { return pass("fdatasync", fd); }
 '''
+keys = itertools.count()
+confirmed: list[int] = []
+
+
+def insert(url: str, key: int) -> object:
+    outcome = Session(url).outcome(f'INSERT INTO t VALUES ({key})')
+    if outcome is None:
+        confirmed.append(key)
+    return outcome
 
 
 def write(url: str) -> object:
-    return _raft.within(40, lambda: Session(url).outcome('INSERT INTO t VALUES (1)'))
+    return _raft.within(40, lambda: insert(url, next(keys)))
+
+
+def assert_no_write_is_lost(url: str) -> None:
+    wanted = {(key,) for key in confirmed}
+    stored = _raft.within(40, lambda: Session(url).outcome('SELECT k FROM t'))
+    print(f'confirmed {wanted}, stored {stored}')
+    assert isinstance(stored, list) and wanted <= set(stored) and len(set(stored)) == len(stored), 'each confirmed write is stored once'
 
 
 def write_after_restart(c: Cluster, url: str, seconds: int) -> object:
@@ -71,12 +88,15 @@ def reproduce() -> None:
             url = c.url()
             Session(url).run('CREATE TABLE t (k int)')
             assert write_beside_bad_disk(c, url, f'{folder}/full', 5) is None, 'a member restarts beside one whose disk is full'
-            expect_equal('a member restarts beside one whose disk hangs', write_beside_bad_disk(c, url, f'{folder}/hung', 25), None)
+            beside_hung = write_beside_bad_disk(c, url, f'{folder}/hung', 25)
             _raft.pause(c, 'catalog-2')
-            expect_equal('and beside one that has been silent for 15 s', write_after_restart(c, url, 15), None)
+            beside_silent = write_after_restart(c, url, 15)
             _raft.resume(c, 'catalog-2')
             await_all(c)
-            expect_equal('no write is lost', _raft.within(40, lambda: Session(url).outcome('SELECT count(*) FROM t')), [(6,)])
+            assert_no_write_is_lost(url)
+            # Last, since no assertion after a failed check can fail the build.
+            expect_equal('a member restarts beside one whose disk hangs', beside_hung, None)
+            expect_equal('and beside one that has been silent for 15 s', beside_silent, None)
 
 
 main(reproduce)

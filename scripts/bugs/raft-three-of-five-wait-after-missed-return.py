@@ -1,4 +1,4 @@
-# Open: rank 3.
+# Open: rank 3, by a race.
 """Hang: of five members, if one is paused while two stopped ones come back, and the other two die before it wakes, the three
 that run answer nobody until one of the dead is back.
 

@@ -303,3 +303,11 @@ These could fail it now and then:
 - `raft-third-of-five-waits-after-long-crash` must now hold, and gives its exclusion a fixed 2 s. `raft-three-of-five-wait-after-missed-return` must fail, and gives its own 5 s.
 
 The fixes have their entries in `bugs/`, and the tests that those name exist. Four small ones are a row or a line in a list of leads. 48 older entries name a test that has since been renamed or removed.
+
+### What was then done about the scripts
+- `night-ordinary-loads-cannot-be-mended` runs its open case last, and `raft-majority-waits-after-long-pause` asserts its control first. So both guards can fail the build.
+- `raft-restart-waits-for-member-on-bad-disk` asserts that each confirmed write is stored once, after the hung disk and the pause, and only then reports its two waits. That adds no time, and a made-up loss gave exit code 2.
+  Each write has its own value, since the old count of six also needed the writes that were still unanswered, as one was in one run of five.
+- No log or status shows an exclusion, so the three fixed sleeps stay. `raft-majority-waits-after-long-pause` and `raft-three-of-five-wait-after-missed-return` are marked `by a race`, though every run (two and one) showed their bugs.
+  `raft-third-of-five-waits-after-long-crash` still depends on its 2 s. It held five times of five, at a load of about 90 on 32 cores.
+- `execute_batch` with pages of 1,000 left `outcome-batch-sent-again` because of CI's time, its author says. Run once by itself, it held all four checks, in 150 s under that load. It stays out.

@@ -610,11 +610,14 @@ final class NightReceiptsTest {
     run("monday", night.formatted(first)).succeeded();
     cluster.execute("CREATE OR REPLACE TABLE source AS SELECT 2.25 AS k");
 
-    assertStale(run("monday", night.formatted(second)), "would keep r");
+    assertStale(
+        run("monday", night.formatted(second)),
+        "would keep r.*monday.sql:1 to keep its rows; to replace them, also add --rerun FILE:LINE");
     assertThat(keysOf("r")).containsExactly("1");
 
     cluster.execute("ALTER TABLE r ALTER k TYPE numeric(9, 2)");
-    run("monday", night.formatted(second), "--rerun=r", "--rerun=monday.sql:2").succeeded();
+    run("monday", night.formatted(second), "--rerun=monday.sql:1", "--rerun=monday.sql:2")
+        .succeeded();
     assertThat(keysOf("r")).containsExactly("2.25");
   }
 

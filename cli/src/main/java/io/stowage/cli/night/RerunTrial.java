@@ -628,7 +628,7 @@ final class RerunTrial {
   }
 
   private String describeFormerDefinition(int job, String name) {
-    return "%1$s would keep %2$s, which this night has made by an earlier definition; alter it if that differs, and add --rerun %3$s to keep its rows, or --rerun %2$s to replace them"
+    return "%1$s would keep %2$s, which this night has made by an earlier definition; alter it if that differs, and add --rerun %3$s to keep its rows; to replace them, also add --rerun FILE:LINE for the job that removes them"
         .formatted(title(job), name, night.job(job).origin());
   }
 

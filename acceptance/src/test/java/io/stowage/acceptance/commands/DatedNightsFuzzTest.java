@@ -12,12 +12,15 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,11 +34,16 @@ import org.junit.jupiter.params.provider.MethodSource;
  * have ended, and with {@code -Dstories} all that happened.
  */
 final class DatedNightsFuzzTest {
+  private static final int USUAL_SEEDS = 10;
   private static final int ROUNDS = 4;
   private static final int MOST_DAYS = 3;
   private static final int[] ONCE_FAILED = {};
   private static final String NIGHT = "night";
   private static final String REFERENCE = "reference";
+  private static final AtomicInteger finishedSeeds = new AtomicInteger();
+
+  /** Rounds that were done with other rows than an earlier round of the same dates. */
+  private static final AtomicInteger mendedRounds = new AtomicInteger();
 
   @AutoClose private final CommandTestbed cluster = new CommandTestbed();
   @TempDir Path folder;
@@ -57,7 +65,16 @@ final class DatedNightsFuzzTest {
     int first = Integer.getInteger("firstDatedNight", 0);
     return IntStream.concat(
         IntStream.of(ONCE_FAILED),
-        IntStream.range(first, first + Integer.getInteger("datedNights", 10)));
+        IntStream.range(first, first + Integer.getInteger("datedNights", USUAL_SEEDS)));
+  }
+
+  /** Any one round may be stale, so a run of a few seeds need not mend anything. */
+  @AfterAll
+  static void someRoundsAreMended() {
+    System.out.printf("dated nights: %s rounds mended%n", mendedRounds);
+    if (finishedSeeds.get() >= USUAL_SEEDS) {
+      assertThat(mendedRounds).as("mended rounds").hasValueGreaterThanOrEqualTo(2);
+    }
   }
 
   @ParameterizedTest
@@ -78,6 +95,7 @@ final class DatedNightsFuzzTest {
       }
     }
     List<String> endings = new ArrayList<>();
+    Map<String, Map<String, List<String>>> contentsByDates = new HashMap<>();
     for (int round = 0; round < ROUNDS; round++) {
       String ending = runAllDates();
       assertThat(lateDay != 0 || !ending.equals("failed"))
@@ -85,6 +103,11 @@ final class DatedNightsFuzzTest {
           .isTrue();
       if (ending.equals("done")) {
         compareWithOneSession();
+        Map<String, List<String>> now = contents(NIGHT);
+        var before = contentsByDates.put(firstDay + ".." + lastDay, now);
+        if (before != null && !before.equals(now)) {
+          mendedRounds.incrementAndGet();
+        }
       }
       endings.add(ending);
       if (lateDay == 0 || random.nextInt(3) == 0) {
@@ -95,6 +118,7 @@ final class DatedNightsFuzzTest {
         lateDay = 0;
       }
     }
+    finishedSeeds.incrementAndGet();
     System.out.printf("dated night %d: %s%n", seed, String.join(" ", endings));
     if (Boolean.getBoolean("stories")) {
       System.out.println(story);

@@ -801,6 +801,22 @@ final class ResentBatchTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLocalKeyEndsWithItsTransactionThoughThatHasNoWork(boolean isSimple) throws SQLException {
+    String key = "SET LOCAL job_key = 'k'";
+    String insert = INSERT.replace('?', '1');
+    String[] empty = {"BEGIN", key, "COMMIT", insert, "BEGIN", key, "COMMIT", insert};
+    assertThat(isSimple ? sendSimply(empty) : send(empty)).isEmpty();
+    assertThat(cluster.column(COUNTS)).containsExactly("2 1");
+
+    String[] keyed = {"BEGIN", key, insert, "COMMIT"};
+    for (int sending = 0; sending < 2; sending++) {
+      assertThat(isSimple ? sendSimply(keyed) : send(keyed)).isEmpty();
+      assertThat(cluster.column(COUNTS)).as("the key was still unused").containsExactly("3 1");
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"", "INSERT INTO t VALUES (0)|"})
   void aCommitAfterARefusedRollbackToFailsInItsRepeatToo(String start) throws SQLException {
     String all =

@@ -212,6 +212,7 @@ final class AdaptiveExecutionTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "t a, t b, t c WHERE a.id IN (b.id, b.label) AND a.id IN (c.id, c.label)",
         "t a, t b, t c WHERE a.code::int IN (b.id, b.label) AND a.code::int IN (c.id, c.label)",
         "t b, t c, t a WHERE a.code::int IN (b.id, b.label) AND a.code::int IN (c.id, c.label)",
         "t a, t b, t c, t d WHERE a.code::int IN (c.id, c.label) AND a.code::int IN (b.id, b.label) AND d.id = a.id"

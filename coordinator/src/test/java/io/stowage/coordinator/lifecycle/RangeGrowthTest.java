@@ -114,6 +114,18 @@ class RangeGrowthTest extends InMemoryClusterTestBase {
   }
 
   @Test
+  void aSplitIsDueThoughTheTransactionOfTheInsertAddsAColumn() {
+    client.run("CREATE TABLE t " + RANGES + " AS " + keys(0, 60_000, 1));
+    client.run("BEGIN");
+    client.run("INSERT INTO t " + keys(60_000, 170_000, 1));
+    client.run("ALTER TABLE t ADD COLUMN note text");
+    assertThat(client.run("COMMIT")).isEqualTo("COMMIT");
+    maintain();
+    assertThat(rowsByPartition("t").split(" ")).hasSizeGreaterThan(3);
+    assertThat(client.run("SELECT count(*), count(note) FROM t")).isEqualTo("170000|0");
+  }
+
+  @Test
   void aChangeOfColumnsDoesNotUndoBoundsThatWereJustSet() {
     client.run("CREATE TABLE t " + RANGES + " AS " + keys(0, 170_000, 1));
     client.run("ALTER TABLE t ADD a text");

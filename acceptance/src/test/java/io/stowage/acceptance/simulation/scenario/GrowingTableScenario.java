@@ -75,7 +75,7 @@ public final class GrowingTableScenario implements BiFunction<Long, Boolean, Sim
       simulation.endFaults();
       SimulationScenario.finish(simulation, clients);
       healAndVerify(checker);
-      // See scripts/bugs/store-column-change-forgets-due-split.py.
+      // One more batch, so that the table also grows after its last change of columns.
       SimulationScenario.finish(simulation, List.of(repeat(1, this::append)));
       healAndVerify(checker);
     }

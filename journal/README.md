@@ -249,8 +249,9 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`backup-restore-fails-for-one-full-worker`](bugs/backup-restore-fails-for-one-full-worker.md). A restore failed for one full worker of four.
 - [`backup-restore-forgets-other-folders`](bugs/backup-restore-forgets-other-folders.md). A restored cluster forgot its source's other folders.
 - [`backup-restore-gives-running-job-anothers-outcome`](bugs/backup-restore-gives-running-job-anothers-outcome.md). A job that ran as a restore ended got a restored job's outcome.
-- [`backup-restore-gives-user-a-dropped-users-keys`](bugs/backup-restore-gives-user-a-dropped-users-keys.md). A restored user gets the keys of a user who was dropped before the restore.
+- [`backup-restore-gives-user-a-dropped-users-keys`](bugs/backup-restore-gives-user-a-dropped-users-keys.md). A restored user gets the keys of a user who was dropped before the restore (open).
 - [`backup-restore-gives-user-anothers-keys`](bugs/backup-restore-gives-user-anothers-keys.md). A user from before a restore shared a restored user's job keys.
+- [`backup-restore-names-no-damaged-file`](bugs/backup-restore-names-no-damaged-file.md). A restore did not name the damaged file that stopped it.
 - [`backup-restored-catalog-forgets-backups-name`](bugs/backup-restored-catalog-forgets-backups-name.md). A named catalog backup lost its name when it was restored.
 - [`backup-restored-cluster-refused-its-folder`](bugs/backup-restored-cluster-refused-its-folder.md). A restored cluster was refused its folder.
 - [`backup-two-to-one-file-share-draft`](bugs/backup-two-to-one-file-share-draft.md). Two backups of the catalog to one file shared a draft.
@@ -289,6 +290,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`engine-wide-duplicates-fill-heap`](bugs/engine-wide-duplicates-fill-heap.md). Wide duplicates filled the heap.
 - [`external-append-changes-floats`](bugs/external-append-changes-floats.md). `import --append` cut the digits of Parquet's floats.
 - [`external-copy-onto-folder-in-doubt`](bugs/external-copy-onto-folder-in-doubt.md). A COPY to a folder's name ended in doubt.
+- [`external-copy-with-other-ending-doubles-rows`](bugs/external-copy-with-other-ending-doubles-rows.md). A file's copy with an unusual ending doubled its rows.
 - [`external-copy-without-overwrite-fails-but-publishes`](bugs/external-copy-without-overwrite-fails-but-publishes.md). A COPY with OVERWRITE false failed, and yet published.
 - [`external-cut-off-answer-taken-for-success`](bugs/external-cut-off-answer-taken-for-success.md). An S3 answer that broke off counted as a success.
 - [`external-double-slash-names-another-object`](bugs/external-double-slash-names-another-object.md). Two slashes in an S3 key became one.
@@ -348,7 +350,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`iceberg-failed-batch-keeps-earlier-rows`](bugs/iceberg-failed-batch-keeps-earlier-rows.md). A failed batch kept rows in Iceberg, under a definite error.
 - [`iceberg-filter-sees-deleted-rows`](bugs/iceberg-filter-sees-deleted-rows.md). A condition saw rows that an equality delete had removed.
 - [`iceberg-gateway-404-taken-for-drop`](bugs/iceberg-gateway-404-taken-for-drop.md). A gateway's 404 was taken for a dropped table.
-- [`iceberg-held-commit-lands-after-two-replacements`](bugs/iceberg-held-commit-lands-after-two-replacements.md). A held commit to an empty Iceberg table lands after two replacements.
+- [`iceberg-held-commit-lands-after-two-replacements`](bugs/iceberg-held-commit-lands-after-two-replacements.md). A held commit to an empty Iceberg table lands after two replacements (open).
 - [`iceberg-late-commit-names-deleted-files`](bugs/iceberg-late-commit-names-deleted-files.md). A late commit named deleted files.
 - [`iceberg-lazy-snapshots-fail-every-insert`](bugs/iceberg-lazy-snapshots-fail-every-insert.md). Lazily loaded snapshots failed every INSERT.
 - [`iceberg-moved-table-refused-as-cut-off`](bugs/iceberg-moved-table-refused-as-cut-off.md). A moved Iceberg table was refused as cut off.
@@ -372,6 +374,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`job-regroup-fails-inside-after-plain-index`](bugs/job-regroup-fails-inside-after-plain-index.md). A plain index made healthy files unreadable.
 - [`job-regroup-makes-other-jobs-queue`](bugs/job-regroup-makes-other-jobs-queue.md). Writers that waited for a background REGROUP kept other jobs queued.
 - [`job-regroup-starves-writers-beside-transactions`](bugs/job-regroup-starves-writers-beside-transactions.md). A background REGROUP lost to transactions for ever, and held the other writers.
+- [`job-retry-bytes-miss-lost-runs`](bugs/job-retry-bytes-miss-lost-runs.md). `retry_bytes` counted a task that was lost twice only once (K60).
 - [`job-takeover-restarts-timeout`](bugs/job-takeover-restarts-timeout.md). A takeover restarted `statement_timeout`.
 - [`job-write-waits-for-background-regroup`](bugs/job-write-waits-for-background-regroup.md). An INSERT waited for a whole background REGROUP.
 - [`json-folder-column-in-some-files-refused`](bugs/json-folder-column-in-some-files-refused.md). JSON Lines were refused if only some repeated their folder's key.
@@ -397,12 +400,14 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`night-archived-file-of-glob-loses-its-rows`](bugs/night-archived-file-of-glob-loses-its-rows.md). A late file took the place of an archived one.
 - [`night-archived-file-still-loses-its-rows`](bugs/night-archived-file-still-loses-its-rows.md). An archived export still lost its rows.
 - [`night-as-of-reader-runs-out-of-order`](bugs/night-as-of-reader-runs-out-of-order.md). A night purged a table before an earlier statement had read its history.
+- [`night-backfill-stale-by-its-own-later-exports`](bugs/night-backfill-stale-by-its-own-later-exports.md). A backfill was stale because of its own later exports.
 - [`night-backfill-with-alter-cannot-be-mended`](bugs/night-backfill-with-alter-cannot-be-mended.md). A backfill whose dates alter their table could no longer be mended.
 - [`night-carried-rows-still-erase-next-night`](bugs/night-carried-rows-still-erase-next-night.md). Rows that were carried over still erased the next night's.
 - [`night-computed-url-reads-old-file`](bugs/night-computed-url-reads-old-file.md). A job with a computed URL did not wait for the COPY before it.
 - [`night-copy-replaces-file-that-appears-last`](bugs/night-copy-replaces-file-that-appears-last.md). A rerun's COPY replaced files that appeared after its last check.
 - [`night-copy-without-overwrite-erases-next-nights-export`](bugs/night-copy-without-overwrite-erases-next-nights-export.md). A COPY without OVERWRITE erased the next night's export.
 - [`night-corrected-alter-reloads-into-altered-table`](bugs/night-corrected-alter-reloads-into-altered-table.md). A corrected ALTER TABLE had the rows loaded under the wrong one.
+- [`night-corrected-export-url-doubles-rows`](bugs/night-corrected-export-url-doubles-rows.md). A job ran again on the export of a corrected COPY.
 - [`night-corrected-index-fails-for-good`](bugs/night-corrected-index-fails-for-good.md). A corrected CREATE INDEX met its former index.
 - [`night-corrected-load-doubles-rows`](bugs/night-corrected-load-doubles-rows.md). A corrected load was added to the rows of its first spelling.
 - [`night-corrected-subpartition-keeps-the-former`](bugs/night-corrected-subpartition-keeps-the-former.md). A load that was moved to another subpartition was stored in both.
@@ -417,6 +422,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`night-earlier-file-saves-new-rows`](bugs/night-earlier-file-saves-new-rows.md). A file that was to save a table ran after the file that replaced it.
 - [`night-export-beside-input-hides-corrections`](bugs/night-export-beside-input-hides-corrections.md). An export near an input hid the corrections of that input.
 - [`night-finished-late-erases-next-nights-rows`](bugs/night-finished-late-erases-next-nights-rows.md). A night that was finished late erased the next one's rows.
+- [`night-iceberg-backfill-stale-by-its-own-later-dates`](bugs/night-iceberg-backfill-stale-by-its-own-later-dates.md). A backfill into Iceberg is stale because of its own later dates.
 - [`night-iceberg-if-not-exists-keeps-old-rows`](bugs/night-iceberg-if-not-exists-keeps-old-rows.md). IF NOT EXISTS kept an Iceberg table's old rows.
 - [`night-iceberg-source-unwatched-beside-target`](bugs/night-iceberg-source-unwatched-beside-target.md). An Iceberg source was not watched beside the target.
 - [`night-if-not-exists-keeps-former-type-and-rounds`](bugs/night-if-not-exists-keeps-former-type-and-rounds.md). IF NOT EXISTS kept a night's former table.
@@ -469,6 +475,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`night-transaction-that-deletes-all-is-stale`](bugs/night-transaction-that-deletes-all-is-stale.md). A transaction that deletes all rows and loads them could not be mended.
 - [`night-transaction-that-edits-its-source-misses-correction`](bugs/night-transaction-that-edits-its-source-misses-correction.md). A transaction that edited its source missed its correction.
 - [`night-transaction-that-indexes-its-source-misses-correction`](bugs/night-transaction-that-indexes-its-source-misses-correction.md). A transaction that indexed its source missed its correction.
+- [`night-unchanged-but-stale-beside-its-exports`](bugs/night-unchanged-but-stale-beside-its-exports.md). An unchanged night is stale beside many exports, or a compressed one.
 - [`night-undropped-view-refreshed-too-early`](bugs/night-undropped-view-refreshed-too-early.md). An undropped materialized view was refreshed before the INSERT above it.
 - [`night-view-misses-new-meaning-and-like-new-key`](bugs/night-view-misses-new-meaning-and-like-new-key.md). A night missed a namesake below its view, and a new key behind its LIKE.
 - [`night-view-of-unread-table-always-runs-again`](bugs/night-view-of-unread-table-always-runs-again.md). A view of a table that no job read ran again every time.
@@ -495,6 +502,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`outcome-large-query-repeat-reads-anew`](bugs/outcome-large-query-repeat-reads-anew.md). A repeated query of over 1 MB read the present tables.
 - [`outcome-lent-key-refuses-newly-keyed-write`](bugs/outcome-lent-key-refuses-newly-keyed-write.md). A write with a key of its own was taken for a part.
 - [`outcome-lost-temporary-table-uses-key-up`](bugs/outcome-lost-temporary-table-uses-key-up.md). A lost temporary table used a key up.
+- [`outcome-query-beside-system-table-takes-writes-key`](bugs/outcome-query-beside-system-table-takes-writes-key.md). A query beside a system table took the key that was meant for a write.
 - [`outcome-repeat-acknowledges-rejected-writes`](bugs/outcome-repeat-acknowledges-rejected-writes.md). A repeat acknowledged writes that had been rejected.
 - [`outcome-repeat-empties-temporary-table`](bugs/outcome-repeat-empties-temporary-table.md). A repeat filled its temporary table from rows that had changed.
 - [`outcome-repeat-in-doubt-on-full-queue`](bugs/outcome-repeat-in-doubt-on-full-queue.md). A repeat got 40003 while the queue was full.
@@ -576,6 +584,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`sql-check-reads-its-constants-as-new-type`](bugs/sql-check-reads-its-constants-as-new-type.md). After ALTER TYPE, a CHECK read its constants as the new type.
 - [`sql-check-runs-in-its-creators-zone`](bugs/sql-check-runs-in-its-creators-zone.md). Stored SQL was read in the wrong time zone.
 - [`sql-collected-lists-do-not-line-up`](bugs/sql-collected-lists-do-not-line-up.md). Collected values lost the order of their rows.
+- [`sql-correlated-char-list-counts-spaces`](bugs/sql-correlated-char-list-counts-spaces.md). A correlated IN list counted a text's trailing spaces beside a CHAR.
+- [`sql-count-of-distinct-rows-misses-added-columns`](bugs/sql-count-of-distinct-rows-misses-added-columns.md). `count(DISTINCT t)` in a view or function missed added columns.
 - [`sql-do-nothing-drops-rows-without-conflict`](bugs/sql-do-nothing-drops-rows-without-conflict.md). ON CONFLICT DO NOTHING left out rows that conflicted with no stored row.
 - [`sql-drop-function-ignores-argument-types`](bugs/sql-drop-function-ignores-argument-types.md). DROP FUNCTION dropped a function with other parameters.
 - [`sql-drop-index-removes-another-tables-key`](bugs/sql-drop-index-removes-another-tables-key.md). DROP INDEX of a plain index dropped another table's unique one.
@@ -596,6 +606,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`sql-unnest-fails-on-row-that-where-excludes`](bugs/sql-unnest-fails-on-row-that-where-excludes.md). A function in FROM failed on a row that WHERE excludes.
 - [`sql-upsert-reports-false-duplicate`](bugs/sql-upsert-reports-false-duplicate.md). ON CONFLICT DO UPDATE reported a duplicate that would never exist.
 - [`sql-valid-syntax-called-an-error`](bugs/sql-valid-syntax-called-an-error.md). Valid statements were told that their syntax is wrong.
+- [`sql-view-column-rename-called-syntax-error`](bugs/sql-view-column-rename-called-syntax-error.md). ALTER VIEW ... RENAME COLUMN was called a syntax error.
 - [`sql-view-of-function-reads-other-column`](bugs/sql-view-of-function-reads-other-column.md). A view of a function's rows read another column.
 - [`sql-view-of-functions-whole-row-keeps-old-columns`](bugs/sql-view-of-functions-whole-row-keeps-old-columns.md). A view of a function's whole row kept its former columns.
 - [`sql-view-of-whole-row-keeps-old-columns`](bugs/sql-view-of-whole-row-keeps-old-columns.md). Stored SQL meant something else after a change of columns.

@@ -311,3 +311,7 @@ The fixes have their entries in `bugs/`, and the tests that those name exist. Fo
 - No log or status shows an exclusion, so the three fixed sleeps stay. `raft-majority-waits-after-long-pause` and `raft-three-of-five-wait-after-missed-return` are marked `by a race`, though every run (two and one) showed their bugs.
   `raft-third-of-five-waits-after-long-crash` still depends on its 2 s. It held five times of five, at a load of about 90 on 32 cores.
 - `execute_batch` with pages of 1,000 left `outcome-batch-sent-again` because of CI's time, its author says. Run once by itself, it held all four checks, in 150 s under that load. It stays out.
+
+A model that wrote neither read the last two changes. The bad disk's check is as strict for confirmed writes, and no longer demands unanswered ones.
+`NightReceiptsTest.anIfNotExistsDoesNotPassOverTheNightsFormerTable` follows the corrected advice of its message, with the same rows. The three Java cases that had left with their scripts are back,
+and `DatedNightsFuzzTest` requires mended rounds. `CopyLoadBudget`'s use by the worker still has no test that would fail without it.

@@ -322,6 +322,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`history-erasure-misses-backup-of-source`](bugs/history-erasure-misses-backup-of-source.md). An erasure did not name the backup of a clone's source.
 - [`history-evicted-for-anothers-temporary-files`](bugs/history-evicted-for-anothers-temporary-files.md). History was evicted for another session's temporary files.
 - [`history-evicted-for-update-that-fails`](bugs/history-evicted-for-update-that-fails.md). History was evicted for a write that failed anyway.
+- [`history-evicted-in-vain-beside-open-cursor`](bugs/history-evicted-in-vain-beside-open-cursor.md). History is evicted in vain beside another session's cursor (open).
 - [`history-forgotten-name-means-namesake`](bugs/history-forgotten-name-means-namesake.md). AS OF a time read a namesake of a table that the catalog had forgotten.
 - [`history-former-owner-pays-for-kept-files`](bugs/history-former-owner-pays-for-kept-files.md). A former owner paid for kept files.
 - [`history-gives-no-room-to-copy-or-delete`](bugs/history-gives-no-room-to-copy-or-delete.md). A COPY's input and a DELETE get no room from history (open).
@@ -407,6 +408,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`night-copy-replaces-file-that-appears-last`](bugs/night-copy-replaces-file-that-appears-last.md). A rerun's COPY replaced files that appeared after its last check.
 - [`night-copy-without-overwrite-erases-next-nights-export`](bugs/night-copy-without-overwrite-erases-next-nights-export.md). A COPY without OVERWRITE erased the next night's export.
 - [`night-corrected-alter-reloads-into-altered-table`](bugs/night-corrected-alter-reloads-into-altered-table.md). A corrected ALTER TABLE had the rows loaded under the wrong one.
+- [`night-corrected-copy-reads-its-own-export`](bugs/night-corrected-copy-reads-its-own-export.md). A corrected COPY reads its own earlier export (open).
 - [`night-corrected-export-url-doubles-rows`](bugs/night-corrected-export-url-doubles-rows.md). A job ran again on the export of a corrected COPY.
 - [`night-corrected-index-fails-for-good`](bugs/night-corrected-index-fails-for-good.md). A corrected CREATE INDEX met its former index.
 - [`night-corrected-load-doubles-rows`](bugs/night-corrected-load-doubles-rows.md). A corrected load was added to the rows of its first spelling.
@@ -421,6 +423,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`night-drop-index-runs-out-of-order`](bugs/night-drop-index-runs-out-of-order.md). A night sent DROP INDEX before the statements above it.
 - [`night-earlier-file-saves-new-rows`](bugs/night-earlier-file-saves-new-rows.md). A file that was to save a table ran after the file that replaced it.
 - [`night-export-beside-input-hides-corrections`](bugs/night-export-beside-input-hides-corrections.md). An export near an input hid the corrections of that input.
+- [`night-export-in-doubt-taken-for-late-file`](bugs/night-export-in-doubt-taken-for-late-file.md). An export in doubt is taken for a late file once its URL is corrected (open).
 - [`night-finished-late-erases-next-nights-rows`](bugs/night-finished-late-erases-next-nights-rows.md). A night that was finished late erased the next one's rows.
 - [`night-iceberg-backfill-stale-by-its-own-later-dates`](bugs/night-iceberg-backfill-stale-by-its-own-later-dates.md). A backfill into Iceberg is stale because of its own later dates.
 - [`night-iceberg-if-not-exists-keeps-old-rows`](bugs/night-iceberg-if-not-exists-keeps-old-rows.md). IF NOT EXISTS kept an Iceberg table's old rows.
@@ -438,6 +441,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`night-mend-adopts-running-job-of-old-source`](bugs/night-mend-adopts-running-job-of-old-source.md). A mend waited for a job that had read the uncorrected source.
 - [`night-mended-backfill-leaves-later-days-wrong`](bugs/night-mended-backfill-leaves-later-days-wrong.md). A mended backfill left its later days wrong.
 - [`night-mended-backfill-reads-later-dates`](bugs/night-mended-backfill-reads-later-dates.md). A mended backfill read the rows of later dates.
+- [`night-mended-date-reads-later-export-through-link`](bugs/night-mended-date-reads-later-export-through-link.md). A mended date read later dates' exports through a symbolic link.
 - [`night-mending-one-file-reads-what-later-file-cleared`](bugs/night-mending-one-file-reads-what-later-file-cleared.md). A file that was mended alone read what a later one had cleared.
 - [`night-mending-one-file-uses-other-nights-rows`](bugs/night-mending-one-file-uses-other-nights-rows.md). A file that was mended alone read another night's rows.
 - [`night-of-dropped-superuser-is-inherited`](bugs/night-of-dropped-superuser-is-inherited.md). A new superuser inherited the nights of a dropped namesake.

@@ -589,3 +589,19 @@ Other changes make the check stricter:
 The two new excuses each have a forged record, which is caught in that of seed 13006.
 
 A pair of byte counts is still taken again if a layout changed within it. Its `aware` job is held to its own `naive_bytes` all the same.
+
+## Seeds 14001 to 14010
+They ran at 550d96c9, three at a time beside a full run of the tests: 210 faults and 88,389 requests. **All ten held,** and none was repeated. Each had 180 seconds. Later commits change only `stowage run`, tests and documents.
+
+| Seed | Workloads | Faults |
+|---|---|---|
+| 14001 | `patched`, `reruns`, `dice`, `doubles`, `heavy` | Takeovers, kills, pauses, one-way cuts, aimed faults, garbled blocks |
+| 14002 | `groups`, `regroup`, `splits`, `computed`, `orders`, `keys`, with small groups and computed copies | Added and lost workers, their disks, kills, pauses, one-way cuts, flicker |
+| 14003 | `ledger`, `orders`, `past`, `keys`, `claims` | Time travel, both kinds of amnesia, kills, old disks |
+| 14004 | `erased`, `patched`, `sessions`, `churn`, `imports` | Power cuts, and hung, full and dead disks |
+| 14005 | Iceberg, S3 and exports | A bad store, lost replies, a long outage, aimed faults, kills, pauses, one-way cuts |
+| 14006 | `resent`, `sessions`, `past`, `days`, `columns` | One of two disks, a backup, cut clients, all coordinators, no majority, aimed faults, one-way cuts |
+| 14007 | `values`, `names`, `types`, `moments`, `lent`, `heirs`, `ordered` | Drains, a whole backup, a rolling restart, kills, cuts |
+| 14008 | The default | The default |
+| 14009 | `revoked`, `intruder`, `stops`, `placement`, `hostile`, `pages`, with TLS | A stranger, a poison job, wrong clocks, kills, pauses, isolation |
+| 14010 | The default, with an upgrade from d6fb2cd8 | The default |

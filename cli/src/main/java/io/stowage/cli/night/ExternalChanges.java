@@ -135,15 +135,19 @@ final class ExternalChanges {
             .toList();
     for (String export : exports) {
       for (ExternalInput input : ExternalInputs.of(night.job(job))) {
-        Set<String> marks = marksOf(List.of(export), input);
-        if (!marks.isEmpty()
-            && !Collections.disjoint(
-                marks, fingerprintOf(job, List.of(input.withMarks(marks))).written().keySet())) {
+        if (lists(job, input, export)) {
           return Optional.of(export.substring(JobReceipt.EXPORT.length()));
         }
       }
     }
     return Optional.empty();
+  }
+
+  private boolean lists(int job, ExternalInput input, String export) throws SQLException {
+    Set<String> marks = marksOf(List.of(export), input);
+    return !marks.isEmpty()
+        && !Collections.disjoint(
+            marks, fingerprintOf(job, List.of(input.withMarks(marks))).written().keySet());
   }
 
   /** The night's last writes of exports, by COPYs that have no successor before a job. */
@@ -204,6 +208,13 @@ final class ExternalChanges {
   boolean reads(int job, String name) throws SQLException {
     if (JobReceipt.isExport(name)) {
       String url = name.substring(JobReceipt.EXPORT.length()).replaceFirst("/$", "");
+      for (ExternalInput input : ExternalInputs.of(night.job(job))) {
+        if (input.iceberg().isEmpty()
+            && ExternalFileOrder.maySpellOtherwise(url, input.call())
+            && lists(job, input, name)) {
+          return true;
+        }
+      }
       return fingerprintOf(job).files().contains(ExternalTable.hashOf(url));
     }
     return night.job(job).statements().stream()

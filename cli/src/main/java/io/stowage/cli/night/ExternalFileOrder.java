@@ -96,6 +96,12 @@ final class ExternalFileOrder {
         : List.of();
   }
 
+  /** Whether a call may name a URL's files by way of a link, or without the link that that has. */
+  static boolean maySpellOtherwise(String url, String call) {
+    return Stream.concat(Stream.of(url), urlsIn(call).stream())
+        .anyMatch(each -> spellingsOf(each).stream().distinct().count() > 1);
+  }
+
   private Stream<Integer> before(int job) {
     return urls.keySet().stream().takeWhile(other -> urls.containsKey(job) && other < job);
   }

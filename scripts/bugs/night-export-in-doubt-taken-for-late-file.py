@@ -21,12 +21,12 @@ def reproduce() -> None:
             export, answers = f'{name}/in/all.csv', iter(['drop'] if state == 'failed' else [])
             store.objects[f'{name}/in/a.csv'] = b'kg\n5\n'
             # The export may not be read for now, and the answer to its last step may be lost.
-            store.before = lambda operation, key: 403 if key == export and operation in ('HEAD', 'GET') else None
-            store.after = lambda operation, key: next(answers, None) if key == export and operation == 'COMPLETE' else None
+            store.before = lambda operation, key, export=export: 403 if key == export and operation in ('HEAD', 'GET') else None
+            store.after = lambda operation, key, export=export, answers=answers: next(answers, None) if key == export and operation == 'COMPLETE' else None
             path = script(c, f'{name}.sql', NIGHT.format(name, 'in/all.csv'))
             with subprocess.Popen(['./stowage', 'run', '--dir', c.dir, '--night', name, path], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as first:
                 try:
-                    ended = wait_until(lambda: s.rows("SELECT state FROM system.jobs WHERE sql_text LIKE %s AND state IN ('done', 'failed')", (f'COPY {name} %',)), 300)
+                    ended = wait_until(lambda name=name: s.rows("SELECT state FROM system.jobs WHERE sql_text LIKE %s AND state IN ('done', 'failed')", (f'COPY {name} %',)), 300)
                 finally:
                     # It would ask for the unknown outcome for ten minutes.
                     first.terminate()

@@ -63,3 +63,16 @@ A cell has each run's median round. Spark competed only in the runs of the new b
 The rates of the default planner overlap, so no cost shows in them. The night's exchanges grew by 1.4%. All 29 patches of the recurring nights are still made.
 `blind` moves 7% more and ran about a fifth slower, probably because [the bound on bytes](added-operators.md) now takes transformations from it; that was not traced. It makes the lead over `blind` look larger than before.
 The rate of the recurring nights was not recorded.
+
+The manual's figures for scale 1 are those of 82551565. After the last changes to the optimizer and to workers' memory, the night ran again in the same way. No later commit changes how a job runs, but for a count of its temporary bytes.
+
+| | d6fb2cd8 | aa92222d |
+|---|---|---|
+| Scale 1, jobs an hour | 166,494; 187,217; 164,140 | 167,708; 175,085; 170,202 |
+| Its exchanges in round 1, MB | 189.9; 190.1; 190.1 | 192.4; 193.1; 194.3 |
+| Scale 10, jobs an hour | 36,738; 41,296; 36,689 | 38,010; 35,852; 36,500 |
+| Over DuckDB's | 2.05; 1.91; 2.32 | 2.17; 2.00; 2.18 |
+| Its exchanges in round 1, MB | 465.8; 467.1; 467.0 | 494.7; 492.5; 492.5 |
+| Its copies in round 1, MB | 385.6 | 385.6 |
+
+The median rates are within 3% of each other, and their ranges overlap. Exchanges grew by 1.6% at scale 1 and by 5.5% at scale 10, in every run. Which fix did that was not traced.

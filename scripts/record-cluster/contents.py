@@ -163,6 +163,12 @@ def constraints_and_routines() -> list[str]:
         "CREATE UNIQUE INDEX one_mail ON keys_guarded (mail)",
         f"INSERT INTO keys_guarded (id, k, code, mail) SELECT i, i % 9, 'c' || i, 'm' || i FROM {NUMBERS}",
         "INSERT INTO keys_guarded (id, k) VALUES (1, 50) ON CONFLICT (id) DO UPDATE SET k = excluded.k",
+        "CREATE INDEX by_code ON keys_guarded (code, k)",
+        "CREATE TABLE checks_guarded (id INTEGER PRIMARY KEY, k INTEGER, code CHAR(3) CHECK (code IN ('a', 'b')),"
+        " price NUMERIC, CONSTRAINT priced CHECK (price BETWEEN k AND 2.5 * id + 10))",
+        f"INSERT INTO checks_guarded SELECT i, i % 9, 'a', i % 9 + 0.5 FROM {NUMBERS}",
+        "ALTER TABLE checks_guarded RENAME COLUMN price TO cost",
+        "ALTER TABLE checks_guarded ALTER COLUMN code TYPE TEXT",
         "CREATE TABLE nested (id INTEGER, k INTEGER, stops TEXT[], doc JSONB, span INTERVAL, due TIME(3))",
         "INSERT INTO nested SELECT i, i % 5, ARRAY['z', 's' || i, NULL], jsonb_build_object('i', i),"
         f" i * INTERVAL '25 hours', TIME '10:00' + i * INTERVAL '1.5 seconds' FROM {NUMBERS}",
@@ -245,6 +251,7 @@ LATE_CHANGES = [
     "ALTER TABLE early.laid_out REFRESH LAYOUT by_price",
     "CREATE OR REPLACE TABLE early.delivered AS SELECT id, price * 3 AS k FROM late.hashed",
     "GRANT SELECT ON early.two_keys TO early_reader",
+    "GRANT SELECT ON ALL TABLES IN SCHEMA public TO late_reader",
 ]
 
 KEPT_VERSIONS = "SELECT name, version, row_count FROM system.table_history WHERE name LIKE '%.versioned'"
@@ -281,6 +288,8 @@ def queries(schema: str) -> list[tuple[str, str]]:
         ("admin", f"INSERT INTO {schema}.keys_guarded (id, code) VALUES (100, 'c2')"),
         ("admin", f"INSERT INTO {schema}.keys_guarded (id, mail) VALUES (100, 'm2')"),
         ("admin", f"INSERT INTO {schema}.keys_guarded (id, k) VALUES (100, 100)"),
+        ("admin", f"INSERT INTO {schema}.checks_guarded (id, code) VALUES (100, 'c')"),
+        ("admin", f"INSERT INTO {schema}.checks_guarded (id, k, cost) VALUES (100, 2, 1.5)"),
         ("admin", f"SELECT id, {schema}.fee(id, 2) FROM {schema}.ids_of(3)"),
         ("admin", f"DROP FUNCTION {schema}.fee"),
         ("admin", f"DROP TABLE {schema}.summed"),

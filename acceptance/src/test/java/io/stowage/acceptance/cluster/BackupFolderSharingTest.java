@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A backup folder that other clusters, commands, clocks, releases and users have a hand in. */
 class BackupFolderSharingTest {
@@ -26,9 +28,10 @@ class BackupFolderSharingTest {
   }
 
   /** The archive has two backups, and the statements that ran before each. It never changes. */
-  @Test
-  void aFolderOfVersionSixIsContinuedOnlyByAClusterThatHasRestoredIt() throws Exception {
-    Path archive = Path.of("src/test/resources/recorded-backups/version-6.tar.gz");
+  @ParameterizedTest
+  @ValueSource(ints = {6, 7})
+  void aReleasesFolderIsContinuedOnlyByAClusterThatHasRestoredIt(int version) throws Exception {
+    Path archive = Path.of("src/test/resources/recorded-backups/version-" + version + ".tar.gz");
     ExternalProcessRun.run(
             "tar", "-xzmf", archive.toAbsolutePath(), "--no-same-owner", "-C", folder)
         .succeeded();

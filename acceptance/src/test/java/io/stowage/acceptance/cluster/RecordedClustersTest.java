@@ -40,7 +40,7 @@ final class RecordedClustersTest {
       List.of("early.hash_narrow", "late.hash_whole", "early.hash_wide", "late.range_narrow");
 
   @ParameterizedTest
-  @ValueSource(ints = {4, 5, 6})
+  @ValueSource(ints = {4, 5, 6, 7})
   void aStoppedClusterOpensWholeAndTakesWrites(int version) throws IOException {
     try (var cluster =
         new MultiProcessTestCluster(
@@ -70,7 +70,7 @@ final class RecordedClustersTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {4, 5, 6})
+  @ValueSource(ints = {4, 5, 6, 7})
   void aBackupRestoresWholeAndTakesWrites(int version) throws IOException {
     try (var cluster =
         new MultiProcessTestCluster(

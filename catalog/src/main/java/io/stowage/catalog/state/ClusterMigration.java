@@ -37,6 +37,9 @@ record ClusterMigration(
     if (stored < 6 && target >= 7) {
       objects.definitions().setDialects(View.Dialect.UP_TO_VERSION_5);
     }
+    if (stored < 8 && target >= 8) {
+      toVersion8();
+    }
     return nodes.clusterVersion();
   }
 
@@ -59,6 +62,11 @@ record ClusterMigration(
     objects.history().chargeToOwners();
     objects.history().noteUnrecordedNames(now);
     new KeptColumnIdsMigration(objects).apply();
+    replicas.keepFilesForUpgrade(objects.directory().image().lastId());
+    nodes.setUnboundViews(true);
+  }
+
+  private void toVersion8() {
     replicas.keepFilesForUpgrade(objects.directory().image().lastId());
     nodes.setUnboundViews(true);
   }

@@ -121,7 +121,7 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
   /** The cluster version from which no COMMIT conflicts over what a function's body names. */
   public static final int LOOSE_FUNCTIONS_VERSION = 7;
 
-  private static final int VERSION = 7;
+  private static final int VERSION = 8;
 
   public static final SoftwareRelease CURRENT =
       new SoftwareRelease(System.getProperty("stowage.release", "development"), VERSION, VERSION);

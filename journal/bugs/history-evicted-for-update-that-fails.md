@@ -11,5 +11,6 @@ Besides, the files that the failed attempt has finished stay until the next one 
 
 **Cost.** The temporary files on a worker that only receives copies are not counted.
 
-**Test.** The script of this name, and `HistoryEvictionTest.anOutputThatWouldNotFitBesideItsTemporaryFilesEvictsNothing`.
-On disks of 96 MB, UPDATEs of 27 and 32 MB beside 42 and 36 MB of dropped tables got their room and succeeded, with and without a hash layout. So did the INSERT that shuffles.
+**Later.** [That eviction was deleted](../fair-eviction.md#eviction-for-a-job-lost).
+
+**Test.** `scripts/bugs/history-evicted-for-job.py`.

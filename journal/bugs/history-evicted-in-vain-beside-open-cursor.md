@@ -1,4 +1,4 @@
-# History is evicted in vain beside another session's cursor (open)
+# History is evicted in vain beside another session's cursor
 
 **Found by.** A model that tested the last fixes of nights and eviction.
 
@@ -6,6 +6,6 @@
 
 **Cause.** A worker's spare bytes count all temporary files as free, and only those of the job's own attempt are subtracted.
 
-**Fix.** **None.** Subtracting the worker's figure from the time of measuring [evicted too much](history-evicted-for-anothers-temporary-files.md), and was replaced. The figure at the time of the eviction is needed, which workers do not report. That was not tried.
+**Fix.** [History no longer gives way for a single job](../fair-eviction.md#eviction-for-a-job-lost), and the manual no longer promises that.
 
-**Test.** The script of this name, an expected failure.
+**Test.** `scripts/bugs/history-evicted-for-job.py`.

@@ -12,4 +12,6 @@
 
 **Cost.** While any history is evictable, a job that finds no room runs its last stage once more and waits 10 seconds, up to three times. A job that stays open delays the eviction for another program's files.
 
-**Test.** The script, which needs real small disks, and `HistoryEvictionTest`.
+**Later.** [That eviction was deleted](../fair-eviction.md#eviction-for-a-job-lost).
+
+**Test.** `HistoryEvictionTest`, and `scripts/bugs/history-evicted-for-job.py`.

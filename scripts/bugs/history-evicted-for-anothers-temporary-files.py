@@ -1,6 +1,6 @@
 """Lost data: another session's temporary files have dropped tables evicted, even if those files are gone before the eviction.
 
-Promise: P216, "Temporary files never evict it", and docs/history.md: for a job, "as many go as it needs".
+Promise: P216, "Temporary files never evict it".
 Cause: StageTaskRunner.measure reports all temporary files of the worker, also those of other jobs and of open cursors, as the measured
 job's. EvictionAwaiter.roomOn subtracts that figure ten seconds later, whether or not the files are still there.
 """

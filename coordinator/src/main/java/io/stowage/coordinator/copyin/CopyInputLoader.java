@@ -18,6 +18,7 @@ import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.AttemptExecution;
 import io.stowage.protocol.engine.TaskFault;
 import io.stowage.protocol.engine.TaskOutcome;
+import io.stowage.storage.disk.DiskErrors;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -165,7 +166,8 @@ public final class CopyInputLoader {
     if (workers.isEmpty()) {
       throw new WorkersUnavailableException(
           SqlState.INSUFFICIENT_RESOURCES,
-          "no worker could take the input of COPY; check that they are up and have room, and try again");
+          "no worker could take the input of COPY; check that they are up, or %s, and try again"
+              .formatted(DiskErrors.HOW_TO_FREE_ROOM));
     }
     WorkerId worker = workers.get(chunk % partitions % workers.size());
     return new ChunkInFlight(

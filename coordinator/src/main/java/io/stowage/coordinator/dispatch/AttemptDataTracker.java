@@ -57,7 +57,6 @@ public final class AttemptDataTracker implements DataLocations {
   private final Set<WorkerId> usable = new HashSet<>();
   private final BrokenLinks links = new BrokenLinks(this::usableWorkers);
   private ClusterTopology topology;
-  private Optional<OutputRoomListener> roomListener = Optional.empty();
   private InheritedTasks inherited = InheritedTasks.none();
 
   /** One worker's copy of a file. */
@@ -97,14 +96,6 @@ public final class AttemptDataTracker implements DataLocations {
     this.topologies = topologies;
     this.topology = topologies.get();
     findUsable();
-  }
-
-  public void askForRoom(OutputRoomListener listener) {
-    roomListener = Optional.of(listener);
-  }
-
-  Optional<OutputRoomListener> roomListener() {
-    return roomListener;
   }
 
   @Override

@@ -45,13 +45,13 @@ public final class InheritedTasks {
    */
   record Entry(WorkerId worker, Optional<TaskReport> report, boolean hasOutput) {}
 
-  private record Share(int partition, Map<Integer, TaskInput> sources, boolean onlyMeasures) {
+  private record Share(int partition, Map<Integer, TaskInput> sources) {
     /** A worker knows its tasks as messages carry them, which is without the files' holders. */
     static Share of(Task task) {
       Task sent =
           StageMessageCodec.decode(StageMessageCodec.encode(List.of(task), WorkerDirectory.EMPTY))
               .getFirst();
-      return new Share(sent.partition(), sent.sources(), sent.measureUpTo().isPresent());
+      return new Share(sent.partition(), sent.sources());
     }
   }
 

@@ -21,7 +21,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
@@ -37,7 +36,6 @@ public final class StageExecution {
   private List<TaskOutput> taskOutputs = List.of();
   private boolean retried;
   private boolean onlyForwards;
-  private OptionalLong measureUpTo = OptionalLong.empty();
   private boolean isJoinedInPlace;
   private LongPredicate budget = _ -> false;
 
@@ -215,22 +213,6 @@ public final class StageExecution {
                 .toList());
     stage.onlyForwards = true;
     return stage;
-  }
-
-  /** A stage with the same tasks, which only measure the files that they would write. */
-  StageExecution measuring(long mostBytes, int measuringId) {
-    var stage =
-        new StageExecution(
-            measuringId,
-            planAsSent,
-            sampling,
-            runs.stream().map(TaskExecution::assignment).toList());
-    stage.measureUpTo = OptionalLong.of(mostBytes);
-    return stage;
-  }
-
-  OptionalLong measureUpTo() {
-    return measureUpTo;
   }
 
   List<TaskExecution> runs() {

@@ -4,12 +4,9 @@ import io.stowage.coordinator.taskplanning.ExchangeRelayPlan;
 import io.stowage.coordinator.taskplanning.SliceLeaders;
 import io.stowage.coordinator.taskplanning.TaskPlacement;
 import io.stowage.coordinator.taskplanning.WorkersUnavailableException;
-import io.stowage.model.error.SqlState;
-import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.PhysicalPlan;
-import io.stowage.model.plan.TableWrite;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.Task;
 import io.stowage.model.stage.TaskCounters;
@@ -32,7 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
@@ -390,11 +386,7 @@ public final class TaskDispatcher {
       if (!routes.containsKey(run)) {
         Optional<WorkerId> holder = router.blockingHolder(run).filter(_ -> run.hasLaunchesLeft());
         if (holder.isEmpty()) {
-          WorkersUnavailableException refusal = faults.noWorkerFor(run);
-          if (faults.hasMetFullDisk() && data.roomListener().isPresent()) {
-            measureOutput(run.stage(), data.roomListener().get());
-          }
-          throw refusal;
+          throw faults.noWorkerFor(run);
         }
         faults.giveUp(holder.get());
         return false;
@@ -402,35 +394,6 @@ public final class TaskDispatcher {
     }
     launch(routes);
     return true;
-  }
-
-  /** For an attempt that is about to fail. The listener hears nothing if measuring fails too. */
-  private void measureOutput(StageExecution stage, OutputRoomListener room)
-      throws InterruptedException {
-    boolean storesTable =
-        stage.plan().operator() instanceof TableWrite
-            && data.externalSink().isEmpty()
-            && stage.measureUpTo().isEmpty();
-    OptionalLong most = storesTable ? room.mostBytesWorthMeasuring() : OptionalLong.empty();
-    if (most.isEmpty()) {
-      return;
-    }
-    stop();
-    listener.tasksRepeated("the disks are full, and the size of its output must be known");
-    var measurement =
-        new OutputMeasurement(stage, stage.measuring(most.getAsLong(), nextRelayId++));
-    try {
-      complete(measurement.tasks(), TaskExecution::isReported);
-    } catch (StowageException e) {
-      if (e instanceof WorkersUnavailableException
-          || e.state() == SqlState.PROGRAM_LIMIT_EXCEEDED) {
-        return;
-      }
-      throw e;
-    }
-    TaskPlacement placement = taskPlacement();
-    measurement.reportTo(
-        room, run -> messages.task(run, run.output().worker(), placement).destinations());
   }
 
   /** Leaves out the tasks that no worker can take. */

@@ -21,7 +21,6 @@ final class TaskFaultHandler {
   private final AttemptDataTracker data;
   private final DispatchListener listener;
   private final Map<TaskExecution, TaskExecution> originals;
-  private boolean hasMetFullDisk;
   private WorkersUnavailableException lastRefusal = WorkersUnavailableException.noWorker();
 
   /** {@code originals} has, for each task that forwards an output, the task that made it. */
@@ -44,10 +43,6 @@ final class TaskFaultHandler {
     run.soleDecliner().ifPresent(this::reportUnreachable);
     reportPoorCallers();
     return lastRefusal;
-  }
-
-  boolean hasMetFullDisk() {
-    return hasMetFullDisk;
   }
 
   void reportPoorCallers() {
@@ -77,7 +72,6 @@ final class TaskFaultHandler {
       }
       case TaskFault.Declined(SqlState state, String reason) -> {
         run.declinedBy(worker);
-        hasMetFullDisk |= state == SqlState.DISK_FULL;
         refuseCopy(run, worker);
         listener.tasksRepeated("%s declined them: %s".formatted(worker, reason));
         lastRefusal = new WorkersUnavailableException(state, reason);

@@ -112,13 +112,7 @@ final class TaskMessageBuilder {
           case PhysicalOperator _ -> List.of();
         };
     return new Task(
-        nextTask++,
-        worker,
-        run.assignment().partition(),
-        sources,
-        destinations,
-        external,
-        run.stage().measureUpTo());
+        nextTask++, worker, run.assignment().partition(), sources, destinations, external);
   }
 
   /**

@@ -7,7 +7,6 @@ import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.job.KeptResult;
-import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.Copyset;
 import io.stowage.catalog.reply.BeginReply;
@@ -68,7 +67,6 @@ final class JobLifecycle {
   private final Runnable onDoubt;
   private final JobMonitor monitor;
   private final JobMetricsCollector metrics;
-  private final EvictionAwaiter eviction;
   private final PoisonJobDetector poisonDetector = new PoisonJobDetector();
   private final PositionalColumnsCheck columns = new PositionalColumnsCheck();
 
@@ -103,11 +101,6 @@ final class JobLifecycle {
     this.now = now;
     this.monitor = new JobMonitor(request, jobClient::id, context.log());
     this.metrics = monitor.metrics();
-    this.eviction =
-        new EvictionAwaiter(
-            context.catalog(),
-            worker -> context.activity().workerLoad().activity(worker).spareDiskBytes(),
-            cancellation);
   }
 
   /**
@@ -131,8 +124,7 @@ final class JobLifecycle {
                   context.patience(),
                   monitor,
                   cancellation,
-                  jobClient::isBehindOlderWriter,
-                  eviction::makeRoom)
+                  jobClient::isBehindOlderWriter)
               .run(settings -> attempt(settings, ticket));
       if (outcome instanceof AttemptOutcome.Recorded recorded) {
         count(recorded.job());
@@ -344,7 +336,6 @@ final class JobLifecycle {
   }
 
   private AttemptOutcome run(PlannedStatement planned, BeginReply.Begun begun) {
-    eviction.awaitRoomThatWasMade();
     var _ = context.clusterView().topology(begun.topologyVersion());
     if (conflicts >= CONFLICTS_BEFORE_HOLD
         && request.jobSettings().isMaintenance()
@@ -368,11 +359,6 @@ final class JobLifecycle {
             begun.inputs(),
             metrics);
     jobClient.takeOrphanedAttempt().ifPresent(attemptContext::succeed);
-    if (planned.readWriteSet().target().isPresent() && !request.jobSettings().isMaintenance()) {
-      eviction.beginAttempt(
-          attemptContext.topologyAtStart().up().stream().map(RegisteredWorker::id).toList());
-      attemptContext.askForRoom(eviction);
-    }
     try {
       AttemptResult result =
           cancellation.polled(() -> cancellation.during(() -> planned.body().run(attemptContext)));

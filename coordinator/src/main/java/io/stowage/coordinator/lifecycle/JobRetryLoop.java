@@ -36,7 +36,6 @@ final class JobRetryLoop {
   private final JobMetricsCollector metrics;
   private final StatementCancellation cancellation;
   private final BooleanSupplier isBehindOlderWriter;
-  private final BooleanSupplier makeRoom;
   private final RetryBackoff outage;
   private OptimizerSettings settings;
   private int lostRaces;
@@ -47,9 +46,7 @@ final class JobRetryLoop {
       Duration patience,
       JobMonitor monitor,
       StatementCancellation cancellation,
-      BooleanSupplier isBehindOlderWriter,
-      BooleanSupplier makeRoom) {
-    this.makeRoom = makeRoom;
+      BooleanSupplier isBehindOlderWriter) {
     this.isBehindOlderWriter = isBehindOlderWriter;
     this.request = request;
     this.monitor = monitor;
@@ -81,8 +78,7 @@ final class JobRetryLoop {
         }
       } catch (WorkersUnavailableException e) {
         if (!monitor.waiting(
-            () -> "workers: " + e.getMessage(),
-            () -> makeRoom.getAsBoolean() || outage.pauseUnlessExhausted(cancellation))) {
+            () -> "workers: " + e.getMessage(), () -> outage.pauseUnlessExhausted(cancellation))) {
           throw e;
         }
         monitor.log("is tried again: " + e.getMessage());

@@ -35,8 +35,7 @@ record SystemTableQuery(
     JobMonitor monitor) {
   AttemptOutcome.Final run() {
     try {
-      return new JobRetryLoop(
-              request, context.patience(), monitor, cancellation, () -> false, () -> false)
+      return new JobRetryLoop(request, context.patience(), monitor, cancellation, () -> false)
           .run(this::attempt);
     } catch (CatalogUnreachableException e) {
       throw e;

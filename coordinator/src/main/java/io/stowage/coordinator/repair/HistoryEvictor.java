@@ -3,7 +3,6 @@ package io.stowage.coordinator.repair;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.stowage.catalog.client.Catalog;
-import io.stowage.catalog.placement.Copyset;
 import io.stowage.catalog.reply.EvictableVersion;
 import io.stowage.catalog.reply.HistoryStatus;
 import io.stowage.catalog.request.CatalogQuery;
@@ -20,7 +19,7 @@ import java.util.function.ToLongFunction;
 /**
  * Ends kept versions for lack of room, but only those that free some of the room that is lacking.
  */
-public record HistoryEvictor(Catalog catalog) {
+record HistoryEvictor(Catalog catalog) {
   private static final System.Logger LOGGER = System.getLogger(HistoryEvictor.class.getName());
 
   /** History gives way when stored files take more than this share of a worker's space. */
@@ -38,17 +37,14 @@ public record HistoryEvictor(Catalog catalog) {
    */
   private static final int MOST_PARTS = 100;
 
-  /** An output gets one part in so many beyond its size, which may differ in the next attempt. */
-  private static final int PARTS_PER_MARGIN = 20;
-
   /** A worker that has not measured its disks reports more than this. */
   private static final long MOST_SPARE_BYTES = 1L << 51;
 
   /** The size of a worker's live files, and the space that they could take. */
-  public record DiskUse(long bytes, long space) {}
+  record DiskUse(long bytes, long space) {}
 
   /** As it is now, for the workers that have reported their spare bytes. */
-  public Map<WorkerId, DiskUse> measure(ToLongFunction<WorkerId> spareBytes) {
+  Map<WorkerId, DiskUse> measure(ToLongFunction<WorkerId> spareBytes) {
     Map<WorkerId, DiskUse> disks = new TreeMap<>();
     catalog
         .call(new CatalogQuery.SumReplicaBytesByWorker())
@@ -67,7 +63,7 @@ public record HistoryEvictor(Catalog catalog) {
   }
 
   /** Returns how many versions it has ended. */
-  public int freeDisks(HistoryStatus status, Map<WorkerId, DiskUse> disks) {
+  int freeDisks(HistoryStatus status, Map<WorkerId, DiskUse> disks) {
     Map<WorkerId, DiskUse> full =
         new TreeMap<>(Maps.filterValues(disks, HistoryEvictor::isTooFull));
     Map<WorkerId, Long> gains = new TreeMap<>();
@@ -87,38 +83,6 @@ public record HistoryEvictor(Catalog catalog) {
         () ->
             "on the disks of %d workers, such as %s; add workers or disks"
                 .formatted(full.size(), full.keySet().iterator().next()));
-  }
-
-  /**
-   * Likewise, for a job's output. It ends none unless workers for two copies of that then have
-   * room.
-   *
-   * @param byWorker the size of all the copies
-   */
-  public int makeRoomFor(
-      long bytes, Map<WorkerId, Long> byWorker, ToLongFunction<WorkerId> spareBytes) {
-    HistoryStatus status = catalog.call(new CatalogQuery.ReadHistoryStatus());
-    Map<WorkerId, Long> lacking = new TreeMap<>(byWorker);
-    lacking.replaceAll(
-        (worker, needed) -> needed + needed / PARTS_PER_MARGIN - spareBytes.applyAsLong(worker));
-    lacking.values().removeIf(more -> more <= 0);
-    Map<WorkerId, Long> gains = new TreeMap<>();
-    var _ = choose(status, lacking, gains);
-    Map<WorkerId, Long> fitting =
-        Maps.filterEntries(
-            byWorker,
-            needed ->
-                needed.getValue() - gains.getOrDefault(needed.getKey(), 0L)
-                    <= spareBytes.applyAsLong(needed.getKey()));
-    if (fitting.size() < byWorker.size()
-        && fitting.values().stream().mapToLong(Long::longValue).sum()
-            < Copyset.SAFE_COPIES * (bytes - bytes / PARTS_PER_MARGIN)) {
-      return 0;
-    }
-    lacking.keySet().retainAll(fitting.keySet());
-    return evict(
-        choose(status, lacking, new TreeMap<>()),
-        () -> "for %,d more bytes of a job's output; add workers or disks".formatted(bytes));
   }
 
   /**

@@ -21,7 +21,7 @@ import java.util.function.ToLongFunction;
  *
  * <p>It takes a worker's space for the most that it has lately been. So neither another program's
  * brief use of a disk, nor a running job's output, nor a file that is yet to be deleted evicts
- * anything. A job that finds a disk full meanwhile asks the {@link HistoryEvictor} itself.
+ * anything. History never gives way for a single job: nobody can tell whether that would then fit.
  */
 public final class HistoryTrimmer {
   private static final Duration PAUSE = Duration.ofSeconds(2);

@@ -19,7 +19,6 @@ import io.stowage.coordinator.dispatch.DispatchClock;
 import io.stowage.coordinator.dispatch.ExchangeRequestBudget;
 import io.stowage.coordinator.dispatch.InheritedTasks;
 import io.stowage.coordinator.dispatch.LaterHolders;
-import io.stowage.coordinator.dispatch.OutputRoomListener;
 import io.stowage.coordinator.dispatch.StageExecution;
 import io.stowage.coordinator.dispatch.TaskDispatcher;
 import io.stowage.coordinator.external.ExternalSink;
@@ -74,7 +73,6 @@ public final class AttemptContext implements AutoCloseable {
   private static final int MOST_TURNS_ADOPTED = 100;
 
   private Optional<JobAttempt> orphaned = Optional.empty();
-  private Optional<OutputRoomListener> roomListener = Optional.empty();
   private int firstTaskOfTurn;
   private final List<DataFile> laterFiles = new ArrayList<>();
   private volatile List<String> outsideSources = List.of();
@@ -125,10 +123,6 @@ public final class AttemptContext implements AutoCloseable {
     metrics.retried();
     orphaned = Optional.of(former).filter(_ -> former.turn() < MOST_TURNS_ADOPTED);
     firstTaskOfTurn = orphaned.isPresent() ? (former.turn() + 1) * TASK_IDS_PER_TURN : 0;
-  }
-
-  public void askForRoom(OutputRoomListener listener) {
-    roomListener = Optional.of(listener);
   }
 
   public long attempt() {
@@ -292,7 +286,6 @@ public final class AttemptContext implements AutoCloseable {
       throws InterruptedException {
     AttemptDataTracker data =
         new AttemptDataTracker(Map.of(input.table().name(), input), topologies);
-    roomListener.ifPresent(data::askForRoom);
     TaskDispatcher dispatcher =
         new TaskDispatcher(
             attempt,
@@ -329,7 +322,6 @@ public final class AttemptContext implements AutoCloseable {
       throws InterruptedException {
     AttemptDataTracker data =
         new AttemptDataTracker(manifests, plan.external(), plan.group(), topologies, holders);
-    roomListener.ifPresent(data::askForRoom);
     sink = plan.external().sink();
     if (orphaned.isPresent() && number == attempt && firstTask == 0) {
       data.inherit(InheritedTasks.collect(on, orphaned.get().number(), data.usableWorkers()));

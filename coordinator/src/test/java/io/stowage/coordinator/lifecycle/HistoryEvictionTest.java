@@ -2,17 +2,10 @@ package io.stowage.coordinator.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Maps;
 import io.stowage.catalog.reply.HistoryStatus;
 import io.stowage.catalog.request.CatalogQuery;
-import io.stowage.coordinator.dispatch.OutputRoomListener.OutputSize;
-import io.stowage.coordinator.repair.HistoryEvictor;
 import io.stowage.coordinator.repair.HistoryTrimmer;
-import io.stowage.coordinator.request.StatementCancellation;
-import io.stowage.model.table.WorkerId;
 import java.time.Instant;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -77,7 +70,7 @@ class HistoryEvictionTest extends InMemoryClusterTestBase {
   }
 
   @Test
-  void aDiskThatSomethingElseFillsEvictsOnlyForAJobThatAsks() {
+  void aDiskThatSomethingElseFillsEvictsNothing() {
     makeLarge("t");
     client.run("DROP TABLE t");
     long[] spareBytes = {AMPLE};
@@ -87,40 +80,6 @@ class HistoryEvictionTest extends InMemoryClusterTestBase {
       spareBytes[0] = 0;
     }
     assertThat(evicted()).isZero();
-
-    var awaiter =
-        new EvictionAwaiter(cluster.first(), _ -> evicted() * AMPLE, new StatementCancellation());
-    awaiter.measured(new OutputSize(1 << 20, onEachWorker(1 << 20), Map.of(), Map.of()));
-    assertThat(awaiter.makeRoom()).isTrue();
-    assertThat(evicted()).isOne();
-  }
-
-  @Test
-  void anOutputThatWouldNotFitBesideItsTemporaryFilesEvictsNothing() {
-    makeLarge("t");
-    client.run("DROP TABLE t");
-    long kept = Long.parseLong(client.run("SELECT kept_bytes FROM system.history_totals"));
-    var awaiter = new EvictionAwaiter(cluster.first(), _ -> 0, new StatementCancellation());
-
-    awaiter.measured(
-        new OutputSize(kept / 2, onEachWorker(kept / 2), Map.of(), onEachWorker(kept)));
-
-    assertThat(awaiter.makeRoom()).isFalse();
-    client.run("UNDROP TABLE t");
-  }
-
-  @Test
-  void anOutputEvictsOnlyWhatItNeedsAndOnlyIfItThenFits() {
-    for (String table : List.of("a", "b")) {
-      makeLarge(table);
-      client.run("DROP TABLE " + table);
-    }
-    long kept = Long.parseLong(client.run("SELECT kept_bytes FROM system.history_totals"));
-    var evictor = new HistoryEvictor(cluster.first());
-
-    assertThat(evictor.makeRoomFor(kept + 1, onEachWorker(kept + 1), _ -> 0)).isZero();
-    assertThat(evictor.makeRoomFor(kept / 3, onEachWorker(kept / 3), _ -> 0)).isOne();
-    client.run("UNDROP TABLE b");
   }
 
   @ParameterizedTest
@@ -150,11 +109,6 @@ class HistoryEvictionTest extends InMemoryClusterTestBase {
     job.join();
 
     assertThat(evictedInHalfAnHour.getAsLong()).isOne();
-  }
-
-  private Map<WorkerId, Long> onEachWorker(long bytes) {
-    return Maps.transformValues(
-        cluster.first().call(new CatalogQuery.SumReplicaBytesByWorker()), _ -> bytes);
   }
 
   @Test

@@ -145,8 +145,12 @@ public final class SpillFile implements CloseableResource {
     boolean full = DiskErrors.isFull(cause);
     return new StowageException(
         full ? SqlState.DISK_FULL : SqlState.IO_ERROR,
-        "could not %s a spill file in %s (%s); check that disk, or give the worker more memory"
-            .formatted(verb, context.tempFolders(), cause),
+        "could not %s a spill file in %s (%s); %s, or give the worker more memory"
+            .formatted(
+                verb,
+                context.tempFolders(),
+                cause,
+                full ? DiskErrors.HOW_TO_FREE_ROOM : "check that disk"),
         cause);
   }
 }

@@ -19,17 +19,14 @@ import io.stowage.model.plan.PhysicalOperator;
 import io.stowage.model.plan.TableWrite;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.Task;
-import io.stowage.model.stage.TaskCounters;
 import io.stowage.model.stage.TaskInput;
 import io.stowage.model.stage.TaskReport;
-import io.stowage.model.table.DataFile;
 import io.stowage.model.type.ScaleRange;
 import io.stowage.model.type.Value;
 import io.stowage.storage.external.ExternalFileWriter;
 import io.stowage.storage.external.ExternalRowWriter;
 import io.stowage.storage.external.PartitionedFileWriter;
 import io.stowage.storage.store.DataFileSink;
-import io.stowage.storage.store.MeasuringFileSink;
 import io.stowage.storage.write.ColumnConstraintChecker;
 import io.stowage.storage.write.DeletionVectorWriter;
 import io.stowage.storage.write.TableWriteResult;
@@ -41,8 +38,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
 
 /**
@@ -54,7 +49,6 @@ public final class StageTaskRunner implements CloseableResource {
   private final SharedWorkerResources resources;
   private final NumberedPlanNode root;
   private final SharedJoinBuildCache builds;
-  private final AtomicLong measuredBytes = new AtomicLong();
 
   /** The contexts of the tasks that have started. A closed one keeps only its counters. */
   private final Queue<TaskContext> contexts = new ConcurrentLinkedQueue<>();
@@ -73,31 +67,7 @@ public final class StageTaskRunner implements CloseableResource {
 
   /** Likewise, with a table's files written through {@code sink}. */
   public TaskResult run(Task task, TaskInputOutput links, DataFileSink sink) {
-    return task.measureUpTo().isPresent()
-        ? measure(task, links, task.measureUpTo().getAsLong())
-        : run(task, links, new FileTarget(sink, Optional.empty()));
-  }
-
-  /**
-   * Reports the files' size as replica bytes, and as spilled bytes the most that its attempt's
-   * temporary files took on this worker while they grew.
-   */
-  private TaskResult measure(Task task, TaskInputOutput links, long mostBytes) {
-    var mostTempBytes = new LongAccumulator(Math::max, 0);
-    var sink =
-        new MeasuringFileSink(
-            more -> {
-              mostTempBytes.accumulate(resources.tempAccount().bytesOfAttempt());
-              if (measuredBytes.addAndGet(more) > mostBytes) {
-                throw new StowageException(
-                    SqlState.PROGRAM_LIMIT_EXCEEDED, "the output is larger than any room for it");
-              }
-            });
-    TaskReport ran = run(task, links, new FileTarget(sink, Optional.empty())).report();
-    long bytes = ran.files().stream().mapToLong(DataFile::size).sum();
-    long beyondSpilled = mostTempBytes.get() - ran.counters().spilledBytes();
-    return new TaskResult(
-        ran.withoutFiles(new TaskCounters(0, 0, beyondSpilled, 0, 0, 0, bytes)), List.of());
+    return run(task, links, new FileTarget(sink, Optional.empty()));
   }
 
   private TaskResult run(Task task, TaskInputOutput links, FileTarget target) {

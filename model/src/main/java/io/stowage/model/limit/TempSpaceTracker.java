@@ -33,32 +33,15 @@ public final class TempSpaceTracker {
     private final String user;
     private final long limit;
     private final AtomicLong used;
-    private final AtomicLong ofAttempt;
 
     private UserAllowance(String user, long limit, AtomicLong used) {
-      this(user, limit, used, new AtomicLong());
-    }
-
-    private UserAllowance(String user, long limit, AtomicLong used, AtomicLong ofAttempt) {
       this.user = user;
       this.limit = limit;
       this.used = used;
-      this.ofAttempt = ofAttempt;
-    }
-
-    /** The same allowance, which also keeps the count of one attempt's bytes. */
-    public UserAllowance countingIn(AtomicLong attempt) {
-      return new UserAllowance(user, limit, used, attempt);
-    }
-
-    /** What the temporary files of that attempt take now. */
-    public long bytesOfAttempt() {
-      return ofAttempt.get();
     }
 
     /** Charges bytes that are about to be written. If it throws, nothing has been charged. */
     public void charge(long bytes) {
-      ofAttempt.addAndGet(bytes);
       if (used.addAndGet(bytes) > limit) {
         release(bytes);
         throw new StowageException(
@@ -69,7 +52,6 @@ public final class TempSpaceTracker {
     }
 
     public void release(long bytes) {
-      ofAttempt.addAndGet(-bytes);
       used.addAndGet(-bytes);
     }
   }

@@ -5,7 +5,6 @@ import io.stowage.model.table.WorkerId;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 
 /**
  * One worker thread's share of a stage.
@@ -16,8 +15,6 @@ import java.util.OptionalLong;
  *     none of whose leaves is named here is not this task's to compute.
  * @param destinations where the rows of a stage that writes a table go; otherwise none
  * @param externalOutput where they go instead, if the stage writes outside the cluster
- * @param measureUpTo if present, it stores no file, and reports their size as its replica bytes. It
- *     fails if its worker's tasks of the stage exceed this together.
  */
 public record Task(
     int id,
@@ -25,8 +22,7 @@ public record Task(
     int partition,
     Map<Integer, TaskInput> sources,
     List<WriteDestination> destinations,
-    Optional<ExternalOutput> externalOutput,
-    OptionalLong measureUpTo) {
+    Optional<ExternalOutput> externalOutput) {
   public Task {
     sources = Map.copyOf(sources);
     destinations = List.copyOf(destinations);
@@ -39,15 +35,5 @@ public record Task(
       Map<Integer, TaskInput> sources,
       List<WriteDestination> destinations) {
     this(id, worker, partition, sources, destinations, Optional.empty());
-  }
-
-  public Task(
-      int id,
-      WorkerId worker,
-      int partition,
-      Map<Integer, TaskInput> sources,
-      List<WriteDestination> destinations,
-      Optional<ExternalOutput> externalOutput) {
-    this(id, worker, partition, sources, destinations, externalOutput, OptionalLong.empty());
   }
 }

@@ -93,19 +93,4 @@ public record TaskReport(
   public DataSize output() {
     return nodes.getFirst();
   }
-
-  /** For a task that has stored none of its files. */
-  public TaskReport withoutFiles(TaskCounters more) {
-    return new TaskReport(
-        task,
-        nodes,
-        counters.plus(more),
-        fingerprint,
-        sample,
-        List.of(),
-        summaries,
-        work,
-        objects,
-        scales);
-  }
 }

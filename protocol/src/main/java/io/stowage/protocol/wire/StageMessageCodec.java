@@ -27,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
@@ -145,7 +144,6 @@ public final class StageMessageCodec {
               .putAllSources(eachValue(task.sources(), source -> encode(source, workers)))
               .addAllDestinations(each(task.destinations(), to -> encode(to, workers)));
       task.externalOutput().map(ExternalMessageCodec::encode).ifPresent(sent::setExternalOutput);
-      task.measureUpTo().ifPresent(sent::setMeasureUpTo);
     }
     return message.addAllPeers(each(workers.values(), worker -> encode(worker, directory))).build();
   }
@@ -162,10 +160,7 @@ public final class StageMessageCodec {
                 eachValue(task.getSourcesMap(), source -> decode(source, workers)),
                 each(task.getDestinationsList(), to -> decode(to, workers)),
                 given(task.hasExternalOutput(), task.getExternalOutput())
-                    .map(ExternalMessageCodec::decode),
-                task.hasMeasureUpTo()
-                    ? OptionalLong.of(task.getMeasureUpTo())
-                    : OptionalLong.empty()));
+                    .map(ExternalMessageCodec::decode)));
   }
 
   public static StageProto.WorkerAddress encode(WorkerId worker, WorkerDirectory directory) {

@@ -98,8 +98,7 @@ class StageMessageCodecTest {
         task.partition(),
         sources,
         task.destinations(),
-        task.externalOutput(),
-        task.measureUpTo());
+        task.externalOutput());
   }
 
   @Test

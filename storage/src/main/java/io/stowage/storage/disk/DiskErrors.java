@@ -8,6 +8,10 @@ import java.util.regex.Pattern;
 
 /** Translates I/O exceptions into errors with an SQLSTATE. */
 public final class DiskErrors {
+  /** A plain DROP keeps the table's files as history, which no job evicts. */
+  public static final String HOW_TO_FREE_ROOM =
+      "free room with DROP TABLE ... PURGE or PURGE TABLE";
+
   /**
    * Java reports no error number, only the system's message for it, which the launcher keeps in
    * English.
@@ -38,7 +42,7 @@ public final class DiskErrors {
     if (isFull(cause)) {
       return new StowageException(
           SqlState.DISK_FULL,
-          "could not %s: the disk is full; drop tables or add workers".formatted(action),
+          "could not %s: the disk is full; %s, or add workers".formatted(action, HOW_TO_FREE_ROOM),
           cause);
     }
     return new StowageException(

@@ -18,7 +18,6 @@ import io.stowage.worker.replica.OutputFileReplicator;
 import io.stowage.worker.scheduler.TaskScheduler;
 import io.stowage.worker.transfer.LinkPressure;
 import io.stowage.worker.transfer.TransferScheduler;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The worker-wide services that the execution of every stage uses.
@@ -42,10 +41,8 @@ record StageExecutionServices(
   /**
    * The same, with temporary files that count against a user's quota, and a job's view of memory.
    */
-  StageExecutionServices chargedTo(
-      TempQuota quota, MemoryPool memory, UnreportedSpills spills, AtomicLong attemptsTempBytes) {
-    TempSpaceTracker.UserAllowance allowance =
-        tempSpace.accountFor(quota).countingIn(attemptsTempBytes);
+  StageExecutionServices chargedTo(TempQuota quota, MemoryPool memory, UnreportedSpills spills) {
+    TempSpaceTracker.UserAllowance allowance = tempSpace.accountFor(quota);
     return new StageExecutionServices(
         self,
         workers,

@@ -79,7 +79,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -250,10 +249,7 @@ public final class Worker implements WorkerApi, AutoCloseable {
           return start(
               new WorkerStageExecution(
                   services.chargedTo(
-                      stage.tempQuota(),
-                      attempt.memory(),
-                      attempt.outputs().spills(),
-                      attempt.tempBytes()),
+                      stage.tempQuota(), attempt.memory(), attempt.outputs().spills()),
                   attempt,
                   stage,
                   tasks));
@@ -342,10 +338,7 @@ public final class Worker implements WorkerApi, AutoCloseable {
         () ->
             copyComputer.compute(
                 request,
-                services
-                    .chargedTo(
-                        stage.tempQuota(), memory(), new UnreportedSpills(), new AtomicLong())
-                    .resources(),
+                services.chargedTo(stage.tempQuota(), memory(), new UnreportedSpills()).resources(),
                 shareOfCopies(stage)));
   }
 

@@ -39,7 +39,6 @@ final class WorkerAttemptState implements CloseableResource {
   /** Stands for the user of work whose message names none. */
   static final String NO_USER = "";
 
-  private final AtomicLong tempBytes = new AtomicLong();
   private final long number;
   private final Queue<TaskBatchRecord> batches = new ConcurrentLinkedQueue<>();
   private final MemoryPool memory;
@@ -177,10 +176,5 @@ final class WorkerAttemptState implements CloseableResource {
     outputs.close();
     interrupted.close();
     deleteLoaded();
-  }
-
-  /** The count of what its temporary files take on this worker. */
-  AtomicLong tempBytes() {
-    return tempBytes;
   }
 }

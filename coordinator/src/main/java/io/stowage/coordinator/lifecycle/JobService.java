@@ -37,12 +37,14 @@ import io.stowage.coordinator.statement.StatementPlanner;
 import io.stowage.coordinator.statement.StatementRows;
 import io.stowage.coordinator.systemtables.CatalogDatabaseListing;
 import io.stowage.coordinator.systemtables.SystemTableReadLimiter;
+import io.stowage.coordinator.systemtables.SystemTableScanInliner;
 import io.stowage.coordinator.workload.WorkloadProfileUpdater;
 import io.stowage.model.access.AccessCommand;
 import io.stowage.model.access.BuiltInUsers;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.limit.TempSpaceTracker;
+import io.stowage.model.plan.Scan;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
@@ -222,6 +224,22 @@ public final class JobService implements StatementExecutor, AutoCloseable {
     } else {
       StatementPlanner.requireTarget(snapshot, statement);
     }
+  }
+
+  @Override
+  public boolean readsBeyondSystemTables(StatementRequest query) {
+    if (!(query.statement() instanceof SqlStatement.Planned planned)) {
+      return false;
+    }
+    PlanningSnapshot snapshot = context.snapshot(planned, query.jobSettings(), query.now());
+    return !snapshot.views().isEmpty()
+        && context
+            .inPlanningTime(() -> snapshot.binder().bind(planned, query.parameters()))
+            .nodes()
+            .anyMatch(
+                node ->
+                    node.operator() instanceof Scan scan
+                        && SystemTableScanInliner.find(scan.table()).isEmpty());
   }
 
   @Override

@@ -24,6 +24,11 @@ public interface StatementExecutor {
   /** Throws unless the statement's target is a table that its user may change in this way. */
   void requireTarget(JobSettings jobSettings, SqlStatement statement);
 
+  /** Whether the bound plan of a query that names only system tables reads anything else. */
+  default boolean readsBeyondSystemTables(StatementRequest query) {
+    return false;
+  }
+
   StatementReply execute(StatementRequest request, StatementCancellation cancellation);
 
   /** Does the work of a query of pg_catalog or information_schema, which is not a job. */

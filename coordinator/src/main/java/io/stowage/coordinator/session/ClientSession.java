@@ -541,16 +541,14 @@ public final class ClientSession implements AutoCloseable {
           SqlStatement.ChangeIndex _,
           SqlStatement.ChangeSecondLayout _,
           SqlStatement.SplitPartition _ -> {
-        if (!isJob(statement) && isWork(statement) && batch.hasLentKey()) {
-          // It has no job of its own that could keep its rows.
-          transaction.beginImplicitly();
-        }
-        if (isWork(statement) && !transaction.hasKey()) {
-          batch.requireNoUnkeptQuery(statement);
-        }
-        if (takesKey(statement)) {
+        if (isWork(statement)) {
           if (!transaction.hasKey()) {
+            batch.requireNoUnkeptQuery(statement);
             batch.expectJobWithoutKey(statement, !transaction.isOpen() || transaction.needsKey());
+          }
+          if (!isJob(statement) && transaction.hasKey()) {
+            // It has no job of its own that could keep its rows.
+            transaction.beginImplicitly();
           }
           batch.noteJob(statement, transaction.upcomingKey());
           if (transaction.isOpen()) {
@@ -558,7 +556,11 @@ public final class ClientSession implements AutoCloseable {
           }
         }
         transaction.prepareFor(statement);
-        return transaction.run(requestFor(statement, parameters, origin));
+        StatementRequest request = requestFor(statement, parameters, origin);
+        if (!isWork(statement) && (transaction.hasKey() || batch.awaitsWork())) {
+          requireNoHiddenWork(request);
+        }
+        return transaction.run(request);
       }
     }
     return new StatementReply.Done(CommandTag.of(statement, 0));
@@ -662,8 +664,17 @@ public final class ClientSession implements AutoCloseable {
     return PgCatalogQueries.queryOf(statement).isEmpty() && StatementRequest.isJob(statement);
   }
 
-  private boolean takesKey(SqlStatement statement) {
-    return transaction.isOpen() ? isWork(statement) : isJob(statement);
+  /**
+   * A query that names only system tables always shows the present, so under a key its bound plan
+   * may read nothing else. A function's body can.
+   */
+  private void requireNoHiddenWork(StatementRequest query) {
+    if (PgCatalogQueries.queryOf(query.statement()).isEmpty()
+        && cancellable.call(_ -> executor.readsBeyondSystemTables(query))) {
+      throw new StowageException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "under a job key, a query of system tables cannot read other tables or files only through a function, since a repeat would not get its first rows; name one of those in the query, or send it before SET job_key");
+    }
   }
 
   /** Whether it is a job, or a query that reads other tables beside system tables. */
@@ -700,7 +711,7 @@ public final class ClientSession implements AutoCloseable {
                       KeptReplies.NONE))
               : Optional.empty();
       return new StatementRequest(
-          resolved.settings().withKey(takesKey(statement) ? settings.takeKey() : Optional.empty()),
+          resolved.settings().withKey(isWork(statement) ? settings.takeKey() : Optional.empty()),
           resolved.statement(),
           ParameterValue.describedAs(origin.describedTypes(), parameters),
           parsed,

@@ -80,8 +80,8 @@ final class KeyedBatch {
    */
   private int listedWrites;
 
-  /** Whether it has had a job, and whether a query of other tables beside system tables. */
-  private boolean hasJob;
+  /** Whether it has had a write, and whether a query of other tables beside system tables. */
+  private boolean hasWrite;
 
   private boolean hasLookup;
 
@@ -221,6 +221,11 @@ final class KeyedBatch {
     return settings.hasKey() || unusedKey.isPresent();
   }
 
+  /** Whether some work to come may be a repeat, although no key is set. */
+  boolean awaitsWork() {
+    return (isDeclared() && next.isPresent()) || unusedKey.isPresent();
+  }
+
   /** For a statement without a key. */
   void requireNoUnkeptQuery(SqlStatement statement) {
     if (!ImplicitTransactionRule.mayWrite(statement)
@@ -281,7 +286,7 @@ final class KeyedBatch {
       return;
     }
     start(key.get());
-    hasJob |= ClientSession.isJob(statement);
+    hasWrite |= ImplicitTransactionRule.mayWrite(statement);
     hasLookup |= !ClientSession.isJob(statement);
     if (isDeclared()) {
       // The later parts would otherwise run without a key, if this one is rolled back.
@@ -329,9 +334,9 @@ final class KeyedBatch {
     if (current.isPresent()) {
       Part part = current.get();
       boolean hasTakenKey = !settings.key().equals(Optional.of(part.key()));
-      if (hasTakenKey && hasLookup && !hasJob && !isUnspent && !isDeclared()) {
-        // Its client may have counted it among the queries that leave a key to the next write.
-        unusedKey = Optional.of(part.key());
+      if (hasTakenKey && hasLookup && !hasWrite && !isUnspent && !isDeclared()) {
+        // Its client may have counted it among the queries that leave a key to the next work.
+        unusedKey = Optional.of(partOf(part.key(), "next"));
       }
       if (hasTakenKey && part.query().isEmpty()) {
         queries = isUnspent ? queries : 0;
@@ -353,7 +358,7 @@ final class KeyedBatch {
     isUnspent = false;
     isBlock = false;
     precedesBlock = false;
-    hasJob = false;
+    hasWrite = false;
     hasLookup = false;
     listedWrites = 0;
   }

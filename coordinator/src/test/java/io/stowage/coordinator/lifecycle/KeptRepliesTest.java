@@ -72,14 +72,39 @@ class KeptRepliesTest extends InMemoryClusterTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"%1$s; %1$s", "BEGIN; %s; COMMIT"})
-  void aWriteAfterNothingButSuchQueriesDoesNotRunWithoutItsKey(String form) {
-    String query = "SELECT count(*) FROM t WHERE EXISTS (TABLE system.tables)";
+  @ValueSource(strings = {"%s", "%1$s; %1$s", "BEGIN; %s; COMMIT", "BEGIN; %s; SELECT 1; COMMIT"})
+  void suchQueriesKeepTheirRowsAndTheWriteAfterThemRunsOnce(String form) {
+    String queries = form.formatted("SELECT count(*) FROM t WHERE EXISTS (TABLE system.tables)");
+    String write = "INSERT INTO t VALUES (0, 0)";
     client.message(KEY);
-    client.message(form.formatted(query));
+    var first = client.message(queries);
+    client.run(write);
 
-    assertThat(client.error("DELETE FROM t")).startsWith("55000");
-    assertThat(client.message("RESET job_key; DELETE FROM t")).endsWith("DELETE 1000");
+    other.message(KEY);
+    assertThat(other.message(queries)).isEqualTo(first);
+    assertThat(other.error(write)).startsWith("55000");
+    assertThat(client.run("SELECT count(*) FROM t")).isEqualTo("1001");
+    assertThat(other.message("RESET job_key; DELETE FROM t")).endsWith("DELETE 1001");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SET job_key = 'k'",
+        "SET job_key = 'k'; BEGIN",
+        "SET job_key = 'k'; BEGIN; DELETE FROM t WHERE v = 1",
+        "SET job_key_scope = batch; SET job_key = 'k'; DELETE FROM t WHERE v = 1"
+      })
+  void aTableThatOnlyAFunctionNamesBesideASystemTableIsRefused(String start) {
+    client.run("CREATE FUNCTION total() RETURNS bigint RETURN (SELECT count(*) FROM t)");
+    client.run(
+        "CREATE FUNCTION listed() RETURNS bigint RETURN (SELECT count(*) FROM system.tables)");
+    String query = "SELECT total() FROM system.tables WHERE name = 't'";
+    assertThat(client.run(query)).isEqualTo("1000");
+    client.message(start);
+
+    assertThat(client.run("SELECT listed() FROM system.tables WHERE name = 't'")).isEqualTo("1");
+    assertThat(client.error(query)).startsWith("0A000");
   }
 
   @Test

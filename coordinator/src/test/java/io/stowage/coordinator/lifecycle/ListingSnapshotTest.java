@@ -163,13 +163,14 @@ class ListingSnapshotTest extends InMemoryClusterTestBase {
               assertThat(dead.get()).isEmpty();
             });
     client.run("SET job_key = 'next'");
-    assertThat(client.run("SELECT k FROM a WHERE (SELECT count(*) > 0 FROM %s)".formatted(system)))
+    assertThat(
+            client.message("SELECT k FROM a WHERE (SELECT count(*) > 0 FROM %s)".formatted(system)))
         .isEqualTo("1");
     assertThat(dead.get()).isEqualTo(files);
     client.run("CREATE TABLE b (k INTEGER)");
     assertThat(client.run("SELECT target, job_key FROM system.jobs ORDER BY id DESC LIMIT 3"))
-        .as("it is no job, and takes no key")
-        .isEqualTo("b|next\na|NULL\na|NULL");
+        .as("its rows are kept under the key, and the write after it has one too")
+        .isEqualTo("b|next (next)\nNULL|next\na|NULL");
   }
 
   @Test

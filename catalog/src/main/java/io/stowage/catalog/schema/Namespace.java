@@ -4,6 +4,7 @@ import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.table.TableVersionSet;
+import io.stowage.model.access.Privilege;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -316,13 +317,16 @@ public final class Namespace {
 
   /** The names of the tables and views in a schema, which is named as an object. */
   List<String> membersOf(String schema) {
+    // The names in public have no prefix.
+    String start = schema.equals(Privilege.PUBLIC_SCHEMA) ? "" : schema;
     return Stream.of(
-            schema,
-            StorageKeys.inWorkspace(scope.temporary(), schema),
-            StorageKeys.inWorkspace(scope.transaction(), schema))
+            start,
+            StorageKeys.inWorkspace(scope.temporary(), start),
+            StorageKeys.inWorkspace(scope.transaction(), start))
         .flatMap(prefix -> objects.directory().scopedNamesStartingWith(prefix).stream())
         .map(StorageKeys::nameOf)
         .filter(name -> !name.equals(schema))
+        .filter(name -> ObjectNames.ofSchema(ObjectNames.schemaOf(name)).equals(schema))
         .filter(name -> kindOf(name).isPresent())
         .distinct()
         .sorted()

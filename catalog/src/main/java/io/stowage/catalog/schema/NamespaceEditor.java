@@ -102,13 +102,8 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
     List<String> changed =
         named.tables().stream()
             // Everybody may use public, so granting only that changes nothing.
-            .filter(name -> keepsPublic || !name.equals(Privilege.PUBLIC_SCHEMA))
-            .flatMap(
-                name ->
-                    ObjectNames.isSchema(name) && !onSchemas && names.kindOf(name).isPresent()
-                        ? names.membersOf(name).stream()
-                            .filter(member -> names.view(member).filter(View::isFunction).isEmpty())
-                        : Stream.of(name))
+            .filter(name -> keepsPublic || !onSchemas || !name.equals(Privilege.PUBLIC_SCHEMA))
+            .flatMap(name -> onSchemas ? Stream.of(name) : tablesMeantBy(name))
             .toList();
     names.requireRoomToChange(user.name(), changed);
     List<String> keys =
@@ -122,6 +117,15 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
             command instanceof AccessCommand.GrantPrivileges
                 ? new AccessCommand.GrantPrivileges(keyed)
                 : new AccessCommand.RevokePrivileges(keyed));
+  }
+
+  /** A schema stands for the tables and views that it has now. */
+  private Stream<String> tablesMeantBy(String name) {
+    return name.equals(Privilege.PUBLIC_SCHEMA)
+            || (ObjectNames.isSchema(name) && names.kindOf(name).isPresent())
+        ? names.membersOf(name).stream()
+            .filter(member -> names.view(member).filter(View::isFunction).isEmpty())
+        : Stream.of(name);
   }
 
   private static boolean isAboutOpenObject(AccessCommand command) {

@@ -110,7 +110,7 @@ class SchemasAndViewsTest extends InMemoryClusterTestBase {
   void aSchemaNeedsRightsOfItsOwn() {
     SessionTestClient cay = cay();
     client.run("CREATE SCHEMA s; CREATE TABLE s.t AS SELECT 1 AS k");
-    cluster.first().connect("bob").run("GRANT SELECT ON ALL TABLES IN SCHEMA public TO cay");
+    cluster.first().connect("bob").run("GRANT SELECT ON ALL TABLES TO cay");
 
     assertThat(cay.error("SELECT * FROM s.t")).contains("42501", "USAGE");
     client.run("GRANT USAGE ON SCHEMA s TO cay");

@@ -111,9 +111,36 @@ class TablePrivilegesTest extends InMemoryClusterTestBase {
   }
 
   @Test
+  void allTablesInTheSchemaPublicAreThoseThatExist() {
+    String grant = "GRANT SELECT ON ALL TABLES IN SCHEMA public TO eve";
+    client.run("CREATE SCHEMA s; CREATE TABLE s.t AS TABLE t; GRANT USAGE ON SCHEMA s TO eve");
+    client.run("CREATE VIEW v AS TABLE t; CREATE FUNCTION one() RETURNS int RETURN 1");
+    assertThat(eve.error(grant)).startsWith(DENIED);
+    admin.run("BEGIN; %s; ROLLBACK".formatted(grant));
+    assertThat(eve.error(COUNT)).startsWith(DENIED);
+
+    admin.run("CREATE TEMP TABLE scratch (k int)");
+    admin.run("BEGIN; CREATE TABLE own (k int); %s; COMMIT".formatted(grant));
+    client.run("CREATE TABLE later AS TABLE t");
+    assertThat(
+            admin.run(
+                "SELECT table_name FROM system.grants WHERE grantee = 'eve' AND privilege = 'SELECT' ORDER BY 1"))
+        .isEqualTo("own\nt\nv");
+    assertThat(eve.run("SELECT count(*) FROM v")).isEqualTo("1000");
+    assertThat(eve.error("TABLE later")).startsWith(DENIED);
+    assertThat(eve.error("TABLE s.t")).startsWith(DENIED);
+    client.run("REVOKE SELECT ON v FROM eve");
+
+    admin.run("GRANT SELECT ON ALL TABLES TO eve");
+    admin.run("REVOKE SELECT ON ALL TABLES IN SCHEMA public FROM eve");
+    assertThat(eve.error(COUNT)).startsWith(DENIED);
+    assertThat(eve.error("TABLE later")).startsWith(DENIED);
+  }
+
+  @Test
   void allTablesIncludesLaterOnesButNotTheJobs() {
     assertThat(client.error("GRANT SELECT ON ALL TABLES TO ann")).startsWith(DENIED);
-    admin.run("GRANT SELECT ON ALL TABLES IN SCHEMA public TO eve");
+    admin.run("GRANT SELECT ON ALL TABLES TO eve");
     client.run("CREATE TABLE later AS TABLE t; GRANT SELECT ON t TO eve");
     assertThat(eve.run("SELECT count(*) FROM later")).isEqualTo("1000");
     assertThat(eve.run("SELECT DISTINCT user_name FROM system.jobs")).isEqualTo("eve");

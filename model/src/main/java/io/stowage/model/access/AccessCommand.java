@@ -82,9 +82,9 @@ public sealed interface AccessCommand {
   /**
    * Every listed privilege, on every listed table, for every listed grantee.
    *
-   * @param tables empty to mean all tables of the schema public, including those created later. Any
-   *     other schema among them stands for itself if the privileges are those of schemas, and
-   *     otherwise for the tables and views that it has now.
+   * @param tables empty to mean all tables of the schema public, including those created later. A
+   *     schema among them stands for itself if the privileges are those of schemas, and otherwise
+   *     for the tables and views that it has now.
    */
   record Privileges(List<Privilege> kinds, List<String> tables, List<String> grantees) {
     /**

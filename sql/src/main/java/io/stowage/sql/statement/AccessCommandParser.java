@@ -220,7 +220,7 @@ final class AccessCommandParser {
       tables = commaSeparated(() -> TargetNameParser.schema(tokens));
       possible = Privilege.ON_SCHEMA;
     } else {
-      tables = tables();
+      tables = tables(verb.is("revoke"));
       possible = Privilege.on(tables.stream().findFirst());
     }
     if (verb.is("revoke")
@@ -288,11 +288,15 @@ final class AccessCommandParser {
                     "there are SELECT, INSERT, UPDATE, DELETE, TRUNCATE, USAGE, CREATE and CANCEL"));
   }
 
-  private List<String> tables() {
+  /**
+   * A REVOKE on the tables of public must also take a grant on ALL TABLES, which would otherwise
+   * leave them all open.
+   */
+  private List<String> tables(boolean revokes) {
     if (tokens.accept("all", "tables")) {
       return tokens.accept("in", "schema")
           ? Stream.of(TargetNameParser.schema(tokens))
-              .filter(schema -> !ObjectNames.schemaOf(schema).equals(ObjectNames.PUBLIC_SCHEMA))
+              .filter(schema -> !(revokes && schema.equals(Privilege.PUBLIC_SCHEMA)))
               .toList()
           : List.of();
     }

@@ -1,7 +1,5 @@
 # Columns of version 4 round new values, and compare as texts
 
-**Scripts.** `upgrade-old-columns-round-and-miss-rows`, which is still open.
-
 **Found by.** A model that tested upgrades.
 
 **How it showed.** A column that was declared a plain NUMERIC rounds to ten places. A WHERE on a CHAR(5) or a jsonb misses rows that it finds in a new table.
@@ -41,3 +39,9 @@ An error for a missed row has the same flaw: `'AB  ' = 'AB'` is rightly false in
 
 **What is left.** No rule on the stored table can be right for both tables, so a complete fix is not possible. One for the tables that the job history still knows is possible,
 at the price of an upgrade that changes rows. `ALTER COLUMN ... TYPE` lets the owner make that choice.
+
+**The end.** The stored table holds no evidence, so this is a limit and no longer a bug. An upgrade from version 4 now records where it came from, and `stowage upgrade` lists every column
+that has one of the three stored types. Listing every TEXT would hide the others, so those are listed only if a bound of their values starts like a document.
+A cluster that an earlier release took from version 4 has no record of that, and gets no list.
+
+**Test.** `RecordedClustersTest`.

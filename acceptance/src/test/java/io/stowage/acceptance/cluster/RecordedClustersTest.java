@@ -48,6 +48,13 @@ final class RecordedClustersTest {
       Answers recorded = new RecordedCluster(version).answersIn(cluster.folder());
       requireAsRecorded(cluster, recorded);
       try (var check = new RecordedAnswerCheck(cluster)) {
+        requireColumnsInDoubtListed(cluster, check, version);
+        if (version == 7) {
+          // It stored a grant IN SCHEMA public as one on all present and later tables.
+          check.expectNumber(
+              "SELECT count(*) FROM system.grants WHERE grantee = 'late_reader' AND table_name IS NULL",
+              1);
+        }
         recorded.keyedWrites().forEach((key, sql) -> repeatUnderKey(check, version, key, sql));
         loadUnderOldKey(cluster, version);
         check.each(NUMERIC_KEYS, table -> meetNewNumericKeys(check, table));
@@ -84,6 +91,26 @@ final class RecordedClustersTest {
         }
       }
     }
+  }
+
+  /**
+   * Version 4 stored a plain NUMERIC, a CHAR and a jsonb as other types, which only owners mend.
+   */
+  private static void requireColumnsInDoubtListed(
+      MultiProcessTestCluster cluster, RecordedAnswerCheck check, int version) throws IOException {
+    check.execute("CREATE TABLE fresh (k NUMERIC(38, 10), c VARCHAR(5))");
+    String listed = cluster.stowage("upgrade").succeeded();
+    if (version > 4) {
+      assertThat(listed).doesNotContain("meant");
+      return;
+    }
+    assertThat(listed)
+        .contains("late.hash_numeric.k ", "late.computed_hash.mean ", "late.hash_char.k ")
+        .contains("late.documents.doc ", "late.copied.c_char ")
+        .doesNotContain("fresh.", "hash_narrow", "hash_text", "hashed.note");
+    check.execute("CREATE TABLE meant AS SELECT * FROM late.documents");
+    check.execute("ALTER TABLE meant ALTER doc TYPE jsonb USING doc::jsonb");
+    check.expectNumber("SELECT count(*) FROM meant WHERE doc = '{\"b\":[1.5,null],\"a\":1}'", 1);
   }
 
   /** History, keys and materialized views came together. */

@@ -26,6 +26,7 @@ import io.stowage.catalog.reply.ManifestPosition;
 import io.stowage.catalog.reply.MisplacedTable;
 import io.stowage.catalog.reply.OvergrownTable;
 import io.stowage.catalog.reply.PartitionSummary;
+import io.stowage.catalog.reply.PendingUpgrade;
 import io.stowage.catalog.reply.PoolUsage;
 import io.stowage.catalog.reply.ReadTablesReply;
 import io.stowage.catalog.reply.ReplicaRepairList;
@@ -202,8 +203,8 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
   /** Empty until the first coordinator has registered. */
   record ReadOrigin() implements CatalogQuery<Optional<CatalogOrigin>> {}
 
-  /** Whether the catalog has been migrated, and the upgrade is not finalized yet. */
-  record IsUpgradePending() implements CatalogQuery<Boolean> {}
+  /** Empty unless the catalog has been migrated, and the upgrade is not finalized yet. */
+  record ReadPendingUpgrade() implements CatalogQuery<Optional<PendingUpgrade>> {}
 
   /** Whether the catalog has been migrated, and no coordinator has bound all its views again. */
   record HasUnboundViews() implements CatalogQuery<Boolean> {}

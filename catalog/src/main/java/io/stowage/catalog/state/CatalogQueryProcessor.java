@@ -187,7 +187,7 @@ final class CatalogQueryProcessor {
           ready(snapshots.awaitBegin(token));
       case CatalogQuery.CloseListingSnapshot(long id) -> ready(snapshots.remove(id));
       case CatalogQuery.HasUnboundViews() -> ready(nodes.hasUnboundViews());
-      case CatalogQuery.IsUpgradePending() -> ready(replicas.keepsFilesForUpgrade());
+      case CatalogQuery.ReadPendingUpgrade() -> ready(replicas.pendingUpgrade());
       case CatalogQuery.ReadOrigin() -> ready(origin.get());
       case CatalogQuery.ListWrittenHolders(SessionScope writer) ->
           ready(new TransactionCommitter(workspaces.namespaceOf(writer)).writtenHolders());

@@ -327,7 +327,7 @@ public final class CatalogState {
   /** Whether it is at this release's version, and keeps nothing for going back. */
   public synchronized boolean isUpgradeFinalized() {
     return nodes.clusterVersion() == SoftwareRelease.CURRENT.newestVersion()
-        && !replicas.keepsFilesForUpgrade();
+        && replicas.pendingUpgrade().isEmpty();
   }
 
   public boolean isTrusted() {

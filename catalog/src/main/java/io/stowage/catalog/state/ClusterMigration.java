@@ -38,7 +38,7 @@ record ClusterMigration(
       objects.definitions().setDialects(View.Dialect.UP_TO_VERSION_5);
     }
     if (stored < 8 && target >= 8) {
-      toVersion8();
+      toVersion8(stored);
     }
     return nodes.clusterVersion();
   }
@@ -50,7 +50,7 @@ record ClusterMigration(
   }
 
   private void toVersion6() {
-    replicas.keepFilesForUpgrade(objects.directory().image().lastId());
+    replicas.keepFilesForUpgrade(objects.directory().image().lastId(), 0);
     nodes.setUnboundViews(true);
     nodes.askForPlacement();
     objects.tables().assumeGoals();
@@ -62,12 +62,12 @@ record ClusterMigration(
     objects.history().chargeToOwners();
     objects.history().noteUnrecordedNames(now);
     new KeptColumnIdsMigration(objects).apply();
-    replicas.keepFilesForUpgrade(objects.directory().image().lastId());
+    replicas.keepFilesForUpgrade(objects.directory().image().lastId(), 0);
     nodes.setUnboundViews(true);
   }
 
-  private void toVersion8() {
-    replicas.keepFilesForUpgrade(objects.directory().image().lastId());
+  private void toVersion8(int stored) {
+    replicas.keepFilesForUpgrade(objects.directory().image().lastId(), stored);
     nodes.setUnboundViews(true);
   }
 }

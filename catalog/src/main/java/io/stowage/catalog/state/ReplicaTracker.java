@@ -8,6 +8,7 @@ import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.Copyset;
 import io.stowage.catalog.reply.GarbageFileList;
+import io.stowage.catalog.reply.PendingUpgrade;
 import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.catalog.request.ReplicaReport;
 import io.stowage.catalog.schema.UnerasedCopyFinder.KeptFiles;
@@ -66,8 +67,9 @@ final class ReplicaTracker {
    * may end in a commit that was never confirmed.
    *
    * @param lastObjectId no table with a higher id existed then
+   * @param fromVersion the cluster version then, or 0 if a release before version 8 migrated it
    */
-  record UpgradeBackup(List<Long> versions, long keptUpTo, long lastObjectId) {}
+  record UpgradeBackup(List<Long> versions, long keptUpTo, long lastObjectId, int fromVersion) {}
 
   /** This class's state in a snapshot. */
   record Image(
@@ -134,8 +136,9 @@ final class ReplicaTracker {
   }
 
   /** The operator's own backups stay as they are. */
-  void keepFilesForUpgrade(long lastObjectId) {
-    var kept = new UpgradeBackup(tables.currentVersions(), sequence.last(), lastObjectId);
+  void keepFilesForUpgrade(long lastObjectId, int fromVersion) {
+    var kept =
+        new UpgradeBackup(tables.currentVersions(), sequence.last(), lastObjectId, fromVersion);
     tables.pinVersions(kept.versions());
     releaseFilesOfUpgrade();
     upgrade = Optional.of(kept);
@@ -184,8 +187,8 @@ final class ReplicaTracker {
     return suspended || restoredUpTo > 0;
   }
 
-  boolean keepsFilesForUpgrade() {
-    return upgrade.isPresent();
+  Optional<PendingUpgrade> pendingUpgrade() {
+    return upgrade.map(kept -> new PendingUpgrade(kept.fromVersion(), kept.lastObjectId()));
   }
 
   void releaseFilesOfUpgrade() {

@@ -1,14 +1,11 @@
 package io.stowage.coordinator.session;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.stowage.catalog.job.KeptReplies;
 import io.stowage.coordinator.reply.CommandTag;
 import io.stowage.coordinator.reply.CopyInSink;
 import io.stowage.coordinator.reply.ResultRowStream;
 import io.stowage.coordinator.reply.StatementReply;
-import io.stowage.coordinator.request.KeyContext;
 import io.stowage.coordinator.request.KeyMismatchException;
-import io.stowage.coordinator.request.RepeatedReply;
 import io.stowage.coordinator.request.SessionWorkspaces;
 import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.coordinator.request.StatementExecutor;
@@ -16,10 +13,8 @@ import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.SqlTimeZone;
-import io.stowage.model.type.Value;
 import io.stowage.sql.analyzer.BindingEnvironment;
 import io.stowage.sql.bind.ParameterValue;
 import io.stowage.sql.bind.StatementDescription;
@@ -30,8 +25,6 @@ import io.stowage.sql.statement.ConnectionCommand;
 import io.stowage.sql.statement.LazilyParsedQuery;
 import io.stowage.sql.statement.SqlStatement;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -62,6 +55,8 @@ public final class ClientSession implements AutoCloseable {
   private final KeyedBatch batch;
   private final CancellableWork cancellable;
   private final SessionParser parser;
+  private final SessionBinder binder;
+  private final StatementRequestBuilder requests;
 
   /** A statement that has taken a job key. Its text is empty if it stands for a transaction. */
   private record KeyedStatement(String key, Optional<String> text, Supplier<OptionalLong> job) {}
@@ -92,6 +87,10 @@ public final class ClientSession implements AutoCloseable {
     this.batch = new KeyedBatch(settings, outcomes);
     this.transaction =
         new TransactionBlock(user, executor, settings, names, outcomes, this::submit);
+    this.binder =
+        new SessionBinder(
+            user, executor, settings, names, transaction, catalogQueries, cancellable);
+    this.requests = new StatementRequestBuilder(binder, settings, names, transaction, outcomes);
   }
 
   public String user() {
@@ -168,7 +167,7 @@ public final class ClientSession implements AutoCloseable {
 
   /** The statement with the schemas that its unqualified names mean now. */
   public SqlStatement withNamesResolved(SqlStatement statement) {
-    return timeZone().apply(() -> resolve(statement, Map.of()).statement());
+    return timeZone().apply(() -> binder.resolve(statement, Map.of()).statement());
   }
 
   /** How long the client may stay silent now. */
@@ -356,8 +355,9 @@ public final class ClientSession implements AutoCloseable {
       transaction.requireAccepted(statement);
       boolean borrowsKey = expectQuery(statement, () -> true);
       StatementDescription description =
-          descriptionOfEarlierSending(statement, infersTypes && !declared.isEmpty())
-              .orElseGet(() -> timeZone().apply(() -> bind(statement, declared)));
+          binder
+              .descriptionOfEarlierSending(statement, infersTypes && !declared.isEmpty())
+              .orElseGet(() -> timeZone().apply(() -> binder.bind(statement, declared)));
       if (borrowsKey) {
         batch.endPart();
       }
@@ -378,54 +378,9 @@ public final class ClientSession implements AutoCloseable {
     }
   }
 
-  /**
-   * A repeat must encode its values and decode its rows as the first sending did, though the tables
-   * that their types came from may be gone or changed.
-   */
-  private Optional<StatementDescription> descriptionOfEarlierSending(
-      SqlStatement statement, boolean infersTypes) {
-    boolean isQuery = statement instanceof SqlStatement.Select;
-    if (!(statement instanceof SqlStatement.Planned
-        && isWork(statement)
-        && (infersTypes || isQuery))) {
-      return Optional.empty();
-    }
-    return transaction
-        .earlierSending(statement)
-        .flatMap(holder -> RepeatedReply.describe(statement, infersTypes, holder));
-  }
-
   /** For a caller that needs all of the description. */
   public StatementDescription describe(SqlStatement statement, List<Optional<DataType>> declared) {
     return describe(statement, declared, true);
-  }
-
-  private StatementDescription bind(SqlStatement statement, List<Optional<DataType>> declared) {
-    if (statement instanceof SqlStatement.ShowSetting show) {
-      return StatementDescription.ofResult(SessionSettings.fields(show));
-    }
-    Optional<LazilyParsedQuery> ofCatalogs = PgCatalogQueries.queryOf(statement);
-    if (ofCatalogs.isPresent()) {
-      return cancellable.call(
-          cancellation ->
-              catalogQueries.describe(
-                  transaction.settingsInScope(), ofCatalogs.get(), declared, cancellation));
-    }
-    var points = PastPointEvaluation.of(statement);
-    var resolved = resolve(statement, points.valuesToDescribe(query -> valueOf(query, List.of())));
-    return cancellable.call(
-        cancellation ->
-            points.withParameterTypes(
-                executor.describe(resolved.settings(), resolved.statement(), declared),
-                query ->
-                    catalogQueries.describe(
-                        transaction.settingsInScope(), query, declared, cancellation)));
-  }
-
-  private Value valueOf(LazilyParsedQuery query, List<ParameterValue> parameters) {
-    return cancellable.call(
-        cancellation ->
-            catalogQueries.valueOf(transaction.settingsInScope(), query, parameters, cancellation));
   }
 
   /** Runs a statement. After a reply with rows, {@link CommandTag#of} gives the tag. */
@@ -515,7 +470,7 @@ public final class ClientSession implements AutoCloseable {
           command.queries().forEach(this::requireNamesOf);
       case SqlStatement.Several several -> {
         transaction.beginImplicitly();
-        several.parts().forEach(this::requireTargetOf);
+        several.parts().forEach(binder::requireTargetOf);
         several.parts().forEach(part -> dispatch(part, parameters, origin));
       }
       // Prepared statements and cursors are kept by the gateway, which works on them itself.
@@ -558,7 +513,7 @@ public final class ClientSession implements AutoCloseable {
         transaction.prepareFor(statement);
         StatementRequest request = requestFor(statement, parameters, origin);
         if (!isWork(statement) && (transaction.hasKey() || batch.awaitsWork())) {
-          requireNoHiddenWork(request);
+          binder.requireNoHiddenWork(request);
         }
         return transaction.run(request);
       }
@@ -566,22 +521,10 @@ public final class ClientSession implements AutoCloseable {
     return new StatementReply.Done(CommandTag.of(statement, 0));
   }
 
-  /** A statement must fail before its first part has run, since no savepoint could undo that. */
-  private void requireTargetOf(SqlStatement part) {
-    try {
-      var resolved = resolve(part, Map.of());
-      executor.requireTarget(resolved.settings(), resolved.statement());
-    } catch (StowageException e) {
-      if (!transaction.replaysDespite(part, e)) {
-        throw e;
-      }
-    }
-  }
-
   /** The first sending of a transaction may have dropped the tables of its repeat. */
   private void requireNamesOf(SqlStatement.Select query) {
     try {
-      var _ = bind(query, List.of());
+      var _ = binder.bind(query, List.of());
     } catch (StowageException e) {
       // PostgreSQL, too, passes over the tables that the user may not analyze.
       if (e.state() != SqlState.INSUFFICIENT_PRIVILEGE
@@ -664,19 +607,6 @@ public final class ClientSession implements AutoCloseable {
     return PgCatalogQueries.queryOf(statement).isEmpty() && StatementRequest.isJob(statement);
   }
 
-  /**
-   * A query that names only system tables always shows the present, so under a key its bound plan
-   * may read nothing else. A function's body can.
-   */
-  private void requireNoHiddenWork(StatementRequest query) {
-    if (PgCatalogQueries.queryOf(query.statement()).isEmpty()
-        && cancellable.call(_ -> executor.readsBeyondSystemTables(query))) {
-      throw new StowageException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "under a job key, a query of system tables cannot read other tables or files only through a function, since a repeat would not get its first rows; name one of those in the query, or send it before SET job_key");
-    }
-  }
-
   /** Whether it is a job, or a query that reads other tables beside system tables. */
   static boolean isWork(SqlStatement statement) {
     return isJob(statement)
@@ -688,100 +618,10 @@ public final class ClientSession implements AutoCloseable {
       SqlStatement statement, List<ParameterValue> parameters, ParameterOrigin origin) {
     Duration parsed = parser.takeParsingTime();
     try {
-      var resolved =
-          resolveUnlessSkipped(
-              statement,
-              PastPointEvaluation.of(statement).values(query -> valueOf(query, parameters)));
-      if (settings.isReadOnly()) {
-        ReadOnlyRule.requireAllowed(resolved.statement());
-      }
-      boolean isTemporary =
-          !transaction.isOpen() && settings.hasKey() && writesTemporaryTable(resolved.statement());
-      if (isTemporary && batch.isDeclared()) {
-        // As a transaction it can be repeated in another session, whose later parts need the table.
-        transaction.beginImplicitly();
-      }
-      Optional<KeyContext> context =
-          transaction.hasKey() || transaction.isOpen()
-              ? Optional.of(
-                  new KeyContext(
-                      contextOf(resolved, isTemporary),
-                      origin.arguments(),
-                      origin.describedTypes(),
-                      KeptReplies.NONE))
-              : Optional.empty();
-      return new StatementRequest(
-          resolved.settings().withKey(isWork(statement) ? settings.takeKey() : Optional.empty()),
-          resolved.statement(),
-          ParameterValue.describedAs(origin.describedTypes(), parameters),
-          parsed,
-          settings.transactionStart(),
-          inTransaction() && !transaction.isImplicit()
-              ? Optional.of(Instant.now())
-              : Optional.empty(),
-          context,
-          Optional.empty());
+      return requests.build(statement, parameters, origin, parsed);
     } catch (StowageException e) {
       throw failBeforeRunning(statement.text(), e);
     }
-  }
-
-  /** So does a keyed write whose earlier sending did, though that table has gone since. */
-  private boolean writesTemporaryTable(SqlStatement statement) {
-    long own = names.scope(0).temporary();
-    return statement.changes().stream().anyMatch(ObjectNames::isTemporary)
-        || (own != 0
-            && !statement.changes().isEmpty()
-            && transaction
-                .earlierSending(statement)
-                .filter(first -> outcomes.hasTemporaryTablesOf(first.job(), own))
-                .filter(
-                    first ->
-                        !first.replies().temporaryWrites().isEmpty()
-                            || first.job().target().filter(ObjectNames::isTemporary).isPresent())
-                .isPresent());
-  }
-
-  /** A write to a temporary table is tied to its session, but in a transaction a replay runs it. */
-  private String contextOf(SessionNameResolver.ResolvedStatement resolved, boolean isTemporary) {
-    List<Object> parts = new ArrayList<>();
-
-    if (!settings.searchPath().equals(SessionNameResolver.ONLY_PUBLIC)) {
-      parts.add(settings.searchPath());
-    }
-    if (!transaction.isOpen() && isTemporary) {
-      parts.add(resolved.settings().scope().temporary());
-    }
-    return KeyContext.digestOf(timeZone(), parts);
-  }
-
-  /**
-   * A repeat skips its writes, whose schemas the first sending may have dropped. One with a
-   * disputed name may be a write to a temporary table, and so cannot be skipped in silence.
-   */
-  private SessionNameResolver.ResolvedStatement resolveUnlessSkipped(
-      SqlStatement statement, Map<String, Long> pastPoints) {
-    try {
-      return resolve(statement, pastPoints);
-    } catch (StowageException e) {
-      if (e.state().leavesOutcomeUnknown()
-          || e.state() == SqlState.INSUFFICIENT_PRIVILEGE
-          || statement.changes().isEmpty()
-          || !transaction.replaysDespite(statement, e)) {
-        throw e;
-      }
-      return new SessionNameResolver.ResolvedStatement(statement, transaction.settingsInScope());
-    }
-  }
-
-  private SessionNameResolver.ResolvedStatement resolve(
-      SqlStatement statement, Map<String, Long> pastPoints) {
-    return names.resolve(
-        statement,
-        settings.forJob(user),
-        settings.searchPath(),
-        transaction.workspace(),
-        pastPoints);
   }
 
   /** Records a text that never got as far as being executed, and settles its error. */

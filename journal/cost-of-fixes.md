@@ -1,6 +1,6 @@
 # What the fixes cost
 
-Each [entry about a bug](README.md#bugs) names its own cost, and [docs/upgrades.md](../docs/upgrades.md) lists what cluster version 5 adds. This page has the sum.
+Each [entry about a bug](bugs/README.md) names its own cost, and [docs/upgrades.md](../docs/upgrades.md) lists what cluster version 5 adds. This page has the sum.
 
 ## The night at scale 1
 

@@ -11,7 +11,7 @@ pages of `docs/`. A mark such as **W4** says that the documents promise [less th
 The last column is the result, at that commit, of [`promise-check`](../scripts/promise-check/README.md). "Not covered" says nothing about whether the promise is kept.
 
 It is from 16 runs (seeds 1 to 16), with 412 faults, 92,902 requests, 19,645 confirmed writes and 39,235 answers that were compared, and from scripts that followed up what those showed.
-Names in the last column are those of [bugs in the journal](../journal/README.md#bugs). There are also bugs which this check does not reach, so "Held" means only that it found none.
+Names in the last column are those of [bugs in the journal](../journal/bugs/README.md). There are also bugs which this check does not reach, so "Held" means only that it found none.
 Those other scripts break at least these promises, whatever the last column says:
 
 | Scripts | Promises | Scripts | Promises |

@@ -34,4 +34,4 @@ A tester who had not written the code tried commit 3cd12ced, and ran the scripts
 
 **Not tried:** S3, REST catalogs, deletion vectors of Iceberg, node `pg`, and faults of coordinators.
 
-This is the report as it was made. [The index](../README.md#bugs) says which of its finds are still open.
+This is the report as it was made. [The index](README.md) says which of its finds are still open.

@@ -34,4 +34,4 @@ Commit 3cd12ced was tested on clusters of processes. No confirmed row was lost, 
 
 **Seen once, with no script.** `ADD COLUMN v VARCHAR(2) DEFAULT 'ab   '` fails with 22001, where PostgreSQL cuts the spaces.
 
-This is the report as it was made. [The index](../README.md#bugs) says which of its finds are still open.
+This is the report as it was made. [The index](README.md) says which of its finds are still open.

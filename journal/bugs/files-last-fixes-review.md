@@ -29,4 +29,4 @@ But it is not as strict in what must succeed: the old case was right, and a COPY
 - With asyncpg, `SELECT round($1, 2), $1` gets 0A000 even for 1.25, where 9b87dbd5 and PostgreSQL answer.
 - REST catalogs, and a coordinator's death during an abort in S3, were not tried.
 
-This is the report as it was made. [The index](../README.md#bugs) says which of its finds are still open.
+This is the report as it was made. [The index](README.md) says which of its finds are still open.

@@ -16,7 +16,7 @@ One find has nothing to do with these fixes: `access-asyncpg-login-fails-at-rand
 
 Not tried: JDBC's batches beside a full share of memory, whether a disconnect is noticed while a message waits, nights with Iceberg tables or failed jobs, and COPY with OVERWRITE beside overlapping URLs.
 
-This is the report as it was made. [The index](../README.md#bugs) says which of its finds are still open.
+This is the report as it was made. [The index](README.md) says which of its finds are still open.
 
 **The four fixes that followed** were tried at 6c01b9af by another tester, for a few minutes and without faults. No wrong row or lost data was found.
 With 14b7cb91, all logins succeeded: 2,170 with asyncpg, 200 each with psycopg2 and psycopg 3, 100 with JDBC and 30 with psql. JDBC and psql were refused a wrong password.

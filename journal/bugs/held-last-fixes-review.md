@@ -29,4 +29,4 @@ and the second has the script's case among five, and checks the rows too. ca2404
 
 Under the path `pg_temp, information_schema, public`, the name `tables` gets 42P01, unlike in PostgreSQL. Whether it did before was not checked.
 
-This is the report as it was made. [The index](../README.md#bugs) says which of its finds are still open.
+This is the report as it was made. [The index](README.md) says which of its finds are still open.

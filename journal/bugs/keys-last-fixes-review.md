@@ -31,4 +31,4 @@ None of them loses data or gives wrong rows.
 - A key whose EXECUTE failed in its arguments gives that error, and not 22023, to other arguments. Nothing runs.
 - Not tried: both releases running at once, JDBC, the random rounds at version 4, and a worker's death under a mixed query.
 
-This is the report as it was made. [The index](../README.md#bugs) says which of its finds are still open.
+This is the report as it was made. [The index](README.md) says which of its finds are still open.

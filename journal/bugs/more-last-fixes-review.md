@@ -30,4 +30,4 @@ The script of 5e230fa1 entered the repository already narrowed to the erasure, a
 - A path whose first folder begins with a letter outside ASCII should be missed like the one in find 2. That was only read.
 - A coordinator's death while a moved job is sent again, and these fixes at cluster version 4.
 
-This is the report as it was made. [The index](../README.md#bugs) says which of its finds are still open.
+This is the report as it was made. [The index](README.md) says which of its finds are still open.

@@ -34,4 +34,4 @@ It tested 3cd12ced, and 9b87dbd5 as the release before, with every node as its o
 - A new worker that takes over another's address within six seconds.
 - Not tried: true power cuts, cut links, full disks, wrong clocks, `--sql-certificate`, and a restore during a write to Iceberg or to a folder.
 
-This is the report as it was made. [The index](../README.md#bugs) says which of its finds are still open.
+This is the report as it was made. [The index](README.md) says which of its finds are still open.

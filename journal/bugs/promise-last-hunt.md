@@ -21,4 +21,4 @@ On a small cluster, so did the workers' cores after a cancel, a layout budget of
 **Not reached:** P47; P40 under 9,000 jobs; P18's deadline; P36's admission; P86's console; TLS for clients; Iceberg's deletion vectors; find 4 with a write to Iceberg or a dead coordinator.
 The open bugs of SQL, security and full heaps were left to their own scripts.
 
-This is the report as it was made. [The index](../README.md#bugs) says which of its finds are still open.
+This is the report as it was made. [The index](README.md) says which of its finds are still open.

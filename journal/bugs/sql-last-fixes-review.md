@@ -32,4 +32,4 @@ about 80 subpartitionings and 13 views across an upgrade, 17 forms of an import'
 - In a query of the catalogs, GROUP BY of one of two columns with the same name lets the other pass.
 - An old subpartitioning by `text::date` with dates of six digits, which its journal entry leaves out, was not tried.
 
-This is the report as it was made. [The index](../README.md#bugs) says which of its finds are still open.
+This is the report as it was made. [The index](README.md) says which of its finds are still open.

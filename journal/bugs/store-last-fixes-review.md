@@ -32,4 +32,4 @@ Tested at a2d21993, and the last point at cfc5fcef, on real local clusters. Most
 - A failing disk might make members begin more than one epoch a second, which a restore's epoch assumes they do not.
 - The watchdog in coordinators and members with a nearly full heap, and wide Iceberg truncations, were only read.
 
-This is the report as it was made. [The index](../README.md#bugs) says which of its finds are still open.
+This is the report as it was made. [The index](README.md) says which of its finds are still open.

@@ -105,8 +105,8 @@ final class RecordedClustersTest {
       return;
     }
     assertThat(listed)
-        .contains("late.hash_numeric.k ", "late.computed_hash.mean ", "late.hash_char.k ")
-        .contains("late.documents.doc ", "late.copied.c_char ")
+        .contains("late.hash_numeric.k ", "late.computed_hash.part ", "late.hash_char.k ")
+        .contains("late.documents.doc ", "late.copied.c_numeric ")
         .doesNotContain("fresh.", "hash_narrow", "hash_text", "hashed.note");
     check.execute("CREATE TABLE meant AS SELECT * FROM late.documents");
     check.execute("ALTER TABLE meant ALTER doc TYPE jsonb USING doc::jsonb");

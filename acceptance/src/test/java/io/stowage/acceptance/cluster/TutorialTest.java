@@ -17,12 +17,14 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Runs the commands of docs/tutorial.md in one shell, in an unpacked release. Each line of a text
- * block must be found in the output of the commands just before it.
+ * block must be found in the output of the commands just before it. The README's plans must be the
+ * tutorial's.
  */
 final class TutorialTest {
   private static final Path ROOT = Path.of("..").toAbsolutePath();
   private static final Pattern STEP =
       Pattern.compile("```sh\n(.*?)```\n(?:```text\n(.*?)```)?", Pattern.DOTALL);
+  private static final Pattern PLAN = Pattern.compile("```text\n(.*?)```", Pattern.DOTALL);
   private static final String END_OF_STEP = "=== end of step ===";
 
   @Test
@@ -54,10 +56,22 @@ final class TutorialTest {
 
     assertThat(steps).hasSizeGreaterThan(8);
     for (int i = 0; i < steps.size(); i++) {
-      for (String line : Objects.requireNonNullElse(steps.get(i).group(2), "").lines().toList()) {
-        assertThat(outputs.get(i)).as(steps.get(i).group(1)).containsPattern(pattern(line));
-      }
+      requirePrinted(
+          Objects.requireNonNullElse(steps.get(i).group(2), ""),
+          outputs.get(i),
+          steps.get(i).group(1));
     }
+    List<String> plans = outputs.stream().filter(output -> output.contains("QUERY PLAN")).toList();
+    List<MatchResult> shown =
+        PLAN.matcher(Files.readString(folder.resolve("README.md"))).results().toList();
+    assertThat(shown).hasSameSizeAs(plans);
+    for (int i = 0; i < plans.size(); i++) {
+      requirePrinted(shown.get(i).group(1), plans.get(i), "the README's plan");
+    }
+  }
+
+  private static void requirePrinted(String lines, String output, String what) {
+    lines.lines().forEach(line -> assertThat(output).as(what).containsPattern(pattern(line)));
   }
 
   /** Three dots stand for anything, and a space for any number of them. */

@@ -1,5 +1,7 @@
 # Reading CSV as people save it
 
+The refusals of doubtful columns and of totals by their sums [were later given up](csv-one-reading-or-text.md).
+
 ## The problem
 `read_csv` and `import` applied COPY's rules to files that PostgreSQL never wrote, and whatever did not fit became TEXT or NULL. Two inch marks made four rows two.
 `kg` in one file and `Kg` in another gave a sum of 10 for 30. Of 70 ways to save one file, 15 were misread and 9 were refused without their cause.

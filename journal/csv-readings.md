@@ -1,5 +1,7 @@
 # Choosing among the readings of a CSV file
 
+The refusals of doubtful columns and of totals by their sums [were later given up](csv-one-reading-or-text.md).
+
 **Problem.** The first heuristic that fitted won. Eleven reproductions showed values changed, rows lost and sums doubled, most of them on files of five lines.
 
 **Decision.** An option is obeyed. Evidence only rules readings out. If two remain, the text is kept or the file is refused. A file that nothing tells from a clean one is read as one.

@@ -14,3 +14,5 @@ At the end of a file that holds if other rows have the same texts. The word does
 **Cost.** A real subtotal of that kind, under an unknown label, [is read as a row](csv-small-total-read-as-row.md). A chance sum in a file's first or last rows can still have it refused.
 
 **Test.** `CsvTwoReadingsTest.aSumThatWandersAmongSmallNumbersIsNoSubtotal`.
+
+**Since then.** The search for totals by their sums [has been deleted](../csv-one-reading-or-text.md), and most of its tests with it. `CsvRowsOfRightShapeTest` tests the present rule.

@@ -12,4 +12,4 @@
 
 **Cost.** Inferred columns of numbers and dates are looked at twice.
 
-**Test.** `CsvTwoReadingsTest.codesAreNotChanged`.
+**Test.** `CsvColumnReadingsTest`.

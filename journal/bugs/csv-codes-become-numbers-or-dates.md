@@ -12,4 +12,4 @@
 
 **Cost.** Some files that were read rightly now need `decimal` or `date_order`.
 
-**Test.** `CsvTwoReadingsTest.codesAreNotChanged`.
+**Test.** `CsvColumnReadingsTest`.

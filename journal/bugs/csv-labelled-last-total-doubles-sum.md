@@ -14,3 +14,5 @@
 read again, by one core.
 
 **Test.** `CsvRandomConventionsTest`, and `CsvTwoReadingsTest.aRowWithTheSumsOfOthersIsATotalInAnyLanguage`.
+
+**Since then.** The search for totals by their sums [has been deleted](../csv-one-reading-or-text.md), and its tests with it. `CsvRowsOfRightShapeTest` tests the present rule.

@@ -10,4 +10,4 @@
 
 **Fix.** Only `t` and `f` do, as PostgreSQL writes them. The script also wanted 1.1 and 1.10 kept apart. Nothing tells them from prices, so they stay numbers.
 
-**Test.** `CsvTwoReadingsTest.codesAreNotChanged`.
+**Test.** `CsvColumnReadingsTest`.

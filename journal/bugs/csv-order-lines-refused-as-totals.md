@@ -11,3 +11,5 @@
 **Fix.** A column that grows in the same ratio as one of small numbers is no further sign, unless the row is the first or among the last four.
 
 **Test.** `CsvTwoReadingsTest.theMultiplesOfAnAccidentalSumAreNoFurtherSign`.
+
+**Since then.** The search for totals by their sums [has been deleted](../csv-one-reading-or-text.md), and its tests with it. `CsvRowsOfRightShapeTest` tests the present rule.

@@ -6,6 +6,7 @@
 
 **Cause.** COPY sets such a row apart by one more pair of quotes, and had no value left to quote.
 
-**Fix.** Where all names need quotes and none stands above numbers or dates, a line that equals the header is refused. The error names the options that keep it as a row. Above numbers it is still a repeated header.
+**Fix.** Where all names need quotes and none stands above numbers or dates, a line that equals the header is a row. A first fix refused it, since two joined files have the same bytes.
+But what COPY writes must read back, and a row too many can be seen and deleted. Above numbers it is still a repeated header.
 
-**Test.** `CsvTwoReadingsTest.aRowThatCopyCannotSetApartFromItsHeaderIsNotDropped`, which failed before the fix. The tester's script asks that both rows are read with `header => true`, and so still fails: the file has the same bytes as two joined ones, so it gets the error.
+**Test.** `CsvTwoReadingsTest.aRowThatCopyCannotSetApartFromItsHeaderIsNotDropped`.

@@ -1,6 +1,6 @@
 # Padded CSV text keeps its spaces
 
-**Scripts.** `csv-padding-and-day-numbers-kept`, which is expected to fail.
+**Outcome.** It is the rule, and no bug: [spaces are data](../csv-one-reading-or-text.md). `CsvRowsOfRightShapeTest.spacesAreData` tests that.
 
 **Found by.** The review before the fixes began.
 

@@ -1,6 +1,6 @@
 # A total of two small numbers under an unknown label is read as a row
 
-**Scripts.** `csv-small-total-read-as-row`, which is expected to fail.
+**Outcome.** It is the rule, and no bug: [a line of the right shape is a row](../csv-one-reading-or-text.md). `CsvRowsOfRightShapeTest.aRowWithTheSumsOfOthersIsARow` tests that.
 
 **Found by.** [The design of the check](../csv-readings.md#totals).
 

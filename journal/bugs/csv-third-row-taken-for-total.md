@@ -11,3 +11,5 @@
 **Fix.** Without a word such as `Total`, a column that counts to three is no second sum. In the first column it speaks against a total, as any other id does.
 
 **Test.** `CsvTwoReadingsTest.theNumberOfTheThirdRowIsNoSum`.
+
+**Since then.** The search for totals by their sums [has been deleted](../csv-one-reading-or-text.md), and its tests with it. `CsvRowsOfRightShapeTest` tests the present rule.

@@ -15,3 +15,5 @@
 **Limit.** A split file whose small balance has an unknown label and no gap is still read with that row.
 
 **Test.** `CsvTwoReadingsTest.soIsASumBesideOtherFigures`, `soIsTheBalanceOfTermsThatNearlyCancel` and `aPartOfAFileThatMayHoldItsTotalsHasItReadWhole`.
+
+**Since then.** The search for totals by their sums [has been deleted](../csv-one-reading-or-text.md), and its tests with it. `CsvRowsOfRightShapeTest` tests the present rule.

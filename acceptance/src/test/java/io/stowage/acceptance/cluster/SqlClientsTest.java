@@ -385,15 +385,15 @@ final class SqlClientsTest {
 
   @Test
   void importSaysWhatItDecidedAndNamesItsOwnOptions() throws Exception {
-    String text = "Weights;\nID;kg\n1;12,5\n2;n/a\n";
+    String text = "Weights;\nID;kg\n1;12,5\n2;n/a\nTotal;12,5\n";
     Path lake = Files.createDirectories(folder.resolve("sheets"));
     CLUSTER.execute(
         "CREATE LOCATION sheets '" + lake + "'; CREATE TABLE weights (id int, kg real)");
     for (Path file : List.of(write("sheet.csv", text), write("sheets/sheet.csv", text))) {
       assertThat(CLUSTER.stowage("import", "weights", file, "--append").failed())
-          .contains("sheet.csv, line 4, column kg", "--null 'n/a'");
+          .contains("sheet.csv, line 5", "--skip-footer 1");
       assertThat(
-              CLUSTER.stowage("import", "weights", file, "--append", "--null", "n/a").succeeded())
+              CLUSTER.stowage("import", "weights", file, "--append", "--skip-footer", 1).succeeded())
           .contains("the delimiter is ';'", "\"kg\" has decimal commas");
     }
     assertThat(CLUSTER.rows("SELECT count(*), sum(kg)::int FROM weights")).containsExactly("4|25");

@@ -341,7 +341,7 @@ final class CommandOutcomesTest {
         .succeeded();
     assertThat(cluster.column("SELECT text FROM parcels_bad_lines"))
         .containsExactly("2,heavy", "8", "8");
-    assertThat(cluster.column("SELECT sum(kg) FROM parcels")).containsExactly("19");
+    assertThat(cluster.column("SELECT sum(kg) FROM parcels")).containsExactly("19.0");
   }
 
   @Test

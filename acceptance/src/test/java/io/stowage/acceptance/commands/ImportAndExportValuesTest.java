@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,6 +42,23 @@ final class ImportAndExportValuesTest {
     cluster.stowage("export", "halves", "--to", folder).succeeded();
     assertThat(cluster.stowage("import", "sizes", folder, "--append").toString()).contains("1.5");
     assertThat(cluster.column("SELECT v FROM sizes")).isEmpty();
+  }
+
+  @Test
+  void moneyInCsvIsExactAndBothImportAndSqlSayWhatWasDecided() throws Exception {
+    Path file =
+        Files.writeString(
+            folder.resolve("a.csv"), "land,euros,gate\nNA,1298.10,16\nDE,NA,3\nFR,1830.55,16a\n");
+    String[] notices = {"\"euros\" has NULL for markers", "\"gate\" is TEXT, because"};
+    assertThat(cluster.stowage("import", "bills", file).succeeded()).contains(notices);
+    assertThat(cluster.column("SELECT sum(euros) || max(land) FROM bills"))
+        .containsExactly("3128.65NA");
+
+    String query = "SELECT land FROM read_csv('%s')".formatted(file);
+    cluster.execute("CREATE LOCATION files '%s'".formatted(folder));
+    for (String sql : List.of(query, "CREATE TABLE again AS " + query)) {
+      assertThat(cluster.stowage("sql", "-c", sql).toString()).contains(notices);
+    }
   }
 
   @Test

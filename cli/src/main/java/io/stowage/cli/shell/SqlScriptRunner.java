@@ -168,14 +168,15 @@ public final class SqlScriptRunner {
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
       statement.setFetchSize(OutputFormat.PAGE_ROWS);
-      if (progress.follow(sql, () -> statement.execute(sql))) {
+      boolean hasRows = progress.follow(sql, () -> statement.execute(sql));
+      for (SQLWarning notice = statement.getWarnings();
+          notice != null;
+          notice = notice.getNextWarning()) {
+        System.err.println("Notice: " + notice.getMessage());
+      }
+      if (hasRows) {
         format.print(statement.getResultSet(), out);
       } else {
-        for (SQLWarning notice = statement.getWarnings();
-            notice != null;
-            notice = notice.getNextWarning()) {
-          System.err.println("Notice: " + notice.getMessage());
-        }
         long rows = statement.getLargeUpdateCount();
         report(rows > 0 ? "Done " + OutputFormat.count(rows) : "Done");
       }

@@ -78,7 +78,7 @@ final class ExternalSchemaInference {
   private static final int MOST_CACHED_COLUMNS = 200_000;
 
   /** A column of CSV takes as much memory as so many of Parquet. */
-  private static final int TALLY_WEIGHT = 3;
+  private static final int TALLY_WEIGHT = 6;
 
   private record CacheKey(
       Location location, StoredObject file, ExternalFileFormat format, long sampleBytes) {}
@@ -331,6 +331,13 @@ final class ExternalSchemaInference {
         .csv()
         .map(csv -> column.tally.convention(type, csv, evidence.get()))
         .orElse(ValueConvention.UNDECIDED);
+  }
+
+  List<String> remarksOn(InferredColumn column, DataType type, boolean isDeclared) {
+    return options
+        .csv()
+        .map(csv -> column.tally.remarks(type, isDeclared, csv, evidence.get()))
+        .orElse(List.of());
   }
 
   /** Between commas, a "1,2" that is declared to be text says nothing about decimal marks. */

@@ -44,6 +44,11 @@ public interface ExternalTable {
     return List.of();
   }
 
+  /** Those of the {@link #notes} that a clean file lacks. Whoever reads the files is told them. */
+  default List<String> notices() {
+    return List.of();
+  }
+
   /** What stands before each of the {@link #notes} in EXPLAIN. */
   String NOTE = "Files: ";
 

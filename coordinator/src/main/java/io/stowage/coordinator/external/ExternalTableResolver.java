@@ -47,6 +47,8 @@ import java.util.stream.Stream;
  * that all its scans of one see the same files. For one thread.
  */
 public final class ExternalTableResolver {
+  private static final int MOST_NOTICES = 100;
+
   private final Supplier<List<UsableLocation>> locations;
   private final Map<String, ExternalTable> opened = new HashMap<>();
   private final Map<String, IcebergAppendTarget> appendTargets = new HashMap<>();
@@ -234,6 +236,16 @@ public final class ExternalTableResolver {
             .collect(Collectors.joining())
         + fingerprint()
         + (notesUrlHashes ? urlHashes() + contents() : "");
+  }
+
+  /** What the client should hear about how the files are read. */
+  public List<String> notices() {
+    return new TreeMap<>(opened)
+        .values().stream()
+            .flatMap(table -> table.notices().stream())
+            .distinct()
+            .limit(MOST_NOTICES)
+            .toList();
   }
 
   /** The tables that have been opened, by name. */

@@ -282,19 +282,14 @@ final class ListedFilesTable implements ExternalTable {
     if (convention != ValueConvention.UNDECIDED) {
       conventions.put(stored, convention);
     }
-    Optional<String> note =
-        switch (convention) {
-          case DECIMAL_COMMA -> Optional.of("has decimal commas");
-          case DAY_FIRST -> Optional.of("has the day before the month");
-          case MONTH_FIRST -> Optional.of("has the month before the day");
-          case UNDECIDED, PRESUMED_POINT, DECIMAL_POINT, YEAR_FIRST ->
-              column
-                  .tally()
-                  .remarkOnText()
-                  .filter(_ -> type.equals(DataType.TEXT) && !options.types().containsKey(name));
-        };
-    note.filter(_ -> type.equals(DataType.TEXT) || column.tally().dependsOnConvention())
-        .ifPresent(it -> notes.add("The column %s %s.".formatted(SqlIdentifiers.quote(name), it)));
+    schema
+        .remarksOn(column, type, options.types().containsKey(name))
+        .forEach(it -> notes.add("The column %s %s.".formatted(SqlIdentifiers.quote(name), it)));
+  }
+
+  @Override
+  public List<String> notices() {
+    return Stream.concat(schema.notes().stream(), notes.stream()).toList();
   }
 
   @Override

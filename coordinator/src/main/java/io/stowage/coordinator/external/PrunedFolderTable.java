@@ -99,4 +99,9 @@ final class PrunedFolderTable implements ExternalTable {
   public List<String> notes() {
     return sample.notes();
   }
+
+  @Override
+  public List<String> notices() {
+    return sample.notices();
+  }
 }

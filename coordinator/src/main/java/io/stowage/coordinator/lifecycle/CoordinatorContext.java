@@ -42,6 +42,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -96,7 +97,8 @@ record CoordinatorContext(
       OptimizerSettings settings,
       JobMetricsCollector metrics,
       SystemTableReadLimiter.Reader reader,
-      PositionalColumnsCheck columns) {
+      PositionalColumnsCheck columns,
+      Consumer<List<String>> notices) {
     // A statement that was only skimmed is parsed here.
     var _ = metrics.planning(request.statement()::reads);
     PlanningSnapshot snapshot = snapshot(request.statement(), request.jobSettings(), now);
@@ -106,7 +108,7 @@ record CoordinatorContext(
     }
     StatementPlanner planner =
         new StatementPlanner(lookups, workload, activity, snapshot, settings, reader);
-    return metrics
+    PlannedStatement planned = metrics
         .planning(
             () ->
                 inPlanningTime(
@@ -122,8 +124,9 @@ record CoordinatorContext(
                                             PlanningMemory.measuredBy(
                                                 metrics::notePlanBytes,
                                                 () -> planner.plan(request, input, job))))))
-        .through(snapshot.views())
-        .readingOutside(snapshot.external().sources());
+;
+    notices.accept(snapshot.external().notices());
+    return planned.through(snapshot.views()).readingOutside(snapshot.external().sources());
   }
 
   /**

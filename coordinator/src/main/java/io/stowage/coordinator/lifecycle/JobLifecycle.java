@@ -221,7 +221,7 @@ final class JobLifecycle {
                         named ->
                             context.prepare(
                                 named, lookups, input, identity, now, settings, metrics, reader,
-                                columns)));
+                                columns, cancellation::noteNotices)));
     PlannedStatement planned;
     LargePlanRecorder recorder =
         new LargePlanRecorder(jobClient, request.jobSettings().key().isPresent());

@@ -85,7 +85,7 @@ record SystemTableQuery(
                         settings,
                         monitor.metrics(),
                         reader,
-                        new PositionalColumnsCheck())));
+                        new PositionalColumnsCheck(), cancellation::noteNotices)));
   }
 
   /** Views are read before the snapshot is taken. */

@@ -4,6 +4,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +24,7 @@ public final class StatementCancellation {
   private @Nullable Runnable release;
   private volatile boolean clientGone;
   private volatile Supplier<OptionalLong> job = OptionalLong::empty;
+  private volatile List<String> notices = List.of();
 
   /** Work that stops when its thread is interrupted. */
   public interface Interruptible<T> {
@@ -41,6 +43,15 @@ public final class StatementCancellation {
       }
       startRelease();
     }
+  }
+
+  /** Keeps what the statement's latest plan has to tell its client. */
+  public void noteNotices(List<String> latest) {
+    notices = latest;
+  }
+
+  public List<String> notices() {
+    return notices;
   }
 
   /** Applies {@code statement_timeout}. Completing {@code ended} with true stops the timer. */

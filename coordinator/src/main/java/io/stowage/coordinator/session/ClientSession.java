@@ -49,6 +49,7 @@ public final class ClientSession implements AutoCloseable {
   private final TransactionBlock transaction;
   private final SessionNameResolver names;
   private final OpenStatements openStatements = new OpenStatements();
+  private List<String> notices = List.of();
   private LongConsumer stateAccount = _ -> {};
   private final PgCatalogQueries catalogQueries;
   private final KeyOutcomes outcomes;
@@ -158,6 +159,13 @@ public final class ClientSession implements AutoCloseable {
                 || command instanceof ConnectionCommand.Close
                 || command instanceof ConnectionCommand.Fetch);
     transaction.requireAccepted(statement);
+  }
+
+  /** What the latest statement has to tell beside its reply. It is told only once. */
+  public List<String> takeNotices() {
+    List<String> taken = notices;
+    notices = List.of();
+    return taken;
   }
 
   /** The schemas in which unqualified names are looked for. */
@@ -685,6 +693,7 @@ public final class ClientSession implements AutoCloseable {
     settings.limit(SettingDefinition.TIMEOUT).ifPresent(entry::limitTo);
     try {
       StatementReply reply = run(request, cancellation);
+      notices = cancellation.notices().isEmpty() ? notices : cancellation.notices();
       keyed = keyed.filter(_ -> reply instanceof StatementReply.CopyIn);
       return switch (reply) {
         case StatementReply.Done done -> {

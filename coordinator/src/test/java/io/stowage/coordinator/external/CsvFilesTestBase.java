@@ -46,6 +46,11 @@ abstract class CsvFilesTestBase {
     return readAt(folder.resolve("a.csv"), options);
   }
 
+  /** What a client is told about the file that was last {@linkplain #read read}. */
+  String notices(String... options) throws IOException {
+    return String.join("\n", open(folder.resolve("a.csv"), options).notices());
+  }
+
   String readFolder(String... options) throws IOException {
     return readAt(folder, options);
   }

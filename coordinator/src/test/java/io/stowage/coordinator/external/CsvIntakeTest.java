@@ -2,7 +2,6 @@ package io.stowage.coordinator.external;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stowage.columns.vector.Batch;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.external.ExternalFile;
@@ -23,7 +22,7 @@ class CsvIntakeTest extends CsvFilesTestBase {
       "id,city,kg,sent\n1,Leeds,1249.5,2026-03-04\n2,Porto,7.25,2026-03-15\n3,Ghent,9,2026-04-01\n";
   private static final String ROWS =
       "1|Leeds|1249.5|2026-03-04\n2|Porto|7.25|2026-03-15\n3|Ghent|9|2026-04-01";
-  private static final String TABLE = "id BIGINT|city TEXT|kg DOUBLE|sent DATE\n" + ROWS;
+  private static final String TABLE = "id BIGINT|city TEXT|kg DECIMAL|sent DATE\n" + ROWS;
 
   @Test
   void theShapeOfAFileDoesNotMatter() throws IOException {
@@ -49,6 +48,8 @@ class CsvIntakeTest extends CsvFilesTestBase {
             "Weights, as of March\n" + CLEAN.replace(',', ';'),
             "# Exported: 2026-05-01\n# By: depot 4\n" + CLEAN,
             "Details,,Values,\n" + CLEAN,
+            CLEAN.replace("\n2", "\n,,,\n2").replace("\n", "\r\n"),
+            CLEAN + ",,,\n,,,\n",
             CLEAN + "\\.\n")) {
       assertThat(read(text)).as(text).isEqualTo(TABLE);
     }
@@ -64,9 +65,9 @@ class CsvIntakeTest extends CsvFilesTestBase {
             semicolons.replace("1249", "1.249"),
             semicolons.replace("1249", "1\u00A0249"),
             semicolons.replace("1249", "1 249"),
-            CLEAN.replace("1249.5", "\"1,249.50\""),
+            CLEAN.replace("1249.5", "\"1,249.5\""),
             CLEAN.replace("1249", "1'249"),
-            CLEAN.replace("1249.5", "1.2495E+03").replace(",9,", ", +9 ,"),
+            CLEAN.replace(",9,", ", +9 ,"),
             CLEAN.replaceAll(date, "$3.$2.$1"),
             CLEAN.replaceAll(date, "$3/$2/$1"),
             CLEAN.replaceAll(date, "$2/$3/$1"),
@@ -83,28 +84,15 @@ class CsvIntakeTest extends CsvFilesTestBase {
   @Test
   void aDoubtNamesItsLineAndTheOptionThatSettlesIt() throws IOException {
     assertSettled(CLEAN + "Total,,1265.75,\n", 5, "skip_footer", "1");
-    assertSettled(CLEAN + ",,1265.75,\n", 5, "skip_footer", "1");
-    assertSettled(CLEAN + ",Toplam,1265.75,\n", 5, "skip_footer", "1");
     assertSettled(CLEAN + ",Total for March,1266,\n", 5, "skip_footer", "1");
     assertThat(read(CLEAN + ",,1266,\n")).endsWith("NULL|NULL|1266|NULL");
     assertThat(read("firm,kg\nAlder,1\nTotal Oil,1\n")).endsWith("Total Oil|1");
     assertSettled(CLEAN + "3 rows\n\n", 5, "skip_footer", "1");
     assertSettled(CLEAN.replaceFirst("\n", "\n,,kg,\n"), 2, "skip_after_header", "1");
-    assertSettled(CLEAN.replace("\n2", "\n,,,\n2"), 3, "empty_rows", "false");
-    assertSettled(CLEAN + ",,,\n,,,\n", 5, "empty_rows", "false");
-    assertSettled(CLEAN.replace("\n2", "\n,,,\n2").replace("\n", "\r\n"), 3, "empty_rows", "false");
     assertThat(read(CLEAN + ",,,\n,,,\n", "empty_rows", "true"))
         .endsWith("NULL|NULL|NULL|NULL\nNULL|NULL|NULL|NULL");
-    assertSettled(CLEAN.replaceAll("20(26)-(..)-(..)", "$3/$2/$1"), 2, "date_order", "'dmy'");
-    assertSettled(CLEAN.replaceAll("(\\d+)\\.(\\d+)", "\"$1,$2\""), 2, "decimal", "','");
     assertSettled("from,to,by,at\n" + CLEAN, 2, "skip", "1");
 
-    assertThat(read("d\n04/03/2026\n")).contains("line 2, column d", "date_order => 'dmy'");
-    assertThat(read("d\n04/03/2026\n", "date_order", "mdy")).endsWith("2026-04-03");
-    assertThat(read("k,n\na,\"1,234\"\n")).contains("line 2, column n", "decimal => '.'");
-    assertThat(read("k,n\na,\"1,234\"\n", "decimal", ".")).endsWith("n BIGINT\na|1234");
-    assertThat(read("k;n\na;1.234\n")).contains("line 2, column n", "decimal => ','");
-    assertThat(read("k;n;m\na;1.234;0,5\n")).contains("line 2, column n", "decimal => ','");
     assertThat(read("k,n\na,1.234\n")).endsWith("a|1.234");
     assertThat(read("a;b,c\nd;e,f\n")).contains("line 1", "delimiter => ';'");
     assertThat(read("Staff\nname;city\nAnn;Leeds\nBo;Porto\n")).contains("line 1", "skip => 1");
@@ -118,40 +106,13 @@ class CsvIntakeTest extends CsvFilesTestBase {
   }
 
   @Test
-  void totalsAreNoticedAmongTheRowsAndBelowManyOfThem() throws IOException {
-    String groups =
-        "city,item,kg\nLeeds,a,1\nLeeds,b,2\nLeeds Total,,3\nPorto,a,4\nPorto Total,,4\n";
-    assertThat(read(groups)).contains("a.csv, line 4", "skip_footer => 0");
-    assertThat(read(groups + "Grand Total,,7\n", "skip_footer", "1")).contains("a.csv, line 4");
-    assertThat(read(groups, "skip_footer", "0").lines()).hasSize(6);
-    String average = CLEAN + "Total,,1265.75,\nAverage,,421.92,\n";
-    assertThat(read(average)).contains("a.csv, line 5", "skip_footer");
-    assertThat(read(average, "skip_footer", "2")).isEqualTo(TABLE);
-    assertThat(read("1,a,5\n2,b,6\n,Total,11\n")).contains("a.csv, line 3", "skip_footer => 1");
-    for (int rows : List.of(Batch.TARGET_ROWS, 3 * Batch.TARGET_ROWS)) {
-      String many = "id,kg\n" + "1,2\n".repeat(rows);
-      assertThat(read(many + "," + 2 * rows)).contains("line " + (rows + 2), "skip_footer => 1");
-      assertThat(read(many + ",900")).endsWith("NULL|900");
-    }
-  }
-
-  @Test
-  void rowsThatOnlyResembleTotalsAreKept() throws IOException {
-    assertThat(read("firm,kg\nAlder,1\nTotal Oil,1\nBirch,2\n").lines()).hasSize(4);
-    assertThat(read("firm,kg\nAlder,1\nBirch,2\nTotal,9\nCedar,2\n").lines()).hasSize(5);
-    assertThat(read("sex,year,n\nM,2020,5\nF,2020,6\nTotal,2020,11\nM,2021,5\n").lines())
-        .hasSize(5);
-    write("part-aaaaaaaaaaaa-00000-0000.csv", "city,kg\na,1\nb,2\nc,3\n,6\n");
-    assertThat(readAt(folder.resolve("part-aaaaaaaaaaaa-00000-0000.csv"))).endsWith("NULL|6");
-  }
-
-  @Test
   void filesThatWereJoinedLoseTheirOtherHeaders() throws IOException {
     for (String start : List.of("name", "\uFEFFname", "\uFEFF\"name\"")) {
       assertThat(read("%1$s,city\nAnn,Leeds\n%1$s,city\nBo,Porto\n".formatted(start)))
           .isEqualTo("name TEXT|city TEXT\nAnn|Leeds\nBo|Porto");
       assertThat(read("%1$s,kg\nAnn,1\n%1$s,kg\nBo,2\n".formatted(start)))
           .isEqualTo("name TEXT|kg BIGINT\nAnn|1\nBo|2");
+      assertThat(notices()).contains("repeat the header");
     }
     assertThat(read("a,b\nc,d\na,b\n")).contains("line 3", "repeat the header");
   }
@@ -182,7 +143,7 @@ class CsvIntakeTest extends CsvFilesTestBase {
     assertThat(open(folder).notes())
         .containsExactly(
             "In a.csv, the delimiter is ';'.",
-            "The columns are \"id\" BIGINT, \"zip\" TEXT, \"kg\" DOUBLE.",
+            "The columns are \"id\" BIGINT, \"zip\" TEXT, \"kg\" DECIMAL.",
             "The column \"zip\" is TEXT, because of values such as \"01067\".",
             "The column \"kg\" has decimal commas.");
   }
@@ -190,13 +151,15 @@ class CsvIntakeTest extends CsvFilesTestBase {
   @Test
   void aHeaderIsToldFromARow() throws IOException {
     assertThat(read(CLEAN.substring(CLEAN.indexOf('\n') + 1)))
-        .isEqualTo("column1 BIGINT|column2 TEXT|column3 DOUBLE|column4 DATE\n" + ROWS);
+        .isEqualTo("column1 BIGINT|column2 TEXT|column3 DECIMAL|column4 DATE\n" + ROWS);
     assertThat(read("1;12,5\n2;9,25\n", "columns", "id, kg"))
-        .isEqualTo("id BIGINT|kg DOUBLE\n1|12.5\n2|9.25");
+        .isEqualTo("id BIGINT|kg DECIMAL\n1|12.5\n2|9.25");
     for (String text : List.of("land,2019,2020\nDE,5,6\n", "0,1\n7,9\n", "a,x\nb,x\n")) {
       assertThat(read(text)).contains("line 1", "header => true or header => false");
       assertThat(read(text, "header", "true").lines()).hasSize(2);
     }
+    assertThat(read("team,0,1,2,3,4,5\nHawks,7,1,8,2,8,1\n")).startsWith("team TEXT|0 BIGINT");
+    assertThat(read("0,1,2,3,4,5\n1,2,3,4,5,6\n")).contains("line 1", "header => false");
     assertThat(read("id,2019,2020\n1,5,6\n")).startsWith("id BIGINT|2019 BIGINT");
     assertThat(read(",name,kg\n0,Ann,5\n")).startsWith("column1 BIGINT|name TEXT|kg BIGINT");
     assertThat(read("ORCID,full name\n")).isEqualTo("ORCID TEXT|full name TEXT");
@@ -239,26 +202,25 @@ class CsvIntakeTest extends CsvFilesTestBase {
   }
 
   @Test
-  void nearlyAllNumbersOrDatesAreNotText() throws IOException {
+  void anEmptyValueIsNullExceptInText() throws IOException {
     assertThat(read("id,kg\n1,9\n2,\"\"\n3,120\n")).endsWith("kg BIGINT\n1|9\n2|NULL\n3|120");
     assertThat(read("id,kg\n1,9\n2,\"\"\n", "types", "kg int")).endsWith("1|9\n2|NULL");
     assertThat(read("a,b,c\n\"\",\"\",\"\"\n", "types", "a uuid, b interval, c text"))
         .endsWith("NULL|NULL|");
-    assertThat(read("id,kg\n1,9\n2,n/a\n")).contains("line 3, column kg", "null => 'n/a'");
-    assertThat(read("id,kg\n1,9\n2,n/a\n3,\n", "null", "n/a")).endsWith("2|NULL\n3|NULL");
-    for (String values :
-        List.of(
-            "1.5|2|about 3",
-            "1|2|3|x",
-            "1|#DIV/0!",
-            "12 kg|9 kg",
-            "$12|$9",
-            "2024-01-01|2024-01-02|2023-02-29",
-            "2024-01-01 10:00Z|2024-01-01 10:00",
-            "2024-01-01 10:00 IST")) {
-      String lines = values.replace('|', '\n');
-      assertThat(read("v\n" + lines)).contains("column v", "types => '\"v\" TEXT'");
-      assertThat(read("v\n" + lines, "types", "v TEXT")).isEqualTo("v TEXT\n" + lines);
+  }
+
+  @Test
+  void aRepeatedNameGetsASuffix() throws IOException {
+    assertThat(read("name,kg,name,name_2,name\na,1,b,c,d\n"))
+        .isEqualTo("name TEXT|kg BIGINT|name_3 TEXT|name_2 TEXT|name_4 TEXT\na|1|b|c|d");
+    assertThat(notices()).contains("suffix");
+  }
+
+  @Test
+  void aBadByteIsNamed() throws IOException {
+    for (String text : List.of("id,geb\u00FChr\n1,a\n", "id,ort\n1,M\u00FCnster\n")) {
+      Files.writeString(folder.resolve("a.csv"), text, Charset.forName("windows-1252"));
+      assertThat(readFolder()).contains("0xfc").doesNotContain("0x00");
     }
   }
 
@@ -290,10 +252,10 @@ class CsvIntakeTest extends CsvFilesTestBase {
     write("a.csv", "ID,Weight Kg,sent\n1,1.250,04/03/2026\n");
     write("b.csv", "Tuesday\nsent;id;weight_kg\n15/03/2026;2;12,5\n");
     assertThat(readFolder())
-        .isEqualTo("id BIGINT|weight_kg DOUBLE|sent DATE\n1|1.25|2026-03-04\n2|12.5|2026-03-15");
+        .isEqualTo("id BIGINT|weight_kg DECIMAL|sent DATE\n1|1.250|2026-03-04\n2|12.5|2026-03-15");
     assertThat(readFolder("columns", "\"Id\" int")).isEqualTo("Id INTEGER\n1\n2");
     write("c.csv", "sent\n03/15/2026\n");
-    assertThat(readFolder()).contains("a.csv, line 2, column sent", "date_order");
+    assertThat(readFolder()).contains("sent TEXT", "|04/03/2026", "|15/03/2026");
     write("c.csv", "other\nx\n");
     assertThat(readFolder()).contains("c.csv has the columns [other]");
   }
@@ -350,6 +312,9 @@ class CsvIntakeTest extends CsvFilesTestBase {
             "[{\"a\": 1, \"b\": 2}]", "is JSON",
             "{\"a\": 1}\n{\"a\": 2}\n", "is JSON",
             "[\n  1\n]\n", "is JSON",
+            "# scans\n{\"a\": 1, \"b\": 2}\n", "is JSON",
+            "```json\n{\"a\": 1, \"b\": 2}\n```\n", "is JSON",
+            "<b>\n\"a\" b\n", "closing quote",
             "ORC\n\6\0\0", "is ORC",
             "ARROW1\0\0", "is binary",
             "<rows><row a='1'/></rows>", "only one line",

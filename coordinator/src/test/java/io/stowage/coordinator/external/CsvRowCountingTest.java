@@ -12,14 +12,14 @@ import org.junit.jupiter.api.Test;
 class CsvRowCountingTest extends CsvFilesTestBase {
   private static final String SKIP = "skip_after_header";
   private static final String ROWS = "1,7.5\n5,2.5\n";
-  private static final String TABLE = "id BIGINT|kg DOUBLE\n1|7.5\n5|2.5";
+  private static final String TABLE = "id BIGINT|kg DECIMAL\n1|7.5\n5|2.5";
 
   @Test
   void anEmptyRowIsSkippedIfItIsARow() throws IOException {
     String text = "id,kg\n,\nno,kg\n" + ROWS;
     assertThat(read(text, SKIP, "2", "empty_rows", "true")).isEqualTo(TABLE);
     assertThat(read(text, SKIP, "1", "empty_rows", "false")).isEqualTo(TABLE);
-    assertThat(read(text, SKIP, "2")).contains("line 2", "empty_rows => true");
+    assertThat(read(text, SKIP, "1")).isEqualTo(TABLE);
     assertThat(read("id,kg\n\"\",\"\"\n" + ROWS, SKIP, "1")).isEqualTo(TABLE);
     assertThat(read("id,kg\n\n\"n\no\",kg\n" + ROWS, SKIP, "1")).isEqualTo(TABLE);
     assertThat(read("id\n\n1\n5\n", SKIP, "1")).isEqualTo("id BIGINT\n1\n5");
@@ -39,7 +39,7 @@ class CsvRowCountingTest extends CsvFilesTestBase {
 
   @Test
   void aHeaderMayHaveNoNames() throws IOException {
-    String unnamed = "column1 BIGINT|column2 DOUBLE\n1|7.5\n5|2.5";
+    String unnamed = "column1 BIGINT|column2 DECIMAL\n1|7.5\n5|2.5";
     assertThat(read("\"\",\"\"\n" + ROWS + "\"\",\"\"\n", "header", "true"))
         .isEqualTo(unnamed + "\nNULL|NULL");
     assertThat(read(",\n" + ROWS, "header", "true")).isEqualTo(unnamed);

@@ -27,7 +27,7 @@ class CsvBadLinesTest extends ExternalFilesTestBase {
     writeDirtyFile();
     String from = " FROM read_csv('@/a.csv', max_bad_lines => 5)";
     assertThat(run("SELECT count(*)" + from)).isEqualTo("20000");
-    assertThat(run("SELECT sum(kg), max(note), sum(id)" + from)).isEqualTo("10000|ok|20000");
+    assertThat(run("SELECT sum(kg), max(note), sum(id)" + from)).isEqualTo("10000.0|ok|20000");
     assertThat(error("SELECT sum(id)" + from.replace("=> 5", "=> 4")))
         .contains("line 16001", "max_bad_lines => 4");
     assertThat(error("SELECT sum(id) FROM read_csv('@/a.csv')")).startsWith("22P04");

@@ -121,6 +121,7 @@ final class StatementPortal implements AutoCloseable {
     StatementReply started = start();
     // Only a SELECT can be executed again, for more rows, and only if this fetch succeeds.
     executed = true;
+    client.session().takeNotices().forEach(client.out()::notice);
     switch (started) {
       case StatementReply.Done(CommandTag tag) -> {
         tag.notice().ifPresent(client.out()::notice);

@@ -138,7 +138,7 @@ final class CsvColumnParser {
     }
     CsvColumnTally tally = new CsvColumnTally();
     tally.add(cells, position, width, rows.layout().syntax().delimiter());
-    Optional<DataType> found = tally.type(ValueConvention.DECIMAL_POINT);
+    Optional<DataType> found = tally.type(options, Set.of());
     sawText = found.isPresent();
     if (found.filter(it -> !it.equals(DataType.TEXT)).isPresent()) {
       int cell = position;
@@ -215,9 +215,11 @@ final class CsvColumnParser {
     }
   }
 
-  /** No number or date is empty, so here quotes do not keep a cell from being NULL. */
+  /** No number or date is empty or n/a, so here quotes do not keep a cell from being NULL. */
   private boolean isNull(String text) {
-    return text.isBlank() || text.strip().equals(options.nullText());
+    return text.isBlank()
+        || text.strip().equals(options.nullText())
+        || ((isNumber || type.isDateOrTime()) && CsvSpelling.isMarker(text.strip()));
   }
 
   private String respell(String text) {
@@ -234,7 +236,7 @@ final class CsvColumnParser {
     boolean isOwnSort =
         isNumber ? Kind.NUMBERS.contains(kind) : type.isDateOrTime() && Kind.MOMENTS.contains(kind);
     if (!isOwnSort || spelling.readings().isEmpty()) {
-      if (column.guessed() ? !suits(type, kind) : kind == Kind.MISSING) {
+      if (column.guessed() && !suits(type, kind)) {
         throw misfit(text, kind);
       }
       boolean isPadded = kind == Kind.CODE && convention == ValueConvention.DECIMAL_COMMA;
@@ -266,9 +268,7 @@ final class CsvColumnParser {
     if (isNumber || options.dateOrder().isPresent()) {
       return spelling.under(convention);
     }
-    boolean needsOption =
-        kind == Kind.SHORT_DATE || (kind == Kind.DATE_OR_VERSION && column.guessed());
-    return spelling.under(spelling.usual().orElse(convention)).filter(_ -> !needsOption);
+    return spelling.under(spelling.usual().orElse(convention));
   }
 
   private Kind kindOfReading(Kind kind, String plain) {
@@ -310,7 +310,6 @@ final class CsvColumnParser {
   private StowageException misfit(String text, Kind kind) {
     String advice =
         switch (kind) {
-          case MISSING -> "if it stands for no value, use null => '%s'".formatted(text.strip());
           case NUMBER_WITH_UNIT -> "take away the unit or sign beside it";
           case GROUPED_DIGITS -> "if these are thousands, use decimal => ','";
           case NUMBER_OR_LIST -> "if these are thousands, use decimal => '.'";
@@ -320,11 +319,10 @@ final class CsvColumnParser {
                       + types(DataType.TIMESTAMPTZ)
                   : "give a type that suits all, as in " + types(DataType.TIMESTAMP);
           case INSTANT -> "it has a time zone, so use " + types(DataType.TIMESTAMPTZ);
-          case FRACTION, NOT_FINITE, TWO_NUMBERS ->
-              "give a type that suits all, as in " + types(DataType.DOUBLE);
-          case LONG_WHOLE, WIDE_WHOLE, LONG_FRACTION ->
+          case NOT_FINITE -> "give a type that suits all, as in " + types(DataType.DOUBLE);
+          case FRACTION, TWO_NUMBERS, LONG_WHOLE, WIDE_WHOLE, LONG_FRACTION ->
               "give a type that keeps its digits, as in " + types("NUMERIC");
-          case BLANK, BOOLEAN, WHOLE, CODE, DATE_OR_VERSION, SHORT_DATE, WORD -> "mend the value";
+          case BLANK, BOOLEAN, WHOLE, CODE, DATE_OR_VERSION, SHORT_DATE, MISSING, WORD -> "mend the value";
         };
     return misfit(
         "\"%.60s\" is no %s, which the column is taken to be; %s, or keep the text with %s"

@@ -3,6 +3,7 @@ package io.stowage.storage.external;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 
 /** Errors that name a CSV file and a line of it. */
 final class CsvErrors {
@@ -25,10 +26,13 @@ final class CsvErrors {
   }
 
   /** Bytes that the file's encoding cannot have reach the check for UTF-8 as zero bytes. */
-  static StowageException encoding(Charset encoding) {
+  static StowageException encoding(Charset encoding, StowageException notUtf8) {
+    String problem =
+        encoding.equals(StandardCharsets.UTF_8)
+            ? String.valueOf(notUtf8.getMessage())
+            : "invalid byte sequence for encoding \"%s\"".formatted(encoding);
     return new StowageException(
         SqlState.CHARACTER_NOT_IN_REPERTOIRE,
-        "invalid byte sequence for encoding \"%s\", or a NUL byte (0x00); if the file has another encoding, name it, as in encoding => 'windows-1252'"
-            .formatted(encoding));
+        problem + "; if the file has another encoding, name it, as in encoding => 'windows-1252'");
   }
 }

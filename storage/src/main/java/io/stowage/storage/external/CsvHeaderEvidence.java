@@ -3,6 +3,7 @@ package io.stowage.storage.external;
 import io.stowage.storage.external.CsvHeadRows.Row;
 import io.stowage.storage.external.CsvSpelling.Kind;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /**
  * Compares a line with the rows below it, to tell a header from a row. {@code kg} above numbers
@@ -16,6 +17,7 @@ import java.util.List;
  *     is
  * @param hasDateOrTruth whether one of the {@code values} is no number
  * @param counts whether the {@code values} rise by one, as numbered columns and years do
+ * @param numbersColumns whether so many of them count that it is no accident, and the next row's do not
  * @param recurs whether one of the {@code texts} is in its column again
  * @param hasLoneWord whether one of the {@code names} is above nothing but several numbers or dates
  */
@@ -26,9 +28,12 @@ record CsvHeaderEvidence(
     boolean startsWithValue,
     boolean hasDateOrTruth,
     boolean counts,
+    boolean numbersColumns,
     boolean recurs,
     boolean hasLoneWord) {
   private static final int COMPARED_ROWS = 12;
+  private static final int COUNT_BEYOND_CHANCE = 6;
+  private static final Pattern ADDRESS = Pattern.compile("[\\w.+-]++@[\\w-]++\\.[\\w.-]++");
 
   static CsvHeaderEvidence of(Row line, List<Row> all, CsvSyntax syntax) {
     List<Row> others =
@@ -81,8 +86,14 @@ record CsvHeaderEvidence(
         startsWithValue,
         hasDateOrTruth,
         counts && values > 1,
+        counts && values >= COUNT_BEYOND_CHANCE && below.stream().limit(1).noneMatch(CsvHeaderEvidence::endsCounting),
         recurs,
         hasLoneWord);
+  }
+
+  private static boolean endsCounting(Row row) {
+    String last = row.cell(row.width() - 1);
+    return last.matches("\\d{1,9}") && follows(row.cell(row.width() - 2), last);
   }
 
   private static boolean follows(String previous, String number) {
@@ -90,8 +101,11 @@ record CsvHeaderEvidence(
         && Integer.parseInt(previous) + 1 == Integer.parseInt(number);
   }
 
-  /** Columns are called t, f and inf too. */
+  /** Columns are called t, f and inf too, but no column is called like an address. */
   private static Kind kindOf(String cell, CsvSyntax syntax) {
+    if (ADDRESS.matcher(cell).matches()) {
+      return Kind.CODE;
+    }
     Kind kind = cell.equals(syntax.nullText()) ? Kind.BLANK : CsvSpelling.of(cell).kind();
     return kind == Kind.BOOLEAN && cell.length() == 1 ? Kind.WORD : kind;
   }
@@ -101,7 +115,7 @@ record CsvHeaderEvidence(
   }
 
   boolean isHeader() {
-    return names > 0 && !startsWithValue && !hasDateOrTruth;
+    return numbersColumns || (names > 0 && !startsWithValue && !hasDateOrTruth);
   }
 
   boolean isRow() {

@@ -13,7 +13,8 @@ import java.util.List;
  * @param quotedNames how many of them have quotes
  * @param doubtsRepeats whether such a line may be a row as well, and so is an error
  * @param isAboveValues whether the header has a name above numbers or dates
- * @param doubtsTotals whether a row that looks like totals is an error
+ * @param keepsEmptyRows whether a line of nothing but delimiters is a row
+ * @param doubtsTotals whether a last row that is labelled as a total is an error
  * @param notes what was decided without being told, for the user
  */
 record CsvLayout(
@@ -27,7 +28,7 @@ record CsvLayout(
     int quotedNames,
     boolean doubtsRepeats,
     boolean isAboveValues,
-    EmptyRows emptyRows,
+    boolean keepsEmptyRows,
     boolean doubtsTotals,
     boolean isWrittenByCopy,
     List<String> notes) {
@@ -38,12 +39,12 @@ record CsvLayout(
     return isWrittenByCopy ? ',' : syntax.delimiter();
   }
 
-  /** What becomes of the open row. In a file of one column, a blank line is a NULL. */
-  EmptyRows treatmentOf(UnparsedCells cells, boolean hasQuotes) {
-    if (width == 1 || hasQuotes || !cells.openRowIsBlankFrom(0)) {
-      return EmptyRows.KEPT;
-    }
-    return cells.openWidth() == width ? emptyRows : EmptyRows.SKIPPED;
+  /** Whether the open row is an empty line. In a file of one column, a blank line is a NULL. */
+  boolean passesOver(UnparsedCells cells, boolean hasQuotes) {
+    return width != 1
+        && !hasQuotes
+        && cells.openRowIsBlankFrom(0)
+        && !(keepsEmptyRows && cells.openWidth() == width);
   }
 
   CsvLayout withRowsAfter(long bytes, long lines) {
@@ -58,17 +59,9 @@ record CsvLayout(
         quotedNames,
         doubtsRepeats,
         isAboveValues,
-        emptyRows,
+        keepsEmptyRows,
         doubtsTotals,
         isWrittenByCopy,
         notes);
-  }
-
-  /** What a line of nothing but delimiters is. */
-  enum EmptyRows {
-    KEPT,
-    SKIPPED,
-    /** It may be a spreadsheet's empty row, or a row of NULLs, and so is an error. */
-    DOUBTFUL
   }
 }

@@ -1,14 +1,14 @@
 package io.stowage.storage.external;
 
-import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.external.CsvReadOptions;
 import io.stowage.model.external.ExternalUrls;
 import io.stowage.model.external.FileColumnNames;
 import io.stowage.storage.external.CsvHeadRows.Head;
 import io.stowage.storage.external.CsvHeadRows.Row;
-import io.stowage.storage.external.CsvLayout.EmptyRows;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -45,6 +45,7 @@ final class CsvLayoutDetector {
   private final List<Row> rows;
   private final int width;
   private final boolean isOwnFile;
+  private final boolean isAllSplit;
   private final List<String> notes = new ArrayList<>();
 
   private CsvLayoutDetector(Head head, CsvReadOptions options, CsvHeadRows split) {
@@ -52,6 +53,7 @@ final class CsvLayoutDetector {
     this.options = options;
     this.syntax = split.syntax();
     this.isOwnFile = isWrittenByCopy(head);
+    this.isAllSplit = head.isAll() && split.failure().isEmpty();
     boolean isFirstRowAll = options.deniesHeader() && !split.rows().isEmpty();
     this.width = isFirstRowAll ? split.rows().getFirst().width() : split.tableWidth();
     this.rows = new ArrayList<>(split.rows().stream().filter(row -> row.filled() > 0).toList());
@@ -159,6 +161,10 @@ final class CsvLayoutDetector {
       throw error(
           rows.get(first),
           "it may be a header or a row, since it has values like those below it; use header => true or header => false");
+    }
+    if (options.header().isEmpty() && !evidence.isHeader() && declaredNamesIn(rows.get(first)) == 0) {
+      notes.add(
+          "the first line is taken for the header, although the rows are text too; if it is a row, use header => false");
     }
     return withHeader(first, evidence);
   }
@@ -292,7 +298,7 @@ final class CsvLayoutDetector {
         /* quotedNames= */ 0,
         /* doubtsRepeats= */ false,
         /* isAboveValues= */ false,
-        emptyRows(),
+        keepsEmptyRows(),
         doubtsTotals(),
         isOwnFile,
         notes);
@@ -316,38 +322,32 @@ final class CsvLayoutDetector {
     int cells = fits(header) ? width : header.width();
     int used = below.stream().mapToInt(Row::usedWidth).max().orElse(0);
     int columns = Math.min(Math.min(cells, header.width()), Math.max(header.usedWidth(), used));
+    requireText(header);
     List<String> names =
-        IntStream.range(0, columns)
-            .mapToObj(c -> header.cell(c).isEmpty() ? "column" + (c + 1) : header.cell(c))
-            .toList();
-    if (names.stream().anyMatch(name -> name.contains("\0") || name.contains("\uFFFD"))) {
-      throw CsvErrors.at(head.url(), header.line(), CsvErrors.encoding(options.encoding()));
-    }
+        withSuffixes(
+            IntStream.range(0, columns)
+                .mapToObj(c -> header.cell(c).isEmpty() ? "column" + (c + 1) : header.cell(c))
+                .toList());
     if (rows.size() == 1
         && options.header().isEmpty()
         && !names.stream().allMatch(PLAIN_NAME.asMatchPredicate())
-        && head.isAll()
+        && isAllSplit
         && !isOwnFile) {
       throw error(
           header,
           "the file has only one line, which does not look like the names of columns; if it is CSV, use header => true or header => false");
     }
-    if (Set.copyOf(names).size() < names.size()) {
-      throw CsvErrors.at(
-          head.url(),
-          header.line(),
-          new StowageException(
-              SqlState.DUPLICATE_COLUMN,
-              "it names a column twice; if it is a row, use header => false, and if it is not, skip => %d as well"
-                  .formatted(header.nextLine() - 1)));
-    }
+    // COPY sets a row apart from the header by more quotes, unless none can be added.
+    boolean mayBeRowOfCopy = !evidence.isHeader() && names.stream().allMatch(syntax::needsQuotes);
     // A header such as 0,1 is like a row, and COPY repeats no header.
     boolean isLikeRows =
-        columns < 2 || evidence.startsWithValue() || isOwnFile || hasOnlyValuesOf(below, header);
+        columns < 2
+            || evidence.startsWithValue()
+            || isOwnFile
+            || mayBeRowOfCopy
+            || hasOnlyValuesOf(below, header);
     // Above text, name,city is hardly a row as well, but A,B may be.
     boolean mayBeCodes = names.stream().anyMatch(name -> name.length() == 1);
-    // COPY sets a row apart from such a header by more quotes, if any can be added.
-    boolean needsAllQuotes = names.stream().allMatch(syntax::needsQuotes);
     return new CsvLayout(
         syntax,
         names,
@@ -357,12 +357,42 @@ final class CsvLayoutDetector {
         header.nextLine(),
         isLikeRows ? List.of() : header.cells().subList(0, columns),
         header.quotedCells(),
-        !evidence.isHeader() && (mayBeCodes || needsAllQuotes),
+        !evidence.isHeader() && mayBeCodes,
         evidence.isHeader(),
-        emptyRows(),
+        keepsEmptyRows(),
         doubtsTotals(),
         isOwnFile,
         notes);
+  }
+
+  private void requireText(Row header) {
+    byte[] bytes = head.latin().getBytes(StandardCharsets.ISO_8859_1);
+    try {
+      Utf8Validator.check(
+          bytes, (int) (header.start() - head.offset()), (int) (header.end() - head.offset()));
+    } catch (StowageException e) {
+      throw CsvErrors.at(head.url(), header.line(), CsvErrors.encoding(options.encoding(), e));
+    }
+  }
+
+  /** A second {@code name} becomes {@code name_2}, or the next such name that is free. */
+  private List<String> withSuffixes(List<String> written) {
+    Set<String> taken = new HashSet<>(written);
+    Set<String> seen = new HashSet<>();
+    List<String> names = new ArrayList<>();
+    for (String name : written) {
+      String free = name;
+      if (!seen.add(name)) {
+        for (int suffix = 2; !taken.add(free); suffix++) {
+          free = name + "_" + suffix;
+        }
+      }
+      names.add(free);
+    }
+    if (!names.equals(written)) {
+      notes.add("repeated names of columns get a suffix such as _2");
+    }
+    return names;
   }
 
   /** Whether each name is also a value in a row that differs from the header. */
@@ -380,11 +410,8 @@ final class CsvLayoutDetector {
   }
 
   /** A spreadsheet writes an empty row just as COPY and other programs write a row of NULLs. */
-  private EmptyRows emptyRows() {
-    if (options.emptyRows().orElse(options.deniesHeader() || isOwnFile)) {
-      return EmptyRows.KEPT;
-    }
-    return options.emptyRows().isPresent() ? EmptyRows.SKIPPED : EmptyRows.DOUBTFUL;
+  private boolean keepsEmptyRows() {
+    return options.emptyRows().orElse(options.deniesHeader() || isOwnFile);
   }
 
   private StowageException error(Row row, String problem) {

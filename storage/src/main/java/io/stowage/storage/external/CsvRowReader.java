@@ -4,13 +4,14 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.external.CsvReadOptions;
 import io.stowage.storage.disk.DiskErrors;
-import io.stowage.storage.external.CsvLayout.EmptyRows;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +40,7 @@ final class CsvRowReader implements AutoCloseable {
   private final CsvFileTokenizer tokenizer;
   private UnparsedCells previous = new UnparsedCells();
 
-  private final List<CsvTotalsCheck> totals;
+  private final Set<String> notes = new LinkedHashSet<>();
   private final CsvBadLines badLines;
 
   /** Those of the last rows, if any may be set aside. */
@@ -68,7 +69,6 @@ final class CsvRowReader implements AutoCloseable {
     this.layout = layout;
     this.options = options;
     this.columns = layout.names().size();
-    this.totals = CsvTotalsCheck.of(url, layout, options, startsFile);
     this.endsFile = endsFile;
     this.linesBefore = layout.rowsLine() - 1;
     String name = layout.header().stream().findFirst().orElse("");
@@ -111,12 +111,22 @@ final class CsvRowReader implements AutoCloseable {
     }
     if (cells.rows() > 0) {
       previous = cells;
-      totals.forEach(check -> check.add(cells));
     }
-    if (ended) {
-      totals.forEach(check -> check.end(endsFile));
+    if (ended && endsFile && layout.doubtsTotals()) {
+      requireNoTotalAtEnd();
     }
     return cells.rows() > 0 || !ended ? cells : null;
+  }
+
+  private void requireNoTotalAtEnd() {
+    int last = previous.rows() - 1;
+    if (last >= 0 && CsvTotalsLabel.isIn(previous, last, columns)) {
+      throw CsvErrors.format(
+          url,
+          previous.line(last),
+          "it is labelled as a row of totals; leave it out with skip_footer => %d, or keep it with skip_footer => 0"
+              .formatted(options.skipFooter().orElse(0) + 1));
+    }
   }
 
   private void endRow(UnparsedCells cells) {
@@ -186,14 +196,14 @@ final class CsvRowReader implements AutoCloseable {
 
   private boolean isRow(UnparsedCells cells) {
     int width = cells.openWidth();
-    EmptyRows treatment = layout.treatmentOf(cells, tokenizer.rowHasQuotes());
-    if (treatment == EmptyRows.SKIPPED) {
+    if (layout.passesOver(cells, tokenizer.rowHasQuotes())) {
+      if (width == layout.width()) {
+        notes.add("lines of only delimiters are passed over; empty_rows => true reads them as NULLs");
+      }
       return false;
     }
-    if (treatment == EmptyRows.DOUBTFUL) {
-      throw doubtfulEmptyRow();
-    }
     if (hasHeadersTexts(cells) && repeatsHeader()) {
+      notes.add("lines that repeat the header are passed over");
       return false;
     }
     if (width != layout.width() || (width > columns && !cells.openRowIsBlankFrom(columns))) {
@@ -257,13 +267,6 @@ final class CsvRowReader implements AutoCloseable {
             .formatted(linesBefore));
   }
 
-  private StowageException doubtfulEmptyRow() {
-    return CsvErrors.format(
-        url,
-        line(),
-        "it has only delimiters; pass over such empty rows with empty_rows => false, or read them as NULLs with empty_rows => true");
-  }
-
   private long line() {
     return linesBefore + bytes.rowLine();
   }
@@ -277,6 +280,11 @@ final class CsvRowReader implements AutoCloseable {
     return hasSeenBreakInRow;
   }
 
+  /** The sorts of lines that have been passed over, for the user. */
+  List<String> notes() {
+    return List.copyOf(notes);
+  }
+
   boolean hasEnded() {
     return ended;
   }
@@ -285,8 +293,8 @@ final class CsvRowReader implements AutoCloseable {
   void check(UnparsedCells cells, int cell) {
     try {
       cells.check(cell);
-    } catch (StowageException _) {
-      throw withLocation(cells, cell, CsvErrors.encoding(options.encoding()));
+    } catch (StowageException e) {
+      throw withLocation(cells, cell, CsvErrors.encoding(options.encoding(), e));
     }
   }
 

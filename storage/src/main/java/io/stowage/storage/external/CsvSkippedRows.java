@@ -1,6 +1,5 @@
 package io.stowage.storage.external;
 
-import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import java.io.IOException;
@@ -19,15 +18,7 @@ final class CsvSkippedRows {
     try {
       for (int left = count; left > 0 && bytes.startRow() && tokenizer.split(cells); ) {
         RowSizeAndCancellationGuard.checkCancelled();
-        left -=
-            switch (layout.treatmentOf(cells, tokenizer.rowHasQuotes())) {
-              case KEPT -> 1;
-              case SKIPPED -> 0;
-              case DOUBTFUL ->
-                  throw new StowageException(
-                      SqlState.BAD_COPY_FILE_FORMAT,
-                      "it has only delimiters; skip_after_header counts such a line with empty_rows => true, and not with empty_rows => false");
-            };
+        left -= layout.passesOver(cells, tokenizer.rowHasQuotes()) ? 0 : 1;
         cells.dropOpenRow();
       }
     } catch (StowageException e) {

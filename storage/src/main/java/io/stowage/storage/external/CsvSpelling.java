@@ -94,7 +94,7 @@ record CsvSpelling(
   private static final Pattern NOT_FINITE = Pattern.compile("[+-]?(?:nan|inf|infinity)");
   private static final Pattern MISSING =
       Pattern.compile(
-          "n/?a|n\\.a\\.|null|none|nil|\\\\n|[-\u2013\u2014?.]|--+|#[a-z/0]++[!?]|#n/[av]|##+");
+          "n/?a|n\\.a\\.|null|none|nil|\\\\n|[-\u2013\u2014?.]|--+|#[a-z/0]++[!?]|#n/[av]|##+", Pattern.CASE_INSENSITIVE);
 
   static CsvSpelling plain(Kind kind, String text) {
     return new CsvSpelling(kind, Map.of(ValueConvention.UNDECIDED, text));
@@ -141,7 +141,12 @@ record CsvSpelling(
     if (NOT_FINITE.matcher(lower).matches()) {
       return plain(Kind.NOT_FINITE, text);
     }
-    return MISSING.matcher(lower).matches() ? new CsvSpelling(Kind.MISSING, Map.of()) : WORD;
+    return isMarker(text) ? new CsvSpelling(Kind.MISSING, Map.of()) : WORD;
+  }
+
+  /** Whether it stands for NULL among numbers and dates. */
+  static boolean isMarker(String text) {
+    return !text.isEmpty() && !Character.isDigit(text.charAt(0)) && MISSING.matcher(text).matches();
   }
 
   private static boolean hasDigit(String text) {

@@ -43,6 +43,8 @@ public record ExternalFileSummary(
   /** Text is taken to be compressed to this fraction, where only its start has been seen. */
   private static final int COMPRESSION_RATIO = 4;
 
+  private static final int FIRST_ROWS = 200;
+  private static final int LAST_ROWS = 4;
   private static final int MOST_JSON_KEYS = 10_000;
 
   /**
@@ -126,6 +128,7 @@ public record ExternalFileSummary(
     List<CsvColumnTally> tallies = Stream.generate(CsvColumnTally::new).limit(width).toList();
     float[] bytesPerRow = new float[width];
     long rows = 0;
+    Optional<String> total = Optional.empty();
     try (CsvRowReader lines = text.rows(0, text.size(), layout)) {
       for (UnparsedCells cells = lines.next(); cells != null; cells = lines.next()) {
         var _ = lines.badLines().take();
@@ -140,6 +143,9 @@ public record ExternalFileSummary(
           }
           bytesPerRow[c] += bytes;
           tallies.get(c).add(cells, c, width, layout.tellingDelimiter());
+        }
+        if (total.isEmpty() && layout.doubtsTotals()) {
+          total = noteOnTotal(cells, width, rows == 0);
         }
         rows += cells.rows();
         if (lines.offset() >= sampleBytes) {
@@ -156,7 +162,9 @@ public record ExternalFileSummary(
                 Optional.of(tallies.get(c)),
                 Optional.empty()));
       }
-
+      List<String> notes = new ArrayList<>(layout.notes());
+      total.ifPresent(notes::add);
+      notes.addAll(lines.notes());
       return new ExternalFileSummary(
           columns,
           lines.hasEnded() ? rows : rowsOfAll(text, rows, lines.offset()),
@@ -164,8 +172,18 @@ public record ExternalFileSummary(
           lines.hasEnded(),
           !lines.hasSeenBreakInRow() && text.isSplittable(),
           layout.hasHeader(),
-          layout.notes());
+          notes);
     }
+  }
+
+  /** Totals mostly stand near an end of a file, or after each small group. */
+  private static Optional<String> noteOnTotal(UnparsedCells cells, int width, boolean startsFile) {
+    return IntStream.range(0, cells.rows())
+        .filter(row -> (startsFile && row < FIRST_ROWS) || row >= cells.rows() - LAST_ROWS)
+        .filter(row -> CsvTotalsLabel.isIn(cells, row, width))
+        .mapToObj(
+            row -> "line %d is labelled as a total, and is read as a row".formatted(cells.line(row)))
+        .findFirst();
   }
 
   /** At least those that planning has seen, unless it has read all lines. */

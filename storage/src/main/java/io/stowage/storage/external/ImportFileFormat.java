@@ -29,6 +29,10 @@ public enum ImportFileFormat {
       "(?:\\{\\s*+\"|\\[\\s*+(?:[\"{\\[]|%1$s,)|(?:\\{\\s*+}|\\[\\s*+(?:%1$s)?])(?![,;|\\t]))"
           .formatted("-?[\\d.]++(?:[eE][-+]?\\d++)?\\s*+");
 
+  /** Comments or a fence of Markdown, and then an object on a line of its own. */
+  private static final String JSON_BELOW_REMARKS =
+      "(?:(?:#|//|```)[^\\n]*+\\s++)++\\{\\s*+\"[^\\n]*}\\h*+(?:[\\r\\n]|\\z)";
+
   /** Its magic is also a plausible value, so the binary data that follows must be seen too. */
   private static final Pattern PARQUET_START =
       Pattern.compile("(?s)PAR1.*[\\x00-\\x08\\x0E-\\x1A]");
@@ -36,6 +40,7 @@ public enum ImportFileFormat {
   private static final List<Unsupported> UNSUPPORTED =
       List.of(
           new Unsupported("JSON", LEAD + JSON, "use read_json"),
+          new Unsupported("JSON", LEAD + JSON_BELOW_REMARKS, "use read_json"),
           new Unsupported("XML or HTML", LEAD + "<(?i:\\?xml|!doctype|html)", CONVERT),
           new Unsupported("Parquet", PARQUET_START.pattern(), "use read_parquet"),
           new Unsupported("ORC", "ORC.*\\x00", CONVERT),

@@ -14,7 +14,7 @@ final class SpreadsheetDayNumbers {
   private static final Pattern NUMBER = Pattern.compile("[1-9]\\d{4}([.,]\\d{1,20})?");
   private static final Pattern NAME_OF_DATES =
       Pattern.compile(
-          "(?i).*(date|datum|[ _](at|on)|(shipp|deliver|order|creat|updat|arriv|modifi)ed)|date.*|day|due");
+          "(?i).*(date|datum|[ _](at|on)|(shipp|deliver|order|creat|updat|arriv|depart|modifi)ed)|date.*|day|due");
 
   private SpreadsheetDayNumbers() {}
 

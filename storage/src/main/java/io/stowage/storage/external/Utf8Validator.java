@@ -52,20 +52,21 @@ final class Utf8Validator {
     // character shows where that decoder might fail.
     String text = new String(bytes, from, to - from, StandardCharsets.UTF_8);
     if (text.indexOf('\0') >= 0) {
-      throw invalid(": 0x00");
+      throw invalid((byte) 0);
     }
     if (text.indexOf('\uFFFD') >= 0) {
+      ByteBuffer rest = ByteBuffer.wrap(bytes, from, to - from);
       try {
-        StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes, from, to - from));
+        StandardCharsets.UTF_8.newDecoder().decode(rest);
       } catch (CharacterCodingException _) {
-        throw invalid("");
+        throw invalid(rest.get());
       }
     }
   }
 
-  private static StowageException invalid(String detail) {
+  private static StowageException invalid(byte first) {
     return new StowageException(
         SqlState.CHARACTER_NOT_IN_REPERTOIRE,
-        "invalid byte sequence for encoding \"UTF8\"" + detail);
+        "invalid byte sequence for encoding \"UTF8\": 0x%02x".formatted(first));
   }
 }

@@ -13,7 +13,6 @@ import io.stowage.model.external.ExternalFileFormat;
 import io.stowage.model.external.ExternalSource;
 import io.stowage.model.external.ExternalSplit;
 import io.stowage.model.external.StoredObject;
-import io.stowage.model.external.ValueConvention;
 import io.stowage.model.type.DataType;
 import io.stowage.storage.encoding.LittleEndianBytes;
 import java.io.ByteArrayInputStream;
@@ -29,6 +28,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -266,7 +266,7 @@ class DamagedFilesTest {
                             () ->
                                 column
                                     .tally()
-                                    .flatMap(it -> it.type(ValueConvention.DECIMAL_POINT)))
+                                    .flatMap(it -> it.type(new CsvReadOptions(Map.of()), Set.of())))
                         .map(type -> new ExternalColumn(column.name(), type))
                         .stream())
             .toList();

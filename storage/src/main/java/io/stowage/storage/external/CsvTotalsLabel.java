@@ -1,0 +1,40 @@
+package io.stowage.storage.external;
+
+import io.stowage.storage.external.CsvSpelling.Kind;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/**
+ * Tells whether a row is labelled as a total. Its numbers are never added up, since those of clean
+ * files add up by chance. {@code Total,,12} is such a row, and {@code Total Oil,Paris,12} is not.
+ */
+final class CsvTotalsLabel {
+  private static final String WORDS =
+      "(?iu)(?:grand |overall |sub-?|zwischen)?(?:totals?|total result|sum|summe|gesamt(?:summe|ergebnis)?|totaal|totale|summa|suma|razem|\u0438\u0442\u043E\u0433\u043E|\u5408\u8A08|\u5408\u8BA1)";
+  private static final Pattern LABEL =
+      Pattern.compile(WORDS + "(?: \\d{4}| \\(.*\\))?\\h?:?");
+
+  /** It may as well be a name, unless the row has an empty cell. */
+  private static final Pattern LONG_LABEL = Pattern.compile(WORDS + "[: ].*|.* " + WORDS);
+
+  private CsvTotalsLabel() {}
+
+  static boolean isIn(UnparsedCells cells, int row, int width) {
+    List<String> filled =
+        IntStream.range(row * width, (row + 1) * width)
+            .filter(cell -> !cells.isNull(cell))
+            .mapToObj(cell -> cells.string(cell).strip())
+            .filter(text -> !text.isEmpty())
+            .toList();
+    boolean hasGap = filled.size() < width;
+    if (filled.size() < 2
+        || !(LABEL.matcher(filled.getFirst()).matches()
+            || (hasGap && LONG_LABEL.matcher(filled.getFirst()).matches()))) {
+      return false;
+    }
+    List<Kind> others = filled.stream().skip(1).map(text -> CsvSpelling.of(text).kind()).toList();
+    return others.stream().anyMatch(Kind.NUMBERS::contains)
+        && others.stream().allMatch(kind -> Kind.NUMBERS.contains(kind) || kind == Kind.MISSING);
+  }
+}

@@ -393,7 +393,9 @@ final class SqlClientsTest {
       assertThat(CLUSTER.stowage("import", "weights", file, "--append").failed())
           .contains("sheet.csv, line 5", "--skip-footer 1");
       assertThat(
-              CLUSTER.stowage("import", "weights", file, "--append", "--skip-footer", 1).succeeded())
+              CLUSTER
+                  .stowage("import", "weights", file, "--append", "--skip-footer", 1)
+                  .succeeded())
           .contains("the delimiter is ';'", "\"kg\" has decimal commas");
     }
     assertThat(CLUSTER.rows("SELECT count(*), sum(kg)::int FROM weights")).containsExactly("4|25");

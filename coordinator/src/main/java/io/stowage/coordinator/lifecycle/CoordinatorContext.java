@@ -108,8 +108,8 @@ record CoordinatorContext(
     }
     StatementPlanner planner =
         new StatementPlanner(lookups, workload, activity, snapshot, settings, reader);
-    PlannedStatement planned = metrics
-        .planning(
+    PlannedStatement planned =
+        metrics.planning(
             () ->
                 inPlanningTime(
                     () ->
@@ -123,8 +123,7 @@ record CoordinatorContext(
                                         () ->
                                             PlanningMemory.measuredBy(
                                                 metrics::notePlanBytes,
-                                                () -> planner.plan(request, input, job))))))
-;
+                                                () -> planner.plan(request, input, job))))));
     notices.accept(snapshot.external().notices());
     return planned.through(snapshot.views()).readingOutside(snapshot.external().sources());
   }

@@ -220,8 +220,16 @@ final class JobLifecycle {
                         request,
                         named ->
                             context.prepare(
-                                named, lookups, input, identity, now, settings, metrics, reader,
-                                columns, cancellation::noteNotices)));
+                                named,
+                                lookups,
+                                input,
+                                identity,
+                                now,
+                                settings,
+                                metrics,
+                                reader,
+                                columns,
+                                cancellation::noteNotices)));
     PlannedStatement planned;
     LargePlanRecorder recorder =
         new LargePlanRecorder(jobClient, request.jobSettings().key().isPresent());

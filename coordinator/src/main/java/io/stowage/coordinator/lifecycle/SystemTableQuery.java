@@ -85,7 +85,8 @@ record SystemTableQuery(
                         settings,
                         monitor.metrics(),
                         reader,
-                        new PositionalColumnsCheck(), cancellation::noteNotices)));
+                        new PositionalColumnsCheck(),
+                        cancellation::noteNotices)));
   }
 
   /** Views are read before the snapshot is taken. */

@@ -45,9 +45,16 @@ class CsvColumnReadingsTest extends CsvFilesTestBase {
   void aColumnWithAnOddValueStaysText() throws IOException {
     for (String values :
         List.of(
-            "1.5|2|about 3", "16|3|7|9|16a", "1001|1002|1003|1001_2", "9|12 kg", "$12", "7%",
-            "2024-01-01|2024-01-02|2023-02-29", "2024-01-01 10:00Z|2024-01-01 10:00",
-            "2024-01-01 10:00 IST", "1|2|3|NA|x")) {
+            "1.5|2|about 3",
+            "16|3|7|9|16a",
+            "1001|1002|1003|1001_2",
+            "9|12 kg",
+            "$12",
+            "7%",
+            "2024-01-01|2024-01-02|2023-02-29",
+            "2024-01-01 10:00Z|2024-01-01 10:00",
+            "2024-01-01 10:00 IST",
+            "1|2|3|NA|x")) {
       assertThat(column(values)).isEqualTo("TEXT|" + values);
       assertThat(notices()).contains("is TEXT", values.substring(values.lastIndexOf('|') + 1));
     }

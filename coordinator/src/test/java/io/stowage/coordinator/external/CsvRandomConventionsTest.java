@@ -17,8 +17,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Writes random tables in random conventions. Each gives its rows, or an error or a notice that names an option,
- * and gives its rows once all options are given. {@code -Dseeds=5000} tries more.
+ * Writes random tables in random conventions. Each gives its rows, or an error or a notice that
+ * names an option, and gives its rows once all options are given. {@code -Dseeds=5000} tries more.
  */
 class CsvRandomConventionsTest extends CsvFilesTestBase {
   private static final Convention CLEAN = new Convention(",", ".", false, "yyyy-MM-dd", "", "none");
@@ -60,10 +60,7 @@ class CsvRandomConventionsTest extends CsvFilesTestBase {
       rows.forEach(
           row -> text.append(line(row.city(), number(row.kg()), dates.format(row.sent()))));
       BigDecimal sum = rows.stream().map(Row::kg).reduce(BigDecimal.ZERO, BigDecimal::add);
-      return text
-          + (total.equals("none")
-              ? ""
-              : line(total, number(sum), ""));
+      return text + (total.equals("none") ? "" : line(total, number(sum), ""));
     }
 
     private String number(BigDecimal value) {

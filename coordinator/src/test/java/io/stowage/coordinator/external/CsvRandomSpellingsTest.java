@@ -25,8 +25,20 @@ class CsvRandomSpellingsTest extends CsvFilesTestBase {
       List.of("Leeds", "NA", "None", "-", "York ", "Quay, East", "a;b", "12\" pipe", "007", "16a");
   private static final List<String> DATES =
       List.of(
-          "yyyy-MM-dd", "yyyy/MM/dd", "dd/MM/yyyy", "M/d/yyyy", "MM-dd-yyyy", "M/d/yy", "dd/MM/yy",
-          "yy/MM/dd", "dd.MM.yyyy", "d.M.yyyy", "dd.MM.yy", "dd-MMM-yy", "d MMM yyyy", "MMMM d, yyyy");
+          "yyyy-MM-dd",
+          "yyyy/MM/dd",
+          "dd/MM/yyyy",
+          "M/d/yyyy",
+          "MM-dd-yyyy",
+          "M/d/yy",
+          "dd/MM/yy",
+          "yy/MM/dd",
+          "dd.MM.yyyy",
+          "d.M.yyyy",
+          "dd.MM.yy",
+          "dd-MMM-yy",
+          "d MMM yyyy",
+          "MMMM d, yyyy");
 
   private record Cell(String written, String meant) {}
 
@@ -73,7 +85,9 @@ class CsvRandomSpellingsTest extends CsvFilesTestBase {
     boolean lostType =
         cells.stream().anyMatch(it -> !it.meant().equals("NULL") && !TEXTS.contains(it.meant()));
     if (isText ? lostType : hasMarkers) {
-      assertThat(notices()).as(what).contains("\"c%d\" %s".formatted(column, isText ? "is TEXT" : "has NULL"));
+      assertThat(notices())
+          .as(what)
+          .contains("\"c%d\" %s".formatted(column, isText ? "is TEXT" : "has NULL"));
     }
     return !isText;
   }

@@ -41,8 +41,14 @@ class CsvRowsOfRightShapeTest extends CsvFilesTestBase {
   void aLastRowThatIsLabelledAsATotalIsRefused() throws IOException {
     for (String row :
         List.of(
-            "Total,7,70", "SUMME:,7,71", "Total 2026,7,70", "Total (3 cities),7,70", "Total Result,7,70",
-            "Total for March,,70", "North Total,,70", ",Grand Total,70")) {
+            "Total,7,70",
+            "SUMME:,7,71",
+            "Total 2026,7,70",
+            "Total (3 cities),7,70",
+            "Total Result,7,70",
+            "Total for March,,70",
+            "North Total,,70",
+            ",Grand Total,70")) {
       assertThat(read(CITIES + row)).contains("line 5", "skip_footer => 1");
       assertThat(read(CITIES + row, "skip_footer", "1")).endsWith("Hull|4|40");
       assertThat(read(CITIES + row, "skip_footer", "0")).hasLineCount(5);

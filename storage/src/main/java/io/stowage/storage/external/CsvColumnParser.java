@@ -322,7 +322,8 @@ final class CsvColumnParser {
           case NOT_FINITE -> "give a type that suits all, as in " + types(DataType.DOUBLE);
           case FRACTION, TWO_NUMBERS, LONG_WHOLE, WIDE_WHOLE, LONG_FRACTION ->
               "give a type that keeps its digits, as in " + types("NUMERIC");
-          case BLANK, BOOLEAN, WHOLE, CODE, DATE_OR_VERSION, SHORT_DATE, MISSING, WORD -> "mend the value";
+          case BLANK, BOOLEAN, WHOLE, CODE, DATE_OR_VERSION, SHORT_DATE, MISSING, WORD ->
+              "mend the value";
         };
     return misfit(
         "\"%.60s\" is no %s, which the column is taken to be; %s, or keep the text with %s"

@@ -217,7 +217,8 @@ public final class CsvColumnTally {
       return count(Kind.WIDE_WHOLE) > 0 ? WIDE : DataType.BIGINT;
     }
     boolean isFloat = numbers.hasExponent() || count(Kind.NOT_FINITE) > 0;
-    boolean isLong = count(Kind.LONG_FRACTION) + count(Kind.LONG_WHOLE) + count(Kind.WIDE_WHOLE) > 0;
+    boolean isLong =
+        count(Kind.LONG_FRACTION) + count(Kind.LONG_WHOLE) + count(Kind.WIDE_WHOLE) > 0;
     return isFloat && !isLong ? DataType.DOUBLE : EXACT;
   }
 
@@ -264,7 +265,8 @@ public final class CsvColumnTally {
   private Optional<String> doubtOfMoments(CsvReadOptions options) {
     if (count(Kind.ABBREVIATED_ZONE) > 0
         || (count(Kind.INSTANT) > 0 && count(Kind.INSTANT) < count(Kind.MOMENTS))) {
-      return exampleOf(EnumSet.of(Kind.DATE, Kind.TIMESTAMP, Kind.ABBREVIATED_ZONE, Kind.DATE_OR_VERSION))
+      return exampleOf(
+              EnumSet.of(Kind.DATE, Kind.TIMESTAMP, Kind.ABBREVIATED_ZONE, Kind.DATE_OR_VERSION))
           .map("the time zone of \"%s\" is missing or in doubt"::formatted);
     }
     if (options.dateOrder().isPresent()) {

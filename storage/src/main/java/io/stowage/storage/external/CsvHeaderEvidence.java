@@ -17,7 +17,8 @@ import java.util.regex.Pattern;
  *     is
  * @param hasDateOrTruth whether one of the {@code values} is no number
  * @param counts whether the {@code values} rise by one, as numbered columns and years do
- * @param numbersColumns whether so many of them count that it is no accident, and the next row's do not
+ * @param numbersColumns whether so many of them count that it is no accident, and the next row's do
+ *     not
  * @param recurs whether one of the {@code texts} is in its column again
  * @param hasLoneWord whether one of the {@code names} is above nothing but several numbers or dates
  */
@@ -86,7 +87,9 @@ record CsvHeaderEvidence(
         startsWithValue,
         hasDateOrTruth,
         counts && values > 1,
-        counts && values >= COUNT_BEYOND_CHANCE && below.stream().limit(1).noneMatch(CsvHeaderEvidence::endsCounting),
+        counts
+            && values >= COUNT_BEYOND_CHANCE
+            && below.stream().limit(1).noneMatch(CsvHeaderEvidence::endsCounting),
         recurs,
         hasLoneWord);
   }

@@ -162,7 +162,9 @@ final class CsvLayoutDetector {
           rows.get(first),
           "it may be a header or a row, since it has values like those below it; use header => true or header => false");
     }
-    if (options.header().isEmpty() && !evidence.isHeader() && declaredNamesIn(rows.get(first)) == 0) {
+    if (options.header().isEmpty()
+        && !evidence.isHeader()
+        && declaredNamesIn(rows.get(first)) == 0) {
       notes.add(
           "the first line is taken for the header, although the rows are text too; if it is a row, use header => false");
     }

@@ -28,7 +28,9 @@ final class CsvNumberTally {
 
   private boolean hasExponent;
 
-  /** Each n of an n.1, and each of an n.10. Only versions and sections count from one to the other. */
+  /**
+   * Each n of an n.1, and each of an n.10. Only versions and sections count from one to the other.
+   */
   private final BitSet firstSections = new BitSet();
 
   private final BitSet tenthSections = new BitSet();
@@ -49,7 +51,10 @@ final class CsvNumberTally {
     }
     int places = to - point - 1;
     hasTrueFraction = bytes[from] == '-' || (places > 1 && bytes[point + 1] == '0');
-    if (!hasTrueFraction && point - from <= LONGEST_CHAPTER && places > 0 && bytes[point + 1] == '1') {
+    if (!hasTrueFraction
+        && point - from <= LONGEST_CHAPTER
+        && places > 0
+        && bytes[point + 1] == '1') {
       if (places == 1) {
         firstSections.set(chapter);
       } else if (places == 2 && bytes[to - 1] == '0') {

@@ -198,7 +198,8 @@ final class CsvRowReader implements AutoCloseable {
     int width = cells.openWidth();
     if (layout.passesOver(cells, tokenizer.rowHasQuotes())) {
       if (width == layout.width()) {
-        notes.add("lines of only delimiters are passed over; empty_rows => true reads them as NULLs");
+        notes.add(
+            "lines of only delimiters are passed over; empty_rows => true reads them as NULLs");
       }
       return false;
     }

@@ -94,7 +94,8 @@ record CsvSpelling(
   private static final Pattern NOT_FINITE = Pattern.compile("[+-]?(?:nan|inf|infinity)");
   private static final Pattern MISSING =
       Pattern.compile(
-          "n/?a|n\\.a\\.|null|none|nil|\\\\n|[-\u2013\u2014?.]|--+|#[a-z/0]++[!?]|#n/[av]|##+", Pattern.CASE_INSENSITIVE);
+          "n/?a|n\\.a\\.|null|none|nil|\\\\n|[-\u2013\u2014?.]|--+|#[a-z/0]++[!?]|#n/[av]|##+",
+          Pattern.CASE_INSENSITIVE);
 
   static CsvSpelling plain(Kind kind, String text) {
     return new CsvSpelling(kind, Map.of(ValueConvention.UNDECIDED, text));

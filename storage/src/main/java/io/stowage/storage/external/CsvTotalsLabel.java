@@ -12,8 +12,7 @@ import java.util.stream.IntStream;
 final class CsvTotalsLabel {
   private static final String WORDS =
       "(?iu)(?:grand |overall |sub-?|zwischen)?(?:totals?|total result|sum|summe|gesamt(?:summe|ergebnis)?|totaal|totale|summa|suma|razem|\u0438\u0442\u043E\u0433\u043E|\u5408\u8A08|\u5408\u8BA1)";
-  private static final Pattern LABEL =
-      Pattern.compile(WORDS + "(?: \\d{4}| \\(.*\\))?\\h?:?");
+  private static final Pattern LABEL = Pattern.compile(WORDS + "(?: \\d{4}| \\(.*\\))?\\h?:?");
 
   /** It may as well be a name, unless the row has an empty cell. */
   private static final Pattern LONG_LABEL = Pattern.compile(WORDS + "[: ].*|.* " + WORDS);

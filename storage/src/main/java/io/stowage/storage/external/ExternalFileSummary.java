@@ -182,7 +182,8 @@ public record ExternalFileSummary(
         .filter(row -> (startsFile && row < FIRST_ROWS) || row >= cells.rows() - LAST_ROWS)
         .filter(row -> CsvTotalsLabel.isIn(cells, row, width))
         .mapToObj(
-            row -> "line %d is labelled as a total, and is read as a row".formatted(cells.line(row)))
+            row ->
+                "line %d is labelled as a total, and is read as a row".formatted(cells.line(row)))
         .findFirst();
   }
 

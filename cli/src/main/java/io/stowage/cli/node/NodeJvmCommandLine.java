@@ -23,6 +23,10 @@ public record NodeJvmCommandLine(Path java, Path build) {
    */
   public static final String RELEASE_OPTION = "-Dstowage.release=";
 
+  /** The launcher points these at the build's native libraries. */
+  private static final List<String> LIBRARY_PATHS =
+      List.of("java.library.path", "org.xerial.snappy.lib.path", "org.sqlite.lib.path");
+
   /** The JVM and the build that this process runs on. */
   public static NodeJvmCommandLine current() {
     String build =
@@ -41,6 +45,9 @@ public record NodeJvmCommandLine(Path java, Path build) {
     command.add(java.toString());
     command.add("@" + build.resolve("jvm.options"));
     command.add(RELEASE_OPTION + build.getFileName());
+    LIBRARY_PATHS.stream()
+        .filter(name -> System.getProperty(name) != null)
+        .forEach(name -> command.add("-D" + name + "=" + System.getProperty(name)));
     // A cache fits only one width of pointers, so the training's second worker has the wide ones.
     boolean widePointers =
         budget.needsWidePointers() || (isTraining() && node.name().equals(NodeRole.WORKER + "-1"));

@@ -181,13 +181,10 @@ final class S3FencedDeletion {
         "delete",
         url,
         key -> {
-          try (HttpClient http =
-              HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-            HttpRequest request =
-                HttpRequest.newBuilder(signed(key, signedAt))
-                    .DELETE()
-                    .timeout(S3Clients.LONGEST_SILENCE)
-                    .build();
+          URI signed = signed(key, signedAt);
+          S3Route route = S3Route.to(signed);
+          try (HttpClient http = route.newJdkClient()) {
+            HttpRequest request = route.newRequest(signed).DELETE().build();
             int status = http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
             if (status / 100 != 2 && status != S3Bucket.FORBIDDEN) {
               throw S3Exception.builder().statusCode(status).build();

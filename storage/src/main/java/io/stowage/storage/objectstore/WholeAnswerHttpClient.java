@@ -10,6 +10,8 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import software.amazon.awssdk.http.AbortableInputStream;
@@ -20,7 +22,6 @@ import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpRequest;
 import software.amazon.awssdk.http.SdkHttpResponse;
-import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 
 /**
  * Turns an answer that breaks off into a lost one, which the SDK asks for again. A URL connection
@@ -35,29 +36,25 @@ final class WholeAnswerHttpClient implements SdkHttpClient {
   private static final Pattern WHOLE_TAG = Pattern.compile("[^\"]++|[^\"]*+\"[^\"]*+\"");
 
   /** Nothing follows the headers of a HEAD's answer, so it needs a client that sees their end. */
-  private static final class HeadClient {
-    static final HttpClient SHARED =
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .connectTimeout(S3Clients.CONNECT_TIME)
-            .build();
-  }
+  private static final Map<S3Route, HttpClient> HEAD_CLIENTS = new ConcurrentHashMap<>();
 
-  private final SdkHttpClient connections =
-      UrlConnectionHttpClient.builder()
-          .connectionTimeout(S3Clients.CONNECT_TIME)
-          .socketTimeout(S3Clients.LONGEST_SILENCE)
-          .build();
+  private static final Map<S3Route, SdkHttpClient> OTHER_CLIENTS = new ConcurrentHashMap<>();
 
   @Override
   public ExecutableHttpRequest prepareRequest(HttpExecuteRequest request) {
     SdkHttpRequest sent = request.httpRequest();
+    S3Route route = S3Route.to(sent.getUri());
     return new ExecutableHttpRequest() {
       @Override
       public HttpExecuteResponse call() throws IOException {
         return sent.method() == SdkHttpMethod.HEAD
-            ? head(sent)
-            : requireWhole(sent, connections.prepareRequest(request).call());
+            ? head(sent, route)
+            : requireWhole(
+                sent,
+                OTHER_CLIENTS
+                    .computeIfAbsent(route, S3Route::newSdkClient)
+                    .prepareRequest(request)
+                    .call());
       }
 
       // Only the SDK's limits on the time of a whole call abort one, and none is set.
@@ -66,15 +63,16 @@ final class WholeAnswerHttpClient implements SdkHttpClient {
     };
   }
 
-  private static HttpExecuteResponse head(SdkHttpRequest sent) throws IOException {
-    HttpRequest.Builder request =
-        HttpRequest.newBuilder(sent.getUri()).HEAD().timeout(S3Clients.LONGEST_SILENCE);
+  private static HttpExecuteResponse head(SdkHttpRequest sent, S3Route route) throws IOException {
+    HttpRequest.Builder request = route.newRequest(sent.getUri()).HEAD();
     sent.toBuilder()
         .removeHeader("Host")
         .forEachHeader((name, values) -> values.forEach(value -> request.header(name, value)));
     try {
       HttpResponse<Void> answer =
-          HeadClient.SHARED.send(request.build(), HttpResponse.BodyHandlers.discarding());
+          HEAD_CLIENTS
+              .computeIfAbsent(route, S3Route::newJdkClient)
+              .send(request.build(), HttpResponse.BodyHandlers.discarding());
       SdkHttpResponse headers =
           SdkHttpResponse.builder()
               .statusCode(answer.statusCode())
@@ -140,11 +138,10 @@ final class WholeAnswerHttpClient implements SdkHttpClient {
 
   @Override
   public String clientName() {
-    return connections.clientName();
+    return "UrlConnection";
   }
 
+  /** Connections belong to the JVM. */
   @Override
-  public void close() {
-    connections.close();
-  }
+  public void close() {}
 }

@@ -23,7 +23,8 @@ import java.util.stream.LongStream;
 /** The functions that take or make arrays, and those that return sets of rows. */
 record ArrayFunctionInterpreter(PgTypeCoercion types) {
   static final Set<String> SET_RETURNING =
-      SqlToken.words("unnest generate_series generate_subscripts _pg_expandarray");
+      SqlToken.words(
+          "unnest generate_series generate_subscripts _pg_expandarray pg_partition_ancestors");
 
   private static final int MOST_IN_SERIES = 1_000_000;
   private static final PgType INT4 = PgBaseType.INT4.type();
@@ -131,6 +132,8 @@ record ArrayFunctionInterpreter(PgTypeCoercion types) {
                   bound(arguments.getFirst(), arguments.getLast(), _ -> 1),
                   bound(arguments.getFirst(), arguments.getLast(), size -> size)));
       case "_pg_expandarray/1" -> withPositions(types.cast(arguments.getFirst(), INT4.array()));
+      // No table is a partition of another.
+      case "pg_partition_ancestors/1" -> new ValueSet(PgBaseType.REGCLASS.type(), List::of);
       default -> throw ScalarFunctionResolver.missing(name);
     };
   }

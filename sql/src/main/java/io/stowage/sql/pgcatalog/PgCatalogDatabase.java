@@ -36,6 +36,7 @@ public final class PgCatalogDatabase implements VirtualDatabase {
           .collect(Collectors.toUnmodifiableSet());
 
   private static final String KEYWORDS = "pg_get_keywords";
+  private static final String EXTENSIONS = "pg_available_extensions";
 
   private final DatabaseListing listing;
   private final PgObjectDirectory objects;
@@ -94,6 +95,8 @@ public final class PgCatalogDatabase implements VirtualDatabase {
   private static boolean hasFunction(String name) {
     return PgCatalogFunctions.exists(name)
         || name.equals(KEYWORDS)
+        || name.equals(EXTENSIONS)
+        || name.equals("pg_partition_ancestors")
         || name.equals("_pg_expandarray");
   }
 
@@ -105,6 +108,15 @@ public final class PgCatalogDatabase implements VirtualDatabase {
 
   @Override
   public Optional<VirtualTable> tableFunction(String name) {
+    if (name.equals(EXTENSIONS)) {
+      return Optional.of(
+          new VirtualTable(
+              List.of(
+                  new ResultColumn("name", PgBaseType.NAME.type()),
+                  new ResultColumn("default_version", PgBaseType.TEXT.type()),
+                  new ResultColumn("comment", PgBaseType.TEXT.type())),
+              List::of));
+    }
     return Optional.of(
             new VirtualTable(
                 List.of(

@@ -174,7 +174,10 @@ final class PgObjectDirectory {
       case REGCLASS -> findRelation(name).map(this::oidOf).orElse(0L);
       case REGNAMESPACE -> schemas().oidOf(name.getLast());
       case REGROLE -> users().oidOf(name.getLast());
-      default -> PgTypeCatalog.functionOid(name.getLast());
+      default ->
+          findFunction(name)
+              .map(ListedFunction::oid)
+              .orElseGet(() -> PgTypeCatalog.functionOid(name.getLast()));
     };
   }
 
@@ -184,13 +187,28 @@ final class PgObjectDirectory {
       case REGTYPE -> PgType.withOid(oid).map(PgType::toString);
       case REGNAMESPACE -> schemas().withOid(oid).map(schema -> PgQuoting.name(schema.name()));
       case REGROLE -> users().withOid(oid).map(user -> PgQuoting.name(user.name()));
-      default -> PgTypeCatalog.functionName(oid);
+      default ->
+          PgTypeCatalog.functionName(oid)
+              .or(() -> functions().withOid(oid).map(function -> PgQuoting.name(function.name())));
     };
   }
 
   private String shortestName(ListedRelation relation) {
     return (isVisible(relation) ? "" : PgQuoting.name(relation.schema()) + ".")
         + PgQuoting.name(relation.name());
+  }
+
+  /** A name that several functions of a schema have stands for none of them. */
+  private Optional<ListedFunction> findFunction(List<String> name) {
+    List<ListedFunction> named =
+        functions().all().stream().filter(each -> each.name().equals(name.getLast())).toList();
+    return (name.size() > 1 ? List.of(name.get(name.size() - 2)) : session().searchPath())
+        .stream()
+            .map(schema -> named.stream().filter(each -> each.schema().equals(schema)).toList())
+            .filter(found -> !found.isEmpty())
+            .findFirst()
+            .filter(found -> found.size() == 1)
+            .map(List::getFirst);
   }
 
   private Optional<ListedRelation> findRelation(List<String> name) {

@@ -64,6 +64,21 @@ class DeclaredFileTypesTest extends ExternalFilesTestBase {
   }
 
   @Test
+  void anInt96OfSparkIsAnInstantUnlessItIsDeclaredOtherwise() throws IOException {
+    // One column v, with 2026-01-01 09:00, and Spark's version in the footer.
+    Files.write(
+        lake.resolve("spark.parquet"),
+        Base64.getDecoder()
+            .decode(
+                "UEFSMQUCAAUEGAUGGAwKBQICBQQABQYGBQgGAAAAoH22dx0AAHKNJQAFAgIJBPwCCAgGc2NoZW1hBQoCAAUCBgUGAAgIAXYABgYCCQj8AQkC/AEGBAgMBgUCBgkE9QEACQb4AQF2BQgABgoCBgxKBg5KBhIIAAAGBFIGBgIACQr8AQgCGG9yZy5hcGFjaGUuc3BhcmsudmVyc2lvbggEBTMuNS42AAB+AAAAUEFSMQ=="));
+    run("SET TIME ZONE 'Europe/Berlin'");
+    assertThat(run("SELECT v::timestamptz::text, v::text FROM read_parquet('@/spark.parquet')"))
+        .isEqualTo("2026-01-01 10:00:00+01|2026-01-01 10:00:00+01");
+    assertThat(run("SELECT v::text FROM read_parquet('@/spark.parquet', types => 'v timestamp')"))
+        .isEqualTo("2026-01-01 09:00:00");
+  }
+
+  @Test
   void anInt96IsAnInstantInEveryZone() throws IOException {
     // One column v, with 2026-01-01 09:00.
     Files.write(

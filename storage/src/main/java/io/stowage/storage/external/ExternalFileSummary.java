@@ -98,7 +98,7 @@ public record ExternalFileSummary(
           }
         }
         return new ExternalFileSummary(
-            columns.stream().map(ExternalFileSummary::found).toList(),
+            columns.stream().map(column -> found(file, column)).toList(),
             rows,
             boxed(bytesPerRow),
             true,
@@ -111,9 +111,10 @@ public record ExternalFileSummary(
     }
   }
 
-  private static FoundColumn found(ParquetSchemaNode column) {
+  private static FoundColumn found(ParquetFileColumns file, ParquetSchemaNode column) {
     try {
-      Optional<DataType> type = column.isUntyped() ? Optional.empty() : Optional.of(column.type());
+      Optional<DataType> type =
+          column.isUntyped() ? Optional.empty() : Optional.of(column.type(file::mappingOf));
       return new FoundColumn(column.name(), type, Optional.empty(), Optional.empty());
     } catch (StowageException e) {
       return new FoundColumn(

@@ -41,7 +41,7 @@ public final class ExternalParquetReader implements ExternalRowReader {
         ParquetFileColumns file = new ParquetFileColumns(object, false)) {
       try {
         return file.columns().stream()
-            .map(column -> new ExternalColumn(column.name(), column.type()))
+            .map(column -> new ExternalColumn(column.name(), column.type(file::mappingOf)))
             .toList();
       } catch (RuntimeException e) {
         throw file.failure(e);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hardwood.InputFile;
 import dev.hardwood.metadata.FileMetaData;
+import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.schema.ColumnSchema;
@@ -11,6 +12,7 @@ import dev.hardwood.schema.FileSchema;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.external.StoredObject;
+import io.stowage.model.type.DataType;
 import io.stowage.storage.disk.ByteRange;
 import io.stowage.storage.objectstore.ObjectReader;
 import java.io.IOException;
@@ -122,6 +124,18 @@ final class ParquetFileColumns implements AutoCloseable {
       throw new StowageException(SqlState.DUPLICATE_COLUMN, "it has two columns of one name");
     }
     return columns;
+  }
+
+  /** An INT96 does not say whether it is an instant. Spark's always is, and Impala's never. */
+  ParquetColumnMapping mappingOf(ColumnSchema leaf) {
+    ParquetColumnMapping mapping = ParquetColumnMapping.of(leaf);
+    boolean isInstant =
+        leaf.type() == PhysicalType.INT96
+            && mapping.type().equals(DataType.TIMESTAMP)
+            && SparkLegacyCalendar.isOfSpark(reader.getFileMetaData());
+    return isInstant
+        ? new ParquetColumnMapping(DataType.TIMESTAMPTZ, mapping.conversion())
+        : mapping;
   }
 
   /** The library reports damage with exceptions of many kinds, and wraps the store's own. */

@@ -14,6 +14,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -124,11 +125,9 @@ record ParquetSchemaNode(
   }
 
   /** The type in which it is read. Throws if we have none. */
-  DataType type() {
+  DataType type(Function<ColumnSchema, ParquetColumnMapping> mappings) {
     return isFlat()
-        ? ParquetColumnMapping.of(firstLeaf).type()
-        : new NestedColumnAssembler(
-                this, FieldSelection.WHOLE, List.of(), ParquetColumnMapping::of, false)
-            .type();
+        ? mappings.apply(firstLeaf).type()
+        : new NestedColumnAssembler(this, FieldSelection.WHOLE, List.of(), mappings, false).type();
   }
 }

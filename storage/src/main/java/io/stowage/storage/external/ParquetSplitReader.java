@@ -32,6 +32,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,7 +120,7 @@ final class ParquetSplitReader implements FileColumnReader {
   private ParquetColumnReader readerOf(
       ParquetSchemaNode column, ExternalColumn described, FieldSelection selection) {
     Function<ColumnSchema, ParquetColumnMapping> mappings =
-        leaf -> calendar.converting(leaf, ParquetColumnMapping.of(leaf));
+        leaf -> calendar.converting(leaf, file.mappingOf(leaf));
     return column.isFlat()
         ? new ParquetColumnReader.FlatColumn(column.firstLeaf(), mappings.apply(column.firstLeaf()))
         : new ParquetColumnReader.NestedColumn(
@@ -221,16 +222,16 @@ final class ParquetSplitReader implements FileColumnReader {
     return stored.get(column).map(it -> typeOf(it.reader(), wanted.get(column).type().heldAs()));
   }
 
-  /** An INT96 does not say whether it is an instant, but Spark and Hive write instants in UTC. */
+  /** Read as either kind of timestamp, an INT96 keeps its clock in UTC. */
   private static DataType typeOf(ParquetColumnReader reader, DataType wanted) {
-    DataType instants =
-        reader.type() instanceof ArrayType
-            ? new ArrayType(DataType.TIMESTAMPTZ)
-            : DataType.TIMESTAMPTZ;
+    List<DataType> timestamps =
+        Stream.of(DataType.TIMESTAMP, DataType.TIMESTAMPTZ)
+            .map(type -> reader.type() instanceof ArrayType ? new ArrayType(type) : type)
+            .toList();
     boolean isInt96 =
-        StoredValueConverter.scalarOf(reader.type()).equals(DataType.TIMESTAMP)
+        timestamps.contains(reader.type())
             && reader.leaves().stream().allMatch(leaf -> leaf.type() == PhysicalType.INT96);
-    return isInt96 && wanted.equals(instants) ? instants : reader.type();
+    return isInt96 && timestamps.contains(wanted) ? wanted : reader.type();
   }
 
   @Override

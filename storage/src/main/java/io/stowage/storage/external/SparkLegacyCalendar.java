@@ -35,6 +35,10 @@ record SparkLegacyCalendar(boolean forDates, boolean forInt96, String zone) {
   private static final long FIRST_COMMON_MICROSECOND =
       TimeUnit.DAYS.toMicros(LocalDate.of(1900, 1, 2).toEpochDay());
 
+  static boolean isOfSpark(FileMetaData footer) {
+    return footer.keyValueMetadata().keySet().stream().anyMatch(key -> key.startsWith(KEY));
+  }
+
   /** Spark knew no other calendar until 3.0, and for INT96 until 3.1. */
   static SparkLegacyCalendar of(FileMetaData footer) {
     Map<String, String> keys = footer.keyValueMetadata();

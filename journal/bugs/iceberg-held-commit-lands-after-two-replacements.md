@@ -1,4 +1,4 @@
-# A held commit to an empty Iceberg table lands after two replacements (open)
+# A held commit to an empty Iceberg table lands after two replacements
 
 **Found by.** A model that fixed [a neighbouring bug](iceberg-replaced-table-leaves-job-in-doubt.md) reasoned that it could happen, and the script then showed it.
 
@@ -6,6 +6,17 @@
 
 **Cause.** The request's only conditions are the table's UUID and that it has no current snapshot. The job bars it with an empty snapshot, but REPLACE TABLE without rows keeps the UUID and removes the current snapshot.
 
-**Fix.** **None; it is open.** Two ways were reasoned through, and neither was built. An empty snapshot before the first append would give the request a condition that never returns, but then every first write to such a table commits two snapshots, and one that fails leaves one, against P81. A condition on the schema's id would help only until a replacement restores the columns, and the library sends it only with a change of the schema.
+**Fix.** The bar can be undone, so the job no longer says that it has failed: it ends with 40003. That applies only in a REST catalog, and only if the table had no snapshot before the first try.
+A later try on a table that has lost its snapshot meanwhile commits an empty one first, so every other request expects a snapshot's id, which never returns.
 
-**Test.** `scripts/bugs/iceberg-held-commit-lands-after-two-replacements.py`, an expected failure.
+**Other ways,** reasoned through and not built:
+
+| Way | Why not |
+|---|---|
+| An empty snapshot before every first append | It would leave no doubt, but every first write to such a table would commit two snapshots, against P81. |
+| A condition on the schema's id | A replacement may restore the columns. |
+| A condition that a tag is absent, which the bar then creates | REPLACE TABLE keeps tags, so it would hold. But each first append would need a catalog that has tags, and a bar would leave one in the user's table. |
+
+**Test.** `IcebergWriteTest.anUnansweredCommitToATableWithoutASnapshotIsNeverDenied` and `aTableThatHasLostItsSnapshotGetsAnEmptyOneBeforeTheRows`.
+
+**What is left.** If a second try succeeds, the first is as little barred, and lands again after a replacement: `scripts/bugs/iceberg-held-commit-lands-again-after-replacement.py`, an expected failure. The table's first way would end that too.

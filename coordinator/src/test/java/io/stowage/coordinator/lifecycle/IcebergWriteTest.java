@@ -861,6 +861,34 @@ class IcebergWriteTest extends IcebergClusterTestBase {
     assertThat(client.run(COUNT)).isEqualTo("0");
   }
 
+  /** A second replacement would let the unanswered request land. */
+  @Test
+  void anUnansweredCommitToATableWithoutASnapshotIsNeverDenied() {
+    client.run(CREATE);
+    lake.replace("db.t", lake.table("db.t").schema());
+    onNextCommit(
+        _ -> {
+          lake.replace("db.t", DATES);
+          throw new IllegalStateException("the request is held");
+        });
+    assertThat(client.error(APPEND)).startsWith("40003").contains("may land");
+  }
+
+  @Test
+  void aTableThatHasLostItsSnapshotGetsAnEmptyOneBeforeTheRows() {
+    client.run(CREATE);
+    onNextCommit(
+        commit -> {
+          lake.replace("db.t", lake.table("db.t").schema());
+          commit.run();
+        });
+    assertThat(client.run(APPEND)).isEqualTo("INSERT 0 50");
+    assertThat(client.run(COUNT)).isEqualTo("50");
+    assertThat(lake.table("db.t").currentSnapshot().parentId())
+        .as("the snapshot that the request has expected")
+        .isNotNull();
+  }
+
   /** It has lost a race, and tries again on a history that no longer shows how its job ended. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})

@@ -11,9 +11,9 @@ import io.stowage.storage.objectstore.ConcurrentFileActions;
 import io.stowage.storage.objectstore.ObjectStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
@@ -37,27 +37,16 @@ final class ExternalFileLister {
   private static final int MOST_FOLDERS_LISTED_APART = 800;
 
   private static final Pattern SPELLS_UNDERSCORE = Pattern.compile("_|\\{(?:[^}]*,)?_|\\[[\\w-]*_");
-  private static final String DATA_ENDING =
-      "\\.(?:parquet|[ct]sv|txt|(?:nd)?jsonl?)(?:\\.gz|\\.zst)?";
-
-  private static final Pattern UNDERSCORED_DATA = Pattern.compile("(?is)_.*" + DATA_ENDING);
-
-  /**
-   * A name, and what was added to it for a backup or an unfinished file: one of the usual endings,
-   * or any word after that of a data file. A number there is how logs are rotated.
-   */
-  private static final List<Pattern> NAMES_OF_COPIES =
-      List.of(
-          Pattern.compile(
-              "(?s)(.*)(~|\\.(?:bak|orig|tmp|part|partial|filepart|crdownload|_COPYING_))"),
-          Pattern.compile("(?is)(.*" + DATA_ENDING + ")([._ -]+\\p{L}[^/]*)"));
+  private static final Pattern UNDERSCORED_DATA =
+      Pattern.compile("(?is)_.*" + DuplicateFileCheck.DATA_ENDING);
 
   /** A file, and the listing that found it. */
   private record Listed(ExternalFileLister by, StoredObject file) {}
 
   private final ObjectStore store;
   private final String url;
-  private final SortedMap<String, StoredObject> found = new TreeMap<>();
+  private final NavigableMap<String, StoredObject> found = new TreeMap<>();
+  private final ForeignFolderCheck foreignFolders;
 
   /** If there are any, only these folders of the URL are listed. */
   private final NavigableSet<String> within;
@@ -70,7 +59,12 @@ final class ExternalFileLister {
   private Optional<PinnedFiles.Scope> scope = Optional.empty();
 
   private ExternalFileLister(
-      ObjectStore store, String url, List<String> within, ListingLimit limit) {
+      ObjectStore store,
+      String url,
+      List<String> within,
+      ForeignFolderCheck foreignFolders,
+      ListingLimit limit) {
+    this.foreignFolders = foreignFolders;
     this.within = new TreeSet<>(within);
     this.url = url;
     this.limit = limit;
@@ -89,9 +83,10 @@ final class ExternalFileLister {
     int globFrom = location.url().length();
     ListingLimit limit = new ListingLimit(nanos, ADVICE);
     List<String> unlisted = urls.stream().distinct().filter(url -> !pinned.has(url)).toList();
+    ForeignFolderCheck foreign = lookAbove(store, unlisted, globFrom);
     List<Listed> listed =
         FolderMarkers.listWhole(
-            () -> listOnce(store, unlisted, globFrom, limit),
+            () -> listOnce(store, unlisted, globFrom, foreign, limit),
             each -> each.file().url(),
             folders -> requireComplete(store, folders));
     requireNoLogAbove(store, urls, globFrom);
@@ -118,11 +113,12 @@ final class ExternalFileLister {
       Location location, String url, List<String> folders, PinnedFiles pinned, LongSupplier nanos) {
     ObjectStore store = ObjectStore.of(location);
     ListingLimit limit = new ListingLimit(nanos, ADVICE);
+    ForeignFolderCheck foreign = lookAbove(store, List.of(url + "/"), location.url().length());
     List<ExternalFileLister> tries = new ArrayList<>();
     List<StoredObject> files =
         FolderMarkers.listWhole(
             () -> {
-              tries.add(new ExternalFileLister(store, url, folders, limit));
+              tries.add(new ExternalFileLister(store, url, folders, foreign, limit));
               tries.getLast().list(url.length());
               return List.copyOf(tries.getLast().found.values());
             },
@@ -132,9 +128,18 @@ final class ExternalFileLister {
     return pinned.agree(url, tries.getLast().scope, files);
   }
 
+  private static ForeignFolderCheck lookAbove(ObjectStore store, List<String> urls, int globFrom) {
+    ForeignFolderCheck check = new ForeignFolderCheck();
+    check.lookInto(store, foldersAbove(store, urls, globFrom).toList());
+    return check;
+  }
+
   private static void requireNoLogAbove(ObjectStore store, List<String> urls, int globFrom) {
     ConcurrentFileActions.forEach(
-        urls.stream().flatMap(url -> logsAbove(store, url, globFrom)).distinct().toList(),
+        foldersAbove(store, urls, globFrom)
+            .flatMap(
+                folder -> FolderMarkers.TABLE_LOGS.keySet().stream().map(log -> folder + "/" + log))
+            .toList(),
         log -> {
           if (store.isFolder(log)) {
             throw refusalFor(log);
@@ -152,10 +157,12 @@ final class ExternalFileLister {
         });
   }
 
-  /**
-   * Where the log of a table would be, within the location, that a listing of a URL does not see.
-   */
-  private static Stream<String> logsAbove(ObjectStore store, String url, int globFrom) {
+  /** The folders within the location whose markers the listings of some URLs do not see. */
+  private static Stream<String> foldersAbove(ObjectStore store, List<String> urls, int globFrom) {
+    return urls.stream().flatMap(url -> foldersAbove(store, url, globFrom)).distinct();
+  }
+
+  private static Stream<String> foldersAbove(ObjectStore store, String url, int globFrom) {
     Matcher wildcard = FileGlob.WILDCARD.matcher(url);
     String fixed =
         wildcard.find(endOfLiteralFolders(store, url, globFrom))
@@ -163,8 +170,7 @@ final class ExternalFileLister {
             : url;
     return IntStream.range(globFrom, fixed.length())
         .filter(at -> fixed.charAt(at) == '/')
-        .mapToObj(at -> fixed.substring(0, at + 1))
-        .flatMap(folder -> FolderMarkers.TABLE_LOGS.keySet().stream().map(folder::concat));
+        .mapToObj(at -> fixed.substring(0, at));
   }
 
   private static StowageException refusalFor(String marker) {
@@ -172,10 +178,14 @@ final class ExternalFileLister {
   }
 
   private static List<Listed> listOnce(
-      ObjectStore store, List<String> urls, int globFrom, ListingLimit limit) {
+      ObjectStore store,
+      List<String> urls,
+      int globFrom,
+      ForeignFolderCheck foreign,
+      ListingLimit limit) {
     List<Listed> files = new ArrayList<>();
     for (String url : urls) {
-      ExternalFileLister lister = new ExternalFileLister(store, url, List.of(), limit);
+      ExternalFileLister lister = new ExternalFileLister(store, url, List.of(), foreign, limit);
       lister.list(globFrom);
       if (lister.found.isEmpty()) {
         throw PinnedFiles.noFiles(url);
@@ -191,14 +201,15 @@ final class ExternalFileLister {
     Matcher wildcard = FileGlob.WILDCARD.matcher(url);
     boolean isGlob = wildcard.find(endOfLiteralFolders(store, url, globFrom));
     store.findFile(url).ifPresent(file -> found.put(url, file));
-    if (!found.isEmpty()) {
-      return;
+    if (found.isEmpty()) {
+      String folder =
+          isGlob ? url.substring(0, url.lastIndexOf('/', wildcard.start()) + 1) : url + "/";
+      String prefix = isGlob ? url.substring(0, wildcard.start()) : folder;
+      listMatches(
+          folder, prefix, new FileGlob(isGlob ? url.substring(folder.length()) : "**"), isGlob);
     }
-    String folder =
-        isGlob ? url.substring(0, url.lastIndexOf('/', wildcard.start()) + 1) : url + "/";
-    String prefix = isGlob ? url.substring(0, wildcard.start()) : folder;
-    listMatches(
-        folder, prefix, new FileGlob(isGlob ? url.substring(folder.length()) : "**"), isGlob);
+    foreignFolders.requireNoneOf(found.navigableKeySet());
+    DuplicateFileCheck.requireNone(store, found);
   }
 
   private void listMatches(String folder, String prefix, FileGlob glob, boolean isGlob) {
@@ -213,6 +224,7 @@ final class ExternalFileLister {
           limit.check(url, ++seen, found.size());
           String path = file.url().substring(folder.length());
           glob.learnFrom(path);
+          foreignFolders.see(file.url());
           if (isPassedOver(path, isGlob)) {
             if (isGlob) {
               requireNotNamed(path, url.substring(folder.length()));
@@ -250,19 +262,6 @@ final class ExternalFileLister {
       store.find(folder + FolderMarkers.INCOMPLETE).ifPresent(hidden::add);
     }
     hidden.stream().map(StoredObject::url).distinct().forEach(this::requireNoFilesBeside);
-    found.keySet().forEach(this::requireNoCopyOfAnother);
-  }
-
-  private void requireNoCopyOfAnother(String file) {
-    for (Pattern copy : NAMES_OF_COPIES) {
-      Matcher name = copy.matcher(file);
-      if (name.matches() && found.containsKey(name.group(1))) {
-        throw new StowageException(
-            SqlState.INVALID_PARAMETER_VALUE,
-            "%s may be a copy of the file without the ending %s, whose rows would be read twice; delete it, or choose the files with a glob such as *.csv, or with a URL for each"
-                .formatted(file, name.group(2)));
-      }
-    }
   }
 
   /** A folder that is really called {@code run[1]} is meant by that name. */

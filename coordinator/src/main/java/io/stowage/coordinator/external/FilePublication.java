@@ -84,7 +84,7 @@ record FilePublication(Publication.SingleFile file, ObjectStore store)
   }
 
   private static String asVersion(Optional<StoredObject> file) {
-    return file.map(found -> found.size() + " " + found.version()).orElse("");
+    return file.map(StoredObject::sizeAndVersion).orElse("");
   }
 
   /** The first try, before which no other owner can have published the file. */
@@ -166,6 +166,7 @@ record FilePublication(Publication.SingleFile file, ObjectStore store)
 
   @Override
   public Outcome settle() {
+    recoverReplacement();
     StowageException failure;
     try {
       if (!mayReplace()) {
@@ -178,6 +179,8 @@ record FilePublication(Publication.SingleFile file, ObjectStore store)
     } catch (StowageException e) {
       failure = e;
     }
+    // An earlier owner may have woken and begun one only now.
+    recoverReplacement();
     if (!store.isPending(file.url(), file.token())) {
       return outcomeOnceGone(file.replacedVersion(), DELETED);
     }
@@ -192,6 +195,12 @@ record FilePublication(Publication.SingleFile file, ObjectStore store)
     }
     store.discard(file.url(), file.token());
     return outcomeOnceGone(earlier, "it was given up after this error: " + failure.getMessage());
+  }
+
+  private void recoverReplacement() {
+    if (file.replacesNoOther()) {
+      store.recoverReplacement(file.url(), file.token(), file.replacedVersion(), file.ownVersion());
+    }
   }
 
   private Outcome outcomeOnceGone(String earlier, String whyGone) {

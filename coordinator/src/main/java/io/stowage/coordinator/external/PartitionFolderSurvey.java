@@ -84,7 +84,9 @@ record PartitionFolderSurvey(List<String> folders, List<StoredObject> sample) {
   private static boolean isExpected(StoredObject child) {
     String name = nameOf(child.url());
     if (ExternalUrls.isHidden(name)) {
-      return !name.equals(FolderMarkers.INCOMPLETE) && !FolderMarkers.TABLE_LOGS.containsKey(name);
+      return !name.equals(FolderMarkers.INCOMPLETE)
+          && !name.equals(FolderMarkers.TEMPORARY)
+          && !FolderMarkers.TABLE_LOGS.containsKey(name);
     }
     return child.url().endsWith("/") && name.indexOf('=') > 0;
   }

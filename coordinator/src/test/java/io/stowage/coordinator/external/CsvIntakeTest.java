@@ -287,6 +287,7 @@ class CsvIntakeTest extends CsvFilesTestBase {
     write("day=2024-01-31/n=7/month=01/v=1.1/st=F/port=a%2Fb+%C3%BC%/x.csv", "id\n1\n");
     write("day=__HIVE_DEFAULT_PARTITION__/n=-8/month=12/v=1.10/st=F/port=/x.csv", "id\n2\n");
     write("_temporary/x.csv", "id\n3\n");
+    write("_SUCCESS", "");
     write("empty.csv", "");
     assertThat(readFolder().lines())
         .containsExactly(

@@ -164,7 +164,7 @@ class CsvTwoReadingsTest extends CsvFilesTestBase {
       assertThat(readAt(folder.resolve(below + "/a.csv" + ending))).hasLineCount(4);
     }
     write("rotated/a.csv", CITIES);
-    write("rotated/a.csv.1", CITIES);
+    write("rotated/a.csv.1", CITIES.replace("Leeds", "Bath"));
     assertThat(readAt(folder.resolve("rotated"))).hasLineCount(7);
   }
 

@@ -3,6 +3,7 @@ package io.stowage.coordinator.external;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.stowage.catalog.job.Publication;
 import io.stowage.catalog.job.ReceiptRequest;
@@ -17,6 +18,7 @@ import io.stowage.model.external.WrittenObject;
 import io.stowage.model.type.DataType;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
+import io.stowage.storage.objectstore.FolderRenamer;
 import io.stowage.storage.objectstore.ObjectReader;
 import io.stowage.storage.objectstore.ObjectStore;
 import java.lang.reflect.InvocationTargetException;
@@ -148,6 +150,60 @@ class FilePublicationTest {
         assertThat(stateOf(target)).isEqualTo(anothers);
       }
     }
+  }
+
+  @Test
+  void aRerunKeepsWhatAppearsJustBeforeItsRename() {
+    write("old");
+    FilePublication rerun =
+        new FilePublication(
+            prepareRerun(),
+            intercepting(
+                request -> {
+                  if (request.equals("publishInPlaceOf")) {
+                    write("another's");
+                  }
+                }));
+    var _ = rerun.publish(() -> {});
+    assertThat(read()).isEqualTo("another's");
+  }
+
+  /** Makes by hand what a process leaves that dies after its claim, or after its first swap. */
+  @Test
+  void aSwapThatWasCutShortLosesNoFile() {
+    assumeFalse(inS3);
+    for (String displaced : List.of("", "older", "another's")) {
+      write("older");
+      Publication.SingleFile file = prepareRerun();
+      FolderRenamer names = store.renamerFor(url).orElseThrow();
+      String claim = location.url() + "/" + file.token().replaceFirst(".(.{11}\\.pending)$", "~$1");
+      if (displaced.equals("another's")) {
+        write(displaced);
+      }
+      if (!displaced.isEmpty()) {
+        names.move(url, claim);
+      }
+      names.move(location.url() + "/" + file.token(), displaced.isEmpty() ? claim : url);
+      Outcome outcome = new FilePublication(file, store).settle();
+      boolean isOvertaken = displaced.equals("another's");
+      assertThat(read()).isEqualTo(isOvertaken ? displaced : "new");
+      assertThat(outcome)
+          .isInstanceOf(isOvertaken ? Outcome.Unknowable.class : Outcome.Published.class);
+      assertThat(store.find(claim)).isEmpty();
+    }
+  }
+
+  private Publication.SingleFile prepareRerun() {
+    Publication.SingleFile file = prepare(store);
+    return new Publication.SingleFile(
+        "lake",
+        url,
+        1,
+        file.token(),
+        file.replacedVersion(),
+        file.witness(),
+        file.ownVersion(),
+        true);
   }
 
   @Test

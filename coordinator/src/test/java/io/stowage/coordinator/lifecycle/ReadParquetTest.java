@@ -251,6 +251,75 @@ class ReadParquetTest extends ExternalFilesTestBase {
   }
 
   @Test
+  void anIcebergTableIsRefusedByAnySpelling() throws IOException {
+    writeWithDuckDb("db/legs/data/day=1/a.parquet", "SELECT 7 AS id", "");
+    writeWithDuckDb("db/legs2/data/a.parquet", "SELECT 8 AS id", "");
+    write("db/legs/metadata/a.parquet.metadata.json", "{}");
+    assertThat(run("SELECT id FROM read_parquet('@/db/legs/data')")).isEqualTo("7");
+    write("db/legs/metadata/v1.metadata.json", "{}");
+    for (String url :
+        List.of(
+            "",
+            "/*/data",
+            "/legs",
+            "/legs/d*",
+            "/legs/**/*.parquet",
+            "/legs/data",
+            "/legs/data/day=1",
+            "/legs/data/day=1/a.parquet")) {
+      assertThat(error("SELECT * FROM read_parquet('@/db%s')".formatted(url)))
+          .as(url)
+          .startsWith("0A000")
+          .contains("legs is an Iceberg table");
+    }
+    assertThat(run("SELECT id FROM read_parquet('@/db/*/data/a.parquet')")).isEqualTo("8");
+  }
+
+  @Test
+  void anOutputThatSparkHasNotFinishedIsRefusedByAnySpelling() throws IOException {
+    writeWithDuckDb("all/out/day=1/part-0.parquet", "SELECT 7 AS id", "");
+    writeWithDuckDb("all/out/other/a.parquet", "SELECT 8 AS id", "");
+    write("all/out/_temporary/0/task/day=2/part-1.parquet", "");
+    for (String url :
+        List.of("", "/out", "/out/day=*", "/out/day=1", "/out/day=1/part-0.parquet")) {
+      assertThat(error("SELECT * FROM read_parquet('@/all%s')".formatted(url)))
+          .as(url)
+          .startsWith("55000")
+          .contains("out has _temporary");
+    }
+    assertThat(run("SELECT id FROM read_parquet('@/all/out/other')")).isEqualTo("8");
+    write("all/out/_SUCCESS", "");
+    assertThat(run("SELECT id FROM read_parquet('@/all/out/day=1')")).isEqualTo("7");
+    assertThat(run("SELECT id FROM read_parquet('@/all/*/day=1')")).isEqualTo("7");
+  }
+
+  @Test
+  void aSecondDownloadIsKnownByItsBytes() throws IOException {
+    String rows = "id\n1\n2\n";
+    for (String name :
+        List.of("a (1).csv", "a(2).csv", "a.csv.1", "a - Copy (2).csv", "a copy.csv")) {
+      String folder = "in" + name.hashCode();
+      String count = "SELECT count(*) FROM read_csv('@/%s')".formatted(folder);
+      write(folder + "/a.csv", rows);
+      for (String repeated : List.of(rows, rows + "3\n", "id\n1\n")) {
+        write(folder + "/" + name, repeated);
+        assertThat(error(count)).startsWith("22023").contains(name, "second download");
+      }
+      write(folder + "/" + name, "id\n1\n3\n");
+      assertThat(run(count)).isEqualTo("4");
+      write(folder + "/" + name, "id\n");
+      assertThat(run(count)).isEqualTo("2");
+    }
+    writeWithDuckDb("p/a (1).parquet", "SELECT 7 AS id", "");
+    Files.copy(lake.resolve("p/a (1).parquet"), lake.resolve("p/b (1).parquet"));
+    assertThat(run("SELECT count(*) FROM read_parquet('@/p')")).isEqualTo("2");
+    Files.copy(lake.resolve("p/a (1).parquet"), lake.resolve("p/a (2).parquet"));
+    assertThat(error("SELECT count(*) FROM read_parquet('@/p')")).contains("second download");
+    assertThat(run("SELECT count(*) FROM read_parquet('@/p/a (1).parquet', '@/p/a (2).parquet')"))
+        .isEqualTo("2");
+  }
+
+  @Test
   void infiniteDatesAndTimesAreRefused() throws IOException {
     for (String value :
         List.of(

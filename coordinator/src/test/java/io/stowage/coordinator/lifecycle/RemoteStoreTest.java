@@ -1,5 +1,6 @@
 package io.stowage.coordinator.lifecycle;
 
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -161,6 +162,21 @@ class RemoteStoreTest extends ExternalFilesTestBase {
     put("in/day=1/a.csv", "k\n1\n");
     store.startingWithEmptyPage.add("in/_delta_log/");
     assertThat(error("SELECT * FROM read_csv('s3://b/in/day=1')")).startsWith("0A000");
+  }
+
+  @Test
+  void theFilesOfAnIcebergTableAndOfAnUnfinishedOutputAreRefused() {
+    put("t/metadata/00001-0b5ad6a0-5c1e-4a5e-9d0b-3f6f1c2d7e8a.gz.metadata.json", "{}");
+    put("t/data/a.csv", "k\n1\n");
+    store.startingWithEmptyPage.add("t/metadata/");
+    put("out/_temporary/0/b.csv", "k\n1\n");
+    put("out/a.csv", "k\n1\n");
+    for (String url : List.of("t", "t/data", "t/data/*.csv")) {
+      assertThat(error("SELECT * FROM read_csv('s3://b/%s')".formatted(url))).contains("Iceberg");
+    }
+    for (String url : List.of("out", "out/a*", "out/a.csv")) {
+      assertThat(error("SELECT * FROM read_csv('s3://b/%s')".formatted(url))).startsWith("55000");
+    }
   }
 
   @Test

@@ -5,4 +5,9 @@ package io.stowage.model.external;
  *
  * @param version its ETag or its time of modification; empty if only the size is to be checked
  */
-public record StoredObject(String url, long size, String version) {}
+public record StoredObject(String url, long size, String version) {
+  /** A text that changes whenever the file does. */
+  public String sizeAndVersion() {
+    return size + " " + version;
+  }
+}

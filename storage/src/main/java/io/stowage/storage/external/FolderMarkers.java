@@ -16,6 +16,9 @@ public final class FolderMarkers {
   public static final String INCOMPLETE = ExternalUrls.INCOMPLETE_MARKER;
   public static final String SUCCESS = ExternalUrls.SUCCESS_MARKER;
 
+  /** Where Spark and Hadoop keep the files of an output until they have finished it. */
+  public static final String TEMPORARY = "_temporary";
+
   /** Folders in which a log says which files count, and why their other files must not be read. */
   public static final Map<String, String> TABLE_LOGS =
       Map.of(

@@ -38,9 +38,10 @@ import java.util.stream.Stream;
  * links, that path is checked, and whatever is then done goes through a {@link PathHandle} of it.
  */
 final class FileSystemObjectStore implements ObjectStore, FolderRenamer {
-  private static final String PENDING = ".pending";
+  static final String PENDING = ".pending";
   private static final String DELETED = "deleted";
   private static final int MOST_LINKS = 40;
+  private static final int FIRST_FILES = 1000;
 
   private final Location location;
 
@@ -65,6 +66,21 @@ final class FileSystemObjectStore implements ObjectStore, FolderRenamer {
         "list",
         url,
         path -> attributesOf(path).filter(BasicFileAttributes::isDirectory).isPresent());
+  }
+
+  @Override
+  public List<String> firstFilesIn(String folder) {
+    if (!isFolder(folder)) {
+      return List.of();
+    }
+    return inFolderOf(
+        "list",
+        folder + "/.",
+        opened -> {
+          try (Stream<Path> entries = Files.list(opened)) {
+            return entries.limit(FIRST_FILES).map(it -> folder + "/" + it.getFileName()).toList();
+          }
+        });
   }
 
   @Override
@@ -286,6 +302,26 @@ final class FileSystemObjectStore implements ObjectStore, FolderRenamer {
           discard(url, token);
           return true;
         });
+  }
+
+  @Override
+  public boolean publishInPlaceOf(StoredObject found, String token) {
+    new FileExchange(this, found.url(), token).replace(found.sizeAndVersion());
+    return true;
+  }
+
+  @Override
+  public void recoverReplacement(String url, String token, String replaced, String own) {
+    new FileExchange(this, url, token).recover(replaced, own);
+  }
+
+  /** Swaps a file with a hidden one beside it. False if either is missing, or for any failure. */
+  boolean exchanges(String url, String hidden) {
+    return inFolderOf(
+        "write",
+        url,
+        folder ->
+            PathHandle.exchanges(folder.resolve(hidden), folder.resolve(ExternalUrls.nameOf(url))));
   }
 
   /**

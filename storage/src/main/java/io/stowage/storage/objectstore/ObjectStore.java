@@ -41,6 +41,9 @@ public interface ObjectStore {
   /** Whether there is a folder. Some stores have one only while it holds a file. */
   boolean isFolder(String url);
 
+  /** The URLs of up to a thousand files directly in a folder, and maybe of subfolders. */
+  List<String> firstFilesIn(String folder);
+
   /**
    * Reports, in any order, the files at any depth whose URLs start with a prefix. A {@linkplain
    * ExternalUrls#isHidden hidden} folder may be reported as an empty file in place of its contents.
@@ -120,13 +123,16 @@ public interface ObjectStore {
   boolean publishIfAbsent(String url, String token);
 
   /**
-   * As {@link #publish}, unless the file that has just been found has been replaced. A file system
-   * cannot compare and rename in one step, so there it is always true.
+   * As {@link #publish}, but keeps any other file than the one that has just been found. False if
+   * the pending file has therefore not appeared; in a file system it appears, and gives way again.
    */
-  default boolean publishInPlaceOf(StoredObject found, String token) {
-    publish(found.url(), token);
-    return true;
-  }
+  boolean publishInPlaceOf(StoredObject found, String token);
+
+  /**
+   * Finishes or undoes a {@link #publishInPlaceOf} that another process has begun, and stops that
+   * process. The versions are as in {@link StoredObject#sizeAndVersion}.
+   */
+  default void recoverReplacement(String url, String token, String replaced, String own) {}
 
   /**
    * As {@link #publishIfAbsent}, for the first request with a token.

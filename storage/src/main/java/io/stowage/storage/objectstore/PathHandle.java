@@ -42,6 +42,7 @@ final class PathHandle implements AutoCloseable {
   private static final int EACCES = 13;
   private static final int ENOTDIR = 20;
   private static final int RENAME_NOREPLACE = 1;
+  private static final int RENAME_EXCHANGE = 2;
 
   private static final MemoryLayout CALL_STATE = Linker.Option.captureStateLayout();
   private static final long ERRNO =
@@ -114,13 +115,22 @@ final class PathHandle implements AutoCloseable {
    * file system cannot do this, as NFS cannot.
    */
   static boolean renamesToFreeName(Path file, Path name) {
+    return renames(file, name, RENAME_NOREPLACE);
+  }
+
+  /** As {@link #renamesToFreeName}, but swaps two names that both exist. */
+  static boolean exchanges(Path file, Path name) {
+    return renames(file, name, RENAME_EXCHANGE);
+  }
+
+  private static boolean renames(Path file, Path name, int flag) {
     if (RENAMEAT2.isEmpty()) {
       return false;
     }
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment from = text(arena, file.toString());
       MemorySegment to = text(arena, name.toString());
-      return (int) RENAMEAT2.get().invokeExact(AT_FDCWD, from, AT_FDCWD, to, RENAME_NOREPLACE) == 0;
+      return (int) RENAMEAT2.get().invokeExact(AT_FDCWD, from, AT_FDCWD, to, flag) == 0;
     } catch (Throwable e) {
       throw new IllegalStateException("could not call renameat2", e);
     }

@@ -108,6 +108,14 @@ final class S3Listing implements FolderBrowser {
         .anyMatch(page -> !page.contents().isEmpty());
   }
 
+  List<String> firstFilesIn(String folder) {
+    return level(folder)
+        .filter(page -> !filesIn(page).isEmpty() || !page.commonPrefixes().isEmpty())
+        .findFirst()
+        .map(page -> filesIn(page).stream().map(StoredObject::url).toList())
+        .orElse(List.of());
+  }
+
   @Override
   public FirstFiles firstFiles(String folder) {
     ListObjectsV2Response page = page(folder, _ -> {});

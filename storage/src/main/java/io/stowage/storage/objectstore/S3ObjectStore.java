@@ -102,6 +102,11 @@ final class S3ObjectStore implements ObjectStore {
   }
 
   @Override
+  public List<String> firstFilesIn(String folder) {
+    return listing.firstFilesIn(folder + "/");
+  }
+
+  @Override
   public boolean isFolder(String url) {
     return listing.hasAny(url + "/");
   }

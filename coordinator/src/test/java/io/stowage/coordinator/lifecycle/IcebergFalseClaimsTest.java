@@ -1,5 +1,11 @@
 package io.stowage.coordinator.lifecycle;
 
+import java.net.URI;
+import java.io.UncheckedIOException;
+import java.io.IOException;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -33,6 +39,18 @@ class IcebergFalseClaimsTest extends IcebergClusterTestBase {
         file -> file.withPartition(partition).withSortOrder(table.sortOrder()));
   }
 
+  /** A file within the table's folder would be refused. */
+  private Path copyOfBucket0(String table) {
+    try {
+      return Files.copy(
+          Path.of(URI.create(lake.files(table).getFirst().location())),
+          warehouse.resolve(table + ".parquet"),
+          StandardCopyOption.REPLACE_EXISTING);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /** The sorted ids that belong in bucket 0, which are many batches, and then one that is given. */
   private void lieInTheLastRow(String id) {
     client.run(
@@ -41,7 +59,7 @@ class IcebergFalseClaimsTest extends IcebergClusterTestBase {
     lie(
         0,
         "SELECT id, id FROM read_parquet('%s') UNION ALL SELECT %s, 1000000"
-            .formatted(lake.files("db.all").getFirst().location(), id));
+            .formatted(copyOfBucket0("db.all"), id));
   }
 
   private void assertRightAfterReplanning(String query) {
@@ -114,7 +132,7 @@ class IcebergFalseClaimsTest extends IcebergClusterTestBase {
             .formatted(LAYOUT));
     lieInTheLastRow(
         "(SELECT min(id) FROM read_parquet('%s'))"
-            .formatted(lake.files("db.small").getFirst().location()));
+            .formatted(copyOfBucket0("db.small")));
     assertRightAfterReplanning("SELECT id FROM lake.db.small JOIN %s USING (id)");
     assertRightAfterReplanning("SELECT id FROM %s ORDER BY id LIMIT 3");
   }

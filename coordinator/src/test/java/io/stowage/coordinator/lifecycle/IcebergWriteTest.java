@@ -878,9 +878,9 @@ class IcebergWriteTest extends IcebergClusterTestBase {
   void aTableThatHasLostItsSnapshotGetsAnEmptyOneBeforeTheRows() {
     client.run(CREATE);
     onNextCommit(
-        commit -> {
+        _ -> {
           lake.replace("db.t", lake.table("db.t").schema());
-          commit.run();
+          throw new IllegalStateException("the request is lost");
         });
     assertThat(client.run(APPEND)).isEqualTo("INSERT 0 50");
     assertThat(client.run(COUNT)).isEqualTo("50");

@@ -1,13 +1,13 @@
 package io.stowage.coordinator.lifecycle;
 
-import java.net.URI;
-import java.io.UncheckedIOException;
-import java.io.IOException;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import org.apache.iceberg.PartitionData;
 import org.junit.jupiter.api.Test;
@@ -131,8 +131,7 @@ class IcebergFalseClaimsTest extends IcebergClusterTestBase {
         "CREATE TABLE lake.db.small %s AS SELECT i AS id FROM generate_series(1, 99) g(i)"
             .formatted(LAYOUT));
     lieInTheLastRow(
-        "(SELECT min(id) FROM read_parquet('%s'))"
-            .formatted(copyOfBucket0("db.small")));
+        "(SELECT min(id) FROM read_parquet('%s'))".formatted(copyOfBucket0("db.small")));
     assertRightAfterReplanning("SELECT id FROM lake.db.small JOIN %s USING (id)");
     assertRightAfterReplanning("SELECT id FROM %s ORDER BY id LIMIT 3");
   }

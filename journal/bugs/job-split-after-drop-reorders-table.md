@@ -14,3 +14,5 @@ into ranges of its sort keys, as it does for one sorted partition. That needs no
 **Test.** `SplitPartitionStatementTest.aTableThatHasLostAPartitionKeyIsStillReadInOrder`.
 
 **Cost.** Such a split also reads the keys of two partitions, and rewrites all of the table if it is in order, also if it was declared unpartitioned.
+
+**Since.** That guess was deleted when [tables recorded their order](../table-order.md). Such a partition is cut by its rows' positions, like any unpartitioned one.

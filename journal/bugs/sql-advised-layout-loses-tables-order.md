@@ -8,8 +8,8 @@
 
 **Cause.** `LayoutAdvisor` preferred a table's own layout whenever no job shuffled more. It parsed a job's text without its settings, and bound it without views.
 
-**Fix.** Nothing records that a table has an order, so only one with several hash partitions is rewritten. A job is bound from its stored request, with its user's views.
+**Fix.** Only a table [without an order](../table-order.md) is rewritten. A job is bound from its stored request, with its user's views.
 
-**Cost.** An unpartitioned or range table is advised a second layout, which takes disk.
+**Cost.** A table with an order is advised a second layout, which takes disk.
 
 **Test.** `AutomaticLayoutsTest.theAdvisorLetsATableKeepItsOrder` and `theAdvisorFollowsTheSearchPathAndViews`.

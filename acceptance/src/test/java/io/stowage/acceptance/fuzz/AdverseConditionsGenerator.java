@@ -115,7 +115,8 @@ record AdverseConditionsGenerator(SeededRandom random, FuzzClusterTestbed testbe
         new TableStatistics(exact.rows(), exact.largestSliceRows(), exact.files(), fields),
         table.secondLayouts(),
         table.constraints(),
-        Optional.empty());
+        Optional.empty(),
+        table.unordered());
   }
 
   private FieldStatistics withWrongEstimates(FieldStatistics field, long values) {

@@ -94,6 +94,7 @@ class ScriptsAgreeWithPostgresTest {
     "warehouse-queries.sql, false",
     "warehouse-statements.sql, false",
     "keys.sql, false",
+    "indexes.sql, false",
     "materialized-views.sql, false",
     "functions.sql, false",
     "patterns.sql, false",
@@ -209,16 +210,6 @@ class ScriptsAgreeWithPostgresTest {
         last = rowsOf(power.executeQuery());
       }
       assertThat(last).endsWith("numeric [191751.0592328840866685]");
-    }
-  }
-
-  /** In PostgreSQL, some of its divisions would become those of integers. */
-  @Test
-  void aCheckThatDividesKeepsSeveralColumnsFromBecomingIntegers() throws Exception {
-    try (Connection ours = connect(TEXT)) {
-      outcome(ours, "CREATE TEMP TABLE shares (a numeric, b numeric, CHECK (a / b < a / 2))");
-      assertThat(outcome(ours, "ALTER TABLE shares ALTER a TYPE int, ALTER b TYPE int"))
-          .isEqualTo("error 0A000");
     }
   }
 

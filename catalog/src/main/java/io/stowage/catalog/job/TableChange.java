@@ -37,7 +37,8 @@ public sealed interface TableChange {
   default TableChange withFiles(List<DataFile> files) {
     return switch (this) {
       case Create(TableContents contents) -> new Create(contents.withFiles(files));
-      case Replace old -> new Replace(old.contents().withFiles(files), old.entitledOwner());
+      case Replace old ->
+          new Replace(old.contents().withFiles(files), old.entitledOwner(), old.keepsConstraints());
       case Append old ->
           new Append(old.layoutVersion(), old.layout(), old.uniqueKeys(), old.statistics(), files);
       case Rewrite old ->
@@ -122,6 +123,7 @@ public sealed interface TableChange {
    * @param statistics one for each field
    * @param definition of a materialized view. A REFRESH gives it the version that it has read, and
    *     a new one has the version 0.
+   * @param unordered as in {@link Table}
    */
   record TableContents(
       List<Field> fields,
@@ -131,7 +133,8 @@ public sealed interface TableChange {
       List<DataFile> files,
       List<TableConstraint> constraints,
       Optional<Recipe> recipe,
-      Optional<View> definition) {
+      Optional<View> definition,
+      boolean unordered) {
     public TableContents(
         List<Field> fields,
         Layout layout,
@@ -146,27 +149,41 @@ public sealed interface TableChange {
           files,
           List.of(),
           Optional.empty(),
-          Optional.empty());
+          Optional.empty(),
+          false);
     }
 
     TableContents withFiles(List<DataFile> others) {
       return new TableContents(
-          fields, layout, uniqueKeys, statistics, others, constraints, recipe, definition);
+          fields,
+          layout,
+          uniqueKeys,
+          statistics,
+          others,
+          constraints,
+          recipe,
+          definition,
+          unordered);
     }
 
     public TableContents withConstraints(List<TableConstraint> others) {
       return new TableContents(
-          fields, layout, uniqueKeys, statistics, files, others, recipe, definition);
+          fields, layout, uniqueKeys, statistics, files, others, recipe, definition, unordered);
     }
 
     public TableContents withRecipe(Optional<Recipe> other) {
       return new TableContents(
-          fields, layout, uniqueKeys, statistics, files, constraints, other, definition);
+          fields, layout, uniqueKeys, statistics, files, constraints, other, definition, unordered);
     }
 
     public TableContents withDefinition(Optional<View> other) {
       return new TableContents(
-          fields, layout, uniqueKeys, statistics, files, constraints, recipe, other);
+          fields, layout, uniqueKeys, statistics, files, constraints, recipe, other, unordered);
+    }
+
+    public TableContents withUnordered(boolean other) {
+      return new TableContents(
+          fields, layout, uniqueKeys, statistics, files, constraints, recipe, definition, other);
     }
 
     public static TableContents empty(List<Field> fields, Layout layout) {
@@ -189,10 +206,22 @@ public sealed interface TableChange {
    *
    * @param entitledOwner another user who has taken the target's name, and may read all that the
    *     job's query reads
+   * @param keepsConstraints whether its constraints must be {@linkplain Table#constraintsFor those
+   *     that the target passes on}
    */
-  record Replace(TableContents contents, Optional<String> entitledOwner) implements TableChange {
+  record Replace(TableContents contents, Optional<String> entitledOwner, boolean keepsConstraints)
+      implements TableChange {
+    /** Whether it was planned for the constraints that the target, if there is one, has now. */
+    public boolean wasPlannedFor(Optional<Table> target) {
+      return !keepsConstraints
+          || contents
+              .constraints()
+              .equals(
+                  target.map(table -> table.constraintsFor(contents.fields())).orElse(List.of()));
+    }
+
     public Replace(TableContents contents) {
-      this(contents, Optional.empty());
+      this(contents, Optional.empty(), false);
     }
 
     @Override

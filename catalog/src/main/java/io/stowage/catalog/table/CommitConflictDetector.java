@@ -44,7 +44,9 @@ public final class CommitConflictDetector {
             .orElseGet(
                 () ->
                     change instanceof TableChange.Create
-                        || (change instanceof TableChange.Replace && !attempt.readsTarget()));
+                        || (change instanceof TableChange.Replace replace
+                            && !attempt.readsTarget()
+                            && replace.wasPlannedFor(current)));
     String event =
         current.isEmpty()
             ? "dropped"
@@ -70,7 +72,9 @@ public final class CommitConflictDetector {
   private boolean appliesTo(Table table, TableChange change) {
     return switch (change) {
       case TableChange.Create _ -> false;
-      case TableChange.Replace _ -> !attempt.readsTarget() || hasSameRows(table);
+      case TableChange.Replace replace ->
+          replace.wasPlannedFor(Optional.of(table))
+              && (!attempt.readsTarget() || hasSameRows(table));
       case TableChange.Append append ->
           table.layoutVersion() == append.layoutVersion()
               && (table.declaredKeys().isEmpty() || (attempt.readsTarget() && hasSameRows(table)));

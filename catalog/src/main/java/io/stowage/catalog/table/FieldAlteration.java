@@ -84,7 +84,8 @@ final class FieldAlteration {
             withFields(table.statistics(), fieldStatistics()),
             layouts,
             List.of(),
-            Optional.empty());
+            Optional.empty(),
+            table.unordered());
     return new TableManifest(
         altered,
         before.files(),

@@ -78,7 +78,12 @@ public final class MetadataSize {
         + of(constraint.name())
         + sum(constraint.keys(), MetadataSize::of)
         + of(constraint.condition().orElse(""))
-        + of(constraint.references());
+        + of(constraint.references())
+        + (constraint.form().equals(TableConstraint.IndexForm.DEFAULT)
+            ? 0
+            : of(constraint.form().method())
+                + sum(constraint.form().keyOptions(), MetadataSize::of))
+        + ENTRY * (long) constraint.formerTypes().size() * constraint.fields().size();
   }
 
   public static long of(Table table) {

@@ -31,7 +31,7 @@ public final class TableChangeApplier {
             switch (change) {
               case TableChange.Create(TableChange.TableContents contents) ->
                   TableManifestBuilder.of(name, contents, version, version);
-              case TableChange.Replace(TableChange.TableContents contents, _) ->
+              case TableChange.Replace(TableChange.TableContents contents, _, _) ->
                   TableManifestBuilder.of(name, contents, version, version);
               case TableChange.Append append ->
                   SecondLayoutChanges.afterAppend(
@@ -72,9 +72,19 @@ public final class TableChangeApplier {
                 new TableManifest(
                     next.table()
                         .withConstraints(constraintsAfter(change, current))
-                        .withRecipe(recipeAfter(change, current)),
+                        .withRecipe(recipeAfter(change, current))
+                        .withUnordered(isUnorderedAfter(change, current)),
                     next.files(),
                     next.layouts()));
+  }
+
+  private static boolean isUnorderedAfter(TableChange change, Supplier<TableManifest> current) {
+    if (change instanceof TableChange.Create create) {
+      return create.contents().unordered();
+    }
+    return change instanceof TableChange.Replace replace
+        ? replace.contents().unordered()
+        : current.get().table().unordered();
   }
 
   private static List<TableConstraint> constraintsAfter(

@@ -13,6 +13,7 @@ import io.stowage.model.table.FieldStatistics;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableStatistics;
+import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.protocol.rpc.NodeAddress;
 import java.lang.reflect.Constructor;
@@ -46,6 +47,8 @@ public final class SampleRecordGenerator {
           new Value.Whole(8),
           Field.class,
           CatalogTestDriver.FIELDS.getFirst(),
+          DataType.class,
+          DataType.BIGINT,
           FieldStatistics.class,
           CatalogTestDriver.statistics(1, 2).getFirst(),
           Table.class,

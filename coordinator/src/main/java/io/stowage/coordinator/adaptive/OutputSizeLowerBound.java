@@ -32,7 +32,7 @@ import io.stowage.model.plan.Unnest;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 import io.stowage.model.table.FieldStatistics;
-import io.stowage.model.table.TableStatistics;
+import io.stowage.model.table.Table;
 import io.stowage.model.type.DataSize;
 import java.util.HashMap;
 import java.util.List;
@@ -54,7 +54,7 @@ record OutputSizeLowerBound(long rows, Map<Column, Long> columnBytes) {
     return switch (node.operator()) {
       case TableScan table when data.manifestOf(table.scan()).table().isExternal() -> NOTHING;
       case TableScan table ->
-          scan(data.asStored(table.scan()), data.manifestOf(table.scan()).table().statistics());
+          scan(data.asStored(table.scan()), data.manifestOf(table.scan()).table());
       case MaterializedScan scan ->
           new OutputSizeLowerBound(data.stage(scan.outputId()).output().rows(), Map.of());
       case RecursiveRows _ -> NOTHING;
@@ -89,7 +89,7 @@ record OutputSizeLowerBound(long rows, Map<Column, Long> columnBytes) {
         + columnBytes.values().stream().mapToLong(Long::longValue).sum();
   }
 
-  private static OutputSizeLowerBound scan(Scan scan, TableStatistics table) {
+  private static OutputSizeLowerBound scan(Scan scan, Table table) {
     if (!scan.filter().equals(Literal.TRUE)) {
       return NOTHING;
     }
@@ -98,18 +98,18 @@ record OutputSizeLowerBound(long rows, Map<Column, Long> columnBytes) {
         .forEach(
             field ->
                 bytes.put(scan.columnOf(field).orElseThrow(), provenBytes(table, field, scan)));
-    return new OutputSizeLowerBound(table.rows(), bytes);
+    return new OutputSizeLowerBound(table.statistics().rows(), bytes);
   }
 
-  /** After a DELETE, all that is known is that each value has at least its type's width. */
-  private static long provenBytes(TableStatistics table, int field, Scan scan) {
-    FieldStatistics statistics = table.ofField(field);
-    if (!statistics.estimated()) {
+  /** Without a count, all that is known is that each value has at least its type's width. */
+  private static long provenBytes(Table table, int field, Scan scan) {
+    FieldStatistics statistics = table.statistics().ofField(field);
+    if (table.hasExactBytes(field)) {
       return statistics.bytes();
     }
     return statistics.nulls() > 0
         ? 0
-        : table.rows() * scan.columnOf(field).orElseThrow().type().width();
+        : table.statistics().rows() * scan.columnOf(field).orElseThrow().type().width();
   }
 
   /** An outer join returns each row of the side that it keeps at least once. */

@@ -35,7 +35,6 @@ import io.stowage.model.plan.Unnest;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 import io.stowage.model.stage.NaiveShuffleMeteringPoints;
-import io.stowage.model.table.FieldStatistics;
 import io.stowage.model.table.Table;
 import io.stowage.model.type.DataSize;
 import io.stowage.model.type.Value;
@@ -132,7 +131,7 @@ final class UpperBoundDerivation {
     return OutputSizeUpperBound.of(
         (double) part.statistics().rows(),
         scan.columns(),
-        column -> stored(part.statistics().ofField(fields.get(scan.columns().indexOf(column)))),
+        column -> stored(part, fields.get(scan.columns().indexOf(column))),
         Stream.concat(
                 Stream.ofNullable(countedKeys.get(scan)),
                 data.manifest(scan.table()).table().uniqueKeys().stream()
@@ -144,11 +143,13 @@ final class UpperBoundDerivation {
             .toList());
   }
 
-  private static ColumnBound stored(FieldStatistics field) {
-    return field.estimated()
+  private static ColumnBound stored(Table table, int field) {
+    return !table.hasExactBytes(field)
         ? ColumnBound.ANY
         : new ColumnBound(
-            (double) field.bytes(), OutputSizeUpperBound.UNLIMITED, OutputSizeUpperBound.UNLIMITED);
+            (double) table.statistics().ofField(field).bytes(),
+            OutputSizeUpperBound.UNLIMITED,
+            OutputSizeUpperBound.UNLIMITED);
   }
 
   private OutputSizeUpperBound materialized(MaterializedScan scan) {

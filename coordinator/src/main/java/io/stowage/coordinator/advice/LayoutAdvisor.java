@@ -17,7 +17,6 @@ import io.stowage.coordinator.workload.RecurrenceStatistics;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.ClusterShape;
-import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.plan.Exchange;
@@ -185,17 +184,9 @@ public final class LayoutAdvisor {
                         >= (1 - NEGLIGIBLE_SHARE) * trial.advice().savedBytes());
   }
 
-  /**
-   * Any table but one of several hash partitions may have been made with an ORDER BY, which a
-   * rewrite would lose.
-   */
+  /** Another layout would lose a table's order. */
   private Optional<CandidateLayoutChange> asOwnLayout(LayoutProposal layout) {
-    boolean hasNoOrder =
-        table(layout.table()).layout().partitioning()
-                instanceof TablePartitioning.Partitioned spread
-            && spread.scheme().routing() instanceof Routing.Hash
-            && spread.partitions() > 1;
-    return layout.join().isEmpty() && hasNoOrder
+    return layout.join().isEmpty() && !table(layout.table()).hasOrder()
         ? Optional.of(new CandidateLayoutChange.SetOwnLayout(layout))
         : Optional.empty();
   }

@@ -63,7 +63,9 @@ public final class PatchChooser {
       return Optional.empty();
     }
     FullRunNeeded.unless(output.statistics().rows() > 0, "it has no rows to keep");
-    FullRunNeeded.unless(!mayBeOrdered(), "a patch would lose the order of its rows");
+    FullRunNeeded.unless(
+        !((LogicalWrite) query.query().root().operator()).globallyOrdered(),
+        "a patch would lose the order of its rows");
     List<PatchKey> keys =
         PatchKey.candidates(
             query.query(),
@@ -96,17 +98,6 @@ public final class PatchChooser {
             new Patch.KeyedQuery(plan, inPlan),
             output,
             changes));
-  }
-
-  /** An ORDER BY that agrees with a declared layout is bound as its SORTED BY. */
-  private boolean mayBeOrdered() {
-    var write = (LogicalWrite) query.query().root().operator();
-    return write.globallyOrdered()
-        || (write.partitioning().isPresent()
-            && !write.sortedBy().isEmpty()
-            && (output.layout().ranges().isPresent()
-                || (output.layout().slices().isEmpty()
-                    && output.layout().partitioning().partitions() == 1)));
   }
 
   private double changedShare(PatchKey key, List<ScanChange> changes) {

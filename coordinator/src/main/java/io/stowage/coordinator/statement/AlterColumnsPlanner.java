@@ -88,7 +88,9 @@ record AlterColumnsPlanner(
             .map(it -> new RetypedLayout(it.name(), it.fields(), it.layout(), rewrite.retyped(it)))
             .toList();
     snapshot.requireTwoMachines(statement.table());
-    PlanWithReplanSettings plan = snapshot.plan(query, settings.withSecondLayouts(false));
+    PlanWithReplanSettings plan =
+        snapshot.planRewrite(
+            snapshot.tables().get(statement.table()), query, settings.withSecondLayouts(false));
     return new PlannedStatement(
         new JobReadWriteSet(
             plan.checked().assumptions(), statement.writes(), snapshot.purpose(false)),

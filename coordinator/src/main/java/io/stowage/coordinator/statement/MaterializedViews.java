@@ -5,7 +5,6 @@ import io.stowage.catalog.reply.MaterializedTable;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.schema.ObjectKind;
-import io.stowage.model.table.TableConstraint;
 import io.stowage.model.table.View;
 import io.stowage.model.type.SqlTimeZone;
 import io.stowage.sql.bind.ParameterValue;
@@ -77,9 +76,7 @@ record MaterializedViews(PlanningSnapshot snapshot) {
             new View.Materialization(
                 view.materialization().map(View.Materialization::layout).orElse(how.layout()),
                 how.withData()));
-    List<TableConstraint> kept =
-        create.isRefresh() ? snapshot.tables().get(create.table()).constraints() : List.of();
-    return rows -> rows.withDefinition(Optional.of(defined)).withConstraints(kept);
+    return rows -> rows.withDefinition(Optional.of(defined));
   }
 
   private LogicalQuery bindRefresh(SqlStatement.CreateTableAs refresh) {

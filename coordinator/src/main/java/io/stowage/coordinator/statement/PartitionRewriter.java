@@ -27,6 +27,7 @@ import io.stowage.model.table.TableStatistics;
 import io.stowage.model.type.ArrayType;
 import io.stowage.model.type.DataType;
 import io.stowage.optimizer.OptimizerSettings;
+import io.stowage.optimizer.check.PlanChecker;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
 import java.util.List;
@@ -47,21 +48,11 @@ record PartitionRewriter(
     Table table,
     AttemptContext attemptContext) {
   /**
-   * Ranks the rows of some files by their range keys, and returns the keys of those that are
-   * chosen.
+   * Ranks the rows of some files by their range keys, and gives a bound between each chosen row and
+   * the smaller key before it.
    *
    * @param choice what follows WHERE, in terms of {@code ahead}, the number of rows with a smaller
    *     key, and {@code previous}, which is the same for the row before
-   */
-  List<RoutingPoint> keysWhere(
-      List<DataFile> files, List<Integer> keys, Routing.Range range, String choice)
-      throws InterruptedException {
-    return neighboursWhere(files, keys, range, choice).stream().map(Neighbours::key).toList();
-  }
-
-  /**
-   * Like {@link #keysWhere}, but gives a bound between each chosen row and the smaller key before
-   * it.
    */
   List<RoutingPoint> boundsWhere(
       List<DataFile> files, List<Integer> keys, Routing.Range range, String choice)
@@ -120,7 +111,11 @@ record PartitionRewriter(
 
   List<DataFile> write(List<DataFile> files, TablePartitioning partitioning, int firstTask)
       throws InterruptedException {
-    return write(files, partitioning, scan -> LogicalPlan.of(scan), firstTask);
+    return write(
+        files,
+        partitioning,
+        scan -> LogicalPlan.of(table.hasOrder() ? scan.withRowIds(position()) : scan),
+        firstTask);
   }
 
   /**
@@ -131,7 +126,7 @@ record PartitionRewriter(
    */
   List<DataFile> writeStretch(List<DataFile> files, long from, long to, int firstTask)
       throws InterruptedException {
-    Column position = new Column(table.fields().size() + 1, "row_id", DataType.BIGINT);
+    Column position = position();
     Expr within =
         Expr.and(
             List.of(
@@ -143,6 +138,10 @@ record PartitionRewriter(
         new TablePartitioning.Unpartitioned(1),
         scan -> LogicalPlan.of(new Filter(within), LogicalPlan.of(scan.withRowIds(position))),
         firstTask);
+  }
+
+  private Column position() {
+    return new Column(table.fields().size() + 1, "row_id", DataType.BIGINT);
   }
 
   private List<DataFile> write(
@@ -160,15 +159,18 @@ record PartitionRewriter(
         positions.stream()
             .map(i -> new Column(i + 1, fields.get(i).name(), fields.get(i).type()))
             .toList();
+    var write =
+        new LogicalWrite(
+            table.name(), fields, columns, table.layout().withPartitioning(partitioning));
     LogicalQuery query =
         LogicalQuery.of(
             LogicalPlan.of(
-                new LogicalWrite(
-                    table.name(), fields, columns, table.layout().withPartitioning(partitioning)),
+                table.hasOrder() ? write.keepingOrder(position()) : write,
                 rows.apply(new Scan(table.name(), columns, positions, Literal.TRUE))));
     TableManifest part = part(files);
-    return ((ExecutedPlanOutput.Files)
-            attemptContext.run(plan(query, part), part, firstTask).output())
+    PlanWithReplanSettings plan = plan(query, part);
+    PlanChecker.checkRewrite(plan.checked().plan(), table);
+    return ((ExecutedPlanOutput.Files) attemptContext.run(plan, part, firstTask).output())
         .contents()
         .files();
   }

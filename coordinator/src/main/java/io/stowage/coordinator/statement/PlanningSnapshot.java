@@ -37,6 +37,7 @@ import io.stowage.model.table.View;
 import io.stowage.optimizer.CheckedPlan;
 import io.stowage.optimizer.Optimizer;
 import io.stowage.optimizer.OptimizerSettings;
+import io.stowage.optimizer.check.PlanChecker;
 import io.stowage.sql.bind.PlanSizeLimit;
 import io.stowage.sql.bind.StatementBinder;
 import io.stowage.sql.lexer.TokenCursor;
@@ -301,6 +302,13 @@ public record PlanningSnapshot(
 
   PlanWithReplanSettings plan(LogicalQuery query, OptimizerSettings wanted) {
     return plan(query, wanted, Optimizer::plan);
+  }
+
+  /** For a query that writes a table's own rows again, and names no layout. */
+  PlanWithReplanSettings planRewrite(Table table, LogicalQuery query, OptimizerSettings wanted) {
+    PlanWithReplanSettings plan = plan(query, wanted);
+    PlanChecker.checkRewrite(plan.checked().plan(), table);
+    return plan;
   }
 
   PlanWithReplanSettings planAsWritten(LogicalQuery query, OptimizerSettings wanted) {

@@ -88,14 +88,10 @@ record SplitPartitionPlanner(
     return rewriter.rewrite(next, across, rewriter.write(across, next));
   }
 
-  /**
-   * A table that is read in order becomes ranges of its sort keys, and so is still read in order.
-   */
+  /** A table of one sorted partition becomes ranges of its sort keys. */
   private TableChange halve(PartitionRewriter rewriter) throws InterruptedException {
     List<SortField> order = table.layout().order();
-    boolean mayHaveLostKey =
-        table.fields().stream().anyMatch(field -> field.identity().isPresent());
-    if (order.isEmpty() || (table.layout().partitioning().partitions() > 1 && !mayHaveLostKey)) {
+    if (order.isEmpty() || table.layout().partitioning().partitions() > 1) {
       return splitUnpartitioned(rewriter);
     }
     List<Integer> keys = order.stream().map(SortField::field).toList();
@@ -104,50 +100,13 @@ record SplitPartitionPlanner(
             keys.stream().map(key -> table.fields().get(key).type()).toList(),
             order.stream().map(SortField::direction).toList());
     List<DataFile> all = rewriter.filesWhere(_ -> true);
-    List<RoutingPoint> bounds =
-        mayBeInOrder(all, keys, range, rewriter)
-            ? evenBounds(all, keys, range, rewriter)
-            : List.of();
+    List<RoutingPoint> bounds = median(all, keys, range, rewriter).stream().toList();
     if (bounds.isEmpty()) {
       return splitUnpartitioned(rewriter);
     }
     Scheme ranges = Scheme.through(range, bounds.stream());
     TablePartitioning next = new TablePartitioning.Partitioned(ranges, keys, ranges);
     return rewriter.rewrite(next, all, rewriter.write(all, next));
-  }
-
-  /**
-   * Whether the first partition with rows ends before the last one begins. That is so if the table
-   * had ranges until it lost a partition key, and hardly ever if its rows were dealt out.
-   */
-  private static boolean mayBeInOrder(
-      List<DataFile> files, List<Integer> keys, Routing.Range range, PartitionRewriter rewriter)
-      throws InterruptedException {
-    var partitions =
-        new TreeMap<>(files.stream().collect(Collectors.groupingBy(DataFile::partition)));
-    if (partitions.size() < 2) {
-      return true;
-    }
-    List<RoutingPoint> end =
-        rewriter.keysWhere(
-            partitions.firstEntry().getValue(), keys, range, "true ORDER BY ahead DESC LIMIT 1");
-    List<RoutingPoint> start =
-        rewriter.keysWhere(partitions.lastEntry().getValue(), keys, range, "previous IS NULL");
-    return end.isEmpty() || start.isEmpty() || range.compare(end.getFirst(), start.getFirst()) <= 0;
-  }
-
-  /** The bounds of one partition more than the table has, or of fewer if many keys are equal. */
-  private List<RoutingPoint> evenBounds(
-      List<DataFile> files, List<Integer> keys, Routing.Range range, PartitionRewriter rewriter)
-      throws InterruptedException {
-    int partitions = table.layout().partitioning().partitions() + 1;
-    long each = Math.ceilDiv(files.stream().mapToLong(DataFile::rows).sum(), partitions);
-    List<RoutingPoint> bounds =
-        partitions == 2 || each == 0
-            ? List.of()
-            : rewriter.boundsWhere(
-                files, keys, range, "ahead / %1$d > previous / %1$d".formatted(each));
-    return bounds.isEmpty() ? median(files, keys, range, rewriter).stream().toList() : bounds;
   }
 
   /**

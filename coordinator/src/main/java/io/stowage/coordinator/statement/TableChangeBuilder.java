@@ -76,7 +76,9 @@ record TableChangeBuilder(Catalog catalog, PlanningSnapshot snapshot) {
         create.ifExists(),
         TableChange.TableContents.empty(
                 definition.fields(), declared.withPartitioning(placed(declared.partitioning())))
-            .withConstraints(definition.constraints()));
+            .withConstraints(definition.constraints())
+            .withUnordered(true),
+        false);
   }
 
   TableChange drop(SqlStatement.DropTable drop) {
@@ -117,10 +119,12 @@ record TableChangeBuilder(Catalog catalog, PlanningSnapshot snapshot) {
     if (!(executed.output() instanceof ExecutedPlanOutput.Files(TableChange.TableContents files))) {
       return Optional.empty();
     }
-    TableChange.TableContents written = openIfEmpty(files, (LogicalWrite) query.root().operator());
+    var write = (LogicalWrite) query.root().operator();
+    TableChange.TableContents written = openIfEmpty(files, write);
     return switch (statement) {
       case SqlStatement.CreateTableAs create ->
-          Optional.of(create(create.ifExists(), origin.apply(written)));
+          Optional.of(
+              create(create, origin.apply(written.withUnordered(!write.globallyOrdered()))));
       case SqlStatement.Insert insert ->
           written.files().isEmpty()
               ? Optional.empty()
@@ -184,9 +188,20 @@ record TableChangeBuilder(Catalog catalog, PlanningSnapshot snapshot) {
         : Optional.empty();
   }
 
-  private TableChange create(SqlStatement.IfExists ifExists, TableChange.TableContents contents) {
+  private TableChange create(SqlStatement.CreateTableAs create, TableChange.TableContents rows) {
+    return create(
+        create.ifExists(),
+        rows.withConstraints(snapshot.binder().keptConstraints(create, rows.fields())),
+        !create.isRefresh());
+  }
+
+  private TableChange create(
+      SqlStatement.IfExists ifExists,
+      TableChange.TableContents contents,
+      boolean keepsConstraints) {
     return ifExists == SqlStatement.IfExists.REPLACE
-        ? new TableChange.Replace(contents, snapshot.claimed().map(ClaimedTarget::claimant))
+        ? new TableChange.Replace(
+            contents, snapshot.claimed().map(ClaimedTarget::claimant), keepsConstraints)
         : new TableChange.Create(contents);
   }
 

@@ -19,7 +19,6 @@ import io.stowage.model.schema.ObjectIds;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
-import io.stowage.model.table.TableConstraint;
 import io.stowage.model.table.View;
 import io.stowage.sql.parser.StoredViewText;
 import io.stowage.sql.pgcatalog.DatabaseListing;
@@ -180,9 +179,7 @@ public final class CatalogDatabaseListing implements DatabaseListing {
             table.statistics().rows(),
             summary.bytes(),
             row::layout,
-            table.constraints().stream()
-                .filter(each -> each.kind() != TableConstraint.Kind.INDEX)
-                .toList(),
+            table.constraints(),
             query.map(CatalogDatabaseListing::definitionOf),
             query
                 .flatMap(View::materialization)

@@ -56,10 +56,10 @@ class PgCatalogTest extends InMemoryClusterTestBase {
                 "information_schema.tables WHERE table_name = 't'",
                 "information_schema.columns WHERE table_name = 't' AND column_name = 'k'",
                 "information_schema.table_privileges WHERE grantee = 'ann' AND privilege_type = 'SELECT'",
-                "pg_am WHERE pg_table_size(%s) > 0".formatted(oid),
-                "pg_am WHERE pg_database_size('stowage') > 0",
-                "pg_am WHERE %s::regclass::text = 't'".formatted(oid),
-                "pg_am WHERE to_regclass('t') IS NOT NULL")
+                "pg_tablespace WHERE pg_table_size(%s) > 0".formatted(oid),
+                "pg_tablespace WHERE pg_database_size('stowage') > 0",
+                "pg_tablespace WHERE %s::regclass::text = 't'".formatted(oid),
+                "pg_tablespace WHERE to_regclass('t') IS NOT NULL")
             .map("SELECT count(*) FROM "::concat)
             .toList();
     assertThat(counts).allSatisfy(sql -> assertThat(eve.run(sql)).as(sql).isEqualTo("0"));

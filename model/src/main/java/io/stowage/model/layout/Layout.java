@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -72,6 +73,24 @@ public record Layout(
             && partitioned.scheme().routing() instanceof Routing.Range
         ? Optional.of(partitioned)
         : Optional.empty();
+  }
+
+  /** Whether its partitions, read one after another, can have the rows in the order of a query. */
+  public boolean canHoldOrder() {
+    if (subpartitioning.isPresent()) {
+      return false;
+    }
+    if (!(partitioning instanceof TablePartitioning.Partitioned routed)) {
+      return true;
+    }
+    return routed.scheme().routing() instanceof Routing.Range range
+        && !order.isEmpty()
+        && IntStream.range(0, Math.min(order.size(), routed.keys().size()))
+            .allMatch(
+                i ->
+                    order
+                        .get(i)
+                        .equals(new SortField(routed.keys().get(i), range.directions().get(i))));
   }
 
   /** Its slices, if it is partitioned. */

@@ -7,6 +7,7 @@ import io.stowage.model.layout.SortField;
 import io.stowage.model.layout.Subpartitioning;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.table.Field;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -18,7 +19,8 @@ import java.util.Optional;
  * @param partitioning the declared partitioning
  * @param sortedBy the declared order of each file
  * @param orderBy a top-level ORDER BY, over any of the input's columns. Reading the partitions one
- *     after another gives this order. It is present only if no layout is declared.
+ *     after another gives this order. It starts with {@code sortedBy}, and agrees with a declared
+ *     partitioning.
  * @param readerKeys what later jobs are expected to exchange the table on. It only guides the
  *     optimizer's choice of an undeclared layout, and is not sent to workers.
  * @param subpartitioning the declared subpartitioning. Writers divide their rows by it, so it asks
@@ -141,6 +143,29 @@ public record LogicalWrite(
         readerKeys,
         subpartitioning,
         avoids);
+  }
+
+  /**
+   * This write of a table's own rows in a layout that {@linkplain Layout#canHoldOrder can hold
+   * their order}, made to keep that order. Rows with equal sort keys follow their former positions.
+   *
+   * <pre>
+   *   declared                        becomes
+   *   range(day) sorted(day)          the same, ORDER BY day, position
+   *   range(day, id) sorted(day)      the same, ORDER BY day, since the ranges decide among ties
+   *   unpartitioned/8                 ORDER BY position, in the partitions that this sort delivers
+   * </pre>
+   */
+  public LogicalWrite keepingOrder(Column position) {
+    TablePartitioning declared = partitioning.orElseThrow();
+    List<SortKey> keys = new ArrayList<>(order());
+    if (!(declared instanceof TablePartitioning.Partitioned routed)
+        || routed.keys().size() <= keys.size()) {
+      keys.add(SortKey.ascending(position));
+    }
+    return declared instanceof TablePartitioning.Unpartitioned(int partitions) && partitions > 1
+        ? new LogicalWrite(table, fields, columns, Optional.empty(), List.of(), keys)
+        : withInput(columns, keys);
   }
 
   /** The same write, of other columns of its input. */

@@ -4,8 +4,12 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.type.NumericType;
+import io.stowage.model.type.Value;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -18,6 +22,8 @@ import java.util.stream.Stream;
  * @param secondLayouts those that are complete enough to be read
  * @param constraints its keys and CHECKs. Every row of this version was checked against them.
  * @param recipe present while it is as one CREATE TABLE AS left it
+ * @param unordered whether it is known not to have been made with ORDER BY. Cluster versions up to
+ *     7 did not record that.
  */
 public record Table(
     String name,
@@ -29,7 +35,8 @@ public record Table(
     TableStatistics statistics,
     List<SecondLayout> secondLayouts,
     List<TableConstraint> constraints,
-    Optional<Recipe> recipe) {
+    Optional<Recipe> recipe,
+    boolean unordered) {
   /**
    * A BIGINT that a scan can read as if it were the field at this position. It numbers the rows of
    * a pinned manifest: see {@link TableManifest#firstRowIds}.
@@ -37,6 +44,7 @@ public record Table(
   public static final int ROW_ID = -1;
 
   private static final long EXTERNAL_VERSION = -1;
+  private static final int LONG_DIGITS = 18;
 
   public Table {
     secondLayouts = List.copyOf(secondLayouts);
@@ -64,7 +72,8 @@ public record Table(
         statistics,
         List.of(),
         List.of(),
-        Optional.empty());
+        Optional.empty(),
+        true);
   }
 
   public Table withFields(List<Field> others) {
@@ -78,7 +87,8 @@ public record Table(
         statistics,
         secondLayouts,
         constraints,
-        recipe);
+        recipe,
+        unordered);
   }
 
   /** This version as if it had another layout. */
@@ -93,7 +103,8 @@ public record Table(
         statistics,
         secondLayouts,
         constraints,
-        recipe);
+        recipe,
+        unordered);
   }
 
   /** The same definition and rows, as a new layout version and data version. */
@@ -108,7 +119,8 @@ public record Table(
         statistics,
         secondLayouts,
         constraints,
-        Optional.empty());
+        Optional.empty(),
+        unordered);
   }
 
   public Table withStatistics(TableStatistics other) {
@@ -122,7 +134,8 @@ public record Table(
         other,
         secondLayouts,
         constraints,
-        recipe);
+        recipe,
+        unordered);
   }
 
   public Table withUniqueKeys(List<List<Integer>> others) {
@@ -136,7 +149,8 @@ public record Table(
         statistics,
         secondLayouts,
         constraints,
-        recipe);
+        recipe,
+        unordered);
   }
 
   /**
@@ -165,7 +179,8 @@ public record Table(
         statistics,
         secondLayouts,
         others,
-        recipe);
+        recipe,
+        unordered);
   }
 
   public Table withRecipe(Optional<Recipe> other) {
@@ -179,7 +194,74 @@ public record Table(
         statistics,
         secondLayouts,
         constraints,
+        other,
+        unordered);
+  }
+
+  public Table withUnordered(boolean other) {
+    return new Table(
+        name,
+        fields,
+        layout,
+        layoutVersion,
+        dataVersion,
+        uniqueKeys,
+        statistics,
+        secondLayouts,
+        constraints,
+        recipe,
         other);
+  }
+
+  /**
+   * Whether reading its partitions one after another may give the ORDER BY that it was made with,
+   * perhaps on values that it lacks. A statement that adds no row and names no layout must keep
+   * that.
+   */
+  public boolean hasOrder() {
+    return !unordered && layout.canHoldOrder();
+  }
+
+  /**
+   * The constraints that pass to a table which replaces this one. They find their columns by name,
+   * and one goes with any of its columns, as in DROP COLUMN.
+   */
+  public List<TableConstraint> constraintsFor(List<Field> next) {
+    List<String> names = next.stream().map(Field::name).toList();
+    IntUnaryOperator position = field -> names.indexOf(fields.get(field).name());
+    return constraints.stream()
+        .filter(
+            each ->
+                Stream.concat(each.fields().stream(), each.included().stream())
+                    .allMatch(field -> position.applyAsInt(field) >= 0))
+        .map(
+            each ->
+                each.retyped(
+                        field -> fields.get(field).type(),
+                        field -> next.get(position.applyAsInt(field)).type())
+                    .renumbered(position)
+                    .asInherited(true))
+        .toList();
+  }
+
+  /**
+   * Whether the bytes in a field's statistics are exact. They are not after a DELETE, or if the
+   * field was added with a long NUMERIC, whose size only the vectors know.
+   */
+  public boolean hasExactBytes(int field) {
+    if (field != ROW_ID
+        && fields.get(field).type() instanceof NumericType type
+        && !type.isFixedWidth()) {
+      Value initial = fields.get(field).identityAt(field).initialValue();
+      boolean fitsLong =
+          initial instanceof Value.Exact(BigDecimal number)
+              && number.scale() >= 0
+              && Math.max(number.precision(), number.scale()) <= LONG_DIGITS;
+      if (!fitsLong && !initial.equals(Value.NULL)) {
+        return false;
+      }
+    }
+    return !statistics.ofField(field).estimated();
   }
 
   /** Whether its rows were last changed by a patch, which keeps the layout version. */
@@ -217,7 +299,8 @@ public record Table(
         statistics,
         secondLayouts,
         constraints,
-        recipe);
+        recipe,
+        unordered);
   }
 
   public Table withSecondLayouts(List<SecondLayout> others) {
@@ -231,7 +314,8 @@ public record Table(
         statistics,
         others,
         constraints,
-        recipe);
+        recipe,
+        unordered);
   }
 
   /** This version as if nothing were known of its least, greatest and most frequent values. */
@@ -246,7 +330,8 @@ public record Table(
         statistics.withoutValues(),
         secondLayouts.stream().map(SecondLayout::withoutValuesInStatistics).toList(),
         constraints,
-        recipe);
+        recipe,
+        unordered);
   }
 
   /** The indexes that are not unique. No write depends on them, so no version changes with them. */

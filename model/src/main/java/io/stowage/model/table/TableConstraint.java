@@ -1,10 +1,12 @@
 package io.stowage.model.table;
 
 import io.stowage.model.expr.SqlPlaceholders;
+import io.stowage.model.type.DataType;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * A key or a CHECK of one version of a table. Its expressions are SQL in which {@code $n} stands
@@ -24,6 +26,11 @@ import java.util.function.IntUnaryOperator;
  *     key is computed
  * @param references what follows REFERENCES in a foreign key, as it was written, or else empty
  * @param included the positions of the fields after INCLUDE, which it does not read
+ * @param form how an index was declared
+ * @param formerTypes the types of its fields when it was declared, and after each change of them
+ *     but the last. Its constants and implicit casts stay as they were bound for those.
+ * @param inherited whether CREATE OR REPLACE has carried it over, and it has not been declared
+ *     since
  */
 public record TableConstraint(
     String name,
@@ -34,7 +41,28 @@ public record TableConstraint(
     boolean nullsEqual,
     String timeZone,
     String references,
-    List<Integer> included) {
+    List<Integer> included,
+    IndexForm form,
+    List<List<DataType>> formerTypes,
+    boolean inherited) {
+  /**
+   * What PostgreSQL needs to build an index. It is only recorded, for tools that compare a table's
+   * indexes with those that they want.
+   *
+   * @param keyOptions what follows each key, such as DESC, or empty if nothing follows any
+   */
+  public record IndexForm(String method, List<String> keyOptions) {
+    public static final IndexForm DEFAULT = new IndexForm("btree", List.of());
+
+    public IndexForm {
+      keyOptions =
+          keyOptions.stream().allMatch(String::isEmpty) ? List.of() : List.copyOf(keyOptions);
+    }
+
+    public String optionsOf(int key) {
+      return keyOptions.isEmpty() ? "" : keyOptions.get(key);
+    }
+  }
 
   /**
    * A foreign key and an index that is not unique are only recorded. Nothing enforces them or
@@ -65,6 +93,7 @@ public record TableConstraint(
     fields = List.copyOf(fields);
     keys = List.copyOf(keys);
     included = List.copyOf(included);
+    formerTypes = List.copyOf(formerTypes);
   }
 
   /** The field that one of its keys is, unless that key is computed. */
@@ -88,17 +117,34 @@ public record TableConstraint(
 
   public TableConstraint named(String other) {
     return new TableConstraint(
-        other, kind, fields, keys, condition, nullsEqual, timeZone, references, included);
-  }
-
-  public TableConstraint withCondition(String other) {
-    return new TableConstraint(
-        name, kind, fields, keys, Optional.of(other), nullsEqual, timeZone, references, included);
+        other,
+        kind,
+        fields,
+        keys,
+        condition,
+        nullsEqual,
+        timeZone,
+        references,
+        included,
+        form,
+        formerTypes,
+        inherited);
   }
 
   public TableConstraint as(Kind other) {
     return new TableConstraint(
-        name, other, fields, keys, condition, nullsEqual, timeZone, references, included);
+        name,
+        other,
+        fields,
+        keys,
+        condition,
+        nullsEqual,
+        timeZone,
+        references,
+        included,
+        form,
+        formerTypes,
+        inherited);
   }
 
   /** The same, where its fields are at other positions. */
@@ -112,6 +158,42 @@ public record TableConstraint(
         nullsEqual,
         timeZone,
         references,
-        included.stream().map(position::applyAsInt).toList());
+        included.stream().map(position::applyAsInt).toList(),
+        form,
+        formerTypes,
+        inherited);
+  }
+
+  /** The same, once its table's fields, at the same positions, have other types. */
+  public TableConstraint retyped(IntFunction<DataType> before, IntFunction<DataType> after) {
+    List<DataType> old = fields.stream().map(before::apply).toList();
+    return old.equals(fields.stream().map(after::apply).toList()) || !kind.isEnforced()
+        ? this
+        : with(Stream.concat(formerTypes.stream(), Stream.of(old)).distinct().toList(), inherited);
+  }
+
+  public TableConstraint asInherited(boolean isInherited) {
+    return with(formerTypes, isInherited);
+  }
+
+  /** Whether the two were declared with the same words, apart from their names. */
+  public boolean isWrittenAs(TableConstraint other) {
+    return named("").with(List.of(), false).equals(other.named("").with(List.of(), false));
+  }
+
+  private TableConstraint with(List<List<DataType>> types, boolean isInherited) {
+    return new TableConstraint(
+        name,
+        kind,
+        fields,
+        keys,
+        condition,
+        nullsEqual,
+        timeZone,
+        references,
+        included,
+        form,
+        types,
+        isInherited);
   }
 }

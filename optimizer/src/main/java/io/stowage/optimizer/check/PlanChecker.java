@@ -62,6 +62,15 @@ public final class PlanChecker {
     }
   }
 
+  /** Checks, in addition, that a plan which writes a table's own rows again keeps their order. */
+  public static void checkRewrite(JobPlan plan, Table table) {
+    try {
+      RewriteOrderVerifier.check(plan, table);
+    } catch (PlanRejection rejection) {
+      throw rejection.forUser(plan);
+    }
+  }
+
   /**
    * Relying on a data version makes a job stale at every INSERT, so it is listed only for tables
    * whose contents the plan needs.

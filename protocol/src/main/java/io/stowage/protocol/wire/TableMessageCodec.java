@@ -172,6 +172,7 @@ public final class TableMessageCodec {
         .setStatistics(encode(table.statistics()))
         .addAllSecondLayouts(each(table.secondLayouts(), TableMessageCodec::encode))
         .addAllConstraints(each(table.constraints(), TableMessageCodec::encode))
+        .setUnordered(table.unordered())
         .build();
   }
 
@@ -186,7 +187,8 @@ public final class TableMessageCodec {
         decode(message.getStatistics()),
         each(message.getSecondLayoutsList(), TableMessageCodec::decode),
         each(message.getConstraintsList(), TableMessageCodec::decode),
-        message.hasRecipe() ? Optional.of(decode(message.getRecipe())) : Optional.empty());
+        message.hasRecipe() ? Optional.of(decode(message.getRecipe())) : Optional.empty(),
+        message.getUnordered());
   }
 
   private static ModelProto.Recipe encode(Recipe recipe) {
@@ -216,6 +218,12 @@ public final class TableMessageCodec {
   public static ModelProto.TableConstraint encode(TableConstraint constraint) {
     var message = ModelProto.TableConstraint.newBuilder();
     constraint.condition().ifPresent(message::setCondition);
+    if (!constraint.form().method().equals(TableConstraint.IndexForm.DEFAULT.method())) {
+      message.setMethod(constraint.form().method());
+    }
+    for (List<DataType> types : constraint.formerTypes()) {
+      message.addFormerTypesBuilder().addAllTypes(each(types, ValueMessageCodec::encode));
+    }
     return message
         .setName(constraint.name())
         .setKind(ModelProto.TableConstraint.Kind.valueOf(constraint.kind().name()))
@@ -225,6 +233,8 @@ public final class TableMessageCodec {
         .setTimeZone(constraint.timeZone())
         .setReferences(constraint.references())
         .addAllIncluded(constraint.included())
+        .addAllKeyOptions(constraint.form().keyOptions())
+        .setInherited(constraint.inherited())
         .build();
   }
 
@@ -238,7 +248,14 @@ public final class TableMessageCodec {
         message.getNullsEqual(),
         message.getTimeZone(),
         message.getReferences(),
-        message.getIncludedList());
+        message.getIncludedList(),
+        new TableConstraint.IndexForm(
+            message.hasMethod() ? message.getMethod() : TableConstraint.IndexForm.DEFAULT.method(),
+            message.getKeyOptionsList()),
+        each(
+            message.getFormerTypesList(),
+            former -> each(former.getTypesList(), ValueMessageCodec::decode)),
+        message.getInherited());
   }
 
   public static ModelProto.SecondLayout encode(SecondLayout layout) {

@@ -7,13 +7,16 @@ import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.LogicalOperator;
+import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.LogicalQuery;
+import io.stowage.model.plan.Scan;
 import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableConstraint;
 import io.stowage.model.table.View;
+import io.stowage.model.type.DataType;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
 import io.stowage.sql.rewrite.PlanNormalizer;
@@ -80,7 +83,10 @@ public final class AnalyzedQuery {
     return new AnalyzedQuery(context, BoundQuery.scan(table, context.ids));
   }
 
-  /** All the rows of a table, each followed by what these expressions of a USING make of it. */
+  /**
+   * All the rows of a table, each followed by what these expressions of a USING make of it, and
+   * then by its row id.
+   */
   public static AnalyzedQuery of(
       Table table, List<ExpressionSyntax> using, BindingEnvironment environment) {
     StatementBindingContext context =
@@ -103,12 +109,17 @@ public final class AnalyzedQuery {
             .nested(
                 FromClauseNamespace.of(name, rows.names(), rows.fields()),
                 ClauseContext.plain("USING"));
+    Column rowId = context.ids.fresh("row_id", DataType.BIGINT);
     List<BoundExpression> fields =
-        Stream.concat(
-                rows.fields().stream(), new ExpressionBinder(context, scope).bind(using).stream())
+        Stream.of(
+                rows.fields(),
+                new ExpressionBinder(context, scope).bind(using),
+                List.of(BoundExpression.of(rowId)))
+            .flatMap(List::stream)
             .toList();
+    LogicalPlan scan = LogicalPlan.of(((Scan) rows.plan().operator()).withRowIds(rowId));
     return new AnalyzedQuery(
-        context, new BoundQuery(rows.plan(), rows.names(), fields, RelationOrder.NONE, false));
+        context, new BoundQuery(scan, rows.names(), fields, RelationOrder.NONE, false));
   }
 
   /** A view's own query, with its ORDER BY. */

@@ -10,12 +10,14 @@ import io.stowage.model.type.SqlTimeZone;
 import io.stowage.sql.lexer.SqlTextException;
 import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.parser.ParsedExpression;
+import io.stowage.sql.syntax.ExpressionSyntax;
 import io.stowage.sql.typing.BoundExpression;
 import io.stowage.sql.typing.FixedScaleColumns;
 import io.stowage.sql.typing.TypeCoercion;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** Binds the SQL that a table stores: its defaults, and the expressions of its constraints. */
 record StoredExpressionBinder(StatementBindingContext context) {
@@ -25,7 +27,12 @@ record StoredExpressionBinder(StatementBindingContext context) {
         field
             .rules()
             .computedDefault()
-            .map(sql -> bind(sql, scope.nested(FromClauseNamespace.empty(), scope.clause())))
+            .map(
+                sql ->
+                    bind(
+                        sql,
+                        scope.nested(FromClauseNamespace.empty(), scope.clause()),
+                        tree -> tree))
             .orElseGet(() -> BoundExpression.defaultOf(field)),
         field);
   }
@@ -39,14 +46,18 @@ record StoredExpressionBinder(StatementBindingContext context) {
     }
     SqlTimeZone declared = SqlTimeZone.ofSetting(constraint.timeZone());
     Supplier<BoundExpression> value =
-        () -> bind(textOf(constraint, sql, fields), scopeOf(constraint, fields, row));
+        () ->
+            bind(
+                textOf(constraint, sql, fields),
+                scopeOf(constraint, fields, row),
+                tree -> ImplicitCastKeeper.apply(context.environment, constraint, fields, tree));
     // A key must be the same for all sessions. Of a CHECK, PostgreSQL fixes only the literals.
     return constraint.kind().isKey()
         ? declared.apply(value)
         : context.withLiteralsIn(declared, value);
   }
 
-  static String textOf(TableConstraint constraint, String sql, List<Field> fields) {
+  private static String textOf(TableConstraint constraint, String sql, List<Field> fields) {
     return constraint.sql(sql, field -> SqlIdentifiers.quote(fields.get(field).name()));
   }
 
@@ -66,10 +77,12 @@ record StoredExpressionBinder(StatementBindingContext context) {
     return NameScope.outermost().nested(names, ClauseContext.plain("a constraint"));
   }
 
-  private BoundExpression bind(String sql, NameScope scope) {
+  private BoundExpression bind(String sql, NameScope scope, UnaryOperator<ExpressionSyntax> casts) {
     try {
       return new ExpressionBinder(context, scope)
-          .bind(ParsedExpression.parse(TokenCursor.of(sql).takeUntil(_ -> false)).tree());
+          .bind(
+              casts.apply(
+                  ParsedExpression.parse(TokenCursor.of(sql).takeUntil(_ -> false)).tree()));
     } catch (SqlTextException e) {
       // The error's position is not in the text that the client sent.
       throw new StowageException(

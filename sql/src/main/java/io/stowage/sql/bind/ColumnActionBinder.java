@@ -11,7 +11,6 @@ import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.sql.analyzer.AnalyzedQuery;
 import io.stowage.sql.analyzer.BindingEnvironment;
-import io.stowage.sql.analyzer.RetypedConditions;
 import io.stowage.sql.analyzer.StoredTimeLiterals;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.rewrite.scalar.ConstantFolder;
@@ -192,11 +191,7 @@ public final class ColumnActionBinder {
   /** As in PostgreSQL, the DEFAULT is converted as in an assignment, and never by the USING. */
   private Field withType(Field old, ColumnAction.SetType set) {
     if (retyped.isEmpty()) {
-      constraints.settle(
-          new RetypedConditions(
-              environment,
-              List.copyOf(fields),
-              fields.stream().map(this::withComingType).toList()));
+      constraints.retype(fields.stream().map(this::withComingType).toList());
     }
     if (!retyped.add(old.name())) {
       throw set.column().unsupported("changing the type of one column twice");

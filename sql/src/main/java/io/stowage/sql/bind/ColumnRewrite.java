@@ -13,6 +13,8 @@ import io.stowage.model.table.FieldIdentity;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableConstraint;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.NumericType;
 import io.stowage.model.type.Value;
 import io.stowage.sql.analyzer.AnalyzedQuery;
 import io.stowage.sql.analyzer.BindingEnvironment;
@@ -167,11 +169,36 @@ public final class ColumnRewrite {
                 .toList(),
             List.of());
     Layout layout =
-        retyper(IntStream.range(0, positions.size()).boxed().toList())
-            .apply(table.layout().withOnly(this::isKept));
+        retyper(IntStream.range(0, positions.size()).boxed().toList()).apply(keptLayout());
+    var write =
+        new LogicalWrite(table.name(), fields(), columns, layout.renumbered(positions::get));
     return PlanNormalizer.normalize(
         rows.rootedIn(
-            new LogicalWrite(table.name(), fields(), columns, layout.renumbered(positions::get))));
+            table.hasOrder()
+                ? write.keepingOrder((Column) rows.fields().getLast().value())
+                : write));
+  }
+
+  /** A table with an order gives up the keys whose new values would sort its rows otherwise. */
+  private Layout keptLayout() {
+    return table.layout().withOnly(old -> isKept(old) && (!table.hasOrder() || sortsAsBefore(old)));
+  }
+
+  /** Whether the field's conversion leaves different values different, and in their order. */
+  private boolean sortsAsBefore(int old) {
+    DataType from = table.fields().get(old).type();
+    DataType to = after(old).type();
+    return !computed().contains(old)
+        && (DeclaredTypeCasts.keepsEveryValue(from, to)
+            || ((from.isInteger() || from instanceof NumericType) && to.equals(NumericType.PLAIN))
+            || (from.isInteger() && to.isInteger())
+            || (from.isInteger() && to instanceof NumericType && to.scale() >= 0)
+            || (from instanceof NumericType
+                && !from.equals(NumericType.PLAIN)
+                && to instanceof NumericType
+                && to.scale() >= from.scale())
+            || (from.isFloatingPoint() && to.equals(DataType.DOUBLE))
+            || (from.equals(DataType.DATE) && to.kind() == DataType.Kind.TIMESTAMP));
   }
 
   /** The old positions of the fields that are converted. */

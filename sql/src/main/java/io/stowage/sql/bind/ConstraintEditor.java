@@ -9,7 +9,6 @@ import io.stowage.model.table.TableConstraint;
 import io.stowage.model.table.TableConstraint.Kind;
 import io.stowage.model.type.SqlTimeZone;
 import io.stowage.sql.analyzer.RandomValuePlanner;
-import io.stowage.sql.analyzer.RetypedConditions;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.parser.ParsedExpression;
 import io.stowage.sql.statement.ColumnAction;
@@ -56,7 +55,11 @@ final class ConstraintEditor {
 
   void add(ColumnAction.AddConstraint written) {
     if (written.ifNotExists()
-        && written.name().flatMap(name -> rivalOf(name.value(), written.kind())).isPresent()) {
+        && written
+            .name()
+            .flatMap(name -> rivalOf(name.value(), written.kind()))
+            .filter(rival -> !rival.inherited())
+            .isPresent()) {
       return;
     }
     List<ParsedExpression> expressions =
@@ -81,11 +84,22 @@ final class ConstraintEditor {
             written.nullsEqual(),
             SqlTimeZone.current().name(),
             written.references(),
-            written.included().stream().map(positionOf::applyAsInt).toList()));
+            written.included().stream().map(positionOf::applyAsInt).toList(),
+            written.form(),
+            List.of(),
+            false));
   }
 
   /** One with an empty name gets the name that PostgreSQL would choose. */
   void add(TableConstraint constraint) {
+    boolean holds =
+        constraints.stream()
+            .anyMatch(
+                other ->
+                    other.inherited()
+                        && other.formerTypes().isEmpty()
+                        && other.isWrittenAs(constraint));
+    dropInheritedRivalsOf(constraint);
     // A load that indexes its table in every run must not use up the table's constraints.
     if (constraint.kind() == Kind.INDEX
         && constraints.stream()
@@ -99,7 +113,23 @@ final class ConstraintEditor {
     TableConstraint named =
         constraint.name().isEmpty() ? constraint.named(freeName(constraint)) : constraint;
     put(named);
-    added.add(named.name());
+    if (!holds) {
+      added.add(named.name());
+    }
+  }
+
+  /**
+   * A script may declare its constraints after each CREATE OR REPLACE. So one that was only carried
+   * over gives way to a new one with its name or its definition, and a primary key to any other.
+   */
+  private void dropInheritedRivalsOf(TableConstraint declared) {
+    Optional<TableConstraint> namesake = rivalOf(declared.name(), declared.kind());
+    constraints.removeIf(
+        other ->
+            other.inherited()
+                && (namesake.equals(Optional.of(other))
+                    || other.isWrittenAs(declared)
+                    || (other.kind() == Kind.PRIMARY_KEY && declared.kind() == Kind.PRIMARY_KEY)));
   }
 
   void drop(ColumnAction.DropConstraint drop) {
@@ -140,8 +170,9 @@ final class ConstraintEditor {
   }
 
   /** To be called before any field changes its type. */
-  void settle(RetypedConditions conditions) {
-    constraints.replaceAll(each -> each.kind().isEnforced() ? conditions.of(each) : each);
+  void retype(List<Field> after) {
+    constraints.replaceAll(
+        each -> each.retyped(i -> fields.get(i).type(), i -> after.get(i).type()));
   }
 
   boolean isInPrimaryKey(int position) {
@@ -150,6 +181,9 @@ final class ConstraintEditor {
   }
 
   private void put(TableConstraint constraint) {
+    if (!constraint.inherited()) {
+      dropInheritedRivalsOf(constraint);
+    }
     Optional<TableConstraint> rival = rivalOf(constraint.name(), constraint.kind());
     if (rival.isPresent()) {
       throw new StowageException(

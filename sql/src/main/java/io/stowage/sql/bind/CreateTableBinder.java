@@ -40,7 +40,10 @@ public record CreateTableBinder(StatementBinder binder, SqlStatement.CreateTable
         if (constraint.kind().isEnforced()
             && like.including().contains(isKey ? "indexes" : "constraints")) {
           copied.add(
-              constraint.renumbered(field -> offset + field).named(isKey ? "" : constraint.name()));
+              constraint
+                  .renumbered(field -> offset + field)
+                  .named(isKey ? "" : constraint.name())
+                  .asInherited(false));
         }
       }
       for (Field field : model.fields()) {

@@ -58,17 +58,21 @@ record SinkOperatorBuilder(ClusterShape cluster) {
     return query.rootedIn(new ResultSink(fields, columns, query.resultOrder()));
   }
 
-  /** {@code constraints} are the unique indexes of a materialized view that is refreshed. */
+  /** {@code kept} gives the constraints of the table that is replaced, for the new fields. */
   LogicalQuery create(
-      SqlStatement.CreateTableAs create, AnalyzedQuery query, List<TableConstraint> constraints) {
+      SqlStatement.CreateTableAs create,
+      AnalyzedQuery query,
+      Function<List<Field>, List<TableConstraint>> kept) {
     List<String> names = names(create.columns(), query.names());
 
-    List<Field> fields =
+    List<Field> given =
         create.declared().isEmpty()
             ? IntStream.range(0, names.size())
                 .mapToObj(i -> new Field(names.get(i), query.fields().get(i).value().type()))
                 .toList()
             : create.declared();
+    List<TableConstraint> constraints = kept.apply(given);
+    List<Field> fields = withRequiredKey(given, constraints);
     // A wider type keeps the order, so the table can be sorted by its own column.
     Map<Expr, Column> stored = new HashMap<>();
     List<Column> columns = new ArrayList<>();
@@ -80,9 +84,15 @@ record SinkOperatorBuilder(ClusterShape cluster) {
               .column(TypeCoercion.assign(value, field), query.names().get(columns.size())));
       stored.putIfAbsent(value.value(), columns.getLast());
     }
-    if (!constraints.isEmpty()) {
+    try {
       query.requireConstraints(
           TableDefinition.standIn(create.table(), fields, constraints), columns, List.of());
+    } catch (StowageException e) {
+      throw new StowageException(
+          e.state(),
+          "table \"%s\" keeps its constraints, and one does not fit the new columns, so drop that first: %s"
+              .formatted(create.table(), e.getMessage()),
+          e);
     }
     List<SortKey> order =
         query.order().stream()
@@ -98,6 +108,17 @@ record SinkOperatorBuilder(ClusterShape cluster) {
         new LogicalWrite(create.table(), fields, columns, spread, sortedBy, List.of())
             .withSubpartitioning(binder.subpartitioning(create.layout()));
     return query.rootedIn(order.isEmpty() ? declared : ordered(declared, order));
+  }
+
+  private static List<Field> withRequiredKey(
+      List<Field> fields, List<TableConstraint> constraints) {
+    List<Field> result = new ArrayList<>(fields);
+    constraints.stream()
+        .filter(each -> each.kind() == TableConstraint.Kind.PRIMARY_KEY)
+        .flatMap(key -> key.fields().stream())
+        .forEach(
+            i -> result.set(i, fields.get(i).withRules(fields.get(i).rules().withRequired(true))));
+    return result;
   }
 
   /** Writes the rows as a table that has the URL for its name. One task writes a single file. */
@@ -153,7 +174,7 @@ record SinkOperatorBuilder(ClusterShape cluster) {
         && keepsOrder(write.partitioning().orElseThrow(), order, columns)
         && sortedBy.stream().allMatch(step -> step.field() >= 0)) {
       return new LogicalWrite(
-          write.table(), write.fields(), columns, write.partitioning(), sortedBy, List.of());
+          write.table(), write.fields(), columns, write.partitioning(), sortedBy, order);
     }
     throw new StowageException(
         SqlState.INVALID_TABLE_DEFINITION,

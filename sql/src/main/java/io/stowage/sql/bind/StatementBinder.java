@@ -14,6 +14,7 @@ import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
+import io.stowage.model.table.TableConstraint;
 import io.stowage.model.table.TableLookup;
 import io.stowage.model.table.View;
 import io.stowage.model.type.CharacterType;
@@ -235,6 +236,16 @@ public record StatementBinder(TableLookup tables, ClusterShape cluster, Instant 
             tables, parameters.stream().map(StatementBinder::term).toList(), now, user));
   }
 
+  /** The constraints that a table with these fields takes over from the one that it replaces. */
+  public List<TableConstraint> keptConstraints(
+      SqlStatement.CreateTableAs create, List<Field> fields) {
+    return tables
+        .find(create.table())
+        .filter(_ -> create.ifExists() == SqlStatement.IfExists.REPLACE)
+        .map(old -> create.isRefresh() ? old.constraints() : old.constraintsFor(fields))
+        .orElse(List.of());
+  }
+
   /** The layout of a table that starts empty; without a clause for it, it is unpartitioned. */
   public Layout layout(LayoutClauses clauses, List<Field> fields) {
     return new LayoutBinder(fields, cluster)
@@ -283,13 +294,13 @@ public record StatementBinder(TableLookup tables, ClusterShape cluster, Instant 
                   roots.create(
                       refresh,
                       AnalyzedQuery.of(tables.findView(refresh.table()).orElseThrow(), environment),
-                      tables.get(refresh.table()).constraints()));
+                      fields -> keptConstraints(refresh, fields)));
       case SqlStatement.CreateTableAs create ->
           analyze(
               create.query(),
               environment,
               List.of(),
-              query -> roots.create(create, query, List.of()));
+              query -> roots.create(create, query, fields -> keptConstraints(create, fields)));
       case SqlStatement.Insert insert -> {
         Table table = tables.get(insert.table());
         List<Integer> positions = positions(table, insert.columns());

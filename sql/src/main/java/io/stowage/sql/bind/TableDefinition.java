@@ -28,6 +28,7 @@ public record TableDefinition(
         TableStatistics.empty(fields.size()),
         List.of(),
         constraints,
-        Optional.empty());
+        Optional.empty(),
+        true);
   }
 }

@@ -23,7 +23,7 @@ record ConstraintTables(PgObjectDirectory objects) {
       case "pg_constraint" -> constraints();
       case "pg_index" -> indexes();
       case "pg_indexes" ->
-          CatalogRows.of(keys())
+          CatalogRows.of(allIndexes())
               .with("schemaname", key -> key.table().schema())
               .with("tablename", key -> key.table().name())
               .with("indexname", ListedConstraint::name)
@@ -81,14 +81,16 @@ record ConstraintTables(PgObjectDirectory objects) {
 
   private CatalogRows<ListedConstraint> indexes() {
     CatalogRows<ListedConstraint> rows =
-        CatalogRows.of(keys())
+        CatalogRows.of(allIndexes())
             .with("indexrelid", ListedConstraint::oid)
             .with("indrelid", key -> objects.oidOf(key.table()))
-            .with("indnatts", key -> key.keys().size())
+            .with("indnatts", key -> key.indexColumnNumbers().size())
+            .with("indisunique", key -> key.declared().kind().isKey())
+            .with("indoption", ListedConstraint::orderFlags)
             .with("indnkeyatts", key -> key.keys().size())
             .with("indnullsnotdistinct", key -> key.declared().nullsEqual())
             .with("indisprimary", key -> key.is(TableConstraint.Kind.PRIMARY_KEY))
-            .with("indkey", ListedConstraint::columnNumbers)
+            .with("indkey", ListedConstraint::indexColumnNumbers)
             .with(
                 "indexprs",
                 key ->
@@ -97,11 +99,10 @@ record ConstraintTables(PgObjectDirectory objects) {
                         .mapToObj(key.keys()::get)
                         .reduce((a, b) -> a + ", " + b))
             .with("indpred", ListedConstraint::condition);
-    for (String column :
-        List.of("indisunique", "indimmediate", "indisvalid", "indisready", "indislive")) {
+    for (String column : List.of("indimmediate", "indisvalid", "indisready", "indislive")) {
       rows = rows.constant(column, true);
     }
-    for (String column : List.of("indcollation", "indclass", "indoption")) {
+    for (String column : List.of("indcollation", "indclass")) {
       rows = rows.with(column, key -> Collections.nCopies(key.keys().size(), 0));
     }
     return rows;
@@ -178,10 +179,13 @@ record ConstraintTables(PgObjectDirectory objects) {
 
   private Stream<ListedConstraint> declared() {
     return objects.constraints().all().stream()
-        .filter(each -> !each.is(TableConstraint.Kind.UNIQUE_INDEX));
+        .filter(
+            each ->
+                !each.is(TableConstraint.Kind.UNIQUE_INDEX)
+                    && !each.is(TableConstraint.Kind.INDEX));
   }
 
-  private Stream<ListedConstraint> keys() {
-    return objects.constraints().all().stream().filter(each -> each.declared().kind().isKey());
+  private Stream<ListedConstraint> allIndexes() {
+    return objects.constraints().all().stream().filter(each -> each.declared().kind().isIndex());
   }
 }

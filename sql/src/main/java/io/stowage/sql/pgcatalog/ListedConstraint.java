@@ -9,8 +9,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** A constraint as PostgreSQL describes it. The index of a key has the key's name and OID. */
+/**
+ * A constraint or an index as PostgreSQL describes it. The index of a key has the key's name and
+ * OID.
+ */
 record ListedConstraint(long id, ListedRelation table, TableConstraint declared) {
   private static final int IDS_PER_TABLE = 256;
 
@@ -44,8 +50,10 @@ record ListedConstraint(long id, ListedRelation table, TableConstraint declared)
 
   ListedRelation index() {
     List<ListedRelation.ListedColumn> columns =
-        declared.keys().stream()
-            .map(key -> declared.fieldOf(key).map(table.columns()::get))
+        indexColumnNumbers().stream()
+            .map(
+                number ->
+                    Optional.of(number - 1).filter(field -> field >= 0).map(table.columns()::get))
             .map(
                 column ->
                     new ListedRelation.ListedColumn(
@@ -57,7 +65,13 @@ record ListedConstraint(long id, ListedRelation table, TableConstraint declared)
                         Optional.empty()))
             .toList();
     return new ListedRelation(
-        id, table.schema(), name(), table.owner(), columns, new ListedRelation.Index(), Map.of());
+        id,
+        table.schema(),
+        name(),
+        table.owner(),
+        columns,
+        new ListedRelation.Index(declared.form().method()),
+        Map.of());
   }
 
   /** The numbers of its columns, with 0 for a key that is computed. */
@@ -65,6 +79,27 @@ record ListedConstraint(long id, ListedRelation table, TableConstraint declared)
     return is(TableConstraint.Kind.CHECK)
         ? declared.fields().stream().map(field -> field + 1).toList()
         : declared.keys().stream().map(key -> declared.fieldOf(key).orElse(-1) + 1).toList();
+  }
+
+  /** The same, followed by those after INCLUDE. */
+  List<Integer> indexColumnNumbers() {
+    return Stream.concat(
+            columnNumbers().stream(), declared.included().stream().map(field -> field + 1))
+        .toList();
+  }
+
+  /**
+   * As in {@code pg_index.indoption}: for each key, 1 if it descends, plus 2 if NULLs come first.
+   */
+  List<Integer> orderFlags() {
+    return IntStream.range(0, declared.keys().size())
+        .mapToObj(declared.form()::optionsOf)
+        .map(
+            options ->
+                options.endsWith("DESC")
+                    ? 3
+                    : options.endsWith("NULLS FIRST") ? 2 : options.endsWith("NULLS LAST") ? 1 : 0)
+        .toList();
   }
 
   List<String> keys() {
@@ -77,9 +112,9 @@ record ListedConstraint(long id, ListedRelation table, TableConstraint declared)
 
   String definition(boolean pretty) {
     return switch (declared.kind()) {
-      case PRIMARY_KEY -> "PRIMARY KEY " + keyList();
-      case INDEX -> throw new IllegalStateException("an index that is not unique is not listed");
-      case UNIQUE, UNIQUE_INDEX -> "UNIQUE" + nulls() + " " + keyList();
+      case PRIMARY_KEY -> "PRIMARY KEY " + keyList() + included();
+      case INDEX -> "";
+      case UNIQUE, UNIQUE_INDEX -> "UNIQUE" + nulls() + " " + keyList() + included();
       case CHECK -> (pretty ? "CHECK %s" : "CHECK (%s)").formatted(condition().orElseThrow());
       case FOREIGN_KEY ->
           "FOREIGN KEY %s REFERENCES %s NOT ENFORCED"
@@ -88,18 +123,37 @@ record ListedConstraint(long id, ListedRelation table, TableConstraint declared)
   }
 
   String indexDefinition() {
-    return "CREATE UNIQUE INDEX %s ON %s.%s USING btree %s"
+    return "CREATE %sINDEX %s ON %s.%s USING %s %s"
             .formatted(
+                declared.kind().isKey() ? "UNIQUE " : "",
                 PgQuoting.name(name()),
                 PgQuoting.name(table.schema()),
                 PgQuoting.name(table.name()),
+                PgQuoting.name(declared.form().method()),
                 keyList())
+        + included()
         + nulls()
         + condition().map(rows -> " WHERE " + rows).orElse("");
   }
 
   private String keyList() {
-    return "(" + String.join(", ", keys()) + ")";
+    return IntStream.range(0, declared.keys().size())
+        .mapToObj(
+            i -> (asListed(declared.keys().get(i)) + " " + declared.form().optionsOf(i)).strip())
+        .collect(Collectors.joining(", ", "(", ")"));
+  }
+
+  /** A key that is neither a column nor a call needs parentheses. */
+  private String asListed(String key) {
+    return key.matches("\\$\\d+|\\w+\\([^()]*\\)") ? sql(key) : "((" + sql(key) + "))";
+  }
+
+  private String included() {
+    return declared.included().isEmpty()
+        ? ""
+        : declared.included().stream()
+            .map(field -> PgQuoting.name(table.columns().get(field).name()))
+            .collect(Collectors.joining(", ", " INCLUDE (", ")"));
   }
 
   private String nulls() {

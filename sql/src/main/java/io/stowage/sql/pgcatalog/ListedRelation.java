@@ -13,7 +13,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
- * A table, a view, or the index that stands for a key.
+ * A table, a view, or an index.
  *
  * @param id as in {@link io.stowage.model.schema.ObjectIds}
  * @param comments by column, and under "" that on the relation itself
@@ -78,7 +78,7 @@ public record ListedRelation(
       implements Contents {}
 
   /** An index has no rows of its own. */
-  record Index() implements Contents {}
+  record Index(String method) implements Contents {}
 
   /**
    * A view's query, if it has one in SQL, and the qualified names of the relations that it reads.
@@ -131,8 +131,8 @@ public record ListedRelation(
     return stored().map(Stored::constraints).orElse(List.of());
   }
 
-  boolean hasKey() {
-    return constraints().stream().anyMatch(each -> each.kind().isKey());
+  boolean hasIndex() {
+    return constraints().stream().anyMatch(each -> each.kind().isIndex());
   }
 
   boolean isIndex() {

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 
 /** The rows of the relations of pg_catalog. */
 record PgCatalogTables(PgObjectDirectory objects) {
-  private static final int ACCESS_METHOD_OID = 2;
+
   private static final int TABLESPACE_OID = 1663;
   private static final int UTF8 = 6;
   private static final int PAGE_BYTES = 8192;
@@ -32,10 +32,10 @@ record PgCatalogTables(PgObjectDirectory objects) {
       case "pg_description" -> descriptions();
       case "pg_rewrite" -> rules();
       case "pg_depend" -> dependencies();
-      case "pg_tables" -> listed("r", "table").with("hasindexes", ListedRelation::hasKey);
+      case "pg_tables" -> listed("r", "table").with("hasindexes", ListedRelation::hasIndex);
       case "pg_matviews" ->
           listed("m", "matview")
-              .with("hasindexes", ListedRelation::hasKey)
+              .with("hasindexes", ListedRelation::hasIndex)
               .with("ispopulated", ListedRelation::isPopulated)
               .with("definition", ListedRelation::query);
       case "pg_views" -> listed("v", "view").with("definition", ListedRelation::query);
@@ -46,7 +46,7 @@ record PgCatalogTables(PgObjectDirectory objects) {
       case "pg_database" -> database();
       case "pg_settings" -> settings();
       case "pg_stat_activity" -> sessions();
-      case "pg_am" -> one(ACCESS_METHOD_OID, "amname", "columnar").constant("amtype", "t");
+      case "pg_am" -> new AccessMethods(objects).rows();
       case "pg_tablespace" ->
           one(TABLESPACE_OID, "spcname", "pg_default")
               .constant("spcowner", PgObjectDirectory.ADMIN_OID);
@@ -63,7 +63,7 @@ record PgCatalogTables(PgObjectDirectory objects) {
         .with("relname", ListedRelation::name)
         .with("relnamespace", relation -> objects.schemas().oidOf(relation.schema()))
         .with("relowner", relation -> objects.users().oidOf(relation.owner()))
-        .with("relam", relation -> relation.isView() ? 0 : ACCESS_METHOD_OID)
+        .with("relam", AccessMethods::oidOf)
         .with("relpages", relation -> relation.stored().map(PgCatalogTables::pages).orElse(0L))
         .with(
             "reltuples",
@@ -71,7 +71,7 @@ record PgCatalogTables(PgObjectDirectory objects) {
                 new Value.Real(relation.stored().map(table -> (double) table.rows()).orElse(-1.0)))
         .with("relpersistence", relation -> relation.isTemporary() ? "t" : "p")
         .with("relkind", ListedRelation::kind)
-        .with("relhasindex", ListedRelation::hasKey)
+        .with("relhasindex", ListedRelation::hasIndex)
         .with("relchecks", relation -> count(relation, TableConstraint.Kind.CHECK))
         .with("relnatts", relation -> relation.columns().size())
         .with("relispopulated", ListedRelation::isPopulated)

@@ -226,7 +226,7 @@ final class PgObjectDirectory {
   private ListedObjects<ListedRelation> relationsOf(List<ListedRelation> listed) {
     Stream<ListedRelation> indexes =
         constraints().all().stream()
-            .filter(each -> each.declared().kind().isKey())
+            .filter(each -> each.declared().kind().isIndex())
             .map(ListedConstraint::index);
     return numbered(
         Stream.of(CatalogDefinitions.all().stream(), listed.stream(), indexes)

@@ -56,6 +56,7 @@ public sealed interface ColumnAction {
       boolean nullsEqual,
       String references,
       List<SqlToken> included,
+      TableConstraint.IndexForm form,
       boolean ifNotExists)
       implements ColumnAction {}
 

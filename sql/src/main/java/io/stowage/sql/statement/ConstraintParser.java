@@ -1,5 +1,6 @@
 package io.stowage.sql.statement;
 
+import io.stowage.model.table.TableConstraint.IndexForm;
 import io.stowage.model.table.TableConstraint.Kind;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
@@ -38,7 +39,16 @@ record ConstraintParser(TokenCursor tokens) {
       tokens.accept("no", "inherit");
       requireEnforced();
       return new ColumnAction.AddConstraint(
-          start, name, Kind.CHECK, List.of(), Optional.of(condition), false, "", List.of(), false);
+          start,
+          name,
+          Kind.CHECK,
+          List.of(),
+          Optional.of(condition),
+          false,
+          "",
+          List.of(),
+          IndexForm.DEFAULT,
+          false);
     }
     if (start.is("references") || tokens.accept("foreign", "key")) {
       return new ColumnAction.AddConstraint(
@@ -50,6 +60,7 @@ record ConstraintParser(TokenCursor tokens) {
           false,
           references(),
           List.of(),
+          IndexForm.DEFAULT,
           false);
     }
     if (start.is("exclude")) {
@@ -67,7 +78,16 @@ record ConstraintParser(TokenCursor tokens) {
     List<SqlToken> included = indexOptions();
     requireEnforced();
     return new ColumnAction.AddConstraint(
-        start, name, kind, keys, Optional.empty(), nullsEqual, "", included, false);
+        start,
+        name,
+        kind,
+        keys,
+        Optional.empty(),
+        nullsEqual,
+        "",
+        included,
+        IndexForm.DEFAULT,
+        false);
   }
 
   boolean nullsEqual() {

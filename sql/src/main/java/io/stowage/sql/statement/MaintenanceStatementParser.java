@@ -16,6 +16,7 @@ import java.util.Set;
  * runs by itself, and layouts take the place of indexes. So only a unique index has an effect.
  */
 record MaintenanceStatementParser(TokenCursor tokens, String text) {
+  private static final Set<String> ORDER_WORDS = SqlToken.words("asc desc nulls");
   private static final Set<String> VACUUM_OPTIONS =
       SqlToken.words("full freeze verbose analyze analyse");
 
@@ -67,10 +68,9 @@ record MaintenanceStatementParser(TokenCursor tokens, String text) {
     tokens.expect("on");
     tokens.accept("only");
     List<SqlToken> table = TargetNameParser.parts(tokens);
-    if (tokens.accept("using")) {
-      tokens.name();
-    }
-    List<ParsedExpression> keys = tokens.list(this::indexKey);
+    String method =
+        tokens.accept("using") ? tokens.name().value() : TableConstraint.IndexForm.DEFAULT.method();
+    List<IndexKey> keys = tokens.list(this::indexKey);
     ConstraintParser options = new ConstraintParser(tokens);
     List<SqlToken> included = new ArrayList<>(options.indexOptions());
     boolean nullsEqual = options.nullsEqual();
@@ -88,19 +88,22 @@ record MaintenanceStatementParser(TokenCursor tokens, String text) {
                 start,
                 name,
                 isUnique ? TableConstraint.Kind.UNIQUE_INDEX : TableConstraint.Kind.INDEX,
-                keys,
+                keys.stream().map(IndexKey::value).toList(),
                 condition,
                 nullsEqual,
                 "",
                 included,
+                new TableConstraint.IndexForm(
+                    method, keys.stream().map(IndexKey::options).toList()),
                 ifNotExists)));
   }
 
+  private record IndexKey(ParsedExpression value, String options) {}
+
   /**
-   * A column, a call or an expression in parentheses. Its order and operator class mean nothing
-   * here.
+   * A column, a call or an expression in parentheses. Its order and operator class are only listed.
    */
-  private ParsedExpression indexKey() {
+  private IndexKey indexKey() {
     List<SqlToken> key = new ArrayList<>();
     if (tokens.peek().is("(")) {
       key.addAll(tokens.takeParenthesized());
@@ -115,11 +118,28 @@ record MaintenanceStatementParser(TokenCursor tokens, String text) {
     if (tokens.accept("collate")) {
       TypeNameParser.skipCollation(tokens);
     }
-    tokens.takeUntil(token -> !token.isName() && !token.is("."));
-    if (tokens.peek().is("(")) {
-      tokens.takeParenthesized();
+    return new IndexKey(ParsedExpression.parse(key), keyOptions());
+  }
+
+  /** As PostgreSQL prints them, without the defaults. */
+  private String keyOptions() {
+    List<String> options = new ArrayList<>();
+    if (tokens.peek().isName() && !tokens.peek().isOneOf(ORDER_WORDS)) {
+      options.add(TargetNameParser.parts(tokens).getLast().toString());
+      if (tokens.peek().is("(")) {
+        tokens.takeParenthesized();
+      }
     }
-    return ParsedExpression.parse(key);
+    boolean descends = !tokens.accept("asc") && tokens.accept("desc");
+    if (descends) {
+      options.add("DESC");
+    }
+    if (tokens.accept("nulls", "first") && !descends) {
+      options.add("NULLS FIRST");
+    } else if (tokens.accept("nulls", "last") && descends) {
+      options.add("NULLS LAST");
+    }
+    return String.join(" ", options);
   }
 
   private SqlStatement dropIndexes() {

@@ -13,6 +13,7 @@ The same definition is not checked twice. Commit refuses a replacement whose con
 
 A constraint goes with a column that the query lacks. A refusal would have broken scripts that add the key's column after each replacement.
 
-**Cost.** A script that replaces a table, removes its duplicates and then adds the key now fails with 23505 on its second night. It must drop the key or the table first.
+**Cost.** A script that replaces a table, removes its duplicates and then adds the key now fails with 23505 on its second night. It must say EXCLUDING CONSTRAINTS.
+The first design had no such clause. But `stowage run` repeats a plain CREATE TABLE AS as a replacement, which would then have had constraints that its first run lacked. So it sends the clause too.
 
 **Test.** `ReplacedTableConstraintsTest`.

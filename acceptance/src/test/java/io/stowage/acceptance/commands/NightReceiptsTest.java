@@ -685,6 +685,18 @@ final class NightReceiptsTest {
     assertThat(run("monday", night).succeeded()).contains("has done 2 of the jobs");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE OR REPLACE TABLE r AS TABLE source; ALTER TABLE r ADD PRIMARY KEY (k)",
+        "CREATE OR REPLACE TABLE r AS TABLE source; CREATE UNIQUE INDEX ON r (k)",
+        "CREATE TABLE r AS TABLE source UNION ALL SELECT 0, 0; DELETE FROM r WHERE k = 0; ALTER TABLE r ADD PRIMARY KEY (k), ADD CHECK (k > 0)"
+      })
+  void aNightThatDeclaresItsKeyIsRepeated(String night) throws Exception {
+    assertThat(keysOfReportAfter(night, "INSERT INTO source VALUES (7, 5)")).contains("7");
+    assertThat(cluster.column("SELECT indexname FROM pg_indexes WHERE tablename = 'r'")).hasSize(1);
+  }
+
   @Test
   void aLikeFollowsANewKey() throws Exception {
     String night =

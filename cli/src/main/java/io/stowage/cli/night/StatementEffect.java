@@ -200,7 +200,13 @@ enum StatementEffect {
       return text.insert(tokens.peek().start(), "IF NOT EXISTS ").toString();
     }
     if (tokens.peek().is("create")) {
-      return text.insert(tokens.peek().end(), " OR REPLACE").toString();
+      int afterCreate = tokens.take().end();
+      if (withoutExplain(statement) instanceof SqlStatement.CreateTableAs) {
+        // The first run had no constraints to keep.
+        tokens.takeUntil(token -> token.is("table") || token.is("view"));
+        text.insert(tokens.peek().end(), " EXCLUDING CONSTRAINTS ");
+      }
+      return text.insert(afterCreate, " OR REPLACE").toString();
     }
     int query = head.stream().anyMatch(token -> token.is("explain")) ? tokens.peek().start() : 0;
     while (tokens.takeUntil(token -> token.is("into")).getLast().isOneOf(Set.of("as", "."))) {
@@ -214,7 +220,8 @@ enum StatementEffect {
     while (tokens.accept(".")) {
       end = tokens.take().end();
     }
-    String create = "CREATE OR REPLACE TABLE %s AS ".formatted(text.substring(name, end));
+    String create =
+        "CREATE OR REPLACE TABLE EXCLUDING CONSTRAINTS %s AS ".formatted(text.substring(name, end));
     return text.replace(into, end, " ").insert(query, create).toString();
   }
 

@@ -62,6 +62,9 @@ final class PatchPlanner {
         FullRunNeeded.unless(mayPatch && settings.trustContents(), "it is being tried again");
         FullRunNeeded.unless(
             create.materializing().isEmpty() || create.isRefresh(), "it is defined anew");
+        FullRunNeeded.unless(
+            !create.excludesConstraints() || output.get().constraints().isEmpty(),
+            "its constraints are dropped");
         patch = Optional.of(plan(recurring.get(), output.get()));
         note = patch.get().describe();
       }

@@ -192,7 +192,7 @@ record TableChangeBuilder(Catalog catalog, PlanningSnapshot snapshot) {
     return create(
         create.ifExists(),
         rows.withConstraints(snapshot.binder().keptConstraints(create, rows.fields())),
-        !create.isRefresh());
+        !create.isRefresh() && !create.excludesConstraints());
   }
 
   private TableChange create(

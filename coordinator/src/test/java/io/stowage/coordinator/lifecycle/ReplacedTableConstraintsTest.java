@@ -79,6 +79,15 @@ final class ReplacedTableConstraintsTest extends InMemoryClusterTestBase {
     assertThat(names()).containsExactly("t_v_key");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"ALTER TABLE t ADD PRIMARY KEY (k)", "CREATE INDEX ON t (k)"})
+  void theyCanBeExcluded(String declaring) {
+    client.run(declaring + "; SET incremental = always; " + REPLACE);
+    client.run(REPLACE.replace("TABLE", "TABLE EXCLUDING CONSTRAINTS"));
+
+    assertThat(names()).isEmpty();
+  }
+
   @Test
   void aPatchChecksThemToo() {
     client.run("ALTER TABLE t ADD PRIMARY KEY (k); SET incremental = always; " + REPLACE);

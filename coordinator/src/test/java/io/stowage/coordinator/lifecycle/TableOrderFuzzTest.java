@@ -9,6 +9,7 @@ import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A statement that adds no row and names no layout keeps the order of a table that was made with
@@ -41,6 +42,7 @@ final class TableOrderFuzzTest extends InMemoryClusterTestBase {
           "CREATE UNIQUE INDEX ON t (id, day)",
           "ALTER TABLE t SPLIT PARTITION 0",
           "ALTER TABLE t SPLIT LARGE PARTITIONS TARGET 500 ROWS",
+          "ALTER TABLE t REGROUP SLICES 2",
           "DELETE FROM t WHERE id % 3 = 0",
           "ALTER TABLE t COMPACT");
 
@@ -70,7 +72,7 @@ final class TableOrderFuzzTest extends InMemoryClusterTestBase {
     changes.add(random.nextInt(changes.size()), "ALTER TABLE t ALTER id TYPE numeric");
     for (String change : changes) {
       var layout = cluster.manifest("t").table().layout();
-      if ((change.contains("LARGE") && layout.ranges().isEmpty())
+      if ((change.matches(".*(LARGE|REGROUP).*") && layout.ranges().isEmpty())
           || (change.endsWith("day TYPE bigint")
               && cluster.manifest("t").table().fields().get(1).type().isText())
           || (change.contains("SPLIT") && table.getFirst().equals("REPLICATED"))) {
@@ -83,6 +85,19 @@ final class TableOrderFuzzTest extends InMemoryClusterTestBase {
       expected.removeIf(id -> change.startsWith("DELETE") && id % 3 == 0);
       assertThat(ids().equals(expected)).as("the order after %s", done).isTrue();
     }
+  }
+
+  /** As may any sorted table of an earlier version, which is taken to have an order. */
+  @ParameterizedTest
+  @ValueSource(strings = {"PARTITIONED BY RANGE (k) PARTITIONS 3", "UNPARTITIONED PARTITIONS 1"})
+  void aTableThatHasGainedRowsCanStillBeRewritten(String layout) {
+    String rows = "SELECT i AS id, i %% 50 AS k FROM generate_series(%d, %d) g(i)";
+    client.run("CREATE TABLE t %s AS %s ORDER BY k".formatted(layout, rows.formatted(1, 2000)));
+    client.run("INSERT INTO t " + rows.formatted(2001, 3000));
+    client.run("ALTER TABLE t SPLIT PARTITION 0; ALTER TABLE t ALTER k TYPE numeric");
+
+    assertThat(cluster.manifest("t").table().layout().ranges()).isPresent();
+    assertThat(ids()).hasSize(3000).doesNotHaveDuplicates();
   }
 
   private List<Integer> ids() {

@@ -80,4 +80,16 @@ class TableMessageCodecTest {
           .isEqualTo(manifest);
     }
   }
+
+  @Test
+  void aTableOfVersion7MayHaveAnOrderAndItsConstraintsAreBoundForItsPresentTypes() {
+    var stored = ModelProto.Table.newBuilder().setName("t");
+    stored.getLayoutBuilder().getPartitioningBuilder().setUnpartitioned(4);
+    stored.addConstraintsBuilder().setKind(ModelProto.TableConstraint.Kind.INDEX).addKeys("$1");
+
+    Table table = TableMessageCodec.decode(stored.build());
+    assertThat(table.hasOrder()).isTrue();
+    assertThat(table.constraints().getFirst().form().method()).isEqualTo("btree");
+    assertThat(table.constraints().getFirst().formerTypes()).isEmpty();
+  }
 }

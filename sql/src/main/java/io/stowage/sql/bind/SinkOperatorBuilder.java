@@ -90,7 +90,7 @@ record SinkOperatorBuilder(ClusterShape cluster) {
     } catch (StowageException e) {
       throw new StowageException(
           e.state(),
-          "table \"%s\" keeps its constraints, and one does not fit the new columns, so drop that first: %s"
+          "table \"%s\" keeps its constraints, and one does not fit the new columns, so drop it or write EXCLUDING CONSTRAINTS: %s"
               .formatted(create.table(), e.getMessage()),
           e);
     }

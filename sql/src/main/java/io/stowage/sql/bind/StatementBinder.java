@@ -241,7 +241,9 @@ public record StatementBinder(TableLookup tables, ClusterShape cluster, Instant 
       SqlStatement.CreateTableAs create, List<Field> fields) {
     return tables
         .find(create.table())
-        .filter(_ -> create.ifExists() == SqlStatement.IfExists.REPLACE)
+        .filter(
+            _ ->
+                create.ifExists() == SqlStatement.IfExists.REPLACE && !create.excludesConstraints())
         .map(old -> create.isRefresh() ? old.constraints() : old.constraintsFor(fields))
         .orElse(List.of());
   }

@@ -79,8 +79,21 @@ public sealed interface SqlStatement {
       LayoutClauses layout,
       LazilyParsedQuery query,
       List<Field> declared,
-      Optional<Materializing> materializing)
+      Optional<Materializing> materializing,
+      boolean excludesConstraints)
       implements Planned {
+    public CreateTableAs(
+        String text,
+        String table,
+        IfExists ifExists,
+        List<SqlToken> columns,
+        LayoutClauses layout,
+        LazilyParsedQuery query,
+        List<Field> declared,
+        Optional<Materializing> materializing) {
+      this(text, table, ifExists, columns, layout, query, declared, materializing, false);
+    }
+
     public CreateTableAs(
         String text,
         String table,
@@ -99,7 +112,21 @@ public sealed interface SqlStatement {
 
     public CreateTableAs withLayout(LayoutClauses other) {
       return new CreateTableAs(
-          text, table, ifExists, columns, other, query, declared, materializing);
+          text,
+          table,
+          ifExists,
+          columns,
+          other,
+          query,
+          declared,
+          materializing,
+          excludesConstraints);
+    }
+
+    /** With EXCLUDING CONSTRAINTS, it takes over none from the table that it replaces. */
+    CreateTableAs excludingConstraints() {
+      return new CreateTableAs(
+          text, table, ifExists, columns, layout, query, declared, materializing, true);
     }
   }
 

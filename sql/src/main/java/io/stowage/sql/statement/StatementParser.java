@@ -237,6 +237,19 @@ public final class StatementParser {
     if (ifExists == IfExists.FAIL && tokens.accept("if", "not", "exists")) {
       ifExists = IfExists.SKIP;
     }
+    SqlToken clause = tokens.peek();
+    boolean excludes = orReplace && tokens.accept("excluding", "constraints");
+    SqlStatement create = createTable(ifExists, temporary, materialized);
+    if (!excludes) {
+      return create;
+    }
+    if (create instanceof SqlStatement.CreateTableAs query) {
+      return query.excludingConstraints();
+    }
+    throw clause.unsupported("EXCLUDING CONSTRAINTS without a query");
+  }
+
+  private SqlStatement createTable(IfExists ifExists, boolean temporary, boolean materialized) {
     BiFunction<NameResolution, String, String> meaning =
         switch (ifExists) {
           case FAIL -> NameResolution::created;

@@ -29,14 +29,16 @@ The CSV and TSV files of up to 8 MB in fivethirtyeight/data, plotly/datasets and
 
 | | Files | Refused | Of those, not UTF-8 |
 |---|---|---|---|
-| One for each different header | 440 | 41 | 17 |
-| All | 1,700 | 283 | 259 |
+| One for each different header | 440 | 36 | 18 |
+| All | 1,700 | 278 | 260 |
 
 Each loaded file was compared with what Python's `csv` module reads: texts to the byte, numbers exactly, and the parts of dates in one order for each column, except where they have a zone.
 The only differences were markers that became NULL, and titles, empty rows and repeated headers that were passed over.
 
+Taking six or more rising numbers for names, as in `team,0,1,2,3,4,5`, by itself lowered the first count from 41 to 36.
+
 `CsvRandomSpellingsTest` checks the invariant: no table is refused, and each column gives what was meant, or what was written with a notice.
 
 ## Wrong guesses
-- The count of all files was expected to fall with that of different headers. It is dominated by one series of files in Latin-1.
+- The count of all files was expected to fall with that of different headers. But 241 of the refused files are one series, which has bytes that are not UTF-8.
 - Tests that expected the word NUMERIC failed, since the type is shown as DECIMAL.

@@ -126,7 +126,7 @@ final class JsonLineReader implements AutoCloseable {
     if (!objects.stream().allMatch(line -> line.isObject() && buffer[line.to() - 1] == '}')) {
       throw new StowageException(
           SqlState.BAD_COPY_FILE_FORMAT,
-          "each line must be one whole JSON object; the file may be cut off, or be indented JSON or one array, which `jq -c` converts");
+          "each line must be one whole JSON object; the file may be cut off, have a comment, or be indented JSON or one array, which `jq -c` converts");
     }
     objects.forEach(line -> validator.add(buffer, line.from(), line.to()));
     validator.finish();

@@ -69,6 +69,24 @@ class BackupFolderSharingTest {
   }
 
   @Test
+  void aRestoreBringsBackRolesAndDefaultPrivileges() throws Exception {
+    try (var lost = new BackupTestCluster(location)) {
+      lost.sql.execute("CREATE ROLE team NOLOGIN");
+      lost.sql.execute("CREATE USER ann IN ROLE team");
+      lost.sql.execute("CREATE SCHEMA mart");
+      lost.sql.execute("GRANT USAGE ON SCHEMA mart TO team");
+      lost.sql.execute("ALTER DEFAULT PRIVILEGES IN SCHEMA mart GRANT SELECT ON TABLES TO team");
+      lost.backUp(1);
+    }
+    try (var heir = new BackupTestCluster(location)) {
+      heir.restore();
+      heir.sql.execute("CREATE TABLE mart.later (k int)");
+      assertThat(heir.sql.rows("SELECT has_table_privilege('ann', 'mart.later', 'SELECT')::text"))
+          .containsExactly("true");
+    }
+  }
+
+  @Test
   void aUserFromBeforeARestoreGetsNoRestoredUsersKeys() throws Exception {
     try (var lost = new BackupTestCluster(location)) {
       lost.sql.execute("CREATE USER ann");

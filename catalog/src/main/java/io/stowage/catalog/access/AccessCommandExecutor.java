@@ -7,16 +7,19 @@ import io.stowage.catalog.job.Publication;
 import io.stowage.model.access.AccessCommand;
 import io.stowage.model.access.BuiltInUsers;
 import io.stowage.model.access.Privilege;
+import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.external.Location;
 import io.stowage.model.schema.ObjectKind;
 import io.stowage.model.schema.ObjectNames;
+import io.stowage.protocol.version.SoftwareRelease;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
@@ -33,6 +36,7 @@ public final class AccessCommandExecutor {
 
   private final AccessControl accessControl;
   private final boolean datesGrants;
+  private final boolean hasRoles;
   private final ObjIntConsumer<String> requireShareOfGrants;
   private final UserCompanions companions;
   private final LongFunction<JobRecord> jobs;
@@ -41,14 +45,15 @@ public final class AccessCommandExecutor {
 
   public AccessCommandExecutor(
       AccessControl accessControl,
-      boolean datesGrants,
+      int clusterVersion,
       ObjIntConsumer<String> requireShareOfGrants,
       UserCompanions companions,
       LongFunction<JobRecord> jobs,
       Supplier<Stream<JobRecord>> unfinishedJobs,
       BiConsumer<JobRecord, JobFailure> cancel) {
     this.accessControl = accessControl;
-    this.datesGrants = datesGrants;
+    this.datesGrants = clusterVersion >= SoftwareRelease.DATED_GRANTS_VERSION;
+    this.hasRoles = clusterVersion >= SoftwareRelease.ROLES_VERSION;
     this.requireShareOfGrants = requireShareOfGrants;
     this.companions = companions;
     this.jobs = jobs;
@@ -60,14 +65,29 @@ public final class AccessCommandExecutor {
   public void execute(AccessCommand command, JobRecord job) {
     CatalogUser actor = accessControl.requireUser(job.submission().principal());
     switch (command) {
-      case AccessCommand.CreateUser create -> create(actor, userOf(create, job));
+      case AccessCommand.CreateUser create -> create(actor, create, job);
+      case AccessCommand.ChangeMemberships change ->
+          editRoles(job, editor -> editor.change(actor, change));
+      case AccessCommand.ChangeDefaultPrivileges change ->
+          editRoles(
+              job,
+              editor ->
+                  editor.change(
+                      actor,
+                      change,
+                      change.schemas().stream().map(companions::idOfSchema).toList()));
       case AccessCommand.ReplaceUser(AccessCommand.CreateUser successor) -> {
         requireSuperuser(actor, "drop a user");
-        var _ = droppable(actor, successor.name());
+        var _ = droppable(job, successor.name());
+        if (!successor.memberships().isEmpty()) {
+          throw error(
+              SqlState.FEATURE_NOT_SUPPORTED,
+              "a role that is dropped and created in one transaction gets its memberships only by GRANT");
+        }
         companions.replaceAtCommit(userOf(successor, job));
       }
-      case AccessCommand.AlterUser alter -> alter(actor, alter);
-      case AccessCommand.DropUser drop -> drop(actor, drop);
+      case AccessCommand.AlterUser alter -> alter(actor, alter, job);
+      case AccessCommand.DropUser drop -> drop(actor, drop, job);
       case AccessCommand.SetOwner change -> setOwner(actor, change);
       case AccessCommand.GrantPrivileges(AccessCommand.Privileges privileges) ->
           grant(actor, privileges);
@@ -75,7 +95,8 @@ public final class AccessCommandExecutor {
           revoke(actor, privileges);
       case AccessCommand.LocationCommand change -> changeLocation(actor, change);
       case AccessCommand.PoolCommand change -> changePool(actor, change);
-      case AccessCommand.CancelJob(long id, long _) -> cancel(actor, jobs.apply(id));
+      case AccessCommand.CancelJob(long id, long _) ->
+          cancel(job.submission().principal(), jobs.apply(id));
     }
   }
 
@@ -90,25 +111,51 @@ public final class AccessCommandExecutor {
     command.changedPrivileges().ifPresent(privileges -> expandGrants(actor, privileges).close());
   }
 
-  /** Anybody else can name only herself, and that must not confirm her claim to the name. */
+  private void editRoles(JobRecord job, Consumer<RoleEditor> change) {
+    var editor = new RoleEditor(accessControl.users, job.id());
+    change.accept(editor);
+    editor.save();
+  }
+
+  /** Only a superuser's change confirms an owner's claim to the name. */
   private void setOwner(CatalogUser actor, AccessCommand.SetOwner change) {
+    String key = change.table();
     String owner = newOwner(actor, change);
-    if (actor.superuser()) {
-      accessControl.setOwner(change.table(), owner);
+    String former = accessControl.ownerOf(key);
+    boolean isNew = !owner.equals(former);
+    if (isNew && hasRoles) {
+      // As in PostgreSQL, the former owner keeps nothing.
+      accessControl.revokeAll(former, key);
+    }
+    if (isNew || actor.superuser()) {
+      accessControl.setOwner(key, owner);
+    }
+    if (isNew && !actor.superuser()) {
+      accessControl.noteNamedBy(actor.name(), key);
     }
   }
 
   private String newOwner(CatalogUser actor, AccessCommand.SetOwner change) {
     requireOwner(actor, change.table());
-    if (!change.owner().equals(actor.name())) {
-      // Otherwise a user could shed stored bytes, and use up another user's limit.
-      requireSuperuser(actor, "give a table to another user");
+    if (!actor.superuser() && !change.owner().equals(accessControl.ownerOf(change.table()))) {
+      // Otherwise a user could shed stored bytes, and use up a stranger's limit.
+      if (!accessControl.roles().isMember(actor, change.owner())) {
+        requireSuperuser(actor, "give an object to a role of which they are not members");
+      }
+      if (!accessControl.mayCreateLike(
+          ObjectNames.isSchema(accessControl.nameOf(change.table()))
+              ? actor
+              : existing(change.owner()),
+          change.table())) {
+        requireSuperuser(actor, "give an object to a role that could not have created it");
+      }
     }
     return existing(change.owner()).name();
   }
 
-  private void create(CatalogUser actor, CatalogUser user) {
+  private void create(CatalogUser actor, AccessCommand.CreateUser create, JobRecord job) {
     requireSuperuser(actor, "create a user");
+    CatalogUser user = userOf(create, job);
     if (user.name().equals(BuiltInUsers.PUBLIC)) {
       throw error(
           SqlState.RESERVED_NAME, "the name \"public\" stands for every user; choose another");
@@ -121,40 +168,48 @@ public final class AccessCommandExecutor {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a cluster may have %d users; drop some".formatted(MAX_USERS));
     }
-    accessControl.users.put(user.name(), user);
+    editRoles(
+        job,
+        editor -> {
+          editor.put(user);
+          editor.change(actor, new AccessCommand.ChangeMemberships(create.memberships(), false));
+        });
     companions.noteCreated(user.name());
   }
 
-  private void alter(CatalogUser actor, AccessCommand.AlterUser alter) {
+  private void alter(CatalogUser actor, AccessCommand.AlterUser alter, JobRecord job) {
     if (!alter.name().equals(actor.name())
-        || alter.superuser().isPresent()
+        || alter.superuser().or(alter::noLogin).or(alter::noInherit).isPresent()
         || !alter.limits().isEmpty()) {
       requireSuperuser(actor, "change more than their own password");
     }
     CatalogUser old = changeable(alter.name());
-    accessControl.users.put(
-        old.name(),
-        new CatalogUser(
-            old.name(),
-            alter.setsPassword() ? alter.password() : old.password(),
-            alter.superuser().orElse(old.superuser()),
-            old.since(),
-            old.limitsWith(alter.limits()),
-            old.hasOwnSchema()));
+    CatalogUser changed =
+        old.withLogin(
+                alter.setsPassword() ? alter.password() : old.password(),
+                alter.superuser().orElse(old.superuser()))
+            .withLimits(alter.limits())
+            .withRole(
+                old.role()
+                    .withAttributes(
+                        alter.noLogin().orElse(old.role().noLogin()),
+                        alter.noInherit().orElse(old.role().noInherit())));
+    editRoles(job, editor -> editor.put(changed));
   }
 
-  private void drop(CatalogUser actor, AccessCommand.DropUser drop) {
+  private void drop(CatalogUser actor, AccessCommand.DropUser drop, JobRecord job) {
     requireSuperuser(actor, "drop a user");
     if (drop.ifExists() && accessControl.find(drop.name()).isEmpty()) {
       return;
     }
-    String name = droppable(actor, drop.name());
+    String name = droppable(job, drop.name());
     companions.dropWith(name);
-    accessControl.forgetUser(name);
+    accessControl.forgetUser(name, job.id());
   }
 
-  private String droppable(CatalogUser actor, String name) {
-    if (changeable(name).name().equals(actor.name())) {
+  private String droppable(JobRecord job, String name) {
+    UserIdentity actor = job.submission().principal();
+    if (List.of(actor.name(), actor.currentName()).contains(changeable(name).name())) {
       throw error(SqlState.OBJECT_IN_USE, "the current user cannot be dropped");
     }
     return name;
@@ -162,7 +217,13 @@ public final class AccessCommandExecutor {
 
   private static CatalogUser userOf(AccessCommand.CreateUser create, JobRecord job) {
     return new CatalogUser(
-        create.name(), create.password(), create.superuser(), job.id(), create.limits(), false);
+        create.name(),
+        create.password(),
+        create.superuser(),
+        job.id(),
+        create.limits(),
+        false,
+        RoleState.NONE.withAttributes(create.noLogin(), create.noInherit()));
   }
 
   private void grant(CatalogUser actor, AccessCommand.Privileges privileges) {
@@ -296,8 +357,11 @@ public final class AccessCommandExecutor {
     }
   }
 
-  private void cancel(CatalogUser actor, JobRecord job) {
-    if (!actor.submitted(job) && !accessControl.has(actor, Privilege.CANCEL, Privilege.JOBS)) {
+  private void cancel(UserIdentity sender, JobRecord job) {
+    CatalogUser actor = accessControl.requireLogin(sender);
+    if (!actor.submitted(job)
+        && !accessControl.has(
+            accessControl.requireUser(sender), Privilege.CANCEL, Privilege.JOBS)) {
       throw error(
           SqlState.INSUFFICIENT_PRIVILEGE,
           "permission denied to cancel job %d, which is another user's; that takes CANCEL on system.jobs"
@@ -322,8 +386,7 @@ public final class AccessCommandExecutor {
   }
 
   private CatalogUser existing(String name) {
-    return accessControl
-        .find(name)
+    return Optional.ofNullable(accessControl.users.get(name))
         .orElseThrow(
             () -> error(SqlState.UNDEFINED_OBJECT, "user \"%s\" does not exist".formatted(name)));
   }
@@ -358,7 +421,7 @@ public final class AccessCommandExecutor {
     if (grants > AccessControl.MAX_GRANTS) {
       throw error(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "a cluster may have %d grants; grant to PUBLIC, or on ALL TABLES"
+          "a cluster may have %d grants; grant to roles or to PUBLIC"
               .formatted(AccessControl.MAX_GRANTS));
     }
   }

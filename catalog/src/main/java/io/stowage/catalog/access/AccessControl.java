@@ -4,10 +4,12 @@ import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.naming.ObjectDirectory;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.model.access.BuiltInUsers;
+import io.stowage.model.access.DefaultGrant;
 import io.stowage.model.access.Privilege;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.ObjectIds;
 import io.stowage.model.schema.ObjectKind;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.SqlIdentifiers;
@@ -51,6 +53,7 @@ public final class AccessControl {
   private final LocationRegistry locations = new LocationRegistry();
   private final PoolRegistry pools = new PoolRegistry();
   final NavigableMap<String, CatalogUser> users = new TreeMap<>();
+  private final RoleGraph roles = new RoleGraph(users);
   private final Map<String, TableOwnership> owners = new TreeMap<>();
   final NavigableSet<TableGrant> grants = new TreeSet<>();
   private final SequencedSet<String> expectedNames = new LinkedHashSet<>();
@@ -124,8 +127,40 @@ public final class AccessControl {
     return locations;
   }
 
+  public RoleGraph roles() {
+    return roles;
+  }
+
+  /** With the limits that the user has from its roles. */
   public Optional<CatalogUser> find(String name) {
-    return Optional.ofNullable(users.get(name));
+    return Optional.ofNullable(users.get(name)).map(roles::withInheritedLimits);
+  }
+
+  /** The user's own pool, or else that of the nearest role that has one. */
+  public String poolOf(String user) {
+    return pools.poolOfFirst(roles.rolesOf(user));
+  }
+
+  /** The locations on which a user has any privilege. */
+  public List<UsableLocation> locationsOf(UserIdentity principal) {
+    CatalogUser user = requireUser(principal);
+    return locations.usableBy(
+        user.superuser(), roles.granteesFor(user).collect(Collectors.toSet()));
+  }
+
+  /** Whether the user has the rights of this owner of a dropped table. */
+  public boolean actsFor(UserIdentity principal, UserIdentity owner) {
+    return find(principal)
+        .filter(
+            user ->
+                user.superuser()
+                    || (find(owner).isPresent() && inherits(user.name(), owner.name())))
+        .isPresent();
+  }
+
+  /** Whether the user is this role, or has its rights as a member. */
+  public boolean inherits(String user, String role) {
+    return user.equals(role) || roles.inheritedBy(user).contains(role);
   }
 
   public String ownerOf(String table) {
@@ -218,7 +253,7 @@ public final class AccessControl {
     return Optional.of(ownership(key))
         .filter(TableOwnership::claimed)
         .map(TableOwnership::owner)
-        .filter(owner -> !owner.equals(user) && !isSuperuser(owner));
+        .filter(owner -> !inherits(user, owner) && !isSuperuser(owner));
   }
 
   public static StowageException claimed(String table, String claimant) {
@@ -245,7 +280,7 @@ public final class AccessControl {
 
   /** Whether a table has range bounds that reading it does not entitle the user to. */
   public boolean hidesBoundsFrom(String user, String table) {
-    return ownership(table).boundsKnownTo().filter(known -> !known.equals(user)).isPresent()
+    return ownership(table).boundsKnownTo().filter(known -> !inherits(user, known)).isPresent()
         && !isSuperuser(user)
         && !user.equals(UserIdentity.SYSTEM.name());
   }
@@ -316,8 +351,50 @@ public final class AccessControl {
     if (change instanceof TableChange.Drop) {
       forget(table);
     } else if (!tableExists.test(table)) {
-      setOwner(table, user);
+      giveToCreator(table, user);
     }
+  }
+
+  /** Gives a new object its owner, and the owner's default privileges. */
+  public void giveToCreator(String key, String owner) {
+    setOwner(key, owner);
+    String name = nameOf(key);
+    if (ObjectNames.isTemporary(name)) {
+      return;
+    }
+    DefaultGrant.Kind kind =
+        ObjectNames.isSchema(name)
+            ? DefaultGrant.Kind.SCHEMAS
+            : name.endsWith(ObjectNames.FUNCTION_MARK)
+                ? DefaultGrant.Kind.FUNCTIONS
+                : DefaultGrant.Kind.TABLES;
+    long schema =
+        ObjectNames.requiredSchema(name)
+            .map(it -> directory.idOf(scopedLike(key, it)))
+            .orElse(ObjectIds.NONE);
+    users.getOrDefault(owner, CatalogUser.SYSTEM).role().defaults().stream()
+        .filter(grant -> grant.kind() == kind && grant.schema().orElse(schema) == schema)
+        .forEach(grant -> grants.add(new TableGrant(key, grant.grantee(), grant.privilege())));
+  }
+
+  /** The scoped name that a schema has where this key is stored. */
+  private String scopedLike(String key, String schema) {
+    String own = StorageKeys.inWorkspace(StorageKeys.workspaceOf(key), schema);
+    return directory.has(own) ? own : schema;
+  }
+
+  /** Whether a user may create an object like this one, in its place. */
+  boolean mayCreateLike(CatalogUser user, String key) {
+    String name = nameOf(key);
+    return openObjectFor(name)
+        .map(open -> mayCreateIn(user, open))
+        .or(
+            () ->
+                ObjectNames.requiredSchema(name)
+                    .map(
+                        schema ->
+                            has(user, Privilege.CREATE, directory.keyOf(scopedLike(key, schema)))))
+        .orElse(false);
   }
 
   public void setOwner(String key, String owner) {
@@ -368,6 +445,11 @@ public final class AccessControl {
     grants.remove(TableGrant.closing(Privilege.DATABASE));
     // That cluster's history does not come along.
     addGrants(moreGrants.stream().map(grant -> grant.publishedAt(0)).toList());
+  }
+
+  /** Takes over the memberships and default privileges of another cluster's admin. */
+  public void adoptAdmin(CatalogUser admin) {
+    users.put(BuiltInUsers.ADMIN, CatalogUser.ADMIN.withRole(admin.role()));
   }
 
   public void addGrants(List<TableGrant> more) {
@@ -454,8 +536,9 @@ public final class AccessControl {
   public SystemTableVisibility visibilityFor(
       UserIdentity principal, Function<String, Optional<String>> nameOf, boolean hasSchemas) {
     CatalogUser user = requireUser(principal);
+    CatalogUser login = requireLogin(principal);
     return new SystemTableVisibility(
-        user,
+        login.withLogin(login.password(), user.superuser()),
         has(user, Privilege.SELECT, Privilege.JOBS),
         tablesOpenTo(user, _ -> true, nameOf, hasSchemas),
         tablesOpenTo(
@@ -481,25 +564,37 @@ public final class AccessControl {
       Function<String, Optional<String>> nameOf,
       boolean hasSchemas) {
     Set<String> tables = new TreeSet<>();
+    Set<String> grantees = roles.granteesFor(user).collect(Collectors.toSet());
     grants.stream()
-        .filter(
-            grant ->
-                grant.grantee().equals(user.name()) || grant.grantee().equals(BuiltInUsers.PUBLIC))
+        .filter(grant -> grantees.contains(grant.grantee()))
         .filter(grant -> counts.test(grant.privilege()))
         .forEach(grant -> nameOf.apply(grant.table()).ifPresent(tables::add));
     if (user.superuser() || (!hasSchemas && tables.contains(TableGrant.ALL_TABLES))) {
       return Optional.empty();
     }
-    ownedBy(user.name()).forEach(key -> nameOf.apply(key).ifPresent(tables::add));
+    owners.values().stream()
+        .filter(each -> grantees.contains(each.owner()))
+        .forEach(each -> nameOf.apply(each.table()).ifPresent(tables::add));
     return Optional.of(tables);
   }
 
   /**
-   * Returns the user, or throws if that user has been dropped. A session can outlive its user, but
-   * it can do nothing more, even if a new user is created under the same name.
+   * Returns the user whose rights count, or throws if that user has been dropped. A session can
+   * outlive its user, but it can do nothing more, even if a new user is created under the same
+   * name.
    */
   public CatalogUser requireUser(UserIdentity principal) {
-    return find(principal).orElseThrow(() -> dropped(principal));
+    return roles.requireCurrent(principal);
+  }
+
+  /** Likewise for the user who has logged in, with the limits that apply to her work. */
+  public CatalogUser requireLogin(UserIdentity principal) {
+    return roles.withInheritedLimits(requireUser(principal.login()));
+  }
+
+  /** Whether {@link #requireUser} would pass. */
+  public boolean isValid(UserIdentity principal) {
+    return find(principal).isPresent();
   }
 
   public static StowageException dropped(UserIdentity user) {
@@ -531,7 +626,7 @@ public final class AccessControl {
         grants.stream()
             .filter(grant -> grant.grantee().equals(successor.name()) && keys.test(grant.table()))
             .toList();
-    forgetUser(successor.name());
+    forgetUser(successor.name(), successor.since());
     users.put(successor.name(), successor);
     grants.addAll(kept);
   }
@@ -541,8 +636,10 @@ public final class AccessControl {
   }
 
   /** Removes all that a user leaves behind, which a new user of that name must not get. */
-  void forgetUser(String name) {
-    users.remove(name);
+  void forgetUser(String name, long job) {
+    var editor = new RoleEditor(users, job);
+    editor.remove(name);
+    editor.save();
     locations.forgetUser(name);
     pools.forgetUser(name);
     grants.removeIf(grant -> grant.grantee().equals(name));
@@ -580,9 +677,7 @@ public final class AccessControl {
   }
 
   private Optional<CatalogUser> find(UserIdentity principal) {
-    return principal.equals(UserIdentity.SYSTEM)
-        ? Optional.of(CatalogUser.SYSTEM)
-        : find(principal.name()).filter(user -> user.since() == principal.since());
+    return roles.currentOf(principal);
   }
 
   private boolean meets(CatalogUser user, RequiredPrivilege required) {
@@ -624,7 +719,7 @@ public final class AccessControl {
   }
 
   private boolean owns(CatalogUser user, String table) {
-    return user.superuser() || ownerOf(table).equals(user.name());
+    return user.superuser() || inherits(user.name(), ownerOf(table));
   }
 
   private boolean isGranted(CatalogUser user, Privilege privilege, String table) {
@@ -632,7 +727,8 @@ public final class AccessControl {
   }
 
   private Stream<TableGrant> grantsTo(CatalogUser user, Privilege privilege, String table) {
-    return Stream.of(user.name(), BuiltInUsers.PUBLIC)
+    return roles
+        .granteesFor(user)
         .flatMap(grantee -> stored(new TableGrant(table, grantee, privilege)).stream())
         .filter(grant -> grant.lastUser() == 0 || user.since() <= grant.lastUser());
   }

@@ -27,13 +27,16 @@ public record CatalogUser(
     boolean superuser,
     long since,
     List<UserLimit.Setting> limits,
-    boolean hasOwnSchema) {
+    boolean hasOwnSchema,
+    RoleState role) {
   static final CatalogUser ADMIN =
-      new CatalogUser(BuiltInUsers.ADMIN, Optional.empty(), true, 0, List.of(), false);
+      new CatalogUser(
+          BuiltInUsers.ADMIN, Optional.empty(), true, 0, List.of(), false, RoleState.NONE);
 
   /** It is not stored among the users, so nobody can log in as it, alter it or grant to it. */
   static final CatalogUser SYSTEM =
-      new CatalogUser(BuiltInUsers.SYSTEM, Optional.empty(), true, 0, List.of(), false);
+      new CatalogUser(
+          BuiltInUsers.SYSTEM, Optional.empty(), true, 0, List.of(), false, RoleState.NONE);
 
   public UserIdentity principal() {
     return new UserIdentity(name, since);
@@ -47,7 +50,20 @@ public record CatalogUser(
   }
 
   CatalogUser withOwnSchema() {
-    return new CatalogUser(name, password, superuser, since, limits, true);
+    return new CatalogUser(name, password, superuser, since, limits, true, role);
+  }
+
+  CatalogUser withRole(RoleState other) {
+    return new CatalogUser(name, password, superuser, since, limits, hasOwnSchema, other);
+  }
+
+  CatalogUser withLogin(Optional<ScramVerifier> newPassword, boolean isSuperuser) {
+    return new CatalogUser(name, newPassword, isSuperuser, since, limits, hasOwnSchema, role);
+  }
+
+  /** The password with which the user may log in. */
+  public Optional<ScramVerifier> loginPassword() {
+    return password.filter(_ -> !role.noLogin());
   }
 
   public long limit(UserLimit limit) {
@@ -58,14 +74,16 @@ public record CatalogUser(
         .orElse(superuser ? UserLimit.UNLIMITED : limit.byDefault());
   }
 
-  /** The limits after these changes. */
-  List<UserLimit.Setting> limitsWith(List<UserLimit.Setting> changes) {
+  /** The same after these changes of its limits, of which the later ones win. */
+  CatalogUser withLimits(List<UserLimit.Setting> changes) {
     Map<UserLimit, UserLimit.Setting> latest = new EnumMap<>(UserLimit.class);
     Stream.concat(limits.stream(), changes.stream()).forEach(it -> latest.put(it.limit(), it));
-    return latest.values().stream().filter(setting -> setting.value().isPresent()).toList();
+    List<UserLimit.Setting> set =
+        latest.values().stream().filter(setting -> setting.value().isPresent()).toList();
+    return new CatalogUser(name, password, superuser, since, set, hasOwnSchema, role);
   }
 
   boolean submitted(JobRecord job) {
-    return job.submission().principal().equals(principal());
+    return job.submission().principal().login().equals(principal());
   }
 }

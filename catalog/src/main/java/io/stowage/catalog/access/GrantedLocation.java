@@ -1,9 +1,9 @@
 package io.stowage.catalog.access;
 
-import io.stowage.model.access.BuiltInUsers;
 import io.stowage.model.access.Privilege;
 import io.stowage.model.external.Location;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -19,11 +19,9 @@ public record GrantedLocation(Location location, List<String> readers, List<Stri
     writers = writers.stream().distinct().sorted().toList();
   }
 
-  public boolean allows(CatalogUser user, Privilege privilege) {
-    List<String> grantees = privilege == Privilege.SELECT ? readers : writers;
-    return user.superuser()
-        || grantees.contains(user.name())
-        || grantees.contains(BuiltInUsers.PUBLIC);
+  boolean isGrantedToAny(Set<String> grantees, Privilege privilege) {
+    return (privilege == Privilege.SELECT ? readers : writers)
+        .stream().anyMatch(grantees::contains);
   }
 
   /** This location, with a change to the grantees of each of these privileges. */

@@ -7,6 +7,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.external.Location;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -25,13 +26,15 @@ public final class LocationRegistry {
     return List.copyOf(byName.values());
   }
 
-  /** The locations on which a user has any privilege. */
-  public List<UsableLocation> usableBy(CatalogUser user) {
+  /** The locations on which a superuser, or any of these grantees, has a privilege. */
+  List<UsableLocation> usableBy(boolean superuser, Set<String> grantees) {
     return byName.values().stream()
         .map(
             each ->
                 new UsableLocation(
-                    each, each.allows(user, Privilege.SELECT), each.allows(user, Privilege.INSERT)))
+                    each,
+                    superuser || each.isGrantedToAny(grantees, Privilege.SELECT),
+                    superuser || each.isGrantedToAny(grantees, Privilege.INSERT)))
         .filter(usable -> usable.readable() || usable.writable())
         .toList();
   }

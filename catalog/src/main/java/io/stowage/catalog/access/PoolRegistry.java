@@ -35,7 +35,15 @@ public final class PoolRegistry {
         .toList();
   }
 
-  public String poolOf(String user) {
+  String poolOfFirst(List<String> users) {
+    return users.stream()
+        .filter(poolOfUser::containsKey)
+        .findFirst()
+        .map(this::poolOf)
+        .orElse(DEFAULT);
+  }
+
+  private String poolOf(String user) {
     return poolOfUser.getOrDefault(user, DEFAULT);
   }
 

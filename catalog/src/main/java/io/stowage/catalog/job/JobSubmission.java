@@ -50,6 +50,9 @@ public record JobSubmission(
   /** Likewise for those for which {@link #isListed} is false. */
   public static final String UNLISTED = "unlisted";
 
+  /** A setting that names the role as which the user has sent the job. */
+  public static final String ROLE = "role";
+
   private static final String POOL = "pool";
 
   public JobSubmission {
@@ -121,7 +124,7 @@ public record JobSubmission(
   }
 
   public UserIdentity principal() {
-    return new UserIdentity(user, userSince);
+    return new UserIdentity(user, userSince, Optional.ofNullable(settings.get(ROLE)));
   }
 
   /** The same, sent through another coordinator. */

@@ -171,6 +171,12 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
 
   record ReadUser(String name) implements CatalogQuery<Optional<CatalogUser>> {}
 
+  /**
+   * The latest job that has taken a role from the user, or 0. Fails if the user has been dropped,
+   * or may not act as that role.
+   */
+  record ReadLastRevocation(UserIdentity user) implements CatalogQuery<Long> {}
+
   record ListUsers() implements CatalogQuery<List<CatalogUser>> {}
 
   record ListPools() implements CatalogQuery<List<PoolUsage>> {}

@@ -11,6 +11,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Table;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -164,8 +165,11 @@ public record CatalogTransaction(
   /** Notes the rights with which the user is about to change an object. */
   void noteRights(String name, UserIdentity user) {
     if (objects.hasStrictRights() && !ObjectNames.isTemporary(name)) {
-      workspace.heldRights.compute(
-          name, (_, earlier) -> HeldRights.of(name, user, objects, Optional.ofNullable(earlier)));
+      // It may change one object in several roles.
+      List<HeldRights> held = workspace.heldRights.computeIfAbsent(name, _ -> new ArrayList<>(1));
+      Optional<HeldRights> earlier = held.stream().filter(it -> it.user().equals(user)).findAny();
+      earlier.ifPresent(held::remove);
+      held.add(HeldRights.of(name, user, objects, earlier));
     }
   }
 
@@ -343,8 +347,8 @@ public record CatalogTransaction(
   }
 
   private boolean hasLostRights(String name) {
-    HeldRights held = workspace.heldRights.get(name);
-    return held != null && !held.areKept(objects);
+    return !workspace.heldRights.getOrDefault(name, List.of()).stream()
+        .allMatch(held -> held.areKept(objects));
   }
 
   private boolean wasChangedByOthers(String name) {

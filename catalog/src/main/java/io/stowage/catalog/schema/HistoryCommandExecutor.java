@@ -125,14 +125,14 @@ record HistoryCommandExecutor(NamespaceEditor editor, ObjLongConsumer<String> qu
     } else if (!names().has(name) || !clone.ifNotExists()) {
       editor.requireFreeName(name);
       PastTableReader.ReadableVersion source = read(clone.source());
-      requireRoom(editor.user().name(), name, source);
+      requireRoom(editor.user().currentName(), name, source);
       String key = names().keyForStoring(name);
       objects().history().beforeChange(key);
-      access().setOwner(key, editor.user().name());
+      access().giveToCreator(key, editor.user().currentName());
       publish(name, source, false);
       noteKeptFiles(name);
       editor.noteNamed(name);
-    } else if (objects().hasDatedGrants() && access().isSuperuser(editor.user().name())) {
+    } else if (objects().hasDatedGrants() && access().isSuperuser(editor.user().currentName())) {
       editor.requireUnclaimed(name, Optional.empty());
     }
   }
@@ -274,10 +274,11 @@ record HistoryCommandExecutor(NamespaceEditor editor, ObjLongConsumer<String> qu
       throw new StowageException(
           SqlState.FEATURE_NOT_SUPPORTED, "a temporary table has no history");
     }
-    names().requireRoomToChange(editor.user().name(), List.of(name));
+    names().requireRoomToChange(editor.user().currentName(), List.of(name));
     names()
         .memory()
-        .requireRoomFor(editor.user().name(), objects().definitions().of(names().keyOf(name)));
+        .requireRoomFor(
+            editor.user().currentName(), objects().definitions().of(names().keyOf(name)));
     if (millis.orElse(0) > 0 && !objects().history().isGuaranteed(names().keyOf(name))) {
       limits()
           .requireRoomToGuarantee(
@@ -321,8 +322,7 @@ record HistoryCommandExecutor(NamespaceEditor editor, ObjLongConsumer<String> qu
               return !own.hasCopyOf(id)
                   && (id == names().published().idOf(name)
                       || table.unpublishedName().equals(Optional.of(name)))
-                  && (access().isSuperuser(editor.user().name())
-                      || table.owner().equals(editor.user()));
+                  && access().actsFor(editor.user(), table.owner());
             });
   }
 

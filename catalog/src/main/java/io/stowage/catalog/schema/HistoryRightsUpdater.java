@@ -98,8 +98,7 @@ public record HistoryRightsUpdater(NamespaceEditor editor) {
   }
 
   private boolean mayRevokeOn(DroppedTable table) {
-    return table.owner().equals(editor.user())
-        || editor.names().objects().accessControl().isSuperuser(editor.user().name());
+    return editor.names().objects().accessControl().actsFor(editor.user(), table.owner());
   }
 
   private TableHistory history() {

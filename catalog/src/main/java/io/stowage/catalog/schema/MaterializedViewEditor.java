@@ -38,7 +38,8 @@ record MaterializedViewEditor(NamespaceEditor editor, String name) {
       names
           .memory()
           .requireRoomFor(
-              editor.user().name(), definitions.of(names.keyOf(name)).withView(view, inputIds));
+              editor.user().currentName(),
+              definitions.of(names.keyOf(name)).withView(view, inputIds));
       return () -> names.objects().putView(names.keyOf(name), view, inputIds);
     }
     if (old.filter(stored -> stored.version() == view.version()).isEmpty()

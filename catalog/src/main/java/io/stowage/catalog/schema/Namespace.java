@@ -221,7 +221,7 @@ public final class Namespace {
   void createSchema(String name, String owner) {
     String key = keyForStoring(name);
     objects.definitions().put(ObjectDefinition.empty(key));
-    objects.accessControl().setOwner(key, owner);
+    objects.accessControl().giveToCreator(key, owner);
   }
 
   public CatalogObjects objects() {

@@ -105,7 +105,7 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
             .filter(name -> keepsPublic || !onSchemas || !name.equals(Privilege.PUBLIC_SCHEMA))
             .flatMap(name -> onSchemas ? Stream.of(name) : tablesMeantBy(name))
             .toList();
-    names.requireRoomToChange(user.name(), changed);
+    names.requireRoomToChange(user.currentName(), changed);
     List<String> keys =
         changed.stream()
             .map(name -> Privilege.isOpenByDefault(name) ? name : keyOf.apply(name))
@@ -157,7 +157,7 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
   /** Throws if the name was taken by a user whom the job's planner has not found entitled. */
   void requireUnclaimed(String table, Optional<String> entitled) {
     Optional<String> claimant =
-        names.objects().accessControl().claimantAgainst(user.name(), names.keyOf(table));
+        names.objects().accessControl().claimantAgainst(user.currentName(), names.keyOf(table));
     if (claimant.isPresent() && !claimant.equals(entitled)) {
       throw AccessControl.claimed(table, claimant.get());
     }
@@ -166,7 +166,7 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
   /** Notes that the user has created an object under this name, or renamed one to it. */
   void noteNamed(String name) {
     if (names.objects().hasStrictRights()) {
-      names.objects().accessControl().noteNamedBy(user.name(), names.keyOf(name));
+      names.objects().accessControl().noteNamedBy(user.currentName(), names.keyOf(name));
     }
     noteExpected(name);
   }
@@ -174,7 +174,7 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
   /** A superuser takes a table that he has replaced or renamed for his own, whoever named it. */
   private void noteExpected(String name) {
     AccessControl access = names.objects().accessControl();
-    if (access.isSuperuser(user.name()) && access.isClaimed(names.keyOf(name))) {
+    if (access.isSuperuser(user.currentName()) && access.isClaimed(names.keyOf(name))) {
       access.expect(name);
     }
   }
@@ -187,9 +187,9 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
     AccessControl access = names.objects().accessControl();
     String key = names.keyOf(name);
     if (names.objects().hasStrictRights()
-        && !access.isSuperuser(user.name())
+        && !access.isSuperuser(user.currentName())
         && names.kindOf(name).filter(ObjectKind::hasRows).isPresent()
-        && !access.ownerOf(key).equals(user.name())
+        && !access.inherits(user.currentName(), access.ownerOf(key))
         && !access.isClaimed(key)) {
       access.expect(name);
     }
@@ -296,8 +296,9 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
     names
         .memory()
         .requireRoom(
-            user.name(), unshared + (MetadataSize.of(to) - MetadataSize.of(from)) * changed.size());
-    names.requireRoomToChange(user.name(), Set.copyOf(changed));
+            user.currentName(),
+            unshared + (MetadataSize.of(to) - MetadataSize.of(from)) * changed.size());
+    names.requireRoomToChange(user.currentName(), Set.copyOf(changed));
   }
 
   /** The name of a schema is a part of its members' names, so those change too. */

@@ -98,8 +98,10 @@ public record NamespaceReader(Namespace names) {
         continue;
       }
       pastTables.add(past.get().version().table().named(need.table()).withSecondLayouts(List.of()));
-      if (!past.get().keeperOfBounds().orElse(user).equals(user)
-          && !accessControl().isSuperuser(user.name())) {
+      if (past.get()
+          .keeperOfBounds()
+          .filter(keeper -> !accessControl().actsFor(user, keeper))
+          .isPresent()) {
         hiddenBounds.add(need.table());
       }
     }
@@ -117,12 +119,12 @@ public record NamespaceReader(Namespace names) {
     Map<String, String> claimants = new HashMap<>();
     for (RequiredPrivilege need : needs) {
       accessControl()
-          .claimantAgainst(user.name(), names.keyOf(need.table()))
-          .filter(_ -> accessControl().isSuperuser(user.name()))
+          .claimantAgainst(user.currentName(), names.keyOf(need.table()))
+          .filter(_ -> accessControl().isSuperuser(user.currentName()))
           .ifPresent(claimant -> claimants.put(need.table(), claimant));
     }
     found.stream()
-        .filter(name -> accessControl().hidesBoundsFrom(user.name(), names.keyOf(name)))
+        .filter(name -> accessControl().hidesBoundsFrom(user.currentName(), names.keyOf(name)))
         .filter(name -> !knowsBoundsAnyway(user, names.keyOf(name)))
         .forEach(hiddenBounds::add);
     return new RequiredObjects(
@@ -152,7 +154,7 @@ public record NamespaceReader(Namespace names) {
     Predicate<String> shows =
         source ->
             access.mayRead(user, source)
-                && !access.hidesBoundsFrom(user.name(), source)
+                && !access.hidesBoundsFrom(user.currentName(), source)
                 && (makers.contains(access.keeperOfBounds(source))
                     || access.isSuperuser(access.keeperOfBounds(source)));
     return tables.table(key).stream()

@@ -233,7 +233,7 @@ public record PastTableReader(CatalogObjects objects, UserIdentity user) {
     return access.requireUser(user).superuser()
         || (index()
                 .dropped(entry.tableId())
-                .filter(dropped -> dropped.owner().equals(user))
+                .filter(dropped -> access.actsFor(user, dropped.owner()))
                 .isPresent()
             && ObjectNames.requiredSchema(entry.name()).filter(objects.directory()::has).stream()
                 .allMatch(schema -> access.mayUse(user, objects.keyOf(schema))));

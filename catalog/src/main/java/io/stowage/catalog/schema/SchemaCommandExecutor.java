@@ -1,10 +1,7 @@
 package io.stowage.catalog.schema;
 
 import io.stowage.catalog.access.CatalogUser;
-import io.stowage.catalog.access.TableGrant;
 import io.stowage.catalog.reply.SchemaObject;
-import io.stowage.model.access.BuiltInUsers;
-import io.stowage.model.access.Privilege;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -89,10 +86,10 @@ public final class SchemaCommandExecutor {
     }
     objects.accessControl().requireRightToName(actor.principal(), name);
 
-    if (!owner.equals(actor.name()) && !actor.superuser()) {
+    if (!objects.accessControl().roles().isMember(actor, owner)) {
       throw new StowageException(
           SqlState.INSUFFICIENT_PRIVILEGE,
-          "permission denied: only superusers may create a schema for another user");
+          "permission denied: only superusers may create a schema for a role of which they are not members");
     }
     if (objects.accessControl().find(owner).isEmpty()) {
       throw new StowageException(
@@ -131,13 +128,8 @@ public final class SchemaCommandExecutor {
     String key = names.keyForStoring(name);
     objects.putView(key, view, inputIds);
     if (!replaces) {
-      objects.accessControl().setOwner(key, actor.name());
+      objects.accessControl().giveToCreator(key, actor.name());
       editor.noteNamed(name);
-      if (view.isFunction()) {
-        objects
-            .accessControl()
-            .addGrants(List.of(new TableGrant(key, BuiltInUsers.PUBLIC, Privilege.SELECT)));
-      }
     }
   }
 

@@ -116,11 +116,11 @@ public record SearchPathResolver(Namespace names, UserIdentity user) {
     List<String> hiddenOwners = keys.stream().skip(1).map(access::ownerOf).toList();
     boolean divertsRows =
         search.filled().equals(Optional.of(name))
-            && access.isSuperuser(user.name())
+            && access.isSuperuser(user.currentName())
             && hiddenOwners.stream().anyMatch(access::isSuperuser);
     return (divertsRows || schemas.getFirst().equals(ObjectNames.PUBLIC_SCHEMA))
         && access
-            .claimantAgainst(user.name(), keys.getFirst())
+            .claimantAgainst(user.currentName(), keys.getFirst())
             .filter(claimant -> !hiddenOwners.stream().allMatch(claimant::equals))
             .isPresent();
   }
@@ -132,9 +132,9 @@ public record SearchPathResolver(Namespace names, UserIdentity user) {
     }
     AccessControl access = names.objects().accessControl();
     return access
-        .find(access.ownerOf(names.keyOf(ObjectNames.ofSchema(user.name()))))
-        .filter(owner -> owner.superuser() || owner.name().equals(user.name()))
-        .map(_ -> user.name())
+        .find(access.ownerOf(names.keyOf(ObjectNames.ofSchema(user.currentName()))))
+        .filter(owner -> owner.superuser() || owner.name().equals(user.currentName()))
+        .map(_ -> user.currentName())
         .filter(schema -> !schema.contains("."));
   }
 

@@ -3,6 +3,7 @@ package io.stowage.catalog.schema;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.access.UsableLocation;
+import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.KeptResult;
 import io.stowage.catalog.job.SourceObject;
 import io.stowage.catalog.naming.StorageKeys;
@@ -50,8 +51,8 @@ public final class SourceObjectFinder {
   /**
    * Whether the rights behind a result still hold, and none of its tables has been erased since.
    */
-  public static boolean mayBeRepeated(
-      CatalogObjects objects, UserIdentity user, KeptResult result) {
+  public static boolean mayBeRepeated(CatalogObjects objects, JobRecord job, KeptResult result) {
+    UserIdentity user = job.submission().principal();
     return result.outsideSources().stream()
             .allMatch(place -> mayReadOutside(objects.accessControl(), user, place))
         && result.sources().stream()
@@ -61,22 +62,25 @@ public final class SourceObjectFinder {
                   return objects.directory().hasKey(key)
                       ? objects.accessControl().mayRead(source.reader(), key)
                           && erasedThrough(objects, key) <= source.erasedThrough()
-                      : source.wasOwn();
+                      : source.wasOwn()
+                          && hasKeptRoles(objects.accessControl(), source.reader(), job.id());
                 });
   }
 
+  /** A table that is gone may have been its reader's only through a role. */
+  private static boolean hasKeptRoles(AccessControl access, UserIdentity reader, long job) {
+    return access.isValid(reader)
+        ? access.roles().lastRevocationOf(reader) < job
+        : reader.role().isEmpty();
+  }
+
   private static boolean mayReadOutside(AccessControl access, UserIdentity user, String place) {
-    return access
-        .find(user.name())
-        .filter(
-            reader ->
-                reader.superuser()
-                    || access.locations().usableBy(reader).stream()
-                        .filter(UsableLocation::readable)
-                        .map(UsableLocation::location)
-                        .anyMatch(
-                            location -> location.name().equals(place) || location.contains(place)))
-        .isPresent();
+    return access.isValid(user)
+        && (access.isSuperuser(user.currentName())
+            || access.locationsOf(user).stream()
+                .filter(UsableLocation::readable)
+                .map(UsableLocation::location)
+                .anyMatch(location -> location.name().equals(place) || location.contains(place)));
   }
 
   private static Optional<SourceObject> sourceOf(Namespace names, Read read) {

@@ -4,9 +4,11 @@ import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.CatalogUser;
 import io.stowage.catalog.access.UserCompanions;
 import io.stowage.model.access.AccessCommand;
+import io.stowage.model.access.Privilege;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.ObjectKind;
 import java.util.List;
 import java.util.Optional;
 
@@ -31,6 +33,14 @@ public record TransactionUserChanges(Namespace names) implements UserCompanions 
         .accessControl()
         .requireOwnsNothing(user, key -> !schema.equals(Optional.of(key)));
     schema.ifPresent(names.objects()::remove);
+  }
+
+  @Override
+  public long idOfSchema(String schema) {
+    if (!schema.equals(Privilege.PUBLIC_SCHEMA) && !names.has(schema)) {
+      throw ObjectKind.SCHEMA.missing(schema);
+    }
+    return names.idOf(schema);
   }
 
   @Override

@@ -50,6 +50,7 @@ record UserSchemas(Namespace names) {
     return names.objects().hasUserSchemas()
         && access.isPublicSchemaClosedTo(user)
         && !access.isSuperuser(user)
+        && access.find(user).filter(found -> found.role().noLogin()).isEmpty()
         && !user.contains(".")
         && !ObjectNames.isReserved(user);
   }

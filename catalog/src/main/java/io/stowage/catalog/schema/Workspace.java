@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.stowage.catalog.access.CatalogUser;
 import io.stowage.catalog.job.HeldFailure;
 import io.stowage.catalog.node.CoordinatorId;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +43,7 @@ public final class Workspace {
   private long draftBytes;
 
   /** By the names of drafts. */
-  final Map<String, HeldRights> heldRights = new TreeMap<>();
+  final Map<String, List<HeldRights>> heldRights = new TreeMap<>();
 
   /** By name, the users that COMMIT is to put in the place of others. */
   final Map<String, CatalogUser> successors = new TreeMap<>();
@@ -65,7 +66,9 @@ public final class Workspace {
     token = image.token();
     coordinator = image.coordinator();
     image.drafts().forEach(this::put);
-    image.heldRights().forEach(held -> heldRights.put(held.name(), held));
+    image
+        .heldRights()
+        .forEach(held -> heldRights.computeIfAbsent(held.name(), _ -> new ArrayList<>()).add(held));
   }
 
   WorkspaceImage image() {
@@ -74,7 +77,7 @@ public final class Workspace {
         token,
         coordinator,
         List.copyOf(drafts.values()),
-        List.copyOf(heldRights.values()),
+        heldRights.values().stream().flatMap(List::stream).toList(),
         claimedKey,
         overtaken,
         List.copyOf(successors.values()),

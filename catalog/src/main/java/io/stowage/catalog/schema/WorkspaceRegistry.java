@@ -155,7 +155,7 @@ public final class WorkspaceRegistry {
         .filter(
             held ->
                 held.submission().key().equals(sending.key())
-                    && held.submission().principal().equals(sending.principal()))
+                    && held.submission().principal().login().equals(sending.principal().login()))
         .toList();
   }
 

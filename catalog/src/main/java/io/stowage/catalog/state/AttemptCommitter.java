@@ -115,7 +115,7 @@ final class AttemptCommitter {
     }
     requireNoTransactionOver(name, job, command.change());
     Runnable updateDependents = editor.prepareFor(name, command.change());
-    quotas.requireRoom(job.submission().user(), target, command.change());
+    quotas.requireRoom(job.submission().principal().currentName(), target, command.change());
     Optional<JobRecord> awaited =
         jobStore.unfinished().stream()
             .filter(other -> mustWaitFor(other, job, attempt, now))
@@ -151,7 +151,10 @@ final class AttemptCommitter {
         tables.nextVersions().withChange(target, attempt.number(), change, version);
     next.ifPresent(
         versions ->
-            workspaces.memory().requireRoomFor(job.submission().user(), target, change, versions));
+            workspaces
+                .memory()
+                .requireRoomFor(
+                    job.submission().principal().currentName(), target, change, versions));
     JobRecord receipted = new ReceiptWriter(editor.names()).committing(job, name, change);
     var _ = sequence.next();
     nodes.fixPlacement();
@@ -164,7 +167,7 @@ final class AttemptCommitter {
     if (change instanceof TableChange.Rewrite) {
       history.noteRewrite(key, !job.submission().principal().equals(UserIdentity.SYSTEM));
     }
-    accessControl.recordChange(job.submission().user(), key, command.change());
+    accessControl.recordChange(job.submission().principal().currentName(), key, command.change());
     Optional<Table> before = tables.table(key);
     next.ifPresentOrElse(versions -> tables.publishChange(key, versions), () -> tables.drop(key));
     if (change instanceof TableChange.Rewrite && isUnobtrusive(job)) {
@@ -174,7 +177,7 @@ final class AttemptCommitter {
     updateDependents.run();
     if (next.isPresent() && nodes.clusterVersion() >= SoftwareRelease.STRICT_RIGHTS_VERSION) {
       accessControl.recordBounds(
-          job.submission().user(),
+          job.submission().principal().currentName(),
           key,
           change,
           tables.table(key).orElseThrow(),
@@ -246,7 +249,7 @@ final class AttemptCommitter {
    * A job is done only with two copies of its whole output, and a claimed name has its own checks.
    */
   private boolean mayPatch(JobRecord job, String key) {
-    return accessControl.claimantAgainst(job.submission().user(), key).isEmpty()
+    return accessControl.claimantAgainst(job.submission().principal().currentName(), key).isEmpty()
         && tables.manifest(key).orElseThrow().files().stream()
             .allMatch(
                 file ->

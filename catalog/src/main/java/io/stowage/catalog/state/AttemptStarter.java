@@ -208,7 +208,7 @@ final class AttemptStarter {
         inputs,
         attempt.target().map(directory::keyOf).flatMap(tables::table),
         nodes.version(),
-        accessControl.requireUser(job.submission().principal()).limit(UserLimit.MAX_TEMP_BYTES),
+        accessControl.requireLogin(job.submission().principal()).limit(UserLimit.MAX_TEMP_BYTES),
         unread);
   }
 }

@@ -172,9 +172,10 @@ final class CatalogQueryProcessor {
       case CatalogQuery.ReadTopology(long known) ->
           ready(known == nodes.version() ? Optional.empty() : Optional.of(nodes.topology()));
       case CatalogQuery.CountJobs() -> ready(countUnfinishedJobs());
+      case CatalogQuery.ReadLastRevocation(UserIdentity user) ->
+          ready(accessControl.roles().lastRevocationOf(user));
       case CatalogQuery.ReadUser(String name) -> ready(accessControl.find(name));
-      case CatalogQuery.ListLocations(UserIdentity user) ->
-          ready(accessControl.locations().usableBy(accessControl.requireUser(user)));
+      case CatalogQuery.ListLocations(UserIdentity user) -> ready(accessControl.locationsOf(user));
       case CatalogQuery.ListPools() -> ready(usageOfPools());
       case CatalogQuery.ListUsers() -> ready(accessControl.users());
       case CatalogQuery.ListGrants() -> ready(reader.grants());
@@ -255,7 +256,7 @@ final class CatalogQueryProcessor {
             .collect(toImmutableSortedMap(byName, each -> each.object().name(), each -> each)),
         accessControl.users(),
         reader.grants(),
-        accessControl.locations().usableBy(accessControl.requireUser(user)),
+        accessControl.locationsOf(user),
         tables.historyPages().copy(),
         nodes.topology());
   }
@@ -320,7 +321,7 @@ final class CatalogQueryProcessor {
     List<Table> alike =
         tables.versionSets().keySet().stream()
             .filter(name -> accessControl.mayRead(reader, name))
-            .filter(name -> !accessControl.hidesBoundsFrom(reader.name(), name))
+            .filter(name -> !accessControl.hidesBoundsFrom(reader.currentName(), name))
             .flatMap(name -> tables.table(name).stream())
             .filter(
                 table ->

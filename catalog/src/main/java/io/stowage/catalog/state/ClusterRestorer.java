@@ -114,6 +114,9 @@ record ClusterRestorer(CatalogStores stores, ReplicaTracker replicas, Consumer<S
     image.schemas.definitions().stream()
         .filter(definition -> isPublished(definition.key()))
         .forEach(stores.objects().definitions()::put);
+    image.head.users().stream()
+        .filter(user -> user.name().equals(BuiltInUsers.ADMIN))
+        .forEach(access::adoptAdmin);
     access.adopt(
         users,
         image.head.owners().stream().filter(owner -> isPublished(owner.table())).toList(),

@@ -1,7 +1,6 @@
 package io.stowage.catalog.state;
 
 import io.stowage.catalog.access.AccessControl;
-import io.stowage.catalog.access.CatalogUser;
 import io.stowage.catalog.access.UsableLocation;
 import io.stowage.catalog.job.JobAttempt;
 import io.stowage.catalog.job.JobRecord;
@@ -126,9 +125,8 @@ final class JobCommandProcessor {
         jobStore.update(job.publishing(publication));
       }
     } else if (job.liveAttempt().filter(live -> live.number() == command.attempt()).isPresent()) {
-      CatalogUser user = accessControl.requireUser(job.submission().principal());
-      UsableLocation.requireWritable(
-          accessControl.locations().usableBy(user), publication.location(), publication.url());
+      List<UsableLocation> usable = accessControl.locationsOf(job.submission().principal());
+      UsableLocation.requireWritable(usable, publication.location(), publication.url());
       if (jobStore.unfinished().stream()
           .flatMap(other -> other.publication().stream())
           .noneMatch(other -> other.url().equals(publication.url()))) {

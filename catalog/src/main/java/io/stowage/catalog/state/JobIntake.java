@@ -146,7 +146,7 @@ final class JobIntake {
       try {
         if (jobStore.madeBy(submission).isEmpty() && holderOfKey(submission, now).isEmpty()) {
           ender.end(
-              record(submission, accessControl.requireUser(submission.principal()), now),
+              record(submission, accessControl.requireLogin(submission.principal()), now),
               JobState.after(held.failure().state()),
               Optional.of(held.failure()),
               JobMetrics.NONE,
@@ -253,7 +253,7 @@ final class JobIntake {
     AccessCommandExecutor executor =
         new AccessCommandExecutor(
             accessControl,
-            editor.names().objects().hasDatedGrants(),
+            nodes.clusterVersion(),
             workspaces.memory()::requireRoomForGrants,
             users,
             jobStore::get,
@@ -313,7 +313,7 @@ final class JobIntake {
     if (again.isPresent()) {
       return then.apply(again.get());
     }
-    CatalogUser user = accessControl.requireUser(submission.principal());
+    CatalogUser user = accessControl.requireLogin(submission.principal());
     Optional<KeyHolder> first = holderOfKey(submission, now);
     if (first.isPresent()) {
       return new SubmitReply.Repeated(first.get().job(), first.get().sent());
@@ -328,7 +328,7 @@ final class JobIntake {
    * refused.
    */
   private JobRecord record(JobSubmission submission, CatalogUser user, CatalogTime now) {
-    JobRecord job = jobStore.add(submission.inPool(accessControl.pools().poolOf(user.name())), now);
+    JobRecord job = jobStore.add(submission.inPool(accessControl.poolOf(user.name())), now);
     Optional<JobFailure> refusal =
         submission
             .key()
@@ -342,7 +342,7 @@ final class JobIntake {
   }
 
   ClaimReply claim(JobCatalogCommand.ClaimKey claim, CatalogTime now) {
-    var _ = accessControl.requireUser(claim.sending().principal());
+    var _ = accessControl.requireLogin(claim.sending().principal());
     return claims.claim(claim, now);
   }
 }

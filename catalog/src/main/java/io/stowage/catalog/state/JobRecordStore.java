@@ -245,10 +245,7 @@ final class JobRecordStore implements VersionFiveKeys.Jobs {
     // A later result of a query would be taken for the one that is withheld.
     Set<String> withheld =
         kept.stream()
-            .filter(
-                result ->
-                    !SourceObjectFinder.mayBeRepeated(
-                        objects, holder.job().submission().principal(), result))
+            .filter(result -> !SourceObjectFinder.mayBeRepeated(objects, holder.job(), result))
             .map(KeptResult::request)
             .collect(Collectors.toSet());
     return new KeyHolder(

@@ -120,6 +120,7 @@ record CoordinatorContext(
                                 () ->
                                     BindingEnvironment.inStatement(
                                         request.statementStart(),
+                                        request.jobSettings().user().name(),
                                         () ->
                                             PlanningMemory.measuredBy(
                                                 metrics::notePlanBytes,

@@ -1,6 +1,5 @@
 package io.stowage.coordinator.lifecycle;
 
-import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.CatalogUser;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.SnapshotCatalog;
@@ -303,15 +302,10 @@ public final class JobService implements StatementExecutor, AutoCloseable {
   }
 
   @Override
-  public void requireUser(UserIdentity user) {
-    if (!user.equals(UserIdentity.ADMIN)
-        && context
-            .catalog()
-            .call(new CatalogQuery.ReadUser(user.name()))
-            .filter(found -> found.principal().equals(user))
-            .isEmpty()) {
-      throw AccessControl.dropped(user);
-    }
+  public long lastRevocationOf(UserIdentity user) {
+    return user.equals(UserIdentity.ADMIN)
+        ? 0
+        : context.catalog().call(new CatalogQuery.ReadLastRevocation(user));
   }
 
   @Override

@@ -36,7 +36,7 @@ public final class LoginAccountLookup {
           .call(new CatalogQuery.ReadUser(name))
           .flatMap(
               user ->
-                  user.password()
+                  user.loginPassword()
                       .map(
                           password ->
                               new LoginAccount(

@@ -87,6 +87,8 @@ public record CommandTag(String command, OptionalLong rows, Optional<String> not
       case AccessCommand.CreateLocation _ -> "CREATE LOCATION";
       case AccessCommand.DropLocation _ -> "DROP LOCATION";
       case AccessCommand.ChangeLocationGrants change -> change.revoke() ? "REVOKE" : "GRANT";
+      case AccessCommand.ChangeMemberships change -> change.revoke() ? "REVOKE ROLE" : "GRANT ROLE";
+      case AccessCommand.ChangeDefaultPrivileges _ -> "ALTER DEFAULT PRIVILEGES";
       case AccessCommand.SetOwner _ -> "ALTER TABLE";
       case AccessCommand.GrantPrivileges _ -> "GRANT";
       case AccessCommand.RevokePrivileges _ -> "REVOKE";

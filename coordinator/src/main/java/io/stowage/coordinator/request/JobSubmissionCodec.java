@@ -291,6 +291,7 @@ public final class JobSubmissionCodec {
                 jobSettings.transformations().name().toLowerCase(Locale.ROOT),
                 ENGINE,
                 jobSettings.engine()));
+    jobSettings.user().role().ifPresent(role -> settings.put(JobSubmission.ROLE, role));
     if (jobSettings.incremental() != IncrementalMode.ON) {
       settings.put(INCREMENTAL, jobSettings.incremental().name().toLowerCase(Locale.ROOT));
     }

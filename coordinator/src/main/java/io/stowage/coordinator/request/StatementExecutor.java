@@ -42,8 +42,11 @@ public interface StatementExecutor {
     return ObjectNames.PUBLIC_SCHEMA;
   }
 
-  /** Throws if the user has been dropped. */
-  void requireUser(UserIdentity user);
+  /**
+   * The latest job that has taken a role from the user, or 0. Throws if the user has been dropped,
+   * or may not act as that role.
+   */
+  long lastRevocationOf(UserIdentity user);
 
   SessionWorkspaces workspaces();
 

@@ -98,9 +98,9 @@ public final class ClientSession implements AutoCloseable {
     return user.name();
   }
 
-  /** Throws if the user has been dropped. Call it before an open result is read on. */
-  public void requireUser() {
-    executor.requireUser(user);
+  /** The right to read on in the result of the statement that has just run. */
+  public ResultPermit permitForLatestResult() {
+    return new ResultPermit(executor, settings.actingAs(user), latestJobId());
   }
 
   public SqlTimeZone timeZone() {
@@ -109,7 +109,7 @@ public final class ClientSession implements AutoCloseable {
 
   /** As SET does, for the settings that a client sends when it connects. */
   public void set(String name, String value) {
-
+    requireRole(name, value);
     settings.setAtLogin(name, value);
   }
 
@@ -463,6 +463,7 @@ public final class ClientSession implements AutoCloseable {
       case SqlStatement.OnConnection(String _, ConnectionCommand.DiscardAll _) -> {
         batch.end();
         settings.reset(Optional.empty(), false);
+        settings.reset(Optional.of(SettingDefinition.ROLE.name()), false);
         names.dropTemporaryTables();
       }
       case SqlStatement.OnConnection(String _, ConnectionCommand.DiscardTemporary _) -> {
@@ -473,7 +474,6 @@ public final class ClientSession implements AutoCloseable {
         names.dropTemporaryTables();
       }
 
-      case SqlStatement.OnConnection(String _, ConnectionCommand.Fetch _) -> requireUser();
       case SqlStatement.OnConnection(String _, ConnectionCommand.OnlyChecked command) ->
           command.queries().forEach(this::requireNamesOf);
       case SqlStatement.Several several -> {
@@ -675,6 +675,7 @@ public final class ClientSession implements AutoCloseable {
                 new StatementReply.Rows(
                     BindingEnvironment.inStatement(
                         request.statementStart(),
+                        user.name(),
                         () ->
                             catalogQueries.run(
                                 request.jobSettings(), query, request.parameters(), cancellation))))
@@ -718,6 +719,15 @@ public final class ClientSession implements AutoCloseable {
     if (setting.name().equalsIgnoreCase(SettingDefinition.JOB_KEY.name())) {
       batch.noteKey(setting.value(), transaction.isOpen());
     }
+    requireRole(setting.name(), setting.value());
     transaction.set(setting);
+  }
+
+  /** The catalog checks the membership again for each statement. */
+  private void requireRole(String setting, String value) {
+    if (setting.equalsIgnoreCase(SettingDefinition.ROLE.name())
+        && !value.equals(SettingDefinition.ROLE.initial())) {
+      var _ = executor.lastRevocationOf(user.actingAs(Optional.of(value)));
+    }
   }
 }

@@ -171,13 +171,13 @@ final class PgCatalogQueries implements CatalogSession {
 
   @Override
   public String user() {
-    return user.name();
+    return settings.actingAs(user).currentName();
   }
 
   @Override
   public List<String> searchPath() {
     onRead.accept(SettingDefinition.SEARCH_PATH.name(), settings.searchPath().toString());
-    return ObjectNames.withOwnSchema(settings.searchPath(), user.name());
+    return ObjectNames.withOwnSchema(settings.searchPath(), settings.actingAs(user).currentName());
   }
 
   @Override
@@ -218,7 +218,7 @@ final class PgCatalogQueries implements CatalogSession {
             TableLookup.of(List.of()),
             List.of(),
             settings.transactionStart().orElseGet(Instant::now),
-            user.name());
+            settings.actingAs(user).currentName());
     return executor.withListing(
         jobSettings,
         cancellation,

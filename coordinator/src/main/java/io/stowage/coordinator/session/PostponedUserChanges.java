@@ -2,6 +2,7 @@ package io.stowage.coordinator.session;
 
 import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.model.access.AccessCommand;
+import io.stowage.model.access.RoleMembership;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.SchemaCommand;
@@ -16,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The DROP USERs of a message that wait for its COMMIT. Users are not kept in workspaces, and in
@@ -91,8 +93,15 @@ final class PostponedUserChanges {
         waitingFor(create.name()).add(request);
         dropped.remove(create.name());
       }
-      case AccessCommand.AlterUser _, AccessCommand.AssignPool _ when !newUsers.isEmpty() ->
-          waitingFor(newUsers.getFirst()).add(request);
+      case AccessCommand.AlterUser _,
+          AccessCommand.AssignPool _,
+          AccessCommand.CreateUser _,
+          AccessCommand.ChangeMemberships _,
+          AccessCommand.ChangeDefaultPrivileges _
+          when !newUsers.isEmpty() ->
+          // It runs once all of them have been created.
+          waitingFor(requests.keySet().stream().filter(newUsers::contains).toList().getLast())
+              .add(request);
       case AccessCommand grant
           when !newUsers.isEmpty() && request.statement().changes().isEmpty() -> {
         String text = request.statement().text();
@@ -166,10 +175,19 @@ final class PostponedUserChanges {
       case AccessCommand.DropUser drop -> List.of(drop.name());
       case AccessCommand.AlterUser alter -> List.of(alter.name());
       case AccessCommand.AssignPool assign -> List.of(assign.user());
+      case AccessCommand.CreateUser create ->
+          namesIn(create.memberships()).filter(name -> !name.equals(create.name())).toList();
+      case AccessCommand.ChangeMemberships change -> namesIn(change.memberships()).toList();
+      case AccessCommand.ChangeDefaultPrivileges change ->
+          Stream.concat(change.creators().stream(), change.grantees().stream()).toList();
       case AccessCommand.SetOwner change -> List.of(change.owner());
       case AccessCommand.ChangeLocationGrants change -> change.grantees();
       default ->
           command.changedPrivileges().map(AccessCommand.Privileges::grantees).orElse(List.of());
     };
+  }
+
+  private static Stream<String> namesIn(List<RoleMembership> memberships) {
+    return memberships.stream().flatMap(each -> Stream.of(each.role(), each.member()));
   }
 }

@@ -2,6 +2,7 @@ package io.stowage.coordinator.session;
 
 import com.google.common.base.Splitter;
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
 import io.stowage.catalog.job.ReceiptRequest;
 import io.stowage.coordinator.reply.ResultRowStream;
 import io.stowage.coordinator.request.IncrementalMode;
@@ -32,6 +33,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -163,7 +165,13 @@ final class SessionSettings {
       SettingDefinition.DEFAULTS_OF_MODES
           .keySet()
           .forEach(mode -> modes.put(mode.name(), get(mode)));
-      present = new Snapshot(start.isPresent() ? modes : Map.of(), Map.of());
+      // As in PostgreSQL, the role stays.
+      Predicate<String> isRole = SettingDefinition.ROLE.name()::equals;
+      Map<String, String> kept = new HashMap<>(start.isPresent() ? modes : Map.of());
+      kept.putAll(Maps.filterKeys(present.values(), isRole::test));
+      present =
+          new Snapshot(
+              Map.copyOf(kept), Map.copyOf(Maps.filterKeys(present.lasting(), isRole::test)));
     }
   }
 
@@ -287,11 +295,21 @@ final class SessionSettings {
         .filter(Duration::isPositive);
   }
 
+  /** The user, in the role that has been set. */
+  UserIdentity actingAs(UserIdentity user) {
+    return user.actingAs(role());
+  }
+
+  Optional<String> role() {
+    return Optional.of(get(SettingDefinition.ROLE))
+        .filter(role -> !role.equals(SettingDefinition.ROLE.initial()));
+  }
+
   /** The settings for the next statement, without any job key. */
   JobSettings forJob(UserIdentity user) {
 
     return new JobSettings(
-        user,
+        actingAs(user),
         Optional.empty(),
         PlannerMode.valueOf(get(SettingDefinition.PLANNER).toUpperCase(Locale.ROOT)),
         get(SettingDefinition.BROADCAST).equals("on"),

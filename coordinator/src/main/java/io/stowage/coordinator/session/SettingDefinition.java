@@ -48,6 +48,7 @@ record SettingDefinition(
   // tiny
   // tables. It gains no speed, so turn it on only there. See journal/patched-outputs.md.
   static final SettingDefinition INCREMENTAL = oneOf("incremental", "on", "off", "always");
+  static final SettingDefinition ROLE = free("role", "none");
   static final SettingDefinition JOB_KEY = free("job_key", "");
   static final SettingDefinition JOB_KEY_SCOPE = oneOf("job_key_scope", "transaction", "batch");
   static final SettingDefinition JOB_RECEIPT =
@@ -109,6 +110,7 @@ record SettingDefinition(
           SECOND_LAYOUTS,
           TRANSFORMATIONS,
           INCREMENTAL,
+          ROLE,
           JOB_KEY,
           JOB_RECEIPT,
           JOB_KEY_SCOPE,

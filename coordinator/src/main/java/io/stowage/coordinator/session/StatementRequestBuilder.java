@@ -91,6 +91,7 @@ record StatementRequestBuilder(
     if (!settings.searchPath().equals(SessionNameResolver.ONLY_PUBLIC)) {
       parts.add(settings.searchPath());
     }
+    settings.role().ifPresent(role -> parts.add("role " + role));
     if (!transaction.isOpen() && isTemporary) {
       parts.add(resolved.settings().scope().temporary());
     }

@@ -341,7 +341,7 @@ final class TransactionBlock {
     return executor.withListing(
         settingsInScope(),
         new StatementCancellation(),
-        listing -> UserDropCheck.passes(listing, user.name(), dropped));
+        listing -> UserDropCheck.passes(listing, settings.actingAs(user).currentName(), dropped));
   }
 
   private void runAfterCommit(StatementRequest change) {

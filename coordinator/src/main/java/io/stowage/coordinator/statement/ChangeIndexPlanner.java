@@ -107,6 +107,8 @@ record ChangeIndexPlanner(
             resolution.search().path().stream()
                 .map(
                     schema ->
-                        schema.equals(ObjectNames.OWN_SCHEMA) ? snapshot.user().name() : schema));
+                        schema.equals(ObjectNames.OWN_SCHEMA)
+                            ? snapshot.user().currentName()
+                            : schema));
   }
 }

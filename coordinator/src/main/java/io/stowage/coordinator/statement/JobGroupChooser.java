@@ -136,7 +136,7 @@ record JobGroupChooser(Catalog catalog, PlanningSnapshot snapshot) {
                 .orElseGet(
                     () ->
                         new CatalogQuery.FindGroupFamily(
-                            target, Optional.of(snapshot.user().name()))));
+                            target, Optional.of(snapshot.user().currentName()))));
     return groupOf(snapshot.stored())
         .filter(
             replaced -> input.isEmpty() && replaced.id() != family.id() && !replaced.spansCluster())

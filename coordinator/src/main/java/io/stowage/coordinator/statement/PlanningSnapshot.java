@@ -174,7 +174,7 @@ public record PlanningSnapshot(
   }
 
   public StatementBinder binder() {
-    return new StatementBinder(tables, cluster(), now, user.name());
+    return new StatementBinder(tables, cluster(), now, user.currentName());
   }
 
   /**

@@ -5,6 +5,7 @@ import static io.stowage.coordinator.systemtables.SystemTable.text;
 import static io.stowage.coordinator.systemtables.SystemTable.truth;
 
 import io.stowage.catalog.access.CatalogUser;
+import io.stowage.catalog.access.RoleGraph;
 import io.stowage.catalog.access.TableGrant;
 import io.stowage.catalog.reply.PoolUsage;
 import io.stowage.catalog.request.CatalogQuery;
@@ -34,7 +35,10 @@ final class AccessSystemTables {
               limit(UserLimit.MAX_JOB_KEYS),
               limit(UserLimit.MAX_TEMP_BYTES),
               limit(UserLimit.MAX_STORED_BYTES)),
-          (sources, _) -> sources.catalog().call(new CatalogQuery.ListUsers()).stream());
+          (sources, _) -> {
+            List<CatalogUser> users = sources.catalog().call(new CatalogQuery.ListUsers());
+            return users.stream().map(RoleGraph.of(users)::withInheritedLimits);
+          });
 
   static final SystemTable<PoolUsage> POOLS =
       new SystemTable<>(
@@ -80,7 +84,7 @@ final class AccessSystemTables {
   private AccessSystemTables() {}
 
   static boolean canLogIn(CatalogUser user) {
-    return user.password().isPresent() || user.name().equals(BuiltInUsers.ADMIN);
+    return user.loginPassword().isPresent() || user.name().equals(BuiltInUsers.ADMIN);
   }
 
   /** NULL where there is none. */

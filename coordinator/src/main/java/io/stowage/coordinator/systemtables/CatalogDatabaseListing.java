@@ -1,6 +1,8 @@
 package io.stowage.coordinator.systemtables;
 
 import com.google.common.base.Suppliers;
+import io.stowage.catalog.access.CatalogUser;
+import io.stowage.catalog.access.RoleGraph;
 import io.stowage.catalog.access.SystemTableVisibility;
 import io.stowage.catalog.access.TableGrant;
 import io.stowage.catalog.client.Catalog;
@@ -10,6 +12,7 @@ import io.stowage.catalog.reply.TableSummary;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.table.MetadataSize;
 import io.stowage.model.access.BuiltInUsers;
+import io.stowage.model.access.RoleMembership;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -28,6 +31,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -114,7 +118,9 @@ public final class CatalogDatabaseListing implements DatabaseListing {
   @Override
   public List<ListedUser> users() {
     var _ = visibility.get();
-    return catalog.call(new CatalogQuery.ListUsers()).stream()
+    List<CatalogUser> users = catalog.call(new CatalogQuery.ListUsers());
+    RoleGraph graph = RoleGraph.of(users);
+    return users.stream()
         .map(
             user ->
                 new ListedUser(
@@ -125,7 +131,9 @@ public final class CatalogDatabaseListing implements DatabaseListing {
                     user.limit(UserLimit.MAX_SESSIONS) == UserLimit.UNLIMITED
                         ? -1
                         : user.limit(UserLimit.MAX_SESSIONS),
-                    user.hasOwnSchema()))
+                    user.hasOwnSchema(),
+                    new GraphRoles(graph, user),
+                    List.copyOf(user.role().defaults())))
         .toList();
   }
 
@@ -213,5 +221,42 @@ public final class CatalogDatabaseListing implements DatabaseListing {
 
   private static String qualified(String name) {
     return ObjectNames.schemaOf(name) + "." + ObjectNames.localName(name);
+  }
+
+  private static final class GraphRoles implements ListedRoles {
+    private final RoleGraph graph;
+    private final CatalogUser user;
+    private final Supplier<Set<String>> inherited;
+
+    GraphRoles(RoleGraph graph, CatalogUser user) {
+      this.graph = graph;
+      this.user = user;
+      inherited = Suppliers.memoize(() -> Set.copyOf(graph.inheritedBy(user.name())));
+    }
+
+    @Override
+    public boolean inherits() {
+      return !user.role().noInherit();
+    }
+
+    @Override
+    public List<RoleMembership> memberships() {
+      return user.role().memberships();
+    }
+
+    @Override
+    public Set<String> all() {
+      return Set.copyOf(graph.rolesOf(user.name()));
+    }
+
+    @Override
+    public Set<String> inherited() {
+      return inherited.get();
+    }
+
+    @Override
+    public boolean administers(String role) {
+      return graph.administers(user.name(), role);
+    }
   }
 }

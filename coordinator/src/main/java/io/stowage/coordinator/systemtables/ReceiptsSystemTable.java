@@ -36,7 +36,7 @@ final class ReceiptsSystemTable {
       SystemTableVisibility reader,
       UnaryOperator<String> states) {
     private boolean isOwn() {
-      return reader.user().principal().equals(job.submission().principal());
+      return reader.user().principal().equals(job.submission().principal().login());
     }
 
     private String night() {
@@ -115,7 +115,7 @@ final class ReceiptsSystemTable {
   }
 
   private static List<Use> usesOf(JobRecord job, SystemTableVisibility reader) {
-    boolean isOwn = reader.user().principal().equals(job.submission().principal());
+    boolean isOwn = reader.user().principal().equals(job.submission().principal().login());
     JobReceipt receipt =
         job.receipt().orElseGet(() -> new JobReceipt(0, Map.of(), 0, "", List.of()));
     List<Use> uses = new ArrayList<>();

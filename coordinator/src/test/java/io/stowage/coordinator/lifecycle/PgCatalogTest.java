@@ -1,6 +1,7 @@
 package io.stowage.coordinator.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.coordinator.request.JobSettings;
 import io.stowage.coordinator.request.JobSubmissionCodec;
@@ -157,7 +158,7 @@ class PgCatalogTest extends InMemoryClusterTestBase {
     for (String table : List.of("pg_class", "pg_roles", "pg_namespace", "pg_stat_activity")) {
       assertThat(eve.error("TABLE " + table)).contains("eve");
     }
-    assertThat(eve.error("FETCH ALL FROM held")).contains("eve");
+    assertThatThrownBy(eve.session().permitForLatestResult()::require).hasMessageContaining("eve");
   }
 
   @Test

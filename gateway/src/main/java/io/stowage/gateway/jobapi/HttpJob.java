@@ -252,6 +252,7 @@ final class HttpJob {
   }
 
   private void fetchPage(ResultRowStream rows) {
+    session.permitForLatestResult().require();
     memory.release(latestPage.length);
     latestPage = new byte[0];
     List<EncodedResultRows> batches = new ArrayList<>();

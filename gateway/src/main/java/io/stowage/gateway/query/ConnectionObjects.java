@@ -201,6 +201,7 @@ final class ConnectionObjects {
   }
 
   private StatementReply fetch(SqlStatement statement, ConnectionCommand.Fetch fetch) {
+    portals.get(fetch.cursor()).requirePermit();
     ResultCursor cursor = cursorOf(fetch);
     long ahead =
         fetch.count()

@@ -4,6 +4,7 @@ import io.stowage.coordinator.reply.CommandTag;
 import io.stowage.coordinator.reply.CopyInSink;
 import io.stowage.coordinator.reply.ResultRowStream;
 import io.stowage.coordinator.reply.StatementReply;
+import io.stowage.coordinator.session.ResultPermit;
 import io.stowage.gateway.wire.BackendMessageWriter;
 import io.stowage.gateway.wire.PlanningCharge;
 import io.stowage.gateway.wire.ValueFormatCodes;
@@ -36,6 +37,7 @@ final class StatementPortal implements AutoCloseable {
 
   private @Nullable StatementReply reply;
   private @Nullable ResultCursor cursor;
+  private @Nullable ResultPermit permit;
   private boolean executed;
   private boolean outlivesTransaction;
   private long resultBytes;
@@ -110,13 +112,20 @@ final class StatementPortal implements AutoCloseable {
     return cursorOver(rows);
   }
 
+  /** Throws unless the user may still read the rows of a query that has run. */
+  void requirePermit() {
+    if (permit != null) {
+      permit.require();
+    }
+  }
+
   void execute(long limit) throws IOException {
     if (executed) {
       throw new StowageException(
           SqlState.INVALID_CURSOR_NAME, "the portal has run already; bind the statement again");
     }
     if (cursor != null) {
-      client.session().requireUser();
+      requirePermit();
     }
     StatementReply started = start();
     // Only a SELECT can be executed again, for more rows, and only if this fetch succeeds.
@@ -159,6 +168,7 @@ final class StatementPortal implements AutoCloseable {
       requirePathOfBind();
       ran = connection.meaningOf(prepared.statement());
       reply = connection.execute(prepared, parameters, this);
+      permit = client.session().permitForLatestResult();
       switch (reply) {
         case StatementReply.Rows(ResultRowStream rows) -> reserveFor(rows);
         case StatementReply.CopyOut(ResultRowStream rows) -> reserveFor(rows);

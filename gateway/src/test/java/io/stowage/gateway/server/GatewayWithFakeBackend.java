@@ -459,9 +459,10 @@ final class GatewayWithFakeBackend implements StatementExecutor, AutoCloseable {
   }
 
   @Override
-  public void requireUser(UserIdentity user) {
+  public long lastRevocationOf(UserIdentity user) {
     if (isUserDropped) {
       throw new StowageException(SqlState.INVALID_AUTHORIZATION, "the user has been dropped");
     }
+    return 0;
   }
 }

@@ -12,13 +12,28 @@ import java.util.OptionalLong;
  * atomically without workers.
  */
 public sealed interface AccessCommand {
-  /** A user without a password cannot log in. */
+  /**
+   * Creates a user or a role, which are the same thing. One without a password cannot log in.
+   *
+   * @param memberships those of the new role, and those in it
+   */
   record CreateUser(
       String name,
       Optional<ScramVerifier> password,
       boolean superuser,
-      List<UserLimit.Setting> limits)
-      implements AccessCommand {}
+      List<UserLimit.Setting> limits,
+      boolean noLogin,
+      boolean noInherit,
+      List<RoleMembership> memberships)
+      implements AccessCommand {
+    public CreateUser(
+        String name,
+        Optional<ScramVerifier> password,
+        boolean superuser,
+        List<UserLimit.Setting> limits) {
+      this(name, password, superuser, limits, false, false, List.of());
+    }
+  }
 
   /**
    * Changes only the attributes that are present. The password is used only if {@code
@@ -29,7 +44,37 @@ public sealed interface AccessCommand {
       boolean setsPassword,
       Optional<ScramVerifier> password,
       Optional<Boolean> superuser,
-      List<UserLimit.Setting> limits)
+      List<UserLimit.Setting> limits,
+      Optional<Boolean> noLogin,
+      Optional<Boolean> noInherit)
+      implements AccessCommand {
+    public AlterUser(
+        String name,
+        boolean setsPassword,
+        Optional<ScramVerifier> password,
+        Optional<Boolean> superuser,
+        List<UserLimit.Setting> limits) {
+      this(name, setsPassword, password, superuser, limits, Optional.empty(), Optional.empty());
+    }
+  }
+
+  /** GRANT or REVOKE of roles. To revoke one that is {@code admin} takes only the admin option. */
+  record ChangeMemberships(List<RoleMembership> memberships, boolean revoke)
+      implements AccessCommand {}
+
+  /**
+   * ALTER DEFAULT PRIVILEGES.
+   *
+   * @param creators empty to mean the current user
+   * @param schemas empty to mean any
+   */
+  record ChangeDefaultPrivileges(
+      List<String> creators,
+      List<String> schemas,
+      DefaultGrant.Kind objectKind,
+      List<Privilege> kinds,
+      List<String> grantees,
+      boolean revoke)
       implements AccessCommand {}
 
   record DropUser(String name, boolean ifExists) implements AccessCommand {}

@@ -14,6 +14,8 @@ public enum Privilege {
   USAGE,
   CREATE;
 
+  public static final List<Privilege> ON_TABLE = List.of(SELECT, INSERT, UPDATE, DELETE, TRUNCATE);
+
   /** Those that are granted on a schema itself. */
   public static final List<Privilege> ON_SCHEMA = List.of(USAGE, CREATE);
 
@@ -36,8 +38,6 @@ public enum Privilege {
 
   /** The privileges that can be granted on a table, or on all tables if none is named. */
   public static List<Privilege> on(Optional<String> table) {
-    return table.equals(Optional.of(JOBS))
-        ? List.of(SELECT, CANCEL)
-        : List.of(SELECT, INSERT, UPDATE, DELETE, TRUNCATE);
+    return table.equals(Optional.of(JOBS)) ? List.of(SELECT, CANCEL) : ON_TABLE;
   }
 }

@@ -118,6 +118,9 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
    */
   public static final int CATALOG_ERASURE_VERSION = 7;
 
+  /** The cluster version from which there are roles, and a former owner keeps no grant. */
+  public static final int ROLES_VERSION = 8;
+
   /** The cluster version from which no COMMIT conflicts over what a function's body names. */
   public static final int LOOSE_FUNCTIONS_VERSION = 7;
 

@@ -25,6 +25,7 @@ public record BindingEnvironment(
     Instant now,
     String user,
     UntypedReadings readings) {
+  private static final ScopedValue<String> SESSION_USER = ScopedValue.newInstance();
   private static final ScopedValue<Instant> STATEMENT_START = ScopedValue.newInstance();
 
   public BindingEnvironment(
@@ -33,12 +34,14 @@ public record BindingEnvironment(
   }
 
   /**
-   * Does some binding for a statement that began later than {@code now}, its transaction's start.
+   * Does some binding for a session's statement.
+   *
+   * @param start when it began, if that is later than {@code now}, its transaction's start
+   * @param login the user who has logged in, who after SET ROLE is not {@code user}
    */
-  public static <T> T inStatement(Optional<Instant> start, Supplier<T> work) {
-    return start.isPresent()
-        ? ScopedValue.where(STATEMENT_START, start.get()).call(work::get)
-        : work.get();
+  public static <T> T inStatement(Optional<Instant> start, String login, Supplier<T> work) {
+    ScopedValue.Carrier values = ScopedValue.where(SESSION_USER, login);
+    return start.map(time -> values.where(STATEMENT_START, time)).orElse(values).call(work::get);
   }
 
   BoundExpression parameter(SqlToken token) {
@@ -65,8 +68,8 @@ public record BindingEnvironment(
           Optional.of(BoundExpression.of(TypeCoercion.to(timestamp(), DataType.TIME)));
       case "current_date" ->
           Optional.of(BoundExpression.of(TypeCoercion.to(timestamp(), DataType.DATE)));
-      case "current_user", "session_user", "current_role" ->
-          Optional.of(BoundExpression.text(user));
+      case "session_user" -> Optional.of(BoundExpression.text(SESSION_USER.orElse(user)));
+      case "current_user", "current_role" -> Optional.of(BoundExpression.text(user));
       default -> Optional.empty();
     };
   }

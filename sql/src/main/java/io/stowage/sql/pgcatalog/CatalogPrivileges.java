@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -70,7 +71,7 @@ final class CatalogPrivileges {
   boolean has(ListedUser user, ListedSchema schema, String privileges) {
     return user.superuser()
         || (ObjectNames.isReserved(schema.name()) && names(privileges, "USAGE"))
-        || schema.owner().equals(user.name())
+        || covers(schema.owner(), user)
         || (schema.name().equals(ObjectNames.PUBLIC_SCHEMA) && isOpen(Privilege.PUBLIC_SCHEMA))
         || grantsOn(Optional.of(schema.name() + "."))
             .anyMatch(
@@ -79,7 +80,7 @@ final class CatalogPrivileges {
 
   boolean mayExecute(ListedUser user, ListedFunction function) {
     return user.superuser()
-        || function.owner().equals(user.name())
+        || covers(function.owner(), user)
         || grantsOn(
                 Optional.of(function.schema() + "." + function.name() + ObjectNames.FUNCTION_MARK))
             .anyMatch(grant -> covers(grant.grantee(), user));
@@ -93,6 +94,20 @@ final class CatalogPrivileges {
         || grantsOn(Optional.of(Privilege.DATABASE))
             .anyMatch(
                 grant -> covers(grant.grantee(), user) && names(privileges, grant.privilege()));
+  }
+
+  static String letterOf(String privilege) {
+    return LETTERS.getOrDefault(privilege, "");
+  }
+
+  /** What {@code pg_has_role} says of a list such as {@code member, usage}. */
+  static boolean hasRole(ListedUser user, String role, String privileges) {
+    boolean asksAdmin = privileges.toLowerCase(Locale.ROOT).contains(" option");
+    return user.superuser()
+        || (asksAdmin && user.roles().administers(role))
+        || ((names(privileges, "MEMBER") || names(privileges, "SET"))
+            && user.roles().all().contains(role))
+        || (names(privileges, "USAGE") && user.roles().inherited().contains(role));
   }
 
   private boolean isOpen(String object) {
@@ -130,7 +145,7 @@ final class CatalogPrivileges {
   }
 
   private static boolean covers(String grantee, ListedUser user) {
-    return grantee.equals(user.name()) || grantee.equals(PUBLIC);
+    return user.roles().inherited().contains(grantee) || grantee.equals(PUBLIC);
   }
 
   private static boolean names(String list, String privilege) {

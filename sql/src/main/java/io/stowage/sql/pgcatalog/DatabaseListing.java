@@ -1,7 +1,10 @@
 package io.stowage.sql.pgcatalog;
 
+import io.stowage.model.access.DefaultGrant;
+import io.stowage.model.access.RoleMembership;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * What one user may know of the database. Each list is read at most once for a query, and only if
@@ -26,14 +29,31 @@ public interface DatabaseListing {
   /** A schema. */
   record ListedSchema(long id, String name, String owner, Optional<String> comment) {}
 
-  /** A user, whose {@code maxSessions} is -1 if there is no limit. */
+  /** A user or a role, whose {@code maxSessions} is -1 if there is no limit. */
   record ListedUser(
       long id,
       String name,
       boolean superuser,
       boolean canLogin,
       long maxSessions,
-      boolean hasOwnSchema) {}
+      boolean hasOwnSchema,
+      ListedRoles roles,
+      List<DefaultGrant> defaults) {}
+
+  /** The roles of one user. Each set has the user too. */
+  interface ListedRoles {
+    boolean inherits();
+
+    List<RoleMembership> memberships();
+
+    Set<String> all();
+
+    /** Those whose rights the user has without SET ROLE. */
+    Set<String> inherited();
+
+    /** Whether the user may change the members of this role by an admin option. */
+    boolean administers(String role);
+  }
 
   /**
    * A privilege of a user, or of {@code public}.

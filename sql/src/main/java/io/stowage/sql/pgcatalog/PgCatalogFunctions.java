@@ -250,7 +250,10 @@ final class PgCatalogFunctions {
         "pg_has_role",
         REGROLE,
         (user, call) ->
-            user.superuser() || call.objects().users().oidOf(user.name()) == call.whole(0));
+            call.objects()
+                .users()
+                .withOid(call.whole(0))
+                .map(role -> CatalogPrivileges.hasRole(user, role.name(), call.text(1))));
   }
 
   private static void defineSessionFunctions() {
@@ -337,7 +340,7 @@ final class PgCatalogFunctions {
             || call.objects()
                 .users()
                 .named(call.session().user())
-                .filter(user -> user.superuser() || user.name().equals(owner))
+                .filter(user -> user.superuser() || user.roles().inherited().contains(owner))
                 .isPresent();
     if (!allowed) {
       throw new StowageException(

@@ -4,7 +4,6 @@ import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.TableConstraint;
 import io.stowage.model.type.Value;
 import io.stowage.sql.pgcatalog.DatabaseListing.ListedSchema;
-import io.stowage.sql.pgcatalog.DatabaseListing.ListedUser;
 import io.stowage.sql.pgcatalog.PgObjectDirectory.Attribute;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,8 +40,10 @@ record PgCatalogTables(PgObjectDirectory objects) {
       case "pg_views" -> listed("v", "view").with("definition", ListedRelation::query);
       case "pg_proc" -> ListedFunction.procedures(objects);
       case "pg_language" -> one(ListedFunction.LANGUAGE_OID, "lanname", "sql");
-      case "pg_roles" -> roles();
-      case "pg_user" -> logins();
+      case "pg_roles" -> new RoleTables(objects).roles();
+      case "pg_user" -> new RoleTables(objects).logins();
+      case "pg_auth_members" -> new RoleTables(objects).members();
+      case "pg_default_acl" -> new RoleTables(objects).defaultPrivileges();
       case "pg_database" -> database();
       case "pg_settings" -> settings();
       case "pg_stat_activity" -> sessions();
@@ -193,25 +194,6 @@ record PgCatalogTables(PgObjectDirectory objects) {
         .with("schemaname", ListedRelation::schema)
         .with(prefix + "name", ListedRelation::name)
         .with(prefix + "owner", ListedRelation::owner);
-  }
-
-  private CatalogRows<ListedUser> roles() {
-    return CatalogRows.of(objects.users().all().stream())
-        .with("oid", user -> objects.users().oidOf(user.name()))
-        .with("rolname", ListedUser::name)
-        .with("rolsuper", ListedUser::superuser)
-        .constant("rolinherit", true)
-        .with("rolcanlogin", ListedUser::canLogin)
-        .with("rolconnlimit", user -> Math.min(user.maxSessions(), Integer.MAX_VALUE))
-        .constant("rolpassword", "********");
-  }
-
-  private CatalogRows<ListedUser> logins() {
-    return CatalogRows.of(objects.users().all().stream().filter(ListedUser::canLogin))
-        .with("usename", ListedUser::name)
-        .with("usesysid", user -> objects.users().oidOf(user.name()))
-        .with("usesuper", ListedUser::superuser)
-        .constant("passwd", "********");
   }
 
   private static CatalogRows<?> database() {

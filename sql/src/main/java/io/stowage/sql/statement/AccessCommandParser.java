@@ -2,7 +2,9 @@ package io.stowage.sql.statement;
 
 import io.stowage.model.access.AccessCommand;
 import io.stowage.model.access.BuiltInUsers;
+import io.stowage.model.access.DefaultGrant;
 import io.stowage.model.access.Privilege;
+import io.stowage.model.access.RoleMembership;
 import io.stowage.model.access.ScramVerifier;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -18,6 +20,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -27,6 +30,10 @@ import java.util.stream.Stream;
 final class AccessCommandParser {
   private static final int MAX_NAME_CHARS = 63;
   private static final int MAX_PASSWORD_CHARS = 1024;
+
+  /** These deny powers that nobody but a superuser has. Dumps name them. */
+  private static final Set<String> ATTRIBUTES_OF_ALL =
+      Set.of("nocreatedb", "nocreaterole", "noreplication", "nobypassrls");
 
   private static final List<String> UNITS = List.of("", "kb", "mb", "gb", "tb");
   private static final Pattern AMOUNT = Pattern.compile("(\\d{1,18}) *(|[kmgt]b)");
@@ -49,21 +56,30 @@ final class AccessCommandParser {
   /** The rest of the statement, if it is one of these. */
   Optional<SqlStatement> statement() {
     var pools = new PoolCommandParser(tokens);
+    var roles = new MembershipParser(tokens, () -> commaSeparated(this::user));
     AccessCommand command =
         switch (verb.value()) {
           case "create" ->
               acceptUser() ? createUser() : tokens.accept("pool") ? pools.create() : null;
           case "alter" ->
-              acceptUser() ? alterUser(user()) : tokens.accept("pool") ? pools.alter() : null;
+              acceptUser()
+                  ? alterUser(user())
+                  : tokens.accept("pool")
+                      ? pools.alter()
+                      : tokens.accept("default", "privileges") ? defaultPrivileges() : null;
           case "drop" -> acceptUser() ? dropUser() : tokens.accept("pool") ? pools.drop() : null;
           case "grant" ->
-              isOnLocation()
-                  ? locationGrants("to")
-                  : new AccessCommand.GrantPrivileges(privileges("to"));
+              namesRoles("to")
+                  ? roles.grant()
+                  : isOnLocation()
+                      ? locationGrants("to")
+                      : new AccessCommand.GrantPrivileges(privileges("to"));
           case "revoke" ->
-              isOnLocation()
-                  ? locationGrants("from")
-                  : new AccessCommand.RevokePrivileges(privileges("from"));
+              namesRoles("from")
+                  ? roles.revoke()
+                  : isOnLocation()
+                      ? locationGrants("from")
+                      : new AccessCommand.RevokePrivileges(privileges("from"));
           case "cancel" -> cancelJob();
           default -> null;
         };
@@ -76,7 +92,10 @@ final class AccessCommandParser {
   }
 
   private AccessCommand createUser() {
-    AccessCommand.AlterUser given = options(user());
+    String name = user();
+    var roles = new MembershipParser(tokens, () -> commaSeparated(this::user));
+    List<RoleMembership> memberships = new ArrayList<>();
+    AccessCommand.AlterUser given = options(name, () -> memberships.addAll(roles.ofNewRole(name)));
     // The catalog cannot refuse this itself: it must replay older logs, in which the name was free.
     if (given.name().equals(BuiltInUsers.SYSTEM)) {
       throw new StowageException(
@@ -84,7 +103,13 @@ final class AccessCommandParser {
           "the name \"system\" is reserved for background jobs; choose another");
     }
     return new AccessCommand.CreateUser(
-        given.name(), given.password(), given.superuser().orElse(false), given.limits());
+        given.name(),
+        given.password(),
+        given.superuser().orElse(false),
+        given.limits(),
+        given.noLogin().orElse(false),
+        given.noInherit().orElse(false),
+        memberships);
   }
 
   private AccessCommand dropUser() {
@@ -92,7 +117,10 @@ final class AccessCommandParser {
     return new AccessCommand.DropUser(user(), ifExists);
   }
 
-  private AccessCommand.AlterUser options(String name) {
+  /** {@code acceptOther} is asked to take any option that is not an attribute. */
+  private AccessCommand.AlterUser options(String name, BooleanSupplier acceptOther) {
+    Optional<Boolean> noLogin = Optional.empty();
+    Optional<Boolean> noInherit = Optional.empty();
     boolean setsPassword = false;
     Optional<ScramVerifier> password = Optional.empty();
     Optional<Boolean> superuser = Optional.empty();
@@ -106,13 +134,21 @@ final class AccessCommandParser {
         superuser = Optional.of(tokens.take().is("superuser"));
       } else if (limits.isEmpty() && tokens.accept("connection", "limit")) {
         limits.add(new UserLimit.Setting(UserLimit.MAX_SESSIONS, OptionalLong.of(amount())));
-      } else if (!tokens.accept("login")) {
+      } else if (noLogin.isEmpty() && tokens.peek().isOneOf(Set.of("login", "nologin"))) {
+        noLogin = Optional.of(tokens.take().is("nologin"));
+      } else if (noInherit.isEmpty() && tokens.peek().isOneOf(Set.of("inherit", "noinherit"))) {
+        noInherit = Optional.of(tokens.take().is("noinherit"));
+      } else if (tokens.peek().isOneOf(ATTRIBUTES_OF_ALL)) {
+        tokens.take();
+      } else if (!acceptOther.getAsBoolean()) {
         throw tokens
             .peek()
-            .syntaxError("PASSWORD, CONNECTION LIMIT, SUPERUSER or NOSUPERUSER, once each");
+            .syntaxError(
+                "PASSWORD, CONNECTION LIMIT, [NO]SUPERUSER, [NO]LOGIN or [NO]INHERIT, once each");
       }
     }
-    return new AccessCommand.AlterUser(name, setsPassword, password, superuser, limits);
+    return new AccessCommand.AlterUser(
+        name, setsPassword, password, superuser, limits, noLogin, noInherit);
   }
 
   private AccessCommand alterUser(String name) {
@@ -137,7 +173,7 @@ final class AccessCommandParser {
               .map(limit -> new UserLimit.Setting(limit, OptionalLong.empty()))
               .toList();
     } else {
-      return options(name);
+      return options(name, () -> false);
     }
     return new AccessCommand.AlterUser(name, false, Optional.empty(), Optional.empty(), limits);
   }
@@ -193,14 +229,8 @@ final class AccessCommandParser {
 
   private AccessCommand.Privileges privileges(String preposition) {
     SqlToken first = tokens.peek();
-    boolean all = tokens.accept("all", "privileges") || tokens.accept("all");
-    List<Privilege> named =
-        all
-            ? List.of()
-            : tokens.accept("execute")
-                ? List.of(Privilege.SELECT)
-                : commaSeparated(this::privilege);
-    tokens.expect("on");
+    List<Privilege> named = namedPrivileges();
+    boolean all = named.isEmpty();
     if (tokens.accept("all", "functions")) {
       throw first.unsupported("ALL FUNCTIONS", "name them; everybody may execute a new function");
     }
@@ -235,12 +265,81 @@ final class AccessCommandParser {
           SqlState.INVALID_GRANT_OPERATION,
           "tables have SELECT, INSERT, UPDATE, DELETE and TRUNCATE; schemas have USAGE and CREATE; system.jobs, named alone, has SELECT and CANCEL");
     }
+    return new AccessCommand.Privileges(all ? possible : named, tables, grantees(preposition));
+  }
+
+  /** Those before ON, or none for ALL. */
+  private List<Privilege> namedPrivileges() {
+    List<Privilege> named =
+        tokens.accept("all", "privileges") || tokens.accept("all")
+            ? List.of()
+            : tokens.accept("execute")
+                ? List.of(Privilege.SELECT)
+                : commaSeparated(this::privilege);
+    tokens.expect("on");
+    return named;
+  }
+
+  private AccessCommand defaultPrivileges() {
+    List<String> creators = List.of();
+    List<String> schemas = List.of();
+    while (true) {
+      if (creators.isEmpty() && (tokens.accept("for", "role") || tokens.accept("for", "user"))) {
+        creators = commaSeparated(this::user);
+      } else if (schemas.isEmpty() && tokens.accept("in", "schema")) {
+        schemas = commaSeparated(() -> TargetNameParser.schema(tokens));
+      } else {
+        break;
+      }
+    }
+    boolean revoke = tokens.accept("revoke");
+    if (!revoke) {
+      tokens.expect("grant");
+    }
+    SqlToken first = tokens.peek();
+    List<Privilege> named = namedPrivileges();
+    SqlToken kind = tokens.name();
+    DefaultGrant.Kind objects =
+        switch (kind.value()) {
+          case "tables", "sequences", "types" -> DefaultGrant.Kind.TABLES;
+          case "functions", "routines" -> DefaultGrant.Kind.FUNCTIONS;
+          case "schemas" -> DefaultGrant.Kind.SCHEMAS;
+          default -> throw kind.syntaxError("TABLES, FUNCTIONS or SCHEMAS");
+        };
+    if (kind.isOneOf(Set.of("sequences", "types"))) {
+      // Nobody can create these, so there is nothing to grant.
+      named = List.of();
+    } else if (named.isEmpty()) {
+      named = objects.privileges();
+    } else if (!objects.privileges().containsAll(named)
+        || first.is("execute") != (objects == DefaultGrant.Kind.FUNCTIONS)) {
+      throw first.error(
+          SqlState.INVALID_GRANT_OPERATION, kind.value() + " do not have this privilege");
+    }
+    if (objects == DefaultGrant.Kind.SCHEMAS && !schemas.isEmpty()) {
+      throw kind.error(SqlState.INVALID_GRANT_OPERATION, "IN SCHEMA cannot be used with SCHEMAS");
+    }
+    return new AccessCommand.ChangeDefaultPrivileges(
+        creators, schemas, objects, named, grantees(revoke ? "from" : "to"), revoke);
+  }
+
+  private List<String> grantees(String preposition) {
     tokens.expect(preposition);
     List<String> grantees = commaSeparated(this::user);
     if (tokens.peek().is("with")) {
       throw tokens.peek().unsupported("WITH GRANT OPTION", "only owners and superusers grant");
     }
-    return new AccessCommand.Privileges(all ? possible : named, tables, grantees);
+    return grantees;
+  }
+
+  /** Whether a GRANT or a REVOKE has no ON before this word. */
+  private boolean namesRoles(String preposition) {
+    int at = 0;
+    while (tokens.peek(at).is(",")
+        || (tokens.peek(at).isName() && !tokens.peek(at).isOneOf(Set.of("on", preposition)))) {
+      at++;
+    }
+    return tokens.peek(at).is(preposition);
   }
 
   private boolean isAtFunction() {
@@ -284,7 +383,7 @@ final class AccessCommandParser {
         .orElseThrow(
             () ->
                 word.unsupported(
-                    "this privilege or role",
+                    "this privilege",
                     "there are SELECT, INSERT, UPDATE, DELETE, TRUNCATE, USAGE, CREATE and CANCEL"));
   }
 

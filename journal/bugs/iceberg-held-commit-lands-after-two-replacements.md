@@ -6,17 +6,14 @@
 
 **Cause.** The request's only conditions are the table's UUID and that it has no current snapshot. The job bars it with an empty snapshot, but REPLACE TABLE without rows keeps the UUID and removes the current snapshot.
 
-**Fix.** The bar can be undone, so the job no longer says that it has failed: it ends with 40003. That applies only in a REST catalog, and only if the table had no snapshot before the first try.
-A later try on a table that has lost its snapshot meanwhile commits an empty one first, so every other request expects a snapshot's id, which never returns.
+**Fix.** In a REST catalog, a table without a snapshot gets an empty one first. So every request with rows expects a snapshot's id, which never returns. Such a write commits two snapshots, and one that fails may leave the empty one.
+At first the job only ended with 40003 when in doubt (`git log -S mayExpectNoSnapshot`). But if a second try succeeded, the first still landed again after a replacement.
 
 **Other ways,** reasoned through and not built:
 
 | Way | Why not |
 |---|---|
-| An empty snapshot before every first append | It would leave no doubt, but every first write to such a table would commit two snapshots, against P81. |
 | A condition on the schema's id | A replacement may restore the columns. |
 | A condition that a tag is absent, which the bar then creates | REPLACE TABLE keeps tags, so it would hold. But each first append would need a catalog that has tags, and a bar would leave one in the user's table. |
 
-**Test.** `IcebergWriteTest.anUnansweredCommitToATableWithoutASnapshotIsNeverDenied` and `aTableThatHasLostItsSnapshotGetsAnEmptyOneBeforeTheRows`.
-
-**What is left.** If a second try succeeds, the first is as little barred, and lands again after a replacement: `scripts/bugs/iceberg-held-commit-lands-again-after-replacement.py`, an expected failure. The table's first way would end that too.
+**Test.** `IcebergWriteTest.noRequestWithRowsExpectsATableWithoutASnapshot` and `aTableThatHasLostItsSnapshotGetsAnEmptyOneBeforeTheRows`.

@@ -11,7 +11,7 @@ And a coordinator that woke after its job had been finished, and the table repla
 A commit looked for its job only among the ancestors of the current snapshot, and REPLACE TABLE starts those anew.
 
 **Fix.** The job commits an empty snapshot that names its attempt. A request that is on its way expects another current snapshot, and fails. A coordinator that tries again looks for that name, and for its job, among all of the table's snapshots.
-The files stay. A request which saw a table without any snapshot [can still land](iceberg-held-commit-lands-after-two-replacements.md), if it is held until a further REPLACE TABLE without rows; the protocol has no condition against that, so such a job ends with 40003.
+The files stay. A request which saw a table without any snapshot [can still land](iceberg-held-commit-lands-after-two-replacements.md), if it is held until a further REPLACE TABLE without rows; the protocol has no condition against that, so no such request has rows any more.
 
 **Cost.** In that case the table gets an empty snapshot, and orphan files.
 

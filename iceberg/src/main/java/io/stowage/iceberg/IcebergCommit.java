@@ -91,7 +91,7 @@ public record IcebergCommit(
     /** No try has succeeded, and none will. */
     record Impossible(StowageException error) implements Failure {}
 
-    /** No new try will succeed, but the table cannot show that no earlier one did or will. */
+    /** No try will succeed, but the table no longer shows whether an earlier one did. */
     record Forgotten(StowageException error) implements Failure {}
 
     /** The catalog may have taken the commit, or may still do so. It is safe to try again. */
@@ -161,12 +161,12 @@ public record IcebergCommit(
   }
 
   /**
-   * A table that has lost its snapshot since the first try gets an empty one. So the record of the
-   * commit alone tells whether any try {@link #mayExpectNoSnapshot}.
+   * A REST request that expects no current snapshot could land after any later REPLACE TABLE, so
+   * such a table gets an empty one first. A JDBC catalog compares the metadata file instead.
    */
   private long snapshotToExpect(CatalogConnection connection, Optional<Table> found) {
     long seen = currentSnapshotOf(found);
-    if (seen != 0 || baseSnapshot == 0 || !TableRegistration.suits(name)) {
+    if (seen != 0 || tableId.isEmpty() || !TableRegistration.suits(name)) {
       return seen;
     }
     Table table = connection.catalog().loadTable(name.identifier());
@@ -380,28 +380,11 @@ public record IcebergCommit(
       return Optional.of(new Outcome.Committed());
     }
     if (found.filter(this::isCalledOff).isPresent()) {
-      return Optional.of(
-          mayExpectNoSnapshot()
-              ? new Outcome.Forgotten(notBarred())
-              : new Outcome.Barred(replaced()));
+      return Optional.of(new Outcome.Barred(replaced()));
     }
     return tableId.isEmpty()
         ? found.map(_ -> new Outcome.Impossible(name.alreadyExists()))
         : Optional.empty();
-  }
-
-  /**
-   * A REST request that expects no current snapshot cannot be barred for good, since REPLACE TABLE
-   * restores that state. One to a JDBC catalog expects a metadata file, which never returns.
-   */
-  private boolean mayExpectNoSnapshot() {
-    return baseSnapshot == 0 && TableRegistration.suits(name);
-  }
-
-  private StowageException notBarred() {
-    return name.error(
-        SqlState.SERIALIZATION_FAILURE,
-        "was replaced while the job ran, and an unanswered commit may land if it is emptied again");
   }
 
   private boolean isCalledOff(Table table) {

@@ -861,17 +861,12 @@ class IcebergWriteTest extends IcebergClusterTestBase {
     assertThat(client.run(COUNT)).isEqualTo("0");
   }
 
-  /** A second replacement would let the unanswered request land. */
   @Test
-  void anUnansweredCommitToATableWithoutASnapshotIsNeverDenied() {
+  void noRequestWithRowsExpectsATableWithoutASnapshot() {
     client.run(CREATE);
     lake.replace("db.t", lake.table("db.t").schema());
-    onNextCommit(
-        _ -> {
-          lake.replace("db.t", DATES);
-          throw new IllegalStateException("the request is held");
-        });
-    assertThat(client.error(APPEND)).startsWith("40003").contains("may land");
+    assertThat(client.run(APPEND)).isEqualTo("INSERT 0 50");
+    assertThat(lake.table("db.t").currentSnapshot().parentId()).isNotNull();
   }
 
   @Test

@@ -7,6 +7,7 @@
 **Cause.** The request's only conditions are the table's UUID and that it has no current snapshot. The job bars it with an empty snapshot, but REPLACE TABLE without rows keeps the UUID and removes the current snapshot.
 
 **Fix.** In a REST catalog, a table without a snapshot gets an empty one first. So every request with rows expects a snapshot's id, which never returns. Such a write commits two snapshots, and one that fails may leave the empty one.
+An unanswered empty commit first failed the job with 58030. It is now tried again like any other.
 At first the job only ended with 40003 when in doubt (`git log -S mayExpectNoSnapshot`). But if a second try succeeded, the first still landed again after a replacement.
 
 **Other ways,** reasoned through and not built:
@@ -16,4 +17,4 @@ At first the job only ended with 40003 when in doubt (`git log -S mayExpectNoSna
 | A condition on the schema's id | A replacement may restore the columns. |
 | A condition that a tag is absent, which the bar then creates | REPLACE TABLE keeps tags, so it would hold. But each first append would need a catalog that has tags, and a bar would leave one in the user's table. |
 
-**Test.** `IcebergWriteTest.noRequestWithRowsExpectsATableWithoutASnapshot` and `aTableThatHasLostItsSnapshotGetsAnEmptyOneBeforeTheRows`.
+**Test.** The script of this name, `IcebergWriteTest.noRequestWithRowsExpectsATableWithoutASnapshot` and `aTableThatHasLostItsSnapshotGetsAnEmptyOneBeforeTheRows`.

@@ -151,9 +151,16 @@ public record IcebergCommit(
     if (found.filter(table -> !described.get().suits(table.schema())).isPresent()) {
       return new Outcome.Unsuited(replaced());
     }
+    long expected;
+    try {
+      var _ = connection.takeErrorStatus();
+      expected = snapshotToExpect(connection, found);
+    } catch (RuntimeException e) {
+      return outcomeAfter(e, connection.hasRefused(e));
+    }
     Transaction transaction;
     try {
-      transaction = prepare(connection, described.get(), snapshotToExpect(connection, found));
+      transaction = prepare(connection, described.get(), expected);
     } catch (RuntimeException e) {
       return recorded().orElseThrow(() -> e);
     }

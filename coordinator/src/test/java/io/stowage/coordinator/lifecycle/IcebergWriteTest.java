@@ -861,10 +861,17 @@ class IcebergWriteTest extends IcebergClusterTestBase {
     assertThat(client.run(COUNT)).isEqualTo("0");
   }
 
-  @Test
-  void noRequestWithRowsExpectsATableWithoutASnapshot() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void noRequestWithRowsExpectsATableWithoutASnapshot(boolean losesFirstRequest) {
     client.run(CREATE);
     lake.replace("db.t", lake.table("db.t").schema());
+    if (losesFirstRequest) {
+      onNextCommit(
+          _ -> {
+            throw new IllegalStateException("the request is lost");
+          });
+    }
     assertThat(client.run(APPEND)).isEqualTo("INSERT 0 50");
     assertThat(lake.table("db.t").currentSnapshot().parentId()).isNotNull();
   }

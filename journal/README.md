@@ -56,6 +56,9 @@ The entries also use these terms:
 - [Nested data](nested-data.md). An array is one order-preserving string, and every row function is one operator.
 - [Recursion](recursion.md). Each round is a checked plan of its own, over rows that stay where they were made.
 - [Keys](keys.md). The plan of a write checks them with ordinary operators, and the catalog publishes it only over the rows that it checked.
+- [Constraints keep their types](bound-constraints.md). A CHECK is stored with the types that it was bound for, and its typed tree is derived from them.
+- [CREATE OR REPLACE keeps constraints](replaced-constraints.md). They are inherited until they are declared again.
+- [A table records its order](table-order.md). The plan checker refuses a rewrite that could lose it.
 - [Random values](random-values.md). A function of the job and of the row's identity, so that a repeated task gives the same rows.
 - [Functions in SQL](sql-functions.md). Stored as views, and inlined by the binder.
 - [Changing the type of a column](column-types.md). One job writes every row again, in the layout that the table had.
@@ -117,7 +120,8 @@ The entries also use these terms:
 - [Third replicas](third-copies.md). A job is published at two replicas, and the third waits for spare network capacity for up to an hour.
 - [Import and export](transfers.md). Rows travel as bytes or column blocks that workers parse and format, so the coordinator touches no values.
 - [Real object stores](object-stores.md). Expiring signatures fence MinIO, folders are pruned before they are listed, and scans read ahead.
-- [Reading CSV as people save it](csv-intake.md). Each file's layout follows from its start, inference only counts, and a doubt is an error that names its option.
+- [Reading CSV as people save it](csv-intake.md). Each file's layout follows from its start, inference only counts, and a doubt about the delimiter or the header is an error that names its option.
+- [One reading, or text](csv-one-reading-or-text.md). A line of the right shape is a row, and a CSV column in doubt stays TEXT with a notice.
 - [Publishing outside only goes forward](publishing-goes-forward.md). A single file is retried or left in doubt, and written again only on proof; no Iceberg table is created by a request that could arrive late.
 - [The Parquet that leaves the cluster](portable-parquet.md). It has a writer of its own, with only the encodings that old readers know.
 - [Reading external files](external-files.md). Files are a table that exists for one attempt, pinned by version, and a cut in CSV is proven by the range before it.
@@ -172,6 +176,7 @@ The entries also use these terms:
 - [The console and the job API](console.md). HTTP jobs are ordinary sessions, and the console only sends them SQL, so rights and limits are decided in one place.
 - [Seeing what a job does](job-visibility.md). Every operator of every job is timed, and plans and progress stay in the coordinators' memory and out of the catalog.
 - [Users and rights](users-and-rights.md). The catalog checks rights within the three calls that a job already makes.
+- [Roles](roles.md). A role is a user with members, and a session that sets one stays its login.
 - [Limits for each user](user-limits.md). Job keys, temporary bytes and stored bytes are limited for each user.
 - [Limits on clients](client-limits.md). A user's sessions may hold only as much memory as then remains free, and a cancellation works even if the client has stopped reading.
 - [TLS](tls.md). Nodes use mutual TLS through BoringSSL with one shared certificate, and a challenge and response on loopback.

@@ -2,6 +2,12 @@
 Each entry says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost. Some older ones name tests that have since been renamed, or removed with rolling upgrades or other code.
 [The promise check](../promise-check.md) records the runs that look for more.
 
+## Found at 04b6a0b5 or since
+- [`clients-dbt-never-refreshes-indexed-view`](clients-dbt-never-refreshes-indexed-view.md). dbt never refreshed a materialized view that had an index.
+- [`external-folders-that-are-not-their-rows`](external-folders-that-are-not-their-rows.md). Folders of Iceberg, unfinished outputs, second downloads and Spark's instants gave wrong rows.
+- [`ordinary-installations`](ordinary-installations.md). A temporary folder without execution, a proxy and psql 18 each stopped work.
+- [`plan-naive-bytes-after-added-numeric`](plan-naive-bytes-after-added-numeric.md). `naive_bytes` was too high after ADD COLUMN.
+
 ## Found at d6fb2cd8 or since
 - [`access-backup-through-link-lands-in-granted-location`](access-backup-through-link-lands-in-granted-location.md). A symbolic link led a backup into a granted location.
 - [`access-check-error-quotes-hidden-value`](access-check-error-quotes-hidden-value.md). An error within a CHECK quoted a stored value to a user who may only UPDATE.
@@ -114,10 +120,10 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`history-erasure-misses-backup-of-source`](history-erasure-misses-backup-of-source.md). An erasure did not name the backup of a clone's source.
 - [`history-evicted-for-anothers-temporary-files`](history-evicted-for-anothers-temporary-files.md). History was evicted for another session's temporary files.
 - [`history-evicted-for-update-that-fails`](history-evicted-for-update-that-fails.md). History was evicted for a write that failed anyway.
-- [`history-evicted-in-vain-beside-open-cursor`](history-evicted-in-vain-beside-open-cursor.md). History is evicted in vain beside another session's cursor (open).
+- [`history-evicted-in-vain-beside-open-cursor`](history-evicted-in-vain-beside-open-cursor.md). History is evicted in vain beside another session's cursor.
 - [`history-forgotten-name-means-namesake`](history-forgotten-name-means-namesake.md). AS OF a time read a namesake of a table that the catalog had forgotten.
 - [`history-former-owner-pays-for-kept-files`](history-former-owner-pays-for-kept-files.md). A former owner paid for kept files.
-- [`history-gives-no-room-to-copy-or-delete`](history-gives-no-room-to-copy-or-delete.md). A COPY's input and a DELETE get no room from history (open).
+- [`history-gives-no-room-to-copy-or-delete`](history-gives-no-room-to-copy-or-delete.md). A COPY's input and a DELETE get no room from history.
 - [`history-gives-no-room-to-job`](history-gives-no-room-to-job.md). History gave no room to a short job, and all of it to a long one that could not fit.
 - [`history-huge-change-holds-up-catalog`](history-huge-change-holds-up-catalog.md). A change of a table of very many files holds up the whole catalog (open).
 - [`history-late-packets-backdate-versions`](history-late-packets-backdate-versions.md). Late packets backdated versions.
@@ -143,7 +149,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`iceberg-failed-batch-keeps-earlier-rows`](iceberg-failed-batch-keeps-earlier-rows.md). A failed batch kept rows in Iceberg, under a definite error.
 - [`iceberg-filter-sees-deleted-rows`](iceberg-filter-sees-deleted-rows.md). A condition saw rows that an equality delete had removed.
 - [`iceberg-gateway-404-taken-for-drop`](iceberg-gateway-404-taken-for-drop.md). A gateway's 404 was taken for a dropped table.
-- [`iceberg-held-commit-lands-after-two-replacements`](iceberg-held-commit-lands-after-two-replacements.md). A held commit to an empty Iceberg table lands after two replacements (open).
+- [`iceberg-held-commit-lands-after-two-replacements`](iceberg-held-commit-lands-after-two-replacements.md). A held commit to an empty Iceberg table lands after two replacements.
 - [`iceberg-late-commit-names-deleted-files`](iceberg-late-commit-names-deleted-files.md). A late commit named deleted files.
 - [`iceberg-lazy-snapshots-fail-every-insert`](iceberg-lazy-snapshots-fail-every-insert.md). Lazily loaded snapshots failed every INSERT.
 - [`iceberg-moved-table-refused-as-cut-off`](iceberg-moved-table-refused-as-cut-off.md). A moved Iceberg table was refused as cut off.

@@ -1,0 +1,22 @@
+# Roles and default privileges
+
+**Problem.** Granting one schema of 2,735 tables failed at the 37th user, on the limit of 100,000 grants. A table that was dropped and made again lost its readers.
+Once `GRANT ... ON ALL TABLES IN SCHEMA public` stopped covering later tables, users also needed PostgreSQL's way to say that.
+
+**Invariant.** Every statement is allowed or refused as in PostgreSQL 15, and a lost membership ends access at once.
+`RightsAgreeWithPostgresTest` sends random histories to both systems. `RolesTest` has what PostgreSQL lacks: job keys, history, pools and limits.
+
+| Question | Choice | What lost, and why |
+|---|---|---|
+| Who is a session after SET ROLE? | Its login, with the role's name beside it | Being the role would have needed no change wherever an owner is named. But a team's members would then share job keys, `system.jobs` would not say who ran a job, and a place that was overlooked would outlive a revoked membership. As it is, such a place gives at most the login's own rights. |
+| Where are memberships stored? | In the member's record | A registry of their own needs its own part in snapshots, backups and listings. The price is that a change copies the map of users, of at most 10,000. |
+| When are they followed? | At each check, by a search from the user | A cache needs invalidation, and a search visits only the user's few roles. A first version also allocated a set for users without any, and a test of the catalog's allocation failed by 0.3%. |
+| PostgreSQL 15 or 16? | 15: INHERIT belongs to the member | In 16 it belongs to each membership. The rest of the SQL is compared with 15. |
+| Which open results end with a membership? | All of that user's | Checking a cursor's tables again by name is fooled by renames, and by id needs a further call for every query. A revocation is rare, and the query can be sent again. Each user keeps the number of the last job that took a role, which is compared with the cursor's job. |
+| Is a membership dated, as a grant is for history? | No | A member can SET ROLE, and read whatever the role may. |
+
+**Wrong guess.** The kept rows of a dropped table were first compared with the table's version, in the belief that versions and jobs are numbered together. They are not, and a test showed the leak.
+
+## What is left
+- `information_schema` has no `applicable_roles` or `enabled_roles`.
+- The limit on grants is not checked when default privileges add to them. The limit on the catalog's memory is.

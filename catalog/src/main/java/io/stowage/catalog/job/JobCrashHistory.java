@@ -10,7 +10,7 @@ import java.util.OptionalLong;
  * Records the node crashes that a job was present at, so that a job which kills nodes cannot take
  * the cluster down.
  *
- * <p>A job that was running at two crashes continues only in isolation: it is then the only suspect
+ * <p>A task that was running at two crashes, or a job that has outlived two coordinators, continues only in isolation: its job is then the only suspect
  * job that runs in the whole cluster. If a node crashes under it even then, it gets a last try one
  * minute later, when a burst of unrelated faults should be over. If that crashes too, the job
  * fails.
@@ -20,15 +20,16 @@ import java.util.OptionalLong;
  * @param crashedAt when a node died under it in isolation
  * @param lastLostOwner the latest coordinator whose death has been counted, or is known to be none
  * @param deathsTakenBack how many of its coordinators were declared dead and then returned
+ * @param isolations how often it has been isolated
  */
 public record JobCrashHistory(
     int takeovers,
     boolean isolated,
     OptionalLong crashedAt,
     Optional<CoordinatorId> lastLostOwner,
-    int deathsTakenBack) {
+    int deathsTakenBack, int isolations) {
   public static final JobCrashHistory NONE =
-      new JobCrashHistory(0, false, OptionalLong.empty(), Optional.empty(), 0);
+      new JobCrashHistory(0, false, OptionalLong.empty(), Optional.empty(), 0, 0);
   public static final int DEATHS_BEFORE_ISOLATION = 2;
   public static final Duration WAIT_FOR_LAST_TRY = Duration.ofMinutes(1);
 
@@ -57,17 +58,26 @@ public record JobCrashHistory(
   }
 
   public JobCrashHistory inIsolation() {
-    return new JobCrashHistory(takeovers, true, crashedAt, lastLostOwner, deathsTakenBack);
+    return new JobCrashHistory(takeovers, true, crashedAt, lastLostOwner, deathsTakenBack, isolations);
+  }
+
+  public JobCrashHistory inNextIsolation() {
+    return new JobCrashHistory(takeovers, true, crashedAt, lastLostOwner, deathsTakenBack, isolations + 1);
+  }
+
+  /** The suspected work has succeeded, so a later suspect of the same job has both its tries. */
+  public JobCrashHistory acquitted() {
+    return new JobCrashHistory(takeovers, false, OptionalLong.empty(), lastLostOwner, deathsTakenBack, isolations);
   }
 
   public JobCrashHistory outOfIsolation() {
-    return new JobCrashHistory(takeovers, false, crashedAt, lastLostOwner, deathsTakenBack);
+    return new JobCrashHistory(takeovers, false, crashedAt, lastLostOwner, deathsTakenBack, isolations);
   }
 
   public JobCrashHistory afterDeath(long now) {
     return isolated
         ? new JobCrashHistory(
-            takeovers, false, OptionalLong.of(now), lastLostOwner, deathsTakenBack)
+            takeovers, false, OptionalLong.of(now), lastLostOwner, deathsTakenBack, isolations)
         : this;
   }
 
@@ -77,7 +87,7 @@ public record JobCrashHistory(
 
   /** {@code lostOwner} is empty at a cluster version that cannot store it. */
   public JobCrashHistory afterTakeover(Optional<CoordinatorId> lostOwner) {
-    return new JobCrashHistory(takeovers + 1, isolated, crashedAt, lostOwner, deathsTakenBack);
+    return new JobCrashHistory(takeovers + 1, isolated, crashedAt, lostOwner, deathsTakenBack, isolations);
   }
 
   /** Without the death of an owner that was only paused or cut off, whether counted yet or not. */
@@ -90,6 +100,6 @@ public record JobCrashHistory(
         isolated,
         crashedAt,
         Optional.of(owner),
-        deathsTakenBack + 1);
+        deathsTakenBack + 1, isolations);
   }
 }

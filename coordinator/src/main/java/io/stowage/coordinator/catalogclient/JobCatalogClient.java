@@ -1,5 +1,6 @@
 package io.stowage.coordinator.catalogclient;
 
+import io.stowage.model.table.WorkerId;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.CommitSender;
 import io.stowage.catalog.client.ManifestReader;
@@ -61,7 +62,10 @@ public final class JobCatalogClient {
   private int turn;
   private boolean suspect;
   private Optional<JobAttempt> orphaned = Optional.empty();
-  private boolean isolated;
+  private volatile boolean isolated;
+
+ /** See {@link io.stowage.catalog.job.JobCrashHistory#isolations}. */
+ private volatile int isolations;
 
   /** The publication that may have been started, until it is known what became of it. */
   private volatile Optional<JobCatalogCommand.StartPublishing> unsettled = Optional.empty();
@@ -88,6 +92,7 @@ public final class JobCatalogClient {
     sent = true;
     orphaned = job.attempt();
     suspect = job.crashHistory().needsIsolation();
+ isolations = job.crashHistory().isolations();
     turn = job.attempt().map(latest -> latest.turn() + 1).orElse(0);
     unsettled =
         job.publication()
@@ -253,7 +258,7 @@ public final class JobCatalogClient {
   /** Lets the next suspect run, if this job was the one. */
   public void endIsolation() {
     if (isolated) {
-      catalog.call(new JobCatalogCommand.EndIsolation(id.orElseThrow(), owner));
+      catalog.call(new JobCatalogCommand.EndIsolation(id.orElseThrow(), owner, Optional.of(isolations)));
       isolated = false;
     }
   }
@@ -270,18 +275,21 @@ public final class JobCatalogClient {
     return suspect;
   }
 
-  /**
-   * Waits until this job is the only one suspected of causing crashes that may run. Returns the job
+  public boolean isIsolated() { return isolated; }
+
+ /**
+ * Waits until this job is the only one suspected of causing crashes that may run. Returns the job
    * if it has ended or been taken over meanwhile.
    */
   public Optional<JobRecord> awaitIsolation(StatementCancellation cancellation) {
     while (!isolated) {
       JobRecord job =
-          catalog.call(new JobCatalogCommand.Isolate(id.orElseThrow(), owner, Optional.of(turn)));
+          catalog.call(new JobCatalogCommand.Isolate(id.orElseThrow(), owner, Optional.empty(), Optional.of(isolations)));
       if (job.ended() || !job.owner().equals(owner)) {
         return Optional.of(job);
       }
-      isolated = job.crashHistory().isolated();
+      isolations = job.crashHistory().isolations();
+ isolated = job.crashHistory().isolated();
       if (!isolated) {
         cancellation.sleep(ISOLATION_POLL_INTERVAL);
       }
@@ -294,7 +302,7 @@ public final class JobCatalogClient {
    * finds it failed.
    */
   public void reportCrash(long attempt) {
-    catalog.call(new JobCatalogCommand.ReportCrash(id.orElseThrow(), attempt));
+    catalog.call(new JobCatalogCommand.ReportCrash(id.orElseThrow(), attempt, Optional.of(isolations)));
     isolated = false;
   }
 
@@ -314,9 +322,10 @@ public final class JobCatalogClient {
         .orElseThrow();
   }
 
-  public CommitReply commit(long attempt, TableChange change, JobMetrics jobMetrics) {
+  /** {@code newcomers} is as in {@link JobCatalogCommand.Commit}. */
+ public CommitReply commit(long attempt, TableChange change, Map<WorkerId, Long> newcomers, JobMetrics jobMetrics) {
     return commits.send(
-        new JobCatalogCommand.Commit(id.orElseThrow(), attempt, change, Map.of(), jobMetrics));
+        new JobCatalogCommand.Commit(id.orElseThrow(), attempt, change, newcomers, jobMetrics));
   }
 
   public JobRecord finish(JobMetrics jobMetrics) {

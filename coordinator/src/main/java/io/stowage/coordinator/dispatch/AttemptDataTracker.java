@@ -1,5 +1,8 @@
 package io.stowage.coordinator.dispatch;
 
+import java.util.stream.Stream;
+import io.stowage.protocol.engine.ClusterLoad;
+import io.stowage.coordinator.dispatch.AttemptWorkers.Standing;
 import com.google.common.collect.Lists;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.placement.ClusterTopology;
@@ -49,10 +52,9 @@ public final class AttemptDataTracker implements DataLocations {
   private final Supplier<ClusterTopology> topologies;
   private final Map<Integer, StageExecution> stages = new HashMap<>();
 
-  /** The workers that were given up, each with the incarnation that it had then. */
-  private final Map<WorkerId, Long> lost = new HashMap<>();
-
-  private final Set<WorkerId> avoided = new HashSet<>();
+  private final AttemptWorkers workers = new AttemptWorkers();
+  private ClusterLoad health = ClusterLoad.UNKNOWN;
+private final Set<WorkerId> avoided = new HashSet<>();
   private final Set<FileReplica> damaged = new LinkedHashSet<>();
   private final Set<WorkerId> usable = new HashSet<>();
   private final BrokenLinks links = new BrokenLinks(this::usableWorkers);
@@ -146,6 +148,38 @@ public final class AttemptDataTracker implements DataLocations {
   }
 
   @Override
+  public boolean takesTasks(WorkerId worker) {
+    return isUsable(worker) && workers.standingOf(worker) == Standing.ACTIVE;
+  }
+
+  /** Whether a worker is usable and not silent, so that its outputs can be read now. */
+  boolean answers(WorkerId worker) {
+    return isUsable(worker) && !isSilent(worker);
+  }
+
+  boolean isSilent(WorkerId worker) {
+    return workers.standingOf(worker) == Standing.SILENT;
+  }
+
+  boolean isCordoned(WorkerId worker) {
+    return workers.standingOf(worker) == Standing.CORDONED;
+  }
+
+  AttemptWorkers workers() {
+    return workers;
+  }
+
+  /** From now on, {@link #refresh} also reads the workers' health. */
+  void follow(ClusterLoad load) {
+    health = load;
+    refresh();
+  }
+
+  Stream<TaskExecution> allTasks() {
+    return stages.values().stream().flatMap(stage -> stage.runs().stream());
+  }
+
+  @Override
   public List<WorkerId> holdersOf(DataFile file) {
     return laterHolders.allOf(file);
   }
@@ -203,7 +237,7 @@ public final class AttemptDataTracker implements DataLocations {
               .toList();
       // A reader asks for all of a stage's outputs at once, and they are dropped one after another.
       if (held.stream().anyMatch(run -> run.output().task() == task)) {
-        held.forEach(TaskExecution::release);
+        held.forEach(run -> run.loseOutputsOn(holder, this));
       }
     }
   }
@@ -247,41 +281,44 @@ public final class AttemptDataTracker implements DataLocations {
   }
 
   /**
-   * Reads the latest topology. A worker that has died or restarted since has lost all its task
-   * outputs.
+   * Reads the latest topology and health. A worker that has died or restarted since has lost all its
+   * task outputs, and one that has restarted is used again.
    */
   void refresh() {
+    long before = workers.epoch();
     ClusterTopology latest = topologies.get();
     if (latest.version() != topology.version()) {
-      topology
-          .workers()
-          .forEach(
-              (id, was) -> {
-                if (was.serves()
-                    && latest
-                        .worker(id)
-                        .filter(now -> now.serves() && now.incarnation() == was.incarnation())
-                        .isEmpty()) {
-                  lost.putIfAbsent(id, was.incarnation());
-                }
-              });
+      for (RegisteredWorker was : topology.workers().values()) {
+        if (was.serves() && !latest.servesSince(was.id(), was.incarnation())) {
+          markLost(was.id());
+        }
+      }
       topology = latest;
+      for (WorkerId worker : workers.allIn(Standing.LOST)) {
+        if (topology.serves(worker) && workers.hasOutlivedLoss(worker, incarnationOf(worker))) {
+          workers.set(worker, Standing.ACTIVE);
+          links.forgetFailuresToReach(worker);
+        }
+      }
       findUsable();
+    }
+    for (WorkerId worker : usable) {
+      Standing standing = standingByHealth(worker);
+      if (standing == Standing.SILENT && !isSilent(worker)) {
+        links.forgetFailuresToReach(worker);
+      }
+      workers.set(worker, standing);
+    }
+    if (workers.epoch() != before) {
+      allTasks().forEach(run -> run.chooseOutput(this));
     }
   }
 
-  /**
-   * Uses the workers again that have restarted since they were given up. Their outputs stay lost.
-   * Only for an attempt that writes nothing, since the catalog would not count their replicas.
-   */
-  void readmitRestartedWorkers() {
-    for (WorkerId worker : List.copyOf(lost.keySet())) {
-      if (topology.serves(worker) && incarnationOf(worker) > lost.getOrDefault(worker, 0L)) {
-        stages.values().forEach(stage -> stage.runs().forEach(run -> run.loseOutputsOn(worker)));
-        lost.remove(worker);
-      }
+  private Standing standingByHealth(WorkerId worker) {
+    if (health.isSilent(worker)) {
+      return Standing.SILENT;
     }
-    findUsable();
+    return health.isCordoned(worker) ? Standing.CORDONED : Standing.ACTIVE;
   }
 
   /**
@@ -301,7 +338,7 @@ public final class AttemptDataTracker implements DataLocations {
         .filter(RegisteredWorker::serves)
         .map(RegisteredWorker::id)
         .forEach(usable::add);
-    usable.removeAll(lost.keySet());
+    workers.allIn(Standing.LOST).forEach(usable::remove);
     if (!avoided.isEmpty()) {
       readmitNeededWorkers();
       usable.removeAll(avoided);
@@ -330,9 +367,7 @@ public final class AttemptDataTracker implements DataLocations {
   }
 
   /** Leaves these workers out for as long as the attempt can do without them. */
-  void avoid(List<WorkerId> workers) {
-    if (!workers.isEmpty()) {
-      workers.stream().limit(usable.size() / WORKERS_FOR_EACH_AVOIDED).forEach(avoided::add);
+  void avoid(List<WorkerId> doubtful) { if (!doubtful.isEmpty()) { doubtful.stream().limit(usable.size() / WORKERS_FOR_EACH_AVOIDED).forEach(avoided::add);
       findUsable();
     }
   }
@@ -342,13 +377,12 @@ public final class AttemptDataTracker implements DataLocations {
     return topology.worker(worker).map(RegisteredWorker::incarnation).orElse(-1L);
   }
 
-  /** Returns false if the worker was already known to be lost. */
-  boolean markLost(WorkerId worker) {
-    boolean isNew = lost.putIfAbsent(worker, incarnationOf(worker)) == null;
-    if (isNew) {
-      findUsable();
-    }
-    return isNew;
+  void markLost(WorkerId worker) {
+    if (workers.standingOf(worker) == Standing.LOST) { return; }
+    workers.lose(worker, incarnationOf(worker));
+    links.forgetFailuresToReach(worker);
+    findUsable();
+    allTasks().forEach(run -> run.loseOutputsOn(worker, this));
   }
 
   void markDamaged(FileId file, WorkerId worker) {

@@ -43,6 +43,12 @@ final class BrokenLinks {
     }
   }
 
+  /** For a worker that is silent or lost, since those failures then say nothing about links. */
+  void forgetFailuresToReach(WorkerId holder) {
+    unreachedBy.values().removeIf(holder::equals);
+    failedForwarders.removeAll(holder);
+  }
+
   boolean isBroken(WorkerId reader, WorkerId holder) {
     return unreachedBy.containsEntry(reader, holder);
   }

@@ -1,5 +1,7 @@
 package io.stowage.coordinator.dispatch;
 
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import io.stowage.coordinator.taskplanning.AssignedInput;
 import io.stowage.coordinator.taskplanning.ExchangeRelayPlan;
 import io.stowage.coordinator.taskplanning.TaskAssignment;
@@ -217,6 +219,21 @@ public final class StageExecution {
 
   List<TaskExecution> runs() {
     return runs;
+  }
+
+  /** The outputs of all runs of its tasks, apart from forwarded copies. */
+  Stream<TaskOutput> allOutputs() {
+    return runs.stream()
+        .filter(TaskExecution::isReported)
+        .flatMap(run -> Stream.concat(Stream.of(run.output()), run.spares().stream()));
+  }
+
+  Stream<TaskOutput> forwardedCopies() {
+    return runs.stream().flatMap(run -> run.copies().stream());
+  }
+
+  boolean isHeldOnAny(Predicate<WorkerId> workers) {
+    return isFinished() && runs.stream().anyMatch(run -> run.isHeld() && workers.test(run.output().worker()));
   }
 
   /** The most bytes of its output that one worker must still keep. */

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.dispatch;
 
+import io.stowage.coordinator.dispatch.AttemptWorkers.Standing;
 import io.stowage.coordinator.taskplanning.ExchangeRelayPlan;
 import io.stowage.coordinator.taskplanning.SliceLeaders;
 import io.stowage.coordinator.taskplanning.TaskPlacement;
@@ -46,6 +47,9 @@ import java.util.stream.Stream;
  * again on another worker that holds its data. A task output that is lost is never waited for: it
  * is recomputed when a later task needs it, and so are its own lost inputs, recursively. A broken
  * link loses nothing: {@link TaskRouter} has outputs forwarded round it.
+ *
+ * <p>Nor does a silent worker. What the attempt needs of it is hedged: it is computed elsewhere too,
+ * and whichever can be had first is used.
  */
 public final class TaskDispatcher {
   /**
@@ -55,6 +59,9 @@ public final class TaskDispatcher {
 
   /** A finished stage waits this long for the others, so that one new plan can follow them all. */
   private static final Duration WAVE_PATIENCE = Duration.ofSeconds(2);
+
+  /** The cluster declares a silent worker dead long before this, unless others still hear it. */
+  private static final Duration LONGEST_SILENCE = Duration.ofMinutes(2);
 
   private final long attempt;
   private final AttemptExecution execution;
@@ -68,12 +75,15 @@ public final class TaskDispatcher {
   private final TaskFaultHandler faults;
   private final StragglerDetector stragglers;
   private final TaskStealer stealer;
+ private final HolderProbes probes;
+ private final HedgeBudget hedges = new HedgeBudget();
+ private final Map<WorkerId, Long> silentSince = new HashMap<>();
   private final Set<WorkerTaskBatch> running = new LinkedHashSet<>();
 
   /** For each task that forwards an output, the task that made the output. */
   private final Map<TaskExecution, TaskExecution> originals = new HashMap<>();
 
-  /** Holds at most one entry for each running call. */
+  /** Holds a few entries at most for each running call. */
   private final BlockingQueue<DispatchEvent> ended = new LinkedBlockingQueue<>();
 
   /** The stages that have been started, and not yet been returned as finished. */
@@ -106,11 +116,13 @@ public final class TaskDispatcher {
     this.listener = listener;
     this.messages = new TaskMessageBuilder(attempt, data, firstTask);
     this.stealer = new TaskStealer(execution, data);
-    this.inputs = new LostInputFinder(data);
+    this.probes = new HolderProbes(execution, data);
+ this.inputs = new LostInputFinder(data);
     this.faults = new TaskFaultHandler(attempt, execution, data, listener, originals);
     this.router = new TaskRouter(data);
     this.stragglers = new StragglerDetector(attempt);
-    data.avoid(execution.clusterLoad().recentlyUnreachable(data::incarnationOf));
+    data.follow(execution.clusterLoad());
+ data.avoid(execution.clusterLoad().recentlyUnreachable(data::incarnationOf));
   }
 
   /** Runs these stages concurrently until every task has reported. */
@@ -237,12 +249,12 @@ public final class TaskDispatcher {
 
   /**
    * Recomputes a finished stage's lost outputs, from the position of one that was not delivered.
-   * Its worker is given up, unless a restart explains the loss.
+   * Its worker is given up, unless a restart or a silence explains that.
    */
   public void replaceOutputs(StageExecution stage, int from, TaskOutput undelivered)
       throws InterruptedException {
     data.refresh();
-    data.readmitRestartedWorkers();
+    
     TaskExecution producer = stage.runs().get(from);
     if (producer.isAvailable(data) && producer.output().equals(undelivered)) {
       faults.giveUp(undelivered.worker());
@@ -267,12 +279,8 @@ public final class TaskDispatcher {
 
   /** Frees a stage's output. If a later stage's output is lost, this one is recomputed too. */
   public void release(StageExecution stage) {
-    execution.release(
-        Stream.concat(
-                stage.taskOutputs().stream(),
-                stage.runs().stream().flatMap(run -> run.copies().stream()))
-            .toList());
-    stage.runs().forEach(TaskExecution::release);
+    execution.release(Stream.concat(stage.allOutputs(), stage.forwardedCopies()).toList());
+    stage.runs().forEach(TaskExecution::discard);
   }
 
   /** Frees the outputs of all stages, and their ids. None may be running. */
@@ -285,13 +293,14 @@ public final class TaskDispatcher {
 
   /**
    * Retires the outputs that are not {@code needed}, if some worker holds over {@code bytes} of
-   * one. Smaller ones are not worth the messages, and simply stay until the attempt ends.
+   * one, or a cordoned worker waits to be rid of it. Others are not worth the messages, and simply stay until the attempt ends.
    */
   public void retireAllBut(Set<Integer> needed, long bytes) {
     for (StageExecution stage : data.stages()) {
-      if (!needed.contains(stage.id()) && stage.mostBytesOnOneWorker() > bytes) {
-        execution.retire(stage.taskOutputs());
-        execution.release(stage.runs().stream().flatMap(run -> run.copies().stream()).toList());
+      if (!needed.contains(stage.id())
+          && (stage.mostBytesOnOneWorker() > bytes || stage.isHeldOnAny(data::isCordoned))) {
+        execution.retire(stage.allOutputs().toList());
+        execution.release(stage.forwardedCopies().toList());
         stage.runs().forEach(TaskExecution::retire);
       }
     }
@@ -333,8 +342,10 @@ public final class TaskDispatcher {
       throws InterruptedException {
     try {
       boolean nothingNewToStart = false;
-      long progressAt = clock.nanos();
+      long checkedAt = clock.nanos();
+      followWorkers();
       while (!isEnough.getAsBoolean()) {
+        long epoch = data.workers().epoch();
         if (!nothingNewToStart || running.isEmpty()) {
           List<TaskExecution> wanted =
               Stream.concat(
@@ -343,8 +354,7 @@ public final class TaskDispatcher {
                           .flatMap(stage -> stage.runs().stream())
                           .filter(run -> !run.isReported()))
                   .toList();
-          if (!launchNeeded(inputs.startable(wanted, run -> run.runners() == 0))
-              || running.isEmpty()) {
+          if (!launchNeeded(inputs.startable(wanted, run -> run.isIdle(data)))) {
             nothingNewToStart = false;
             continue;
           }
@@ -354,13 +364,21 @@ public final class TaskDispatcher {
         }
         Optional<DispatchEvent> call = clock.await(ended, StragglerDetector.SAMPLE_INTERVAL);
         stragglers.sample(running, execution.clusterLoad(), clock.nanos());
-        nothingNewToStart = call.isPresent() ? receive(call.get()) : checkRunningTasks();
+        nothingNewToStart = call.isPresent() && receive(call.get());
         // Routing all waiting tasks anew after each of hundreds of failures would take minutes.
         while (!nothingNewToStart && !ended.isEmpty()) {
           var _ = receive(ended.remove());
         }
-        if (clock.nanos() - progressAt >= StragglerDetector.SAMPLE_INTERVAL.toNanos()) {
-          progressAt = clock.nanos();
+        boolean isDue = clock.nanos() - checkedAt >= StragglerDetector.SAMPLE_INTERVAL.toNanos();
+        if (isDue || !nothingNewToStart) {
+          followWorkers();
+        }
+        if (call.isEmpty()) {
+          hedgeStragglers();
+        }
+        nothingNewToStart &= data.workers().epoch() == epoch;
+        if (isDue) {
+          checkedAt = clock.nanos();
           listener.tasksAdvanced(TaskProgress.of(attempt, wave, running, execution.clusterLoad()));
         }
       }
@@ -371,19 +389,22 @@ public final class TaskDispatcher {
     }
     boolean isOver = wave.stream().allMatch(StageExecution::isFinished);
     running.stream()
-        .filter(batch -> isOver || batch.tasks().stream().allMatch(run -> run.isAvailable(data)))
-        .toList()
-        .forEach(this::abandon);
+        .filter(batch -> isOver || isNeedless(batch)) .toList() .forEach(this::stopNeedless);
   }
 
   /**
-   * Starts tasks that the attempt cannot do without. Returns false if it gave up a worker instead,
-   * because no route leads to its outputs.
+   * Starts tasks that the attempt cannot do without. Returns false if it is to be called again at
+   * once: because it has adopted outputs, or has given up a worker to whose outputs no route leads.
    */
-  private boolean launchNeeded(Set<TaskExecution> runs) throws InterruptedException {
+  private boolean launchNeeded(Set<TaskExecution> wanted) {
+    boolean mayHedge = mayHedge();
+    List<TaskExecution> runs =
+        wanted.stream()
+            .filter(run -> !run.wouldBeHedge(data) || (mayHedge && run.isWorthHedging()))
+            .toList();
     Map<TaskExecution, TaskRouter.Route> routes = routesOf(runs);
     for (TaskExecution run : runs) {
-      if (!routes.containsKey(run)) {
+      if (!routes.containsKey(run) && !mayWaitForSilentWorker(run)) {
         Optional<WorkerId> holder = router.blockingHolder(run).filter(_ -> run.hasLaunchesLeft());
         if (holder.isEmpty()) {
           throw faults.noWorkerFor(run);
@@ -393,7 +414,16 @@ public final class TaskDispatcher {
       }
     }
     launch(routes);
-    return true;
+    return routes.entrySet().stream().allMatch(route -> route.getKey().runners() > 0 || !route.getValue().forwards().isEmpty());
+  }
+
+  private boolean mayHedge() {
+    return hedges.allowsMore(
+        data.workers().allIn(Standing.SILENT).size(), data.topology().workers().size());
+  }
+
+  private boolean mayWaitForSilentWorker(TaskExecution run) {
+    return run.wouldBeHedge(data) || (run.hasLaunchesLeft() && router.mayRunOnSilentWorker(run));
   }
 
   /** Leaves out the tasks that no worker can take. */
@@ -401,11 +431,12 @@ public final class TaskDispatcher {
     return routesOf(runs, router::route);
   }
 
-  /** The chooser is told how many of these tasks each worker has been given. */
-  private static Map<TaskExecution, TaskRouter.Route> routesOf(
+  /** The chooser is told how many of the attempt's tasks each worker has, these included. */
+  private Map<TaskExecution, TaskRouter.Route> routesOf(
       Collection<TaskExecution> runs,
       BiFunction<TaskExecution, ToLongFunction<WorkerId>, Optional<TaskRouter.Route>> chooser) {
     Map<WorkerId, Long> load = new HashMap<>();
+ running.forEach(batch -> load.merge(batch.worker(), (long) batch.tasksById().size(), Long::sum));
     Map<TaskExecution, TaskRouter.Route> routes = new LinkedHashMap<>();
     for (TaskExecution run : runs) {
       if (run.hasLaunchesLeft()) {
@@ -426,9 +457,7 @@ public final class TaskDispatcher {
     Map<TaskExecution, WorkerId> ready = new LinkedHashMap<>();
     Map<StageExecution, List<TaskRouter.Forward>> forwards = new LinkedHashMap<>();
     Set<TaskExecution> underWay =
-        running.stream()
-            .flatMap(batch -> batch.tasks().stream())
-            .flatMap(run -> Stream.ofNullable(originals.get(run)))
+        running.stream().filter(batch -> data.answers(batch.worker())).flatMap(batch -> batch.tasks().stream()) .flatMap(run -> Stream.ofNullable(originals.get(run)))
             .collect(Collectors.toCollection(HashSet::new));
     routes.forEach(
         (run, route) -> {
@@ -488,6 +517,7 @@ public final class TaskDispatcher {
     Function<Task, Optional<InheritedTasks.Entry>> former = data.inherited().of(stage);
     List<Task> tasks = new ArrayList<>();
     SequencedMap<Integer, TaskExecution> byId = new LinkedHashMap<>();
+ int hedged = 0;
     for (TaskExecution run : runs) {
       Task task = messages.task(run, worker, taskPlacement);
       if (run.launches() == 0 && !run.stage().onlyForwards()) {
@@ -497,15 +527,16 @@ public final class TaskDispatcher {
           continue;
         }
       }
-      run.started(worker);
+      hedged += run.wouldBeHedge(data) ? 1 : 0;
+ run.started(worker);
       tasks.add(task);
       byId.put(task.id(), run);
     }
     if (tasks.isEmpty()) {
       return;
     }
-    WorkerTaskBatch batch =
-        new WorkerTaskBatch(worker, byId, clock.nanos(), execution.run(stage, tasks));
+    var outcomes = execution.run(stage, tasks);
+    var batch = new WorkerTaskBatch(worker, byId, clock.nanos(), data.workers().epoch(), hedged, outcomes);
     running.add(batch);
     usedWorkers.add(worker);
     var _ = batch.outcomes().whenComplete((_, _) -> ended.add(batch));
@@ -523,10 +554,20 @@ public final class TaskDispatcher {
   }
 
   private boolean receiveOutcomes(WorkerTaskBatch batch) {
-    if (!running.remove(batch)) {
+    if (!running.contains(batch)) {
       return true;
     }
+    if (!batch.hasSucceeded()) {
+      data.refresh();
+      Optional<List<WorkerId>> gone = probes.endedHolders(batch, () -> ended.add(batch));
+      if (gone.isEmpty()) {
+        return true;
+      }
+      gone.get().forEach(faults::giveUp);
+    }
+    running.remove(batch);
     stragglers.ended(batch, clock.nanos());
+    hedges.charge(batch, clock.nanos());
     boolean nothingNewToStart = true;
     for (var answer : batch.outcomesByTask().entrySet()) {
       TaskExecution run = answer.getKey();
@@ -537,7 +578,10 @@ public final class TaskDispatcher {
               && answer.getValue() instanceof TaskOutcome.Done;
       switch (answer.getValue()) {
         case TaskOutcome.Done(TaskReport report) -> accept(run, report, batch.worker());
-        case TaskOutcome.Failed(TaskFault fault) -> faults.handleFault(fault, run, batch.worker());
+        case TaskOutcome.Failed(TaskFault fault) -> faults.handleFault(fault, run, batch);
+      }
+      if (data.workers().wasLostSince(batch.worker(), batch.epoch())) {
+        originals.getOrDefault(run, run).loseOutputsOn(batch.worker(), data);
       }
     }
     return nothingNewToStart;
@@ -551,36 +595,81 @@ public final class TaskDispatcher {
     }
     if (original != null) {
       original.addCopy(report, worker);
-    } else if (!run.isReported() || (!run.isAvailable(data) && report.files().isEmpty())) {
-      run.accept(report, worker);
+    } else { run.accept(report, worker, data);
     }
   }
 
   private void abandon(WorkerTaskBatch batch) {
     running.remove(batch);
-    batch.outcomes().cancel(true);
-    batch.tasks().forEach(run -> run.ended(batch.worker()));
-    batch.tasks().forEach(TaskExecution::lostWithWorker);
+    hedges.charge(batch, clock.nanos());
+    probes.forget(batch);
+ batch.outcomes().cancel(true);
+    for (TaskExecution run : batch.tasks()) {
+      run.ended(batch.worker());
+      if (run.isSettled(data)) {
+        run.renewLaunches();
+      } else {
+        faults.lostWithWorker(run, batch.worker());
+      }
+    }
   }
 
-  /**
-   * Called while no batch finishes. Abandons the batches of dead workers, and starts speculative
-   * tasks for stragglers.
-   */
-  private boolean checkRunningTasks() {
+  /** The outputs of a batch that has just ended are kept, since a later fault may need them. */
+  private void stopNeedless(WorkerTaskBatch batch) {
+    if (batch.hasSucceeded()) {
+      var _ = receiveOutcomes(batch);
+    } else {
+      abandon(batch);
+    }
+  }
+
+  private boolean isNeedless(WorkerTaskBatch batch) {
+    return batch.tasksById().values().stream().allMatch(run -> run.isSettled(data));
+  }
+
+  /** Reads the workers' health, and stops the batches that are lost or that have lost their race. */
+  private void followWorkers() {
     data.refresh();
+    List<WorkerId> silent = data.workers().allIn(Standing.SILENT);
+    silentSince.keySet().retainAll(silent);
+    for (WorkerId worker : silent) {
+      long since = silentSince.computeIfAbsent(worker, this::noteSilence);
+      if (clock.nanos() - since > LONGEST_SILENCE.toNanos()) {
+        faults.giveUp(worker);
+      }
+    }
     for (WorkerTaskBatch batch : List.copyOf(running)) {
-      if (!data.isUsable(batch.worker())) {
+      if (probes.isHolding(batch)) { ended.add(batch); }
+ if (batch.outcomes().isDone()) { continue; }
+      if (data.workers().wasLostSince(batch.worker(), batch.epoch())
+          || !data.isUsable(batch.worker())) {
         listener.tasksRepeated("%s is down, or has restarted".formatted(batch.worker()));
         abandon(batch);
-      } else if (stragglers.isHung(batch) && originals.containsKey(batch.tasks().getFirst())) {
+      } else if (isNeedless(batch)) {
+        abandon(batch);
+      }
+    }
+  }
+
+  private long noteSilence(WorkerId worker) {
+    if (usedWorkers.contains(worker)) {
+      listener.tasksRepeated("%s is silent".formatted(worker));
+    }
+    return clock.nanos();
+  }
+
+  /** Called while no batch finishes. Starts the tasks of slow and hung batches elsewhere too. */
+  private void hedgeStragglers() {
+    for (WorkerTaskBatch batch : List.copyOf(running)) {
+      if (stragglers.isHung(batch) && originals.containsKey(batch.tasks().getFirst())) {
         batch.tasks().forEach(run -> faults.refuseCopy(run, batch.worker()));
         abandon(batch);
       }
     }
-    stragglers.findStragglers(running).forEach(this::speculate);
-
-    List<WorkerTaskBatch> hung = running.stream().filter(stragglers::isHung).toList();
+    if (mayHedge()) {
+      stragglers.findStragglers(running).forEach(this::speculate);
+    }
+ List<WorkerTaskBatch> hung = running.stream().filter(stragglers::isHung).toList();
     for (WorkerTaskBatch batch : hung) {
       listener.tasksRepeated("%s makes no progress".formatted(batch.worker()));
       faults.reportUnreachable(batch.worker());
@@ -592,7 +681,6 @@ public final class TaskDispatcher {
                 stuck.stream().filter(run -> !run.isAvailable(data)).distinct().toList(),
                 run -> run.runners() == Collections.frequency(stuck, run))));
     hung.forEach(faults::requireNoInputOfItsOwn);
-    return false;
   }
 
   /** Mere slowness is not worth moving rows that the plan reads in place, nor a busy core. */

@@ -23,7 +23,10 @@ import org.jspecify.annotations.Nullable;
  * The state of one task assignment across its first run, its retries and its speculative copies.
  */
 final class TaskExecution {
+  /** Both limits hold for the launches since its last success. */
   private static final int MOST_LAUNCHES = 8;
+
+  private static final int MOST_EXCUSED_LAUNCHES = 56;
 
   private final StageExecution stage;
   private final int index;
@@ -41,11 +44,18 @@ final class TaskExecution {
   private final List<TaskOutput> copies = new ArrayList<>();
 
   private final Set<WorkerId> refusedCopies = new HashSet<>();
+  /** The outputs of other runs, which have the same rows and can take the place of the chosen one. */
+  private final List<TaskOutput> spares = new ArrayList<>();
+
+  /** Whether a hedge has given other rows than the output that it was to stand in for. */
+  private boolean hasDiffered;
+
   private @Nullable WorkerId awaitedOn;
   private @Nullable TaskReport report;
   private @Nullable TaskOutput output;
   private int launches;
   private int forgivenLaunches;
+ private int excusedLaunches;
   private int lostRuns;
   private boolean released;
   private boolean retired;
@@ -90,11 +100,17 @@ final class TaskExecution {
 
   /** A launch that found a broken link does not count, since no later one uses that link. */
   boolean hasLaunchesLeft() {
-    return launches - brokenLinks.size() - forgivenLaunches < MOST_LAUNCHES;
+    return launches - brokenLinks.size() - forgivenLaunches - excusedLaunches < MOST_LAUNCHES;
   }
 
   void renewLaunches() {
     forgivenLaunches = launches - brokenLinks.size();
+    excusedLaunches = 0;
+  }
+
+  /** Notes a launch that failed through no fault of the task, as by a planned stop. */
+  void excuseLaunch() {
+    excusedLaunches = Math.min(excusedLaunches + 1, MOST_EXCUSED_LAUNCHES);
   }
 
   void metBrokenLink(WorkerId reader, WorkerId holder) {
@@ -103,6 +119,29 @@ final class TaskExecution {
 
   int runners() {
     return running.size();
+  }
+
+  /** Whether no worker that answers is running it. */
+  boolean isIdle(AttemptDataTracker data) {
+    return running.isEmpty() || running.stream().allMatch(data::isSilent);
+  }
+
+  /** Whether a further run would repeat work that may yet be had from another. */
+  boolean wouldBeHedge(AttemptDataTracker data) {
+    return !running.isEmpty() || isOnSilentWorker(data);
+  }
+
+  boolean isWorthHedging() {
+    return !hasDiffered;
+  }
+
+  private boolean isOnSilentWorker(AttemptDataTracker data) {
+    return output != null && !released && data.isSilent(output.worker());
+  }
+
+  /** Whether a further run would add nothing. Files are on two machines, and outlive their writer. */
+  boolean isSettled(AttemptDataTracker data) {
+    return isReported() && (!report().files().isEmpty() || isAvailable(data));
   }
 
   boolean isReported() {
@@ -118,20 +157,24 @@ final class TaskExecution {
   }
 
   /** Whether its output can be read. An empty one needs no worker. */
-  boolean isAvailable(DataLocations locations) {
+  boolean isAvailable(AttemptDataTracker data) {
     return output != null
-        && (output.measure().rows() == 0 || (!released && locations.isUsable(output.worker())));
+        && (output.measure().rows() == 0 || (!released && data.answers(output.worker())));
   }
 
   /** Its output or a copy that this worker can read, by preference one that it has itself. */
   Optional<TaskOutput> outputFor(WorkerId reader, AttemptDataTracker data) {
     return Stream.concat(Stream.of(output()), copies.stream())
-        .filter(it -> data.isUsable(it.worker()) && !data.links().isBroken(reader, it.worker()))
+        .filter(it -> data.answers(it.worker()) && !data.links().isBroken(reader, it.worker()))
         .min(Comparator.comparing(it -> !it.worker().equals(reader)));
   }
 
   List<TaskOutput> copies() {
     return copies;
+  }
+
+  List<TaskOutput> spares() {
+    return spares;
   }
 
   boolean mayForwardTo(WorkerId worker) {
@@ -156,17 +199,47 @@ final class TaskExecution {
     awaitedOn = worker;
   }
 
-  /** Its output counts as lost from now on. */
-  void release() {
+  /** Its output counts as lost from now on. */ private void release() {
     released = true;
     copies.clear();
   }
 
-  void loseOutputsOn(WorkerId worker) {
+  /** Its workers have been told to free all its outputs. */
+  void discard() {
+    release();
+    spares.clear();
+  }
+
+  
+  void loseOutputsOn(WorkerId worker, AttemptDataTracker data) {
+    
     copies.removeIf(copy -> copy.worker().equals(worker));
+    spares.removeIf(spare -> spare.worker().equals(worker));
     if (output != null && output.worker().equals(worker)) {
       release();
+      chooseOutput(data);
     }
+  }
+
+  /** Puts a spare in the place of an output that cannot be read, if the spare is any better. */
+  void chooseOutput(AttemptDataTracker data) {
+    if (!spares.isEmpty() && !isAvailable(data)) {
+      spares.stream()
+          .filter(spare -> released || data.answers(spare.worker()))
+          .max(Comparator.comparing(spare -> data.answers(spare.worker())))
+          .ifPresent(this::use);
+    }
+  }
+
+  private void use(TaskOutput chosen) {
+    spares.remove(chosen);
+    if (output != null && !released) {
+      spares.add(output);
+    }
+    output = chosen;
+    released = false;
+    retired = false;
+    stage.taskOutputsChanged();
   }
 
   void retire() {
@@ -185,6 +258,7 @@ final class TaskExecution {
 
   void started(WorkerId worker) {
     running.add(worker);
+ awaitedOn = null;
     if (++launches > 1 || !worker.equals(assignment.preferred().getFirst())) {
       stage.markRetried();
     }
@@ -205,7 +279,7 @@ final class TaskExecution {
   void inherit(InheritedTasks.Entry former) {
     launches++;
     stage.markRetried();
-    former.report().ifPresent(done -> accept(done, former.worker()));
+    former.report().ifPresent(done -> acceptFirst(done, former.worker()));
     released = !former.hasOutput();
   }
 
@@ -219,22 +293,31 @@ final class TaskExecution {
   }
 
   /**
-   * Accepts a run's output as the task's output. Other tasks may have read part of an earlier run's
-   * output, so both must have the same rows. A LIMIT or a tie in a ranking can make them differ,
-   * and then the attempt fails.
+   * Accepts a run's output: the first that can be read is the task's, and others are spares. Other
+   * tasks may have read part of an earlier run's output, so all must have the same rows. A LIMIT or a
+   * tie in a ranking can make them differ. Then the attempt fails, unless it still has the first.
    */
-  void accept(TaskReport latest, WorkerId worker) {
-    if (report == null) {
-      report = latest;
-    } else if (report.fingerprint() != latest.fingerprint()
-        || !report.output().equals(latest.output())) {
+  void accept(TaskReport latest, WorkerId worker, AttemptDataTracker data) {
+    renewLaunches();
+    if (report == null) { acceptFirst(latest, worker); } else if (latest.files().isEmpty() && report.fingerprint() == latest.fingerprint()
+        && report.output().equals(latest.output())) {
+      spares.add(outputOf(latest, worker));
+      chooseOutput(data);
+    } else if (isSettled(data) || isOnSilentWorker(data)) {
+      hasDiffered = true;
+    } else {
       throw new WorkersUnavailableException(
           SqlState.SERIALIZATION_FAILURE,
           "a task that was lost gave other rows when it was run again; run the job again");
     }
-    output = new TaskOutput(latest.task(), worker, assignment.interval(), latest.output());
-    released = false;
-    retired = false;
-    stage.taskOutputsChanged();
+  }
+
+  private void acceptFirst(TaskReport first, WorkerId worker) {
+    report = first;
+    use(outputOf(first, worker));
+  }
+
+  private TaskOutput outputOf(TaskReport run, WorkerId worker) {
+    return new TaskOutput(run.task(), worker, assignment.interval(), run.output());
   }
 }

@@ -49,12 +49,17 @@ final class TaskFaultHandler {
     data.links().poorCallers().forEach(this::reportCutOff);
   }
 
-  void handleFault(TaskFault fault, TaskExecution run, WorkerId worker) {
+  void handleFault(TaskFault fault, TaskExecution run, WorkerTaskBatch batch) {
+    WorkerId worker = batch.worker();
     switch (fault) {
       case TaskFault.WorkerLost(WorkerId culprit) when culprit.equals(worker) -> {
-        run.lostWithWorker();
-        giveUp(worker);
+        lostWithWorker(run, worker);
+        if (!data.isSilent(worker) && !data.workers().wasLostSince(worker, batch.epoch())) {
+          giveUp(worker);
+        }
       }
+      case TaskFault.WorkerLost(WorkerId holder)
+          when data.workers().wasAbsentSince(holder, batch.epoch()) -> run.excuseLaunch();
       case TaskFault.WorkerLost(WorkerId holder) -> {
         run.metBrokenLink(worker, holder);
         data.links().add(worker, holder, originals.containsKey(run));
@@ -81,15 +86,24 @@ final class TaskFaultHandler {
     }
   }
 
+  /** A task that ends its worker must run out of launches, but a planned stop is not its doing. */
+  void lostWithWorker(TaskExecution run, WorkerId worker) {
+    run.lostWithWorker();
+    if (execution.clusterLoad().isCordoned(worker)) {
+      run.excuseLaunch();
+    }
+  }
+
   /** If the task forwards an output, that output is not sent to this worker again. */
   void refuseCopy(TaskExecution run, WorkerId worker) {
     Optional.ofNullable(originals.get(run)).ifPresent(original -> original.copyRefusedBy(worker));
   }
 
-  /** The worker is not used again in this attempt, and its outputs are lost. */
+  /** The worker's outputs are lost, and it is not used until it has registered anew. */
   void giveUp(WorkerId worker) {
-    if (data.markLost(worker)) {
+    if (data.workers().standingOf(worker) != AttemptWorkers.Standing.LOST) {
       reportCutOff(worker);
+      data.markLost(worker);
     }
     listener.tasksRepeated("%s did not answer, or has lost its task outputs".formatted(worker));
   }

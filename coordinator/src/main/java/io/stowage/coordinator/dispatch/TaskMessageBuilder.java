@@ -1,5 +1,6 @@
 package io.stowage.coordinator.dispatch;
 
+import java.util.Comparator;
 import io.stowage.coordinator.taskplanning.AssignedInput;
 import io.stowage.coordinator.taskplanning.TaskPlacement;
 import io.stowage.model.external.ExternalOutput;
@@ -112,7 +113,19 @@ final class TaskMessageBuilder {
           case PhysicalOperator _ -> List.of();
         };
     return new Task(
-        nextTask++, worker, run.assignment().partition(), sources, destinations, external);
+        nextTask++, worker, run.assignment().partition(), sources, destinations.stream().map(this::withSilentWorkersLast).toList(), external);
+  }
+
+  /** A silent member keeps its place in the copyset, but the task should not wait for its copy. */
+  private WriteDestination withSilentWorkersLast(WriteDestination to) {
+    Comparator<WorkerId> silentLast = Comparator.comparing(data::isSilent);
+    return new WriteDestination(
+        to.interval(),
+        to.partition(),
+        to.partitions(),
+        to.copies().stream().sorted(silentLast).toList(),
+        to.spares().stream().sorted(silentLast).toList(),
+        to.policy());
   }
 
   /**

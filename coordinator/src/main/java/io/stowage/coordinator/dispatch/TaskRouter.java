@@ -39,12 +39,19 @@ final class TaskRouter {
     this.data = data;
   }
 
-  /** The best route for a task whose inputs are all available, if there is any. */
+  /** The best route to a worker that answers, for a task whose inputs are all available. */
   Optional<Route> route(TaskExecution run, ToLongFunction<WorkerId> load) {
     Predicate<WorkerId> isPoor =
         worker -> data.links().isPoorCaller(worker) && run.stage().usesNetwork();
-    return firstRoute(run, candidates(run, load).filter(isPoor.negate()))
-        .or(() -> firstRoute(run, candidates(run, load).filter(isPoor)));
+    Predicate<WorkerId> takesTasks = data::takesTasks;
+    return firstRoute(run, candidates(run, load).filter(takesTasks.and(isPoor.negate())))
+        .or(() -> firstRoute(run, candidates(run, load).filter(takesTasks.and(isPoor))))
+        .or(() -> firstRoute(run, candidates(run, load).filter(data::isCordoned)));
+  }
+
+  /** For a task without a route, whether a silent worker could run it once it answers. */
+  boolean mayRunOnSilentWorker(TaskExecution run) {
+    return candidates(run, _ -> 0).anyMatch(data::isSilent);
   }
 
   /** A route to one of the {@code wanted} workers that needs nothing forwarded. */
@@ -53,7 +60,7 @@ final class TaskRouter {
     return run.assignment()
         .candidateWorkers(data, load)
         .filter(
-            worker -> run.mayTry(worker) && wanted.test(worker) && obstacles(run, worker).isEmpty())
+            worker -> data.takesTasks(worker) && run.mayTry(worker) && wanted.test(worker) && obstacles(run, worker).isEmpty())
         .findFirst()
         .map(worker -> new Route(worker, List.of()));
   }
@@ -76,9 +83,28 @@ final class TaskRouter {
         () -> assignment.withoutLocalOutputs().candidateWorkers(data, load);
     return Streams.concat(
             run.awaitedOn().filter(worker -> others.get().anyMatch(worker::equals)).stream(),
-            assignment.candidateWorkers(data, load),
-            Stream.of(others).flatMap(Supplier::get))
+            inPlace(run, load), Stream.of(others).flatMap(Supplier::get))
         .filter(run::mayTry);
+  }
+
+  /**
+   * The workers on which nothing that the task reads in place has to move. A task that is repeated,
+   * or that has lost its planned worker, goes to the least busy. Otherwise one worker would get all
+   * the work of another.
+   */
+  private Stream<WorkerId> inPlace(TaskExecution run, ToLongFunction<WorkerId> load) {
+    TaskAssignment assignment = run.assignment();
+    Stream<WorkerId> planned = assignment.candidateWorkers(data, load);
+    boolean hasPlannedWorker =
+        assignment.preferred().stream().limit(1).allMatch(data::takesTasks) && !run.isReported();
+    if (hasPlannedWorker || run.stage().isJoinedInPlace() || assignment.readsAlignedOutputs()) {
+      return planned;
+    }
+    // A first run stays with its slice, where later stages and its files are expected.
+    return planned.sorted(
+        Comparator.comparing(
+                (WorkerId worker) -> !run.isReported() && !assignment.preferred().contains(worker))
+            .thenComparingLong(load));
   }
 
   private Optional<Route> firstRoute(TaskExecution run, Stream<WorkerId> workers) {
@@ -128,7 +154,7 @@ final class TaskRouter {
     List<WorkerId> workers = new ArrayList<>(data.usableWorkers());
     Collections.rotate(workers, -workers.indexOf(output.output().worker()));
     return workers.stream()
-        .filter(worker -> !data.links().isBroken(reader, worker))
+        .filter(worker -> data.answers(worker) && !data.links().isBroken(reader, worker))
         .filter(worker -> output.mayForwardTo(worker) && output.outputFor(worker, data).isPresent())
         .min(Comparator.comparingInt(data.links()::countFrom));
   }

@@ -55,6 +55,12 @@ final class TaskStealer {
    */
   private final Map<WorkerTaskBatch, Map<WorkerId, List<Integer>>> offers = new HashMap<>();
 
+  /**
+   * When each batch is offered afresh. A worker keeps a task whose input has not yet arrived, so its
+   * refusal is not final.
+   */
+  private final Map<WorkerTaskBatch, Long> renewals = new HashMap<>();
+
   TaskStealer(AttemptExecution execution, AttemptDataTracker data) {
     this.execution = execution;
     this.data = data;
@@ -71,17 +77,22 @@ final class TaskStealer {
       return List.of();
     }
     offers.keySet().retainAll(running);
-    asking.values().retainAll(running);
+ renewals.keySet().retainAll(running);
+    asking.values().removeIf(batch -> !running.contains(batch) || data.isSilent(batch.worker()));
     Set<WorkerId> busy = running.stream().map(WorkerTaskBatch::worker).collect(Collectors.toSet());
     List<Theft> thefts = new ArrayList<>();
     for (WorkerTaskBatch batch : victims) {
+      if (now - renewals.getOrDefault(batch, now) >= 0) {
+        offers.remove(batch);
+        renewals.put(batch, now + Math.max(LEAST_AGE.toNanos(), (now - batch.startedAt()) / 2));
+      }
       offers
           .computeIfAbsent(batch, this::offersOf)
           .forEach(
               (thief, tasks) -> {
                 if (!busy.contains(thief)
                     && !asking.containsKey(thief)
-                    && data.isUsable(thief)
+                    && data.takesTasks(thief)
                     && (used.contains(thief)
                         || execution.clusterLoad().tasksPerCore(thief) < IDLE_TASKS_PER_CORE)
                     && !isLimitedByLink(batch, thief)
@@ -121,7 +132,7 @@ final class TaskStealer {
   /** Tasks that are repeated keep the whole job waiting, so they are spread at once. */
   private boolean isWorthAsking(WorkerTaskBatch batch, long now) {
     return batch.tasksById().size() > coresOf(batch.worker())
-        && !batch.stage().onlyForwards()
+        && data.answers(batch.worker()) && !batch.stage().onlyForwards()
         && (batch.stage().isFinished()
             || (now - batch.startedAt() >= LEAST_AGE.toNanos()
                 && !batch.stage().isJoinedInPlace()));
@@ -145,10 +156,10 @@ final class TaskStealer {
     return byThief;
   }
 
-  /** A task that reads aligned outputs lies beside the largest, which would have to follow it. */
+  
   private Stream<WorkerId> eligibleFor(TaskExecution run, List<RegisteredWorker> up) {
     Collection<AssignedInput> inputs = run.assignment().inputs().values();
-    if (up.isEmpty() || inputs.stream().anyMatch(AssignedInput.AlignedOutputs.class::isInstance)) {
+    if (up.isEmpty() || run.assignment().readsAlignedOutputs()) {
       return Stream.empty();
     }
     return AssignedInput.eligibleWorkers(inputs, data)

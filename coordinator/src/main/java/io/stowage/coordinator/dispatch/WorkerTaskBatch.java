@@ -1,5 +1,6 @@
 package io.stowage.coordinator.dispatch;
 
+import java.util.concurrent.Future;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.TaskOutcome;
 import java.util.Collections;
@@ -17,19 +18,27 @@ final class WorkerTaskBatch implements DispatchEvent {
   private final List<Integer> sent;
   private final Map<Integer, TaskExecution> kept;
   private final long startedAt;
+  private final long epoch;
+  private final double hedgedShare;
   private final CompletableFuture<List<TaskOutcome>> outcomes;
 
-  /** The keys of {@code tasks} are the ids under which they were sent. */
+  /**
+   * The keys of {@code tasks} are the ids under which they were sent.
+   *
+   * @param epoch as in {@link AttemptWorkers}
+   * @param hedges how many of the tasks are hedges
+   */
   WorkerTaskBatch(
       WorkerId worker,
       SequencedMap<Integer, TaskExecution> tasks,
-      long startedAt,
-      CompletableFuture<List<TaskOutcome>> outcomes) {
+      long startedAt, long epoch, int hedges, CompletableFuture<List<TaskOutcome>> outcomes) {
     this.worker = worker;
     this.stage = tasks.sequencedValues().getFirst().stage();
     this.sent = List.copyOf(tasks.keySet());
     this.kept = tasks;
     this.startedAt = startedAt;
+ this.epoch = epoch;
+ this.hedgedShare = (double) hedges / tasks.size();
     this.outcomes = outcomes;
   }
 
@@ -43,6 +52,14 @@ final class WorkerTaskBatch implements DispatchEvent {
 
   long startedAt() {
     return startedAt;
+  }
+
+  long epoch() {
+    return epoch;
+  }
+
+  double hedgedShare() {
+    return hedgedShare;
   }
 
   CompletableFuture<List<TaskOutcome>> outcomes() {
@@ -61,6 +78,10 @@ final class WorkerTaskBatch implements DispatchEvent {
 
   Optional<TaskExecution> remove(int id) {
     return Optional.ofNullable(kept.remove(id));
+  }
+
+  boolean hasSucceeded() {
+    return outcomes.state() == Future.State.SUCCESS && outcomesByTask().values().stream().allMatch(TaskOutcome.Done.class::isInstance);
   }
 
   /** The outcome of each of its {@link #tasks}, once the worker has answered. */

@@ -1,5 +1,9 @@
 package io.stowage.coordinator.engine;
 
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import java.util.Set;
+import java.util.HashMap;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.model.stage.Stage;
@@ -20,21 +24,11 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * Wraps an attempt's execution, and tells {@link PoisonJobDetector} about workers that die while
- * running its tasks.
+ * Wraps an attempt's execution, and tells {@link PoisonJobDetector} about workers that crash while running its tasks. A call that starts a suspect task blocks until that may run.
  */
 final class CrashReportingAttemptExecution extends ForwardingAttemptExecution {
-  /** Stands for the stage id of the tasks that load the input of a COPY. */
-  private static final int LOADING = -1;
-
   private final PoisonJobDetector deaths;
   private final Supplier<ClusterTopology> topologies;
-
-  /** For each stage that has lost a worker, the chain of deaths that its next calls continue. */
-  private final Map<Integer, List<Death>> chains = new ConcurrentHashMap<>();
-
-  /** The process of a worker that seemed to die, as its heartbeats had named it. */
-  private record Death(WorkerId worker, Optional<Long> incarnation, long process) {}
 
   CrashReportingAttemptExecution(
       AttemptExecution execution, PoisonJobDetector deaths, Supplier<ClusterTopology> topologies) {
@@ -47,36 +41,30 @@ final class CrashReportingAttemptExecution extends ForwardingAttemptExecution {
   public CompletableFuture<List<TaskOutcome>> run(Stage stage, List<Task> tasks) {
     return tasks.isEmpty()
         ? super.run(stage, tasks)
-        : watch(stage.id(), tasks.getFirst().worker(), () -> super.run(stage, tasks), all -> all);
+        : watch(() -> tasks.stream().map(task -> TaskIdentity.of(stage, task)).toList(), tasks.getFirst().worker(), () -> super.run(stage, tasks), all -> all);
   }
 
   @Override
   public CompletableFuture<TaskOutcome> load(
       WorkerId worker, int task, List<Field> fields, CopyInputChunk chunk) {
-    return watch(LOADING, worker, () -> super.load(worker, task, fields, chunk), List::of);
+    return watch(() -> List.of(TaskIdentity.of(chunk)), worker, () -> super.load(worker, task, fields, chunk), List::of);
   }
 
   /** A death is noted before the caller learns of it, and so before it can retry. */
   private <R> CompletableFuture<R> watch(
-      int stage,
+      Supplier<List<TaskIdentity>> tasks,
       WorkerId worker,
       Supplier<CompletableFuture<R>> call,
       Function<R, List<TaskOutcome>> outcomes) {
-    deaths.checkMayContinue();
-    List<Death> earlier = chains.getOrDefault(stage, List.of());
-    int chain = deaths.inherited() + earlier.size();
+    PoisonJobDetector.Launch launch = deaths.admit(deaths.isClear() ? List.of() : tasks.get());
     Optional<Long> incarnation = incarnationOf(worker);
-    Death death = new Death(worker, incarnation, clusterLoad().activity(worker).process());
+    var death = new WorkerDeath(worker, incarnation, clusterLoad().activity(worker).process());
     CompletableFuture<Boolean> wasAlive =
-        chain == 0 ? CompletableFuture.completedFuture(true) : ping(worker);
+        launch.followsCrash() ? ping(worker) : CompletableFuture.completedFuture(true);
     Runnable noteDeath =
         () -> {
-          if (wasAlive.getNow(false)) {
-            List<Death> longer =
-                Stream.concat(earlier.stream().filter(it -> !wasWrong(it)), Stream.of(death))
-                    .toList();
-            chains.merge(stage, longer, (one, other) -> one.size() > other.size() ? one : other);
-            deaths.noteChain(deaths.inherited() + longer.size());
+          if (wasAlive.getNow(false) && !clusterLoad().isCordoned(worker)) {
+            deaths.noteCrash(launch, chainsAfter(death, launch, tasks.get()));
           }
         };
     CompletableFuture<R> result = new CompletableFuture<>();
@@ -92,13 +80,16 @@ final class CrashReportingAttemptExecution extends ForwardingAttemptExecution {
                   if (!outcomes
                       .apply(answer)
                       .contains(new TaskOutcome.Failed(new TaskFault.WorkerLost(worker)))) {
+                    if (!deaths.isClear()) {
+                      deaths.noteSuccess(succeeded(tasks.get(), outcomes.apply(answer)));
+                    }
                     result.complete(answer);
                     return;
                   }
                   // A chain's first link costs the job nothing, so its retry does not wait for a
                   // ping.
                   CompletableFuture<Boolean> died =
-                      chain > 0 && wasAlive.getNow(false)
+                      launch.followsCrash() && wasAlive.getNow(false)
                           ? hasDied(worker, incarnation)
                           : CompletableFuture.completedFuture(true);
                   var _ =
@@ -121,8 +112,26 @@ final class CrashReportingAttemptExecution extends ForwardingAttemptExecution {
     return result;
   }
 
+  private Map<TaskIdentity, List<WorkerDeath>> chainsAfter(
+      WorkerDeath death, PoisonJobDetector.Launch launch, List<TaskIdentity> tasks) {
+    Map<TaskIdentity, List<WorkerDeath>> chains = new HashMap<>();
+    for (TaskIdentity task : tasks) {
+      Stream<WorkerDeath> earlier =
+          launch.chains().getOrDefault(task, List.of()).stream().filter(it -> !wasWrong(it));
+      chains.put(task, Stream.concat(earlier, Stream.of(death)).toList());
+    }
+    return chains;
+  }
+
+  private static Set<TaskIdentity> succeeded(List<TaskIdentity> tasks, List<TaskOutcome> outcomes) {
+    return IntStream.range(0, outcomes.size())
+        .filter(i -> outcomes.get(i) instanceof TaskOutcome.Done)
+        .mapToObj(tasks::get)
+        .collect(Collectors.toSet());
+  }
+
   /** Whether the same process has registered again, and so had only been paused or cut off. */
-  private boolean wasWrong(Death death) {
+  private boolean wasWrong(WorkerDeath death) {
     Optional<Long> now = incarnationOf(death.worker());
     return now.isPresent()
         && !now.equals(death.incarnation())

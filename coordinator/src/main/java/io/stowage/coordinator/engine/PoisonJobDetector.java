@@ -5,68 +5,179 @@ import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.coordinator.taskplanning.WorkersUnavailableException;
 import io.stowage.model.error.SqlState;
 import io.stowage.protocol.engine.ExecutionEngine;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 
 /**
- * Detects a poison job, one whose tasks kill workers, by counting the workers that die one after
- * another while running its tasks. A death lengthens such a chain only if the task was sent after
- * the chain's last death, to a worker that had just answered a ping, and that no longer answers
- * one.
+ * Finds the tasks of a job that kill workers, by counting the workers that crash one after another
+ * under the same task. After two, the task is a suspect, and is started only while its job has the
+ * cluster's one turn for suspects. The attempt keeps all its other work. When its suspects have
+ * succeeded, it passes the turn on and nothing is held against it.
  *
- * <p>For example, a task kills w0, is retried on w1 and kills that too. This is a chain of two, so
- * the job is isolated. But if w0 and w1 are cut off together, w1 answers no ping, and the chain
- * stays at one. It also stays at one if w1 dies an hour later in another stage, or while running
- * tasks that it had from the start, or if the same process of w0 has registered again by then.
+ * <p>For example, a task kills w0, is retried on w1 and kills that too, so it is a suspect. But if
+ * w0 and w1 are cut off together, w1 answers no ping before the retry, and the count stays at one.
+ * It also stays at one if w1 announced its stop, or died under other tasks, or if the same process of
+ * w0 has registered again by then.
  */
 public final class PoisonJobDetector {
   private static final int SUSPECT = JobCrashHistory.DEATHS_BEFORE_ISOLATION;
 
-  /** The chain that ended the last attempt, which all the work of the next one continues. */
+  /** The cluster's turn for suspects, which the catalog gives out. Every call may block. */
+  public interface Isolation {
+    /** Waits for the turn. False if the job has ended instead, or is another coordinator's. */
+    boolean await();
+
+    /** Gives the turn up. On the job's last try, that fails it. */
+    void reportCrash();
+
+    void end();
+  }
+
+  private final Isolation isolation;
+
+  /** Orders the calls to {@link #isolation}. Workers' answers never wait for it. */
+  private final ReentrantLock turnLock = new ReentrantLock();
+
+  /** For each task that has not succeeded since, the workers that have crashed under it in turn. */
+  private final Map<TaskIdentity, List<WorkerDeath>> chains = new HashMap<>();
+
+  /** The crashes that ended the last attempt. Its tasks are cut anew, so all continue that chain. */
   private int inherited;
 
-  private int longest;
-  private boolean isolated;
+  /** How many turns the job has had, and whether it still has the latest. */
+  private int turns;
+
+  private boolean hasTurn;
+  private boolean hasCrashedInTurn;
+
+  public PoisonJobDetector(Isolation isolation) {
+    this.isolation = isolation;
+  }
 
   public ExecutionEngine watching(ExecutionEngine engine, Supplier<ClusterTopology> topologies) {
     return attempt -> new CrashReportingAttemptExecution(engine.open(attempt), this, topologies);
   }
 
-  public synchronized boolean needIsolation() {
-    return longest >= SUSPECT;
-  }
-
-  public synchronized void noteIsolation() {
-    isolated = true;
-  }
-
-  public synchronized boolean crashedInIsolation() {
-    return longest > SUSPECT;
-  }
-
-  /** Notes that an attempt has failed, and tells whether the job must now ask for isolation. */
-  public synchronized boolean endAttempt() {
-    isolated &= !crashedInIsolation();
-    longest = Math.min(longest, SUSPECT);
-    inherited = longest;
-    return needIsolation() && !isolated;
-  }
-
-  synchronized int inherited() {
-    return inherited;
-  }
-
   /**
-   * Outside isolation the count stops at the threshold, since another suspect job may be the cause.
+   * What is known of some tasks as they are sent.
+   *
+   * @param chains of those that workers have crashed under
+   * @param turn the one that they run in, or zero if none of them is a suspect
    */
-  synchronized void noteChain(int deaths) {
-    longest = Math.max(longest, isolated ? deaths : Math.min(deaths, SUSPECT));
+  record Launch(Map<TaskIdentity, List<WorkerDeath>> chains, boolean followsCrash, int turn) {}
+
+  /** Whether no crash is counted against any task, so that a launch need not name its tasks. */
+  synchronized boolean isClear() {
+    return chains.isEmpty() && inherited == 0;
   }
 
-  /** Ends the attempt if the job may start no more work as things are. */
-  synchronized void checkMayContinue() {
-    if (crashedInIsolation() || (needIsolation() && !isolated)) {
-      throw new WorkersUnavailableException(
-          SqlState.SYSTEM_ERROR, "workers keep dying under this job");
+  /** Waits until these tasks may be sent, and ends the attempt if they never may. */
+  Launch admit(Collection<TaskIdentity> tasks) {
+    Map<TaskIdentity, List<WorkerDeath>> own = new HashMap<>();
+    int crashes;
+    synchronized (this) {
+      tasks.stream().filter(chains::containsKey).forEach(task -> own.put(task, chains.get(task)));
+      crashes = inherited + longestOf(own);
     }
+    return new Launch(own, crashes > 0, crashes >= SUSPECT ? awaitTurn() : 0);
+  }
+
+  private int awaitTurn() {
+    turnLock.lock();
+    try {
+      reportAnyCrash();
+      if (!isolation.await()) {
+        throw new WorkersUnavailableException(
+            SqlState.SYSTEM_ERROR, "workers keep dying under this job");
+      }
+      synchronized (this) {
+        turns += hasTurn ? 0 : 1;
+        hasTurn = true;
+        return turns;
+      }
+    } finally {
+      turnLock.unlock();
+    }
+  }
+
+  /** {@code longer} has the chain of each task of the launch, with this crash. */
+  synchronized void noteCrash(Launch launch, Map<TaskIdentity, List<WorkerDeath>> longer) {
+    longer.forEach(
+        (task, chain) ->
+            chains.merge(task, chain, (one, other) -> one.size() > other.size() ? one : other));
+    hasCrashedInTurn |= hasTurn && launch.turn() == turns;
+  }
+
+  void noteSuccess(Set<TaskIdentity> tasks) {
+    synchronized (this) {
+      tasks.forEach(chains::remove);
+      if (!isAcquitted()) {
+        return;
+      }
+    }
+    Thread.startVirtualThread(this::passTurnOnIfAcquitted);
+  }
+
+  private synchronized boolean isAcquitted() {
+    return hasTurn && inherited + longestOf(chains) < SUSPECT;
+  }
+
+  /** Notes that the job has only its rows left to send, and lets the next suspect run. */
+  public void acquit() {
+    synchronized (this) {
+      chains.clear();
+      inherited = 0;
+    }
+    passTurnOnIfAcquitted();
+  }
+
+  private void passTurnOnIfAcquitted() {
+    turnLock.lock();
+    try {
+      if (isAcquitted()) {
+        isolation.end();
+        dropTurn();
+      }
+    } finally {
+      turnLock.unlock();
+    }
+  }
+
+  /** Notes that an attempt has failed for lack of workers. */
+  public void endAttempt() {
+    turnLock.lock();
+    try {
+      reportAnyCrash();
+      synchronized (this) {
+        inherited = Math.min(inherited + longestOf(chains), SUSPECT);
+        chains.clear();
+      }
+    } finally {
+      turnLock.unlock();
+    }
+  }
+
+  private void reportAnyCrash() {
+    synchronized (this) {
+      if (!hasCrashedInTurn) {
+        return;
+      }
+    }
+    isolation.reportCrash();
+    dropTurn();
+  }
+
+  private synchronized void dropTurn() {
+    hasTurn = false;
+    hasCrashedInTurn = false;
+  }
+
+  private static int longestOf(Map<TaskIdentity, List<WorkerDeath>> chains) {
+    return chains.values().stream().mapToInt(List::size).max().orElse(0);
   }
 }

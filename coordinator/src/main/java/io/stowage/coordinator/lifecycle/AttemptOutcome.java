@@ -38,9 +38,6 @@ sealed interface AttemptOutcome {
   /** Another job changed the target first. */
   record WriteConflict(String reason) implements AttemptOutcome {}
 
-  /** Workers died while running the job, so it must wait for its turn to run in isolation. */
-  record NeedsIsolation() implements AttemptOutcome {}
-
   /** Its plan shows a large job, which waits in the queue again and is then planned afresh. */
   record Requeued() implements AttemptOutcome {}
 }

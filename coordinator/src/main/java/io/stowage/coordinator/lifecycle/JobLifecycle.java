@@ -67,7 +67,8 @@ final class JobLifecycle {
   private final Runnable onDoubt;
   private final JobMonitor monitor;
   private final JobMetricsCollector metrics;
-  private final PoisonJobDetector poisonDetector = new PoisonJobDetector();
+  private final JobIsolation isolation;
+ private final PoisonJobDetector poisonDetector;
   private final PositionalColumnsCheck columns = new PositionalColumnsCheck();
 
   /** Whether a {@link QueryResultStreamer} has taken the job over, and will end it. */
@@ -101,6 +102,8 @@ final class JobLifecycle {
     this.now = now;
     this.monitor = new JobMonitor(request, jobClient::id, context.log());
     this.metrics = monitor.metrics();
+ this.isolation = new JobIsolation(jobClient, monitor, cancellation);
+ this.poisonDetector = new PoisonJobDetector(isolation);
   }
 
   /**
@@ -198,15 +201,8 @@ final class JobLifecycle {
       OptimizerSettings settings,
       AdmissionQueue.Ticket ticket,
       SystemTableReadLimiter.Reader reader) {
-    if (poisonDetector.needIsolation() || jobClient.isSuspect()) {
-      Optional<JobRecord> ended =
-          monitor.waiting(
-              () -> "its turn to run as the only job that is suspected of crashing workers",
-              () -> jobClient.awaitIsolation(cancellation));
-      if (ended.isPresent()) {
-        return new AttemptOutcome.Recorded(ended.get());
-      }
-      poisonDetector.noteIsolation();
+    if (jobClient.isSuspect() && !isolation.await()) {
+      return new AttemptOutcome.Recorded(isolation.verdict().orElseThrow());
     }
     var identity =
         new JobIdentity(
@@ -366,7 +362,8 @@ final class JobLifecycle {
             isJob() ? begun.attempt() : AttemptContext.unlistedAttempt(),
             begun.inputs(),
             metrics);
-    jobClient.takeOrphanedAttempt().ifPresent(attemptContext::succeed);
+    isolation.begun(begun.attempt());
+ jobClient.takeOrphanedAttempt().ifPresent(attemptContext::succeed);
     try {
       AttemptResult result =
           cancellation.polled(() -> cancellation.during(() -> planned.body().run(attemptContext)));
@@ -382,7 +379,8 @@ final class JobLifecycle {
       if (result.answer() instanceof StatementRows.None) {
         return new AttemptOutcome.Recorded(jobClient.finish(metrics.total()));
       }
-      jobClient.endIsolation();
+      poisonDetector.acquit();
+ jobClient.endIsolation();
       delivering = true;
       monitor.waitForClient();
       return deliver(result.answer(), attemptContext);
@@ -398,11 +396,9 @@ final class JobLifecycle {
       metrics.replanned();
       return new AttemptOutcome.Requeued();
     } catch (WorkersUnavailableException e) {
-      if (poisonDetector.crashedInIsolation()) {
-        jobClient.reportCrash(begun.attempt());
-      }
-      if (poisonDetector.endAttempt()) {
-        return new AttemptOutcome.NeedsIsolation();
+      poisonDetector.endAttempt();
+      if (isolation.verdict().isPresent()) {
+        return new AttemptOutcome.Recorded(isolation.verdict().get());
       }
       throw e;
     } finally {

@@ -67,10 +67,6 @@ final class JobRetryLoop {
           }
           case AttemptOutcome.StalePlan(List<String> tables) -> replan(tables);
           case AttemptOutcome.Requeued _ -> {}
-          case AttemptOutcome.NeedsIsolation _ -> {
-            monitor.log("is tried again in isolation, because workers crashed while it ran");
-            metrics.retried();
-          }
           case AttemptOutcome.WriteConflict(String reason) -> {
             loseRace(reason);
             metrics.retried();

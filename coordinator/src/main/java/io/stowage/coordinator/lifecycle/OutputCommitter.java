@@ -1,5 +1,6 @@
 package io.stowage.coordinator.lifecycle;
 
+import java.util.stream.Collectors;
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.TableChange;
@@ -67,12 +68,16 @@ record OutputCommitter(
     Set<Long> awaited = new HashSet<>();
     int recopies = 0;
     Set<WorkerId> failedTargets = ConcurrentHashMap.newKeySet();
+    var restarted = new RestartedHolders(attemptContext.attempt(), attemptContext.execution(), cancellation);
     while (true) {
       cancellation.check();
       Set<WorkerId> silent = silentHolders(change);
-      TableChange confirmed =
-          change.withFiles(change.files().stream().map(file -> without(silent, file)).toList());
-      switch (jobClient.commit(attemptContext.attempt(), confirmed, finalMetrics(answer))) {
+      RestartedHolders.Confirmed answered =
+          restarted.confirm(
+              change.files().stream().map(file -> without(silent, file)).toList(),
+              context.clusterView().topology());
+      TableChange confirmed = change.withFiles(answered.files());
+      switch (jobClient.commit(attemptContext.attempt(), confirmed, answered.incarnations(), finalMetrics(answer))) {
         case CommitReply.Published(JobRecord job) -> {
           context.replicaReporter().awaitLateCopies(attemptContext, confirmed.files());
           return new AttemptOutcome.Recorded(
@@ -90,7 +95,7 @@ record OutputCommitter(
                 SqlState.INSUFFICIENT_RESOURCES,
                 "the output could not be kept on enough machines; try again when more workers are up");
           }
-          change = copiedAgain(change, Set.copyOf(files), silent, failedTargets);
+          change = copiedAgain(change, confirmed, Set.copyOf(files), silent, failedTargets);
         }
         case CommitReply.Deferred(long senior) -> {
           if (awaited.add(senior) && isOfSystem(senior)) {
@@ -118,7 +123,7 @@ record OutputCommitter(
   private Set<WorkerId> silentHolders(TableChange change) {
     return new HolderCheck(
             attemptContext.execution(), context.clusterView().topology(), cancellation)
-        .silentAmong(change.files().stream().map(DataFile::holders).distinct().toList());
+        .silentAmongReplaceable(change.files().stream().map(DataFile::holders).distinct().toList());
   }
 
   private static DataFile without(Set<WorkerId> workers, DataFile file) {
@@ -167,14 +172,15 @@ record OutputCommitter(
   }
 
   private TableChange copiedAgain(
-      TableChange change, Set<FileId> unsafe, Set<WorkerId> silent, Set<WorkerId> failedTargets) {
+      TableChange change, TableChange confirmed, Set<FileId> unsafe, Set<WorkerId> silent, Set<WorkerId> failedTargets) {
     ClusterTopology topology = context.clusterView().refresh();
+    Map<FileId, List<WorkerId>> confirmedHolders = confirmed.files().stream().collect(Collectors.toMap(DataFile::id, DataFile::holders));
     List<CompletableFuture<DataFile>> files =
         change.files().stream()
             .map(
                 file ->
                     unsafe.contains(file.id())
-                        ? copy(file, topology, silent, failedTargets)
+                        ? copy(file, confirmedHolders.getOrDefault(file.id(), List.of()), topology, silent, failedTargets)
                             .completeOnTimeout(file, COPY_TIME.toMillis(), TimeUnit.MILLISECONDS)
                         : CompletableFuture.completedFuture(file))
             .toList();
@@ -185,17 +191,17 @@ record OutputCommitter(
   }
 
   /**
-   * Brings a file back to its full number of replicas. The catalog accepts a replica only from a
-   * worker whose incarnation is older than the attempt.
+   * Brings a file back to its full number of replicas. 
    *
-   * @param failedTargets the workers that have taken no copy, which are asked last. It is added to.
+   * @param confirmed those of its holders that the commit had listed
+ * @param failedTargets the workers that have taken no copy, which are asked last. It is added to.
    */
   private CompletableFuture<DataFile> copy(
-      DataFile file, ClusterTopology topology, Set<WorkerId> silent, Set<WorkerId> failedTargets) {
+      DataFile file, List<WorkerId> confirmed, ClusterTopology topology, Set<WorkerId> silent, Set<WorkerId> failedTargets) {
     Predicate<WorkerId> isTrusted =
-        id -> !silent.contains(id) && topology.servesSince(id, attemptContext.attempt());
+        id -> !silent.contains(id) && topology.serves(id) && !attemptContext.execution().clusterLoad().isSilent(id);
 
-    List<WorkerId> sound = file.holders().stream().filter(isTrusted).toList();
+    List<WorkerId> sound = confirmed.stream().filter(isTrusted).toList();
     WorkerId source =
         Stream.concat(sound.stream(), file.holders().stream().filter(topology::serves))
             .findFirst()
@@ -222,7 +228,7 @@ record OutputCommitter(
                   return soFar;
                 }
                 return soFar.heldBy(
-                    Stream.concat(soFar.holders().stream(), Stream.of(target)).toList());
+                    Stream.concat(soFar.holders().stream(), Stream.of(target)).distinct().toList());
               });
     }
     return result;

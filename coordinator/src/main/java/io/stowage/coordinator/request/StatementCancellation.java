@@ -125,8 +125,7 @@ public final class StatementCancellation {
 
   /** Runs blocking work. A cancellation interrupts it, and it then throws QUERY_CANCELED. */
   public <T> T during(Interruptible<T> work) {
-    allowInterrupt(Thread.currentThread());
-    try {
+    boolean isNested = allowInterrupt(Thread.currentThread()); try {
       return work.run();
     } catch (InterruptedException e) {
       cancel("because its thread was interrupted");
@@ -135,9 +134,7 @@ public final class StatementCancellation {
       // Libraries report an interrupt in their own ways.
       check();
       throw e;
-    } finally {
-      forbidInterrupt();
-    }
+    } finally { if (!isNested) { forbidInterrupt(); } }
   }
 
   /**
@@ -157,9 +154,8 @@ public final class StatementCancellation {
         });
   }
 
-  private synchronized void allowInterrupt(Thread thread) {
-    check();
-    waiting = thread;
+  /** Returns whether that was allowed already. */
+ private synchronized boolean allowInterrupt(Thread thread) { check(); boolean wasAllowed = thread.equals(waiting); waiting = thread; return wasAllowed;
   }
 
   private synchronized void forbidInterrupt() {

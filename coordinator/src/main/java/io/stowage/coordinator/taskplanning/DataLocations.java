@@ -47,6 +47,9 @@ public interface DataLocations {
   /** Whether a worker is up, has not failed during this attempt, and is not being avoided. */
   boolean isUsable(WorkerId worker);
 
+  /** Whether a worker is usable, and neither silent nor cordoned. */
+  boolean takesTasks(WorkerId worker);
+
   /**
    * Whether a worker is usable, and has an undamaged replica of the file and of its deletion
    * vector.

@@ -45,9 +45,9 @@ public final class SliceLeaders {
         group.points(),
         _ ->
             group.spansCluster()
-                ? new CopysetLoadBalancer(holdersOfInputs(group), data::isUsable, queue, attempt)
+                ? new CopysetLoadBalancer(holdersOfInputs(group), data::takesTasks, queue, attempt)
                     .copysets()
-                : new NarrowGroupLoadBalancer(data::isUsable, queue, attempt)
+                : new NarrowGroupLoadBalancer(data::takesTasks, queue, attempt)
                     .lead(holdersOfInputs(group)));
   }
 

@@ -48,6 +48,11 @@ public record TaskAssignment(
                     && AssignedInput.areReadableOn(worker, inputs.values(), locations));
   }
 
+  /** Such a task is planned beside the largest of those outputs, which would have to follow it. */
+  public boolean readsAlignedOutputs() {
+    return inputs.values().stream().anyMatch(AssignedInput.AlignedOutputs.class::isInstance);
+  }
+
   public TaskAssignment with(Map<Integer, AssignedInput> more) {
     Map<Integer, AssignedInput> all = new TreeMap<>(inputs);
     all.putAll(more);

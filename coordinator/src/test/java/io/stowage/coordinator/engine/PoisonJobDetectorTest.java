@@ -1,5 +1,10 @@
 package io.stowage.coordinator.engine;
 
+import io.stowage.protocol.engine.TaskFault;
+import io.stowage.protocol.engine.TaskOutcome;
+import io.stowage.protocol.engine.ClusterLoad;
+import java.util.ArrayList;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.catalog.node.RegisteredWorker;
@@ -42,25 +47,98 @@ final class PoisonJobDetectorTest {
       new Stage(1, 1, NO_ROWS, Optional.empty(), Map.of(), Map.of(), Optional.empty());
 
   private final WorkerLoadMonitor load = new WorkerLoadMonitor();
+  private final List<String> requests = new ArrayList<>();
+  private final PoisonJobDetector detector =
+      new PoisonJobDetector(
+          new PoisonJobDetector.Isolation() {
+            @Override
+            public boolean await() {
+              return requests.add("await");
+            }
+
+            @Override
+            public void reportCrash() {
+              requests.add("crash");
+            }
+
+            @Override
+            public void end() {
+              requests.add("end");
+            }
+          });
   private long incarnation;
+  private boolean announcesStops;
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aWorkerThatWasDeclaredDeadCountsOnlyIfItComesBackAsAnotherProcess(boolean restarts) {
-    PoisonJobDetector detector = new PoisonJobDetector();
-    try (AttemptExecution execution = detector.watching(_ -> silent(), this::topology).open(1)) {
-      for (int declaration = 1; declaration <= 2; declaration++) {
-        WorkerActivity activity = new WorkerActivity(0, 0, List.of(), restarts ? declaration : 7);
-        load.report(
-            WORKER, new WorkerLoad(NetworkLinkLoad.IDLE, 0, false, false, List.of(), activity));
-        Task task = new Task(declaration, WORKER, 0, Map.of(), List.of(), Optional.empty());
-        var call = execution.run(STAGE, List.of(task));
-        incarnation++;
-        call.cancel(true);
+    try (AttemptExecution execution = open()) {
+      for (int declaration = 1; declaration <= 3; declaration++) {
+        dieUnderTask(execution, 0, restarts ? declaration : 7);
       }
     }
 
-    assertThat(detector.needIsolation()).isEqualTo(restarts);
+    assertThat(requests).isEqualTo(restarts ? List.of("await") : List.of());
+  }
+
+  @Test
+  void crashesUnderDifferentTasksOfOneStageMakeNoSuspect() {
+    try (AttemptExecution execution = open()) {
+      for (int partition = 1; partition <= 5; partition++) {
+        dieUnderTask(execution, partition, partition);
+      }
+    }
+
+    assertThat(requests).isEmpty();
+  }
+
+  @Test
+  void anAnnouncedStopIsNoCrash() {
+    announcesStops = true;
+    try (AttemptExecution execution = open()) {
+      for (int process = 1; process <= 5; process++) {
+        dieUnderTask(execution, 0, process);
+      }
+    }
+
+    assertThat(requests).isEmpty();
+  }
+
+  @Test
+  void onlyTheSuspectTaskWaitsForATurn() {
+    try (AttemptExecution execution = open()) {
+      dieUnderTask(execution, 0, 1);
+      dieUnderTask(execution, 0, 2);
+      dieUnderTask(execution, 1, 3);
+      assertThat(requests).isEmpty();
+
+      dieUnderTask(execution, 0, 4);
+      dieUnderTask(execution, 0, 5);
+    }
+
+    assertThat(requests).containsExactly("await", "crash", "await");
+  }
+
+  private AttemptExecution open() {
+    return detector.watching(_ -> silent(), this::topology).open(1);
+  }
+
+  private void dieUnderTask(AttemptExecution execution, int partition, long process) {
+    WorkerActivity activity = new WorkerActivity(0, 0, List.of(), process);
+    load.report(WORKER, new WorkerLoad(NetworkLinkLoad.IDLE, 0, false, false, List.of(), activity));
+    Task task = new Task((int) incarnation, WORKER, partition, Map.of(), List.of(), Optional.empty());
+    var call = execution.run(STAGE, List.of(task));
+    incarnation++;
+    call.cancel(true);
+  }
+
+  private ClusterLoad loadWithCordons() {
+    return (ClusterLoad)
+        Proxy.newProxyInstance(
+            ClusterLoad.class.getClassLoader(),
+            new Class<?>[] {ClusterLoad.class},
+            (_, method, arguments) ->
+                method.getName().equals("isCordoned") ? announcesStops : method.invoke(load, arguments));
   }
 
   /** A worker that answers pings and nothing else. */
@@ -71,7 +149,7 @@ final class PoisonJobDetectorTest {
             new Class<?>[] {AttemptExecution.class},
             (_, method, _) ->
                 switch (method.getName()) {
-                  case "clusterLoad" -> load;
+                  case "clusterLoad" -> loadWithCordons();
                   case "ping" -> CompletableFuture.completedFuture(true);
                   default -> new CompletableFuture<>();
                 });

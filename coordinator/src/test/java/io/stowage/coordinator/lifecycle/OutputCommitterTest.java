@@ -57,6 +57,45 @@ class OutputCommitterTest {
     }
   }
 
+  @Test
+  void replicasOnWorkersThatHaveAllRestartedStillCount() {
+    try (var cluster = new InMemoryTestCluster(folder, 6)) {
+      cluster.first().before(JobCatalogCommand.Commit.class, () -> cluster.engine().workers().forEach(cluster::restart));
+      SessionTestClient client = cluster.connect();
+
+      client.run(CREATE);
+
+      assertThat(client.lastJob("retries")).isEqualTo("0");
+      assertThat(client.run("SELECT k FROM t")).isEqualTo("1");
+    }
+  }
+
+  @Test
+  void aWorkerThatHasRestartedWithoutItsReplicaIsNotListedForIt() {
+    try (var cluster = new InMemoryTestCluster(folder, 6)) {
+      List<WorkerId> emptied = homeOfT(cluster).subList(1, 3);
+      cluster.takingNoCopies.addAll(emptied);
+      cluster
+          .first()
+          .before(
+              JobCatalogCommand.Commit.class,
+              () -> {
+                for (WorkerId worker : emptied) {
+                  cluster.restart(worker);
+                  var store = cluster.engine().link(worker).store();
+                  store.inventory().forEach(entry -> store.delete(entry.id()));
+                }
+              });
+
+      cluster.connect().run(CREATE);
+
+      var file = cluster.manifest("t").files().getFirst();
+      assertThat(file.holders())
+          .hasSizeGreaterThanOrEqualTo(2)
+          .allMatch(holder -> cluster.engine().link(holder).store().hasSynced(file.id()));
+    }
+  }
+
   private static List<WorkerId> homeOfT(InMemoryTestCluster cluster) {
     return cluster.catalog().topology().placement().homeOfPartition("t", 0, 1).members();
   }

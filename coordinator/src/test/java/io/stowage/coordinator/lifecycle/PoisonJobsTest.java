@@ -1,5 +1,7 @@
 package io.stowage.coordinator.lifecycle;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.catalog.job.JobCrashHistory;
@@ -66,6 +68,27 @@ class PoisonJobsTest {
     killTwoWorkers();
     assertThat(client.run(ONE_TASK)).isEqualTo("5050");
     assertThat(bidsForIsolation).hasValue(1);
+  }
+
+  @Test
+  void aSuspectKeepsTheStagesThatItHasFinished() {
+    
+    AtomicInteger lastStageRuns = new AtomicInteger();
+    Set<Long> attempts = ConcurrentHashMap.newKeySet();
+    cluster
+        .engine()
+        .observe(
+            (stage, task) -> {
+              attempts.add(stage.attempt());
+              if (!stage.senders().isEmpty() && lastStageRuns.incrementAndGet() <= 2) {
+                killUnderTask(task.worker());
+              }
+              return OperatorObserverFactory.NONE.of(stage, task);
+            });
+
+    assertThat(client.run("SELECT count(*) FROM generate_series(1, 5000000) g(i)")).isEqualTo("5000000");
+    assertThat(bidsForIsolation).hasValue(1);
+    assertThat(attempts).hasSize(1);
   }
 
   @Test

@@ -1,5 +1,8 @@
 package io.stowage.protocol.dispatch;
 
+import java.util.concurrent.TimeUnit;
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import io.stowage.model.stage.TaskOutput;
 import io.stowage.protocol.engine.EncodedResultRows;
 import io.stowage.protocol.engine.ResultRowFormat;
@@ -27,7 +30,10 @@ final class ResultPageReader extends Spliterators.AbstractSpliterator<EncodedRes
   /** Fewer pages are asked for ahead if they are large, and none if one holds a very wide row. */
   private static final int BYTES_AHEAD = 2 << 20;
 
-  private final WorkerApi holder;
+  private static final Duration WATCH = Duration.ofMillis(250);
+
+ private final WorkerApi holder;
+ private final BooleanSupplier isHolderSilent;
   private final long attempt;
   private final TaskOutput output;
   private final ResultRowFormat form;
@@ -37,9 +43,9 @@ final class ResultPageReader extends Spliterators.AbstractSpliterator<EncodedRes
   private long rows;
 
   private ResultPageReader(
-      WorkerApi holder, long attempt, TaskOutput output, ResultRowFormat form) {
+      WorkerApi holder, BooleanSupplier isHolderSilent, long attempt, TaskOutput output, ResultRowFormat form) {
     super(Long.MAX_VALUE, Spliterator.ORDERED);
-    this.holder = holder;
+    this.holder = holder; this.isHolderSilent = isHolderSilent;
     this.attempt = attempt;
     this.output = output;
     this.form = form;
@@ -47,10 +53,10 @@ final class ResultPageReader extends Spliterators.AbstractSpliterator<EncodedRes
   }
 
   static Stream<EncodedResultRows> stream(
-      WorkerApi holder, long attempt, TaskOutput output, ResultRowFormat form) {
+      WorkerApi holder, BooleanSupplier isHolderSilent, long attempt, TaskOutput output, ResultRowFormat form) {
     return output.measure().rows() == 0
         ? Stream.empty()
-        : StreamSupport.stream(new ResultPageReader(holder, attempt, output, form), false);
+        : StreamSupport.stream(new ResultPageReader(holder, isHolderSilent, attempt, output, form), false);
   }
 
   @Override
@@ -80,11 +86,22 @@ final class ResultPageReader extends Spliterators.AbstractSpliterator<EncodedRes
     ahead.add(holder.read(attempt, output.task(), asked++, form));
   }
 
+  /** Once rows have been passed on, a silent holder is waited for: a second run may order them otherwise. */
   private ResultPage await(CompletableFuture<ResultPage> page) {
+    while (rows == 0 && !endsWithin(page, WATCH)) {
+      if (isHolderSilent.getAsBoolean()) {
+        page.cancel(false);
+        throw TaskFaultException.lost(output.worker(), "is silent", null);
+      }
+    }
     try {
       return page.join();
     } catch (CompletionException e) {
       throw TaskFaultClassifier.ofHolder(e, output.worker());
     }
+  }
+
+private static boolean endsWithin(CompletableFuture<?> call, Duration time) {
+    return call.isDone() || call.handle((_, _) -> true).completeOnTimeout(false, time.toMillis(), TimeUnit.MILLISECONDS).join();
   }
 }

@@ -78,4 +78,14 @@ public interface ClusterLoad {
       WorkerId worker, long incarnation, long attempt, Map<WorkerId, List<WorkerId>> unreached) {
     reportUnreachable(worker, incarnation, attempt);
   }
+
+  /** Whether the worker has not been heard from for about a second, though it is not known to have ended. */
+  default boolean isSilent(WorkerId worker) {
+    return false;
+  }
+
+  /** Whether the worker is to get no new tasks, or has stopped after it had said so. */
+  default boolean isCordoned(WorkerId worker) {
+    return false;
+  }
 }

@@ -231,6 +231,11 @@ public final class Worker implements WorkerApi, AutoCloseable {
             store.disks().error()));
   }
 
+  /** Whether a stop would now cost some job work. A cordoned worker waits until it would not. */
+  public boolean isNeeded() {
+    return unfinishedTasks.get() > 0 || attempts.anyNeedsWorker() || !services.replicator().copyingAttempts().isEmpty();
+  }
+
   public MemoryPool memory() {
     return services.resources().memory();
   }

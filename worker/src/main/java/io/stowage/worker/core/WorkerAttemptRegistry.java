@@ -59,6 +59,10 @@ final class WorkerAttemptRegistry {
         .outputs();
   }
 
+  boolean anyNeedsWorker() {
+    return open.values().stream().anyMatch(WorkerAttemptState::needsWorker);
+  }
+
   void end(long number) {
     synchronized (this) {
       if (ended.add(number) && ended.size() > REMEMBERED_ENDS) {

@@ -129,6 +129,11 @@ final class WorkerAttemptState implements CloseableResource {
     return tasks.stream().filter(task -> outputs.moveTo(heir.outputs, task)).toList();
   }
 
+  /** Whether the attempt would have to repeat work if this worker stopped between two tasks. */
+  synchronized boolean needsWorker() {
+    return outputs.hasOutputsInUse() || !loaded.isEmpty();
+  }
+
   /** Is cancelled when the attempt ends. */
   CancellationToken cancellation() {
     return cancellation;

@@ -1,5 +1,6 @@
 package io.stowage.worker.output;
 
+import java.util.Set;
 import io.stowage.columns.codec.CodingLevel;
 import io.stowage.execution.operator.CloseableResource;
 import io.stowage.model.error.SqlState;
@@ -39,7 +40,8 @@ public final class TaskOutputStore implements CloseableResource {
   private final WorkerId self;
   private final PartitioningExecutor executor;
   private final Map<Integer, TaskOutputBuffer> outputs = new ConcurrentHashMap<>();
-  private final LinkPressure pressure;
+  private final Set<Integer> retired = ConcurrentHashMap.newKeySet();
+ private final LinkPressure pressure;
   private final UnreportedSpills spills = new UnreportedSpills();
   private final AtomicLong servedBytes = new AtomicLong();
   private volatile boolean closed;
@@ -175,8 +177,14 @@ public final class TaskOutputStore implements CloseableResource {
 
   /** Leaves it to {@code keeper} for how long these outputs stay. */
   public void retire(List<Integer> tasks, RetiredOutputs keeper) {
+ retired.addAll(tasks);
     tasks.stream().map(outputs::get).filter(Objects::nonNull).forEach(keeper::add);
     keeper.review();
+  }
+
+  /** Whether the job may read some output here even if no fault occurs. */
+  public boolean hasOutputsInUse() {
+    return !retired.containsAll(outputs.keySet());
   }
 
   public void release(int task) {

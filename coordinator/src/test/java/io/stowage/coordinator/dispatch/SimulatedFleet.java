@@ -1,0 +1,334 @@
+package io.stowage.coordinator.dispatch;
+
+import io.stowage.protocol.engine.ClusterLoad;
+import io.stowage.model.stage.TaskOutput;
+import io.stowage.model.plan.MaterializedScan;
+import java.util.concurrent.CompletableFuture;
+import java.util.Deque;
+import java.util.concurrent.BlockingQueue;
+import io.stowage.catalog.node.WorkerSpec;
+import io.stowage.protocol.engine.TaskOutcome;
+import io.stowage.model.type.DataSize;
+import java.util.HashSet;
+import io.stowage.protocol.rpc.NodeAddress;
+import io.stowage.catalog.node.RegisteredWorker;
+import io.stowage.model.stage.TaskReport;
+import java.util.Map;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Set;
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.engine.TaskFault;
+import java.time.Duration;
+import java.util.TreeMap;
+import io.stowage.model.plan.ExchangeKind;
+import io.stowage.model.stage.Stage;
+import io.stowage.protocol.engine.AttemptExecution;
+import io.stowage.catalog.node.WorkerState;
+import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.coordinator.taskplanning.ExchangeRelayPlan;
+import io.stowage.coordinator.taskplanning.TaskAssignment;
+import io.stowage.coordinator.taskplanning.AssignedInput;
+import io.stowage.protocol.engine.SurrenderedTasks;
+import java.util.List;
+import java.util.ArrayDeque;
+import io.stowage.model.property.DeliveredProperties;
+import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.model.stage.Task;
+import io.stowage.catalog.placement.ClusterPlacement;
+import io.stowage.model.property.Distribution;
+import io.stowage.model.stage.TaskCounters;
+import io.stowage.model.plan.Exchange;
+import java.util.SortedMap;
+import java.lang.reflect.Proxy;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.lang.reflect.InvocationHandler;
+
+/**
+ * Workers of one core that only let time pass, for a real dispatcher on one thread. It knows which
+ * outputs really exist, and checks every task that it is sent against that.
+ */
+final class SimulatedFleet implements DispatchClock {
+  static final long SECOND = 1_000_000_000;
+  private static final long STEP = SECOND / 20;
+
+  /** How long the coordinator takes to notice a pause or a crash. */
+  private static final long NOTICE = SECOND;
+
+  /** How long the dispatcher may act on what was true before. */
+  private static final long LAG = SECOND / 2;
+
+  private static final long RECEIVERS_PATIENCE = 3 * SECOND / 2;
+  private static final long LONGEST_JOB = 3600 * SECOND;
+  private static final long NEVER = Long.MAX_VALUE / 2;
+  private static final DataSize OUTPUT = new DataSize(10, 100);
+
+  /** A task, as a stage and a partition. */
+  record Share(int stage, int partition) {}
+
+  /** A task that a worker was sent. */
+  record Launch(Share share, WorkerId worker, long at) {}
+
+  private record Batch(
+      Stage stage,
+      List<Task> tasks,
+      List<TaskOutcome> outcomes,
+      CompletableFuture<List<TaskOutcome>> answer) {}
+
+  /** A worker, through all its processes. */
+  final class Node {
+    final WorkerId id;
+    private final Deque<Batch> batches = new ArrayDeque<>();
+    private final Set<Integer> outputs = new HashSet<>();
+    private final Set<Share> reported = new HashSet<>();
+    private long incarnation;
+    private WorkerState state = WorkerState.UP;
+    private boolean isUp = true;
+    private long pausedAt = NEVER;
+    private long silentAt = NEVER;
+    private long lastSilent = -NEVER;
+    private long cordonedAt = NEVER;
+    private long computed;
+
+    private Node(WorkerId id) {
+      this.id = id;
+    }
+
+    boolean isWell() {
+      return isUp && state == WorkerState.UP && silentAt == NEVER && cordonedAt == NEVER;
+    }
+
+    void pause(long time) {
+      pausedAt = now;
+      seemSilent(time);
+      after(time, () -> pausedAt = NEVER);
+    }
+
+    /** Only its heartbeats are lost. */
+    void seemSilent(long time) {
+      silentAt = now + NOTICE;
+      after(time, () -> silentAt = NEVER);
+    }
+
+    void stop(long notice, long absence) {
+      cordonedAt = now;
+      after(notice, () -> crash(absence));
+    }
+
+    void crash(long absence) {
+      isUp = false;
+      outputs.clear();
+      reported.clear();
+      computed = 0;
+      after(NOTICE, () -> register(WorkerState.DEAD));
+      after(
+          NOTICE + absence,
+          () -> {
+            isUp = true;
+            cordonedAt = NEVER;
+            incarnation++;
+            register(WorkerState.UP);
+          });
+    }
+
+    private CompletableFuture<Boolean> ping() {
+      return pausedAt == NEVER ? CompletableFuture.completedFuture(isUp) : new CompletableFuture<>();
+    }
+
+    private void register(WorkerState next) {
+      state = next;
+      topology = describe(topology.version() + 1);
+    }
+
+    private void step() {
+      lastSilent = now >= silentAt ? now : lastSilent;
+      if (batches.stream().limit(1).anyMatch(batch -> batch.answer().isDone())) {
+        computed = 0;
+      }
+      batches.removeIf(batch -> batch.answer().isDone());
+      if (!isUp) {
+        batches.forEach(
+            batch -> batch.answer().complete(Collections.nCopies(batch.tasks().size(), lost(id))));
+      } else if (pausedAt == NEVER && !batches.isEmpty()) {
+        work(batches.getFirst());
+      }
+    }
+
+    private void work(Batch batch) {
+      Task task = batch.tasks().get(batch.outcomes().size());
+      for (TaskOutput sender : batch.stage().senders().getOrDefault(0, List.of())) {
+        Node holder = node(sender.worker());
+        if (computed > 0) {
+          break;
+        }
+        if (!holder.outputs.contains(sender.task())
+            || now - holder.pausedAt >= RECEIVERS_PATIENCE) {
+          finish(batch, lost(holder.id));
+          return;
+        }
+        if (holder.pausedAt != NEVER) {
+          return;
+        }
+      }
+      computed += STEP;
+      if (computed >= taskTime) {
+        outputs.add(task.id());
+        var report =
+            new TaskReport(
+                task.id(), List.of(OUTPUT), TaskCounters.ZERO, 0, List.of(), List.of(), List.of());
+        finish(batch, new TaskOutcome.Done(report));
+      }
+    }
+
+    private void finish(Batch batch, TaskOutcome outcome) {
+      computed = 0;
+      batch.outcomes().add(outcome);
+      if (batch.outcomes().size() == batch.tasks().size()) {
+        for (int i = 0; i < batch.tasks().size(); i++) {
+          if (batch.outcomes().get(i) instanceof TaskOutcome.Done) {
+            reported.add(new Share(batch.stage().id(), batch.tasks().get(i).partition()));
+          }
+        }
+        batch.answer().complete(batch.outcomes());
+      }
+    }
+  }
+
+  final List<Node> nodes;
+  final List<Launch> launches = new ArrayList<>();
+  private final long taskTime;
+  private final TreeMap<Long, List<Runnable>> agenda = new TreeMap<>();
+  private ClusterTopology topology;
+  private long now;
+
+  SimulatedFleet(int workers, long taskTime) {
+    this.taskTime = taskTime;
+    nodes = IntStream.range(0, workers).mapToObj(i -> new Node(new WorkerId("w" + i))).toList();
+    topology = describe(1);
+  }
+
+  void after(long time, Runnable event) {
+    agenda.computeIfAbsent(now + time, _ -> new ArrayList<>()).add(event);
+  }
+
+  /** Runs stages in which every task reads every output of the stage before. */
+  void runJob(int stages, int tasksOfEach) throws InterruptedException {
+    var dispatcher =
+        new TaskDispatcher(
+            1,
+            execution(),
+            new AttemptDataTracker(Map.of(), () -> topology),
+            new ExchangeRequestBudget(),
+            this,
+            0,
+            proxy(DispatchListener.class, (_, _, _) -> null));
+    for (int id = 0; id < stages; id++) {
+      dispatcher.run(List.of(stage(id, tasksOfEach)), ExchangeRelayPlan.Limits.NONE);
+    }
+  }
+
+  private StageExecution stage(int id, int tasks) {
+    var any = new DeliveredProperties(Distribution.SCATTERED, List.of());
+    var scan = new PhysicalPlan(MaterializedScan.whole(id - 1, List.of()), List.of(), any, OUTPUT);
+    var plan = new PhysicalPlan(new Exchange(new ExchangeKind.Gather()), List.of(scan), any, OUTPUT);
+    Map<Integer, AssignedInput> inputs =
+        id == 0 ? Map.of() : Map.of(0, new AssignedInput.AllSenders(id - 1));
+    return new StageExecution(
+        id,
+        plan,
+        Optional.empty(),
+        IntStream.range(0, tasks)
+            .mapToObj(
+                i ->
+                    new TaskAssignment(
+                        Optional.empty(),
+                        i,
+                        inputs,
+                        IntStream.range(i, i + 3).mapToObj(n -> nodes.get(n % nodes.size()).id).toList()))
+            .toList());
+  }
+
+  @Override
+  public long nanos() {
+    return now;
+  }
+
+  @Override
+  public <T> Optional<T> await(BlockingQueue<T> events, Duration patience) {
+    for (long end = now + patience.toNanos(); events.isEmpty() && now < end; ) {
+      now += STEP;
+      assertThat(now).as("the job's time").isLessThan(LONGEST_JOB);
+      while (!agenda.isEmpty() && agenda.firstKey() <= now) {
+        agenda.pollFirstEntry().getValue().forEach(Runnable::run);
+      }
+      nodes.forEach(Node::step);
+    }
+    return Optional.ofNullable(events.poll());
+  }
+
+  private CompletableFuture<List<TaskOutcome>> run(Stage stage, List<Task> tasks) {
+    Node node = node(tasks.getFirst().worker());
+    assertThat(now - Math.min(node.silentAt, node.cordonedAt))
+        .as("how long %s had been silent or cordoned when it got a task", node.id)
+        .isLessThanOrEqualTo(LAG);
+    for (Task task : tasks) {
+      var share = new Share(stage.id(), task.partition());
+      assertThat(nodes)
+          .filteredOn(holder -> holder.reported.contains(share) && now - holder.lastSilent > LAG)
+          .map(holder -> holder.id)
+          .as("the workers that answer, and had the output of %s when it was run again", share)
+          .isEmpty();
+      launches.add(new Launch(share, node.id, now));
+    }
+    var batch = new Batch(stage, tasks, new ArrayList<>(), new CompletableFuture<>());
+    node.batches.add(batch);
+    return batch.answer();
+  }
+
+  @SuppressWarnings("unchecked") // The arguments are those of AttemptExecution.run.
+  private AttemptExecution execution() {
+    ClusterLoad load =
+        proxy(
+            ClusterLoad.class,
+            (_, method, arguments) ->
+                switch (method.getName()) {
+                  case "isSilent" -> now >= node((WorkerId) arguments[0]).silentAt;
+                  case "isCordoned" -> now >= node((WorkerId) arguments[0]).cordonedAt;
+                  default -> method.invoke(ClusterLoad.UNKNOWN, arguments);
+                });
+    return proxy(
+        AttemptExecution.class,
+        (_, method, arguments) ->
+            switch (method.getName()) {
+              case "run" -> run((Stage) arguments[0], (List<Task>) arguments[1]);
+              case "surrender" -> CompletableFuture.completedFuture(SurrenderedTasks.NONE);
+              case "ping" -> node((WorkerId) arguments[0]).ping();
+ case "clusterLoad" -> load;
+              default -> null;
+            });
+  }
+
+  private static <T> T proxy(Class<T> type, InvocationHandler handler) {
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+  }
+
+  private static TaskOutcome lost(WorkerId worker) {
+    return new TaskOutcome.Failed(new TaskFault.WorkerLost(worker));
+  }
+
+  private Node node(WorkerId id) {
+    return nodes.get(Integer.parseInt(id.name().substring(1)));
+  }
+
+  private ClusterTopology describe(long version) {
+    SortedMap<WorkerId, RegisteredWorker> workers = new TreeMap<>();
+    for (Node node : nodes) {
+      var spec = new WorkerSpec(node.id, NodeAddress.loopback(1), node.id.name(), "", 1, 1 << 30);
+      workers.put(node.id, new RegisteredWorker(spec, node.incarnation, "", node.state, false, 0));
+    }
+    return new ClusterTopology(version, workers, List.of(), ClusterPlacement.NONE, 1);
+  }
+}
